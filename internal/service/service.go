@@ -1,0 +1,155 @@
+// Package service defines the operations that the HTTP API requires from the store.
+package service
+
+import (
+	"context"
+	"io"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+)
+
+// Store is implemented by every node. An error is a *problem.Error unless it is a context error,
+// an error of a caller's reader, or an internal failure.
+type Store interface {
+	// PutFile stores body durably. expectedHash is nil if the store must compute the hash.
+	PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (FileReceipt, error)
+	// StageFile stores a part of a multipart request at this site and starts its transfer to the
+	// other site. Only the step that references the file makes it durable at both.
+	StageFile(ctx context.Context, tenant ids.Tenant, expectedHash ids.Hash, body io.Reader) (StagedFile, error)
+	// OpenFile returns a reader that verifies bytes before it returns them, and the file's size.
+	OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error)
+
+	// CreateEnvelope applies a request of type create. It sets the sizes of the request's files.
+	CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []StagedFile) (Receipt, error)
+	// ApplyAction applies any other request. It sets the sizes of the request's files.
+	ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []StagedFile) (Receipt, error)
+	// SendBulk creates one envelope per row. It calls emit, from the caller's goroutine, until every
+	// row has a result or emit fails. If it fails before the first call, the error applies to all rows.
+	SendBulk(ctx context.Context, tenant ids.Tenant, bulk BulkSend, emit func([]RowResult) error) error
+	// GetEnvelope returns a fresh record with at least minVersion whose files this site can serve.
+	GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (Record, error)
+
+	// GetStatus describes this node's site.
+	GetStatus(ctx context.Context) (Status, error)
+	// CheckReadiness returns nil if a load balancer should send requests to this node.
+	CheckReadiness() error
+
+	// SetSiteMode sets the operating mode of this node's site.
+	SetSiteMode(ctx context.Context, mode SiteMode) error
+	// DeclarePeerDestroyed gives up on everything that only the other site held.
+	DeclarePeerDestroyed(ctx context.Context) ([]LostStep, error)
+}
+
+// Durability is the failure that an acknowledged write survives.
+type Durability string
+
+// The two levels of durability.
+const (
+	TwoSite    Durability = "two_site"
+	SingleSite Durability = "single_site"
+)
+
+// FileReceipt is the result of an upload.
+type FileReceipt struct {
+	ids.FileInfo
+	// IsNew is false if the site already held the file.
+	IsNew      bool
+	Durability Durability
+}
+
+// StagedFile is a file that arrived in the same request as the step that references it.
+type StagedFile struct {
+	ids.FileInfo
+	// IsNew is false if the site already held the file.
+	IsNew bool
+}
+
+// Receipt is the result of a create or an action.
+type Receipt struct {
+	EnvelopeID ids.EnvelopeID
+	Version    uint32
+	Status     envelope.Status
+	StepHash   ids.Hash
+	Durability Durability
+}
+
+// BulkSend is a validated bulk send with at least one row.
+type BulkSend struct {
+	// Documents is shared by all rows. SendBulk sets the sizes before it calls GetRow.
+	Documents []*envelope.File
+	RowCount  int
+	// GetRow builds the create request of a row, with Documents as its files. All rows have the same
+	// idempotency key, request id and fingerprint. It is safe for concurrent use.
+	GetRow func(rowIndex int) *envelope.Request
+}
+
+// RowResult is the receipt or the error of one row of a bulk send.
+type RowResult struct {
+	RowIndex int
+	Receipt  Receipt
+	Err      error
+}
+
+// Record is an envelope: its steps from version 1.
+type Record struct {
+	HomeSite ids.Site
+	Steps    []*envelope.Step
+}
+
+// SiteState summarizes replication between the sites.
+type SiteState string
+
+// The values of Status.State.
+const (
+	InSync     SiteState = "in_sync"
+	Alone      SiteState = "alone"
+	CatchingUp SiteState = "catching_up"
+)
+
+// SiteMode is set by an operator.
+type SiteMode string
+
+// The operating modes of a site.
+const (
+	// ModeActive is the default.
+	ModeActive SiteMode = "active"
+	// ModeDraining moves homes to the other site and fails readiness checks. Requests are still served.
+	ModeDraining SiteMode = "draining"
+	// ModeFenced stops all traffic to the other site and the witness, and refuses requests.
+	ModeFenced SiteMode = "fenced"
+)
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	Site              string    `json:"site"`
+	Node              string    `json:"node"`
+	State             SiteState `json:"state"`
+	Mode              SiteMode  `json:"mode"`
+	NodesUp           int       `json:"nodes_up"`
+	NodesTotal        int       `json:"nodes_total"`
+	WitnessReachable  bool      `json:"witness_reachable"`
+	RecordsOwed       int64     `json:"records_owed"`
+	FilesOwed         int64     `json:"files_owed"`
+	BytesOwed         int64     `json:"bytes_owed"`
+	FilesStored       int64     `json:"files_stored"`
+	UnderReplicated   int       `json:"under_replicated"`
+	GCRoundsCompleted int64     `json:"gc_rounds_completed"`
+	ShardsTotal       int       `json:"shards_total"`
+	// ShardsUnavailable counts shards with no leader at this site, or that are empty or halted.
+	ShardsUnavailable int `json:"shards_unavailable"`
+	// ShardsHandedOff counts shards in which the other site is home of envelopes created here.
+	ShardsHandedOff int `json:"shards_handed_off"`
+	// ShardsTakenOver counts shards in which this site is home of envelopes created at the other site.
+	ShardsTakenOver int `json:"shards_taken_over"`
+}
+
+// LostStep is a single_site step that was removed because the only copies of its file, or of the
+// file of an earlier step, were at the destroyed site.
+type LostStep struct {
+	// Tenant is the hexadecimal ids.Tenant.
+	Tenant         string `json:"tenant"`
+	EnvelopeID     string `json:"envelope_id"`
+	Version        uint32 `json:"version"`
+	IdempotencyKey string `json:"idempotency_key"`
+}

@@ -1,0 +1,173 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	// maxQueuedBytes bounds the write queue of a connection. One frame may exceed it.
+	maxQueuedBytes = 32 << 20
+	// maxRetainedBufferSize is the capacity above which an idle connection releases a write buffer.
+	maxRetainedBufferSize = 4 << 20
+)
+
+var errQueueFull = fmt.Errorf("write queue exceeds %d bytes", maxQueuedBytes)
+
+// pendingCall is a call that awaits its reply. Its methods accept a nil receiver where noted.
+type pendingCall struct {
+	done       func([]byte, error)
+	isFinished atomic.Bool
+	timer      atomic.Pointer[time.Timer]
+	connection *connection
+	id         uint32
+}
+
+// startTimer does nothing for a nil call or a zero timeout.
+func (p *pendingCall) startTimer(timeout time.Duration) {
+	if p != nil && timeout != 0 {
+		p.timer.Store(time.AfterFunc(timeout, func() { p.finish(nil, ErrTimeout) }))
+	}
+}
+
+func (p *pendingCall) finish(payload []byte, err error) {
+	if p.isFinished.Swap(true) {
+		return
+	}
+	if timer := p.timer.Load(); timer != nil {
+		timer.Stop()
+	}
+	if p.connection != nil {
+		p.connection.takeCall(p.id)
+	}
+	p.done(payload, err)
+}
+
+// connection is the write queue and the table of pending calls of one TLS connection.
+type connection struct {
+	peer ids.NodeID
+	// wakeWriter has capacity 1 and is closed when the connection fails.
+	wakeWriter chan struct{}
+
+	mutex sync.Mutex
+	// socket is nil until the handshake has completed.
+	socket     net.Conn
+	queue      []byte
+	calls      map[uint32]*pendingCall
+	lastCallID uint32
+	failure    error
+}
+
+func newConnection(peer ids.NodeID) *connection {
+	return &connection{peer: peer, wakeWriter: make(chan struct{}, 1), calls: map[uint32]*pendingCall{}}
+}
+
+func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout time.Duration, parts [][]byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var callID uint32
+	if call != nil {
+		c.lastCallID = max(c.lastCallID+1, 1)
+		callID = c.lastCallID
+	}
+	if err := c.enqueueLocked(frameRequest, method, callID, parts); err != nil {
+		return err
+	}
+	if call != nil {
+		call.connection, call.id, c.calls[callID] = c, callID, call
+		call.startTimer(timeout)
+	}
+	return nil
+}
+
+// enqueueReply closes the connection if the queue is full, which fails the caller's calls at once.
+func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte) {
+	c.mutex.Lock()
+	err := c.enqueueLocked(kind, 0, callID, parts)
+	c.mutex.Unlock()
+	if errors.Is(err, errQueueFull) {
+		c.fail(err)
+	}
+}
+
+func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte) error {
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case len(c.queue) > maxQueuedBytes:
+		return errQueueFull
+	case len(c.queue) == 0:
+		select {
+		case c.wakeWriter <- struct{}{}:
+		default:
+		}
+	}
+	c.queue = appendFrame(c.queue, kind, method, callID, parts)
+	return nil
+}
+
+func (c *connection) takeCall(id uint32) *pendingCall {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call := c.calls[id]
+	delete(c.calls, id)
+	return call
+}
+
+// attachSocket reports false, and closes socket, if the connection has already failed.
+func (c *connection) attachSocket(socket net.Conn) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure != nil {
+		_ = socket.Close()
+		return false
+	}
+	c.socket = socket
+	return true
+}
+
+// runWriter passes the queued frames to write until the connection fails.
+func (c *connection) runWriter(write func([]byte) error) {
+	var buffer []byte
+	for range c.wakeWriter {
+		c.mutex.Lock()
+		buffer, c.queue = c.queue, buffer[:0]
+		c.mutex.Unlock()
+		if len(buffer) == 0 {
+			continue
+		}
+		if err := write(buffer); err != nil {
+			c.fail(err)
+		}
+		if cap(buffer) > maxRetainedBufferSize && len(buffer) < cap(buffer)/8 {
+			buffer = nil
+		}
+	}
+}
+
+// fail closes the connection and fails its pending calls. Only the first call has an effect.
+func (c *connection) fail(cause error) {
+	c.mutex.Lock()
+	if c.failure != nil {
+		c.mutex.Unlock()
+		return
+	}
+	calls, class := c.calls, ErrNotSent
+	c.failure, c.calls, c.queue = cause, nil, nil
+	close(c.wakeWriter)
+	if c.socket != nil {
+		class = ErrConnectionLost
+		_ = c.socket.Close()
+	}
+	c.mutex.Unlock()
+	err := fmt.Errorf("node %s: %w: %w", c.peer, class, cause)
+	for _, call := range calls {
+		call.finish(nil, err)
+	}
+}

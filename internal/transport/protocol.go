@@ -1,0 +1,145 @@
+// Package transport carries one-way messages and calls between processes over mutual TLS.
+//
+// Each pair of destination and Channel has its own connection, so one channel never queues behind
+// another. Messages on a connection arrive in order, and those queued together share one write.
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Channel selects a connection.
+type Channel uint8
+
+// The channels, from the highest priority to the lowest.
+const (
+	// ChannelControl carries heartbeats and witness requests.
+	ChannelControl Channel = iota
+	// ChannelRaft carries Raft messages inside a site.
+	ChannelRaft
+	// ChannelRequest carries client requests to shard leaders.
+	ChannelRequest
+	// ChannelRecord carries the ordered log between sites.
+	ChannelRecord
+	// ChannelBulk carries small files that a request waits for.
+	ChannelBulk
+	// ChannelBulkStream carries the chunks of large files that a request waits for.
+	ChannelBulkStream
+	// ChannelBulkBacklog carries files for catch-up and repair.
+	ChannelBulkBacklog
+	// ChannelSnapshot carries snapshots of records.
+	ChannelSnapshot
+	channelCount
+)
+
+// protocolNames holds the ALPN name of each channel, which includes the wire format version.
+var protocolNames = [channelCount]string{
+	"serafin/1/control", "serafin/1/raft", "serafin/1/request", "serafin/1/record",
+	"serafin/1/bulk", "serafin/1/bulk-stream", "serafin/1/bulk-backlog", "serafin/1/snapshot",
+}
+
+// Method selects a handler. Each package numbers its methods from its own base.
+type Method uint8
+
+// The first method of each package.
+const (
+	MethodBaseLiveness    Method = 0x10
+	MethodBaseWitness     Method = 0x20
+	MethodBaseMultiraft   Method = 0x30
+	MethodBaseSiteMap     Method = 0x40
+	MethodBaseBlob        Method = 0x60
+	MethodBaseShard       Method = 0x80
+	MethodBaseCoordinator Method = 0x90
+)
+
+// Scope is the set of processes that may invoke a method.
+type Scope uint8
+
+// The scopes. The sender's site comes from its certificate.
+const (
+	// ScopeSite admits the nodes of the receiver's own site.
+	ScopeSite Scope = iota
+	// ScopeCluster admits the nodes of both sites.
+	ScopeCluster
+)
+
+// MaxPayloadSize is the limit for one message or reply, in bytes.
+const MaxPayloadSize = 256 << 20
+
+var (
+	// ErrNotSent is wrapped by the error of a message that certainly did not reach its handler.
+	// After any other error the handler may have run, or may still run.
+	ErrNotSent = errors.New("message was not sent")
+	// ErrTimeout is the error of a call that got no reply in time.
+	ErrTimeout = errors.New("call timed out")
+	// ErrConnectionLost is wrapped by the error of a call whose connection failed.
+	ErrConnectionLost = errors.New("connection lost")
+)
+
+// RemoteError is the error that a handler passed to Request.Fail.
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return "remote handler failed: " + e.Message }
+
+type frameKind uint8
+
+const (
+	// frameRequest has call id 0 if it expects no reply.
+	frameRequest frameKind = iota + 1
+	frameReply
+	frameFailure
+	// frameRefusal answers a request that reached no handler.
+	frameRefusal
+	// frameKeepAlive tells the dialer that its bytes arrive.
+	frameKeepAlive
+)
+
+// A frame header is the payload length (4 bytes), the call id (4), the kind (1) and the method (1).
+const frameHeaderSize = 10
+
+type frame struct {
+	kind    frameKind
+	method  Method
+	callID  uint32
+	payload []byte
+}
+
+func getTotalLength(parts [][]byte) (length int) {
+	for _, part := range parts {
+		length += len(part)
+	}
+	return length
+}
+
+func appendFrame(buffer []byte, kind frameKind, method Method, callID uint32, parts [][]byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(getTotalLength(parts)))
+	buffer = binary.BigEndian.AppendUint32(buffer, callID)
+	buffer = append(buffer, byte(kind), byte(method))
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
+}
+
+// frameReader decodes consecutive frames. Each payload is a new allocation.
+type frameReader struct {
+	source io.Reader
+	header [frameHeaderSize]byte
+}
+
+func (r *frameReader) readFrame() (frame, error) {
+	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+		return frame{}, err
+	}
+	length := binary.BigEndian.Uint32(r.header[:])
+	result := frame{callID: binary.BigEndian.Uint32(r.header[4:]), kind: frameKind(r.header[8]), method: Method(r.header[9])}
+	if length > MaxPayloadSize || result.kind < frameRequest || result.kind > frameKeepAlive {
+		return frame{}, fmt.Errorf("invalid frame header: kind %d, payload length %d", result.kind, length)
+	}
+	result.payload = make([]byte, length)
+	_, err := io.ReadFull(r.source, result.payload)
+	return result, err
+}

@@ -1,0 +1,181 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	handshakeTimeout = 2 * time.Second
+	redialDelay      = 50 * time.Millisecond
+)
+
+func (t *Transport) newTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{t.options.Certificate},
+		RootCAs:                     t.options.Roots,
+		ClientCAs:                   t.options.Roots,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// runOutbound dials a route and delivers replies until the connection fails.
+func (t *Transport) runOutbound(key route, outbound *connection) {
+	err := t.serveOutbound(key, outbound)
+	outbound.fail(err)
+	slog.Debug("connection failed", "peer", key.node, "channel", protocolNames[key.channel], "error", err)
+	if observe := t.onFailure.Load(); observe != nil {
+		(*observe)(key.node)
+	}
+	time.Sleep(redialDelay)
+	t.mutex.Lock()
+	delete(t.outbound, key)
+	t.mutex.Unlock()
+}
+
+func (t *Transport) serveOutbound(key route, outbound *connection) error {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", t.options.GetAddress(key.node))
+	if err != nil {
+		return err
+	}
+	config := t.newTLSConfig()
+	config.ServerName, config.NextProtos = key.node.GetCertificateName(), protocolNames[key.channel:key.channel+1]
+	raw := &socket{Conn: tcp}
+	secure := tls.Client(raw, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return errors.Join(err, tcp.Close())
+	}
+	if !outbound.attachSocket(tcp) {
+		return net.ErrClosed
+	}
+	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
+	raw.onRead = monitor.recordResponse
+	go outbound.runWriter(func(frames []byte) error {
+		monitor.expectResponse()
+		return raw.writeEncrypted(secure, frames)
+	})
+	reader := frameReader{source: secure}
+	for {
+		received, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		call := outbound.takeCall(received.callID)
+		switch {
+		case call == nil:
+		case received.kind == frameReply:
+			call.finish(received.payload, nil)
+		case received.kind == frameRefusal:
+			call.finish(nil, fmt.Errorf("%w: %s", ErrNotSent, received.payload))
+		default:
+			call.finish(nil, &RemoteError{string(received.payload)})
+		}
+	}
+}
+
+func (t *Transport) acceptConnections() {
+	config := t.newTLSConfig()
+	config.NextProtos = protocolNames[:]
+	for {
+		tcp, err := t.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accept failed on the peer port", "error", err)
+			time.Sleep(redialDelay)
+			continue
+		}
+		go func() {
+			err := t.serveInbound(tcp, config)
+			_ = tcp.Close()
+			slog.Debug("inbound connection ended", "address", tcp.RemoteAddr(), "error", err)
+		}()
+	}
+}
+
+func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config) error {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	raw := &socket{Conn: tcp}
+	secure := tls.Server(raw, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	peer, err := identifyPeer(secure.ConnectionState())
+	if err != nil {
+		return err
+	}
+	inbound := newConnection(peer)
+	inbound.attachSocket(tcp)
+	defer inbound.fail(net.ErrClosed)
+	if !t.trackInbound(inbound, true) {
+		return net.ErrClosed
+	}
+	defer t.trackInbound(inbound, false)
+	monitor := &responseMonitor{maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
+	raw.onRead = monitor.expectResponse
+	monitor.expectResponse() // The handshake may have read the first frames already.
+	go inbound.runWriter(func(frames []byte) error {
+		monitor.recordResponse()
+		return raw.writeEncrypted(secure, frames)
+	})
+	return t.dispatchRequests(inbound, frameReader{source: secure})
+}
+
+func (t *Transport) dispatchRequests(inbound *connection, reader frameReader) error {
+	for {
+		received, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		if t.isBlocked(inbound.peer) {
+			continue
+		}
+		handler, err := t.findHandler(inbound.peer, received.method)
+		switch {
+		case err == nil:
+			handler(&Request{From: inbound.peer, Payload: received.payload, connection: inbound, callID: received.callID})
+		case received.callID != 0:
+			inbound.enqueueReply(frameRefusal, received.callID, [][]byte{[]byte(err.Error())})
+		}
+	}
+}
+
+// trackInbound adds or removes a connection, and reports whether the Transport is still open.
+func (t *Transport) trackInbound(inbound *connection, isOpen bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isOpen && !t.isClosed {
+		t.inbound[inbound] = struct{}{}
+	} else {
+		delete(t.inbound, inbound)
+	}
+	return !t.isClosed
+}
+
+func identifyPeer(state tls.ConnectionState) (ids.NodeID, error) {
+	if state.NegotiatedProtocol == "" {
+		return 0, errors.New("client offered no ALPN protocol, so its wire format version is unknown")
+	}
+	names := state.PeerCertificates[0].DNSNames
+	for _, name := range names {
+		if nodeName, ok := strings.CutSuffix(name, ids.CertificateNameSuffix); ok {
+			return ids.ParseNodeID(nodeName)
+		}
+	}
+	return 0, fmt.Errorf("no DNS name in %q ends with %q", names, ids.CertificateNameSuffix)
+}

@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+// Options configures a Transport.
+type Options struct {
+	Self ids.NodeID
+	// Listener accepts the connections of other processes. The Transport closes it.
+	Listener net.Listener
+	// Certificate must carry Self.GetCertificateName() and allow client and server authentication.
+	Certificate tls.Certificate
+	Roots       *x509.CertPool
+	// GetAddress returns the address at which Self dials a node.
+	GetAddress func(ids.NodeID) string
+}
+
+// Handler processes a message or call. It runs on the connection's goroutine, in arrival order, or on
+// the sender's goroutine for a message to the same process, so it must not block.
+type Handler func(*Request)
+
+type registration struct {
+	scope   Scope
+	handler Handler
+}
+
+type route struct {
+	node    ids.NodeID
+	channel Channel
+}
+
+// Transport is one process's endpoint. Its methods are safe for concurrent use. They copy the
+// payload before they return, and none but Call blocks.
+type Transport struct {
+	options    Options
+	handlers   [256]atomic.Pointer[registration]
+	isIsolated atomic.Bool
+	onFailure  atomic.Pointer[func(ids.NodeID)]
+
+	mutex    sync.RWMutex
+	outbound map[route]*connection
+	inbound  map[*connection]struct{}
+	isClosed bool
+}
+
+// New starts to accept connections. A request for a method without a handler fails with ErrNotSent.
+func New(options Options) *Transport {
+	t := &Transport{options: options, outbound: map[route]*connection{}, inbound: map[*connection]struct{}{}}
+	go t.acceptConnections()
+	return t
+}
+
+// GetSelf returns the id of this process.
+func (t *Transport) GetSelf() ids.NodeID { return t.options.Self }
+
+// Handle registers the handler of method.
+func (t *Transport) Handle(method Method, scope Scope, handler Handler) {
+	t.handlers[method].Store(&registration{scope, handler})
+}
+
+// SetFailureObserver registers a function that is called when a connection to a node breaks or
+// cannot be established. It must not block.
+func (t *Transport) SetFailureObserver(observe func(ids.NodeID)) { t.onFailure.Store(&observe) }
+
+// SetIsolated stops or resumes all requests to and from processes outside this site.
+func (t *Transport) SetIsolated(isIsolated bool) { t.isIsolated.Store(isIsolated) }
+
+func (t *Transport) isBlocked(node ids.NodeID) bool {
+	return t.isIsolated.Load() && node.GetSite() != t.options.Self.GetSite()
+}
+
+// Send queues a one-way message whose payload is the concatenation of parts. Delivery is not guaranteed.
+func (t *Transport) Send(to ids.NodeID, channel Channel, method Method, parts ...[]byte) error {
+	_, err := t.startRequest(to, channel, method, 0, nil, parts)
+	return err
+}
+
+// StartCall queues a call. done is called exactly once, possibly before StartCall returns, and must not block.
+func (t *Transport) StartCall(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts ...[]byte) {
+	if _, err := t.startRequest(to, channel, method, timeout, done, parts); err != nil {
+		done(nil, err)
+	}
+}
+
+// Call sends a call and waits for its reply or for the end of ctx.
+func (t *Transport) Call(ctx context.Context, to ids.NodeID, channel Channel, method Method, parts ...[]byte) ([]byte, error) {
+	type outcome struct {
+		payload []byte
+		err     error
+	}
+	outcomes := make(chan outcome, 1)
+	call, err := t.startRequest(to, channel, method, 0, func(payload []byte, err error) { outcomes <- outcome{payload, err} }, parts)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case result := <-outcomes:
+		return result.payload, result.err
+	case <-ctx.Done():
+		call.finish(nil, ctx.Err())
+		return nil, ctx.Err()
+	}
+}
+
+// startRequest returns a nil call if done is nil. If it returns an error, done is never called.
+func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts [][]byte) (*pendingCall, error) {
+	if length := getTotalLength(parts); length > MaxPayloadSize {
+		return nil, fmt.Errorf("%w: payload length %d exceeds %d", ErrNotSent, length, MaxPayloadSize)
+	}
+	var call *pendingCall
+	if done != nil {
+		call = &pendingCall{done: done}
+	}
+	if to == t.options.Self {
+		handler, err := t.findHandler(to, method)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+		}
+		call.startTimer(timeout)
+		handler(&Request{From: to, Payload: bytes.Join(parts, nil), localCall: call})
+		return call, nil
+	}
+	outbound, err := t.getConnection(route{to, channel})
+	if err == nil {
+		err = outbound.enqueueRequest(method, call, timeout, parts)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w to node %s: %w", ErrNotSent, to, err)
+	}
+	return call, nil
+}
+
+func (t *Transport) findHandler(from ids.NodeID, method Method) (Handler, error) {
+	found := t.handlers[method].Load()
+	switch {
+	case found == nil:
+		return nil, fmt.Errorf("node %s has no handler for method %#x", t.options.Self, method)
+	case from == ids.Witness || found.scope == ScopeSite && from.GetSite() != t.options.Self.GetSite():
+		return nil, fmt.Errorf("node %s may not invoke method %#x on node %s", from, method, t.options.Self)
+	}
+	return found.handler, nil
+}
+
+// getConnection returns the connection of a route, which may still be dialing. A failed connection
+// stays in the table for redialDelay, during which requests fail at once.
+func (t *Transport) getConnection(key route) (*connection, error) {
+	if t.isBlocked(key.node) {
+		return nil, fmt.Errorf("site %s is isolated", t.options.Self.GetSite())
+	}
+	t.mutex.RLock()
+	found := t.outbound[key]
+	t.mutex.RUnlock()
+	if found != nil {
+		return found, nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return nil, net.ErrClosed
+	}
+	if t.outbound[key] == nil {
+		t.outbound[key] = newConnection(key.node)
+		go t.runOutbound(key, t.outbound[key])
+	}
+	return t.outbound[key], nil
+}
+
+// Close closes the listener and all connections, and fails all pending calls.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.isClosed = true
+	connections := make([]*connection, 0, len(t.outbound)+len(t.inbound))
+	for _, outbound := range t.outbound {
+		connections = append(connections, outbound)
+	}
+	for inbound := range t.inbound {
+		connections = append(connections, inbound)
+	}
+	t.mutex.Unlock()
+	for _, open := range connections {
+		open.fail(net.ErrClosed)
+	}
+	return t.options.Listener.Close()
+}
+
+// Request is a received message or call. The handler owns Payload, and may reply later from any goroutine.
+type Request struct {
+	From    ids.NodeID
+	Payload []byte
+
+	connection *connection
+	callID     uint32
+	localCall  *pendingCall
+}
+
+// Reply answers a call with the concatenation of parts. It does nothing for a one-way message.
+func (r *Request) Reply(parts ...[]byte) {
+	switch {
+	case r.localCall != nil:
+		r.localCall.finish(bytes.Join(parts, nil), nil)
+	case r.callID != 0:
+		r.connection.enqueueReply(frameReply, r.callID, parts)
+	}
+}
+
+// Fail answers a call with a RemoteError.
+func (r *Request) Fail(err error) {
+	switch {
+	case r.localCall != nil:
+		r.localCall.finish(nil, &RemoteError{err.Error()})
+	case r.callID != 0:
+		r.connection.enqueueReply(frameFailure, r.callID, [][]byte{[]byte(err.Error())})
+	}
+}

@@ -1,0 +1,101 @@
+// Package transporttest connects transports on the loopback interface for tests.
+package transporttest
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pki"
+	"serafin.example/store/internal/transport"
+)
+
+// Network is a certificate authority and a table of addresses.
+type Network struct {
+	tb        testing.TB
+	authority tls.Certificate
+
+	mutex     sync.Mutex
+	addresses map[ids.NodeID]string
+	isStalled map[ids.NodeID]bool
+}
+
+// NewNetwork returns a Network with no nodes.
+func NewNetwork(tb testing.TB) *Network {
+	authority, err := pki.NewAuthority()
+	require.NoError(tb, err)
+	return &Network{tb: tb, authority: authority, addresses: map[ids.NodeID]string{}, isStalled: map[ids.NodeID]bool{}}
+}
+
+// StartTransport starts node on a new port. A second call for one node simulates a restart.
+func (n *Network) StartTransport(node ids.NodeID) *transport.Transport {
+	certificate, err := pki.IssueCertificate(n.authority, node.GetCertificateName())
+	require.NoError(n.tb, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.tb, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(n.authority.Leaf)
+	n.mutex.Lock()
+	n.addresses[node] = listener.Addr().String()
+	n.mutex.Unlock()
+	started := transport.New(transport.Options{
+		Self: node, Listener: &gatedListener{listener, n, node}, Certificate: certificate, Roots: roots, GetAddress: n.GetAddress,
+	})
+	n.tb.Cleanup(func() { _ = started.Close() })
+	return started
+}
+
+// GetAddress returns the address on which node listens.
+func (n *Network) GetAddress(node ids.NodeID) string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.addresses[node]
+}
+
+// SetStalled stops or resumes the delivery of bytes on the connections that node accepts. Callers see
+// silence, as from a paused process. The connections that node dials are not affected.
+func (n *Network) SetStalled(node ids.NodeID, isStalled bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStalled[node] = isStalled
+}
+
+func (n *Network) waitUntilResumed(node ids.NodeID) {
+	for {
+		n.mutex.Lock()
+		isStalled := n.isStalled[node]
+		n.mutex.Unlock()
+		if !isStalled || n.tb.Context().Err() != nil {
+			return
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+type gatedListener struct {
+	net.Listener
+	network *Network
+	node    ids.NodeID
+}
+
+func (l *gatedListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	return &gatedConnection{accepted, l}, err
+}
+
+type gatedConnection struct {
+	net.Conn
+	listener *gatedListener
+}
+
+func (c *gatedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.listener.network.waitUntilResumed(c.listener.node)
+	return count, err
+}
