@@ -1,0 +1,39 @@
+// Command serafin runs and operates a two-site replicated store for legal records.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal starts a graceful shutdown. A second one has its default effect.
+	context.AfterFunc(ctx, stopSignals)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "serafin:", err)
+		os.Exit(1)
+	}
+}
+
+// newRootCommand returns the command tree. Cobra adds the help and completion commands.
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "serafin",
+		Short:         "A store for signed documents that is replicated across two sites",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	})
+	root.AddCommand(
+	// Subcommands, one per line.
+	)
+	return root
+}

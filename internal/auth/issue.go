@@ -1,0 +1,83 @@
+// Package auth issues and verifies bearer tokens, which are JSON Web Tokens signed with Ed25519.
+package auth
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+)
+
+const (
+	audience            = "serafin"
+	roleTenant          = "tenant"
+	roleOperator        = "operator"
+	maxTenantNameLength = 255
+)
+
+// Claims describes a token to issue. Exactly one of TenantName and IsOperator is set.
+type Claims struct {
+	TenantName string
+	IsOperator bool
+	ExpiresAt  time.Time
+}
+
+// payload is the JWT claims set. The subject is the tenant's name.
+type payload struct {
+	jwt.Claims
+	Role string `json:"role"`
+}
+
+func (c Claims) validate() error {
+	switch {
+	case c.IsOperator && c.TenantName != "":
+		return fmt.Errorf("an operator token cannot name tenant %q", c.TenantName)
+	case !c.IsOperator && c.TenantName == "":
+		return errors.New("tenant name is empty")
+	case len(c.TenantName) > maxTenantNameLength || !utf8.ValidString(c.TenantName):
+		return fmt.Errorf("tenant name %.40q is not UTF-8 of at most %d bytes", c.TenantName, maxTenantNameLength)
+	case c.ExpiresAt.IsZero():
+		return errors.New("token has no expiry time")
+	}
+	return nil
+}
+
+// NewSigningKey returns a private Ed25519 key whose id is its RFC 7638 thumbprint.
+func NewSigningKey() (jose.JSONWebKey, error) {
+	_, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return jose.JSONWebKey{}, fmt.Errorf("generate signing key: %w", err)
+	}
+	key := jose.JSONWebKey{Key: private, Algorithm: string(jose.EdDSA), Use: "sig"}
+	thumbprint, err := key.Thumbprint(crypto.SHA256)
+	if err != nil {
+		return jose.JSONWebKey{}, fmt.Errorf("compute key thumbprint: %w", err)
+	}
+	key.KeyID = base64.RawURLEncoding.EncodeToString(thumbprint)
+	return key, nil
+}
+
+// IssueToken signs claims with the private key.
+func IssueToken(key jose.JSONWebKey, claims Claims) (string, error) {
+	if err := claims.validate(); err != nil {
+		return "", err
+	}
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, new(jose.SignerOptions).WithType("JWT"))
+	if err != nil {
+		return "", fmt.Errorf("create signer for key %q: %w", key.KeyID, err)
+	}
+	content := payload{
+		Claims: jwt.Claims{Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
+		Role:   roleTenant,
+	}
+	if claims.IsOperator {
+		content.Role = roleOperator
+	}
+	return jwt.Signed(signer).Claims(content).Serialize()
+}

@@ -1,0 +1,201 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
+)
+
+// Settings is the part of the configuration that differs between processes.
+type Settings struct {
+	Self ids.NodeID `json:"name"`
+	// APIListenAddress is empty on the witness.
+	APIListenAddress  string `json:"api_listen_address,omitempty"`
+	PeerListenAddress string `json:"peer_listen_address"`
+	// IsBehindTLSProxy disables TLS on the API port, because a reverse proxy terminates it.
+	IsBehindTLSProxy bool `json:"behind_tls_proxy,omitempty"`
+	// GatewayAddress, if set, is dialed instead of every process outside this site. The gateway routes
+	// each connection by the server name in its TLS ClientHello, and does not terminate TLS.
+	GatewayAddress string `json:"gateway_address,omitempty"`
+}
+
+// NeedsAPITLS reports whether the process serves TLS on its API port.
+func (s Settings) NeedsAPITLS() bool {
+	host, _, _ := net.SplitHostPort(s.APIListenAddress)
+	return s.Self != ids.Witness && !s.IsBehindTLSProxy && !IsLoopbackHost(host)
+}
+
+// IsLoopbackHost reports whether host is "localhost" or a loopback IP address.
+func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// Process is the complete configuration of one process.
+type Process struct {
+	Cluster
+	Settings
+	// Certificate and Roots authenticate connections between processes.
+	Certificate tls.Certificate
+	Roots       *x509.CertPool
+	// APITLS is nil on loopback or behind a TLS proxy.
+	APITLS *tls.Config
+	// TokenKeys are the public keys that verify bearer tokens. The witness has no token or seal keys.
+	TokenKeys jose.JSONWebKeySet
+	// SealKeys are the public keys of all seals, past and present.
+	SealKeys jose.JSONWebKeySet
+	// SealKey is the private key for new seals.
+	SealKey jose.JSONWebKey
+}
+
+// LoadProcess reads and validates the configuration directory of one process.
+func LoadProcess(directory string) (*Process, error) {
+	cluster, err := ReadCluster(directory)
+	if err != nil {
+		return nil, fmt.Errorf("load configuration: %w", err)
+	}
+	process := &Process{Cluster: *cluster}
+	loaders := []func(string) error{process.loadSettings, process.loadPeerCertificate, process.loadAPICertificate, process.loadKeys}
+	for _, load := range loaders {
+		if err := load(directory); err != nil {
+			return nil, fmt.Errorf("load configuration from %s: %w", directory, err)
+		}
+	}
+	return process, nil
+}
+
+func (p *Process) loadSettings(directory string) error {
+	if err := ReadJSON(filepath.Join(directory, SettingsFileName), &p.Settings); err != nil {
+		return err
+	}
+	addresses := map[string]string{"peer_listen_address": p.PeerListenAddress}
+	if p.Self != ids.Witness {
+		if !slices.Contains(p.GetNodeIDs(p.Self.GetSite()), p.Self) {
+			return fmt.Errorf("node %s of %s is not listed in %s", p.Self, SettingsFileName, TopologyFileName)
+		}
+		addresses["api_listen_address"] = p.APIListenAddress
+	}
+	if p.GatewayAddress != "" {
+		addresses["gateway_address"] = p.GatewayAddress
+	}
+	for field, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("%s %q in %s: %w", field, address, SettingsFileName, err)
+		}
+	}
+	return nil
+}
+
+func (p *Process) loadPeerCertificate(directory string) error {
+	authorities, err := os.ReadFile(filepath.Join(directory, AuthorityFileName))
+	if err != nil {
+		return err
+	}
+	p.Roots = x509.NewCertPool()
+	if !p.Roots.AppendCertsFromPEM(authorities) {
+		return fmt.Errorf("%s contains no PEM certificate", AuthorityFileName)
+	}
+	if p.Certificate, err = loadKeyPair(directory, CertificateFileName, KeyFileName); err != nil {
+		return err
+	}
+	if _, err := p.Certificate.Leaf.Verify(x509.VerifyOptions{DNSName: p.Self.GetCertificateName(), Roots: p.Roots}); err != nil {
+		return fmt.Errorf("%s is not valid for %s: %w", CertificateFileName, p.Self, err)
+	}
+	return nil
+}
+
+func (p *Process) loadAPICertificate(directory string) error {
+	if !p.NeedsAPITLS() {
+		return nil
+	}
+	certificate, err := loadKeyPair(directory, APICertificateFileName, APIKeyFileName)
+	if err != nil {
+		return fmt.Errorf("api_listen_address %q needs TLS unless behind_tls_proxy is true: %w", p.APIListenAddress, err)
+	}
+	p.APITLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	return nil
+}
+
+func loadKeyPair(directory, certificateName, keyName string) (tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateName), filepath.Join(directory, keyName))
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("load %s and %s: %w", certificateName, keyName, err)
+	}
+	return certificate, nil
+}
+
+func (p *Process) loadKeys(directory string) error {
+	if p.Self == ids.Witness {
+		return nil
+	}
+	err := errors.Join(
+		readPublicKeys(filepath.Join(directory, TokenKeysFileName), &p.TokenKeys),
+		readPublicKeys(filepath.Join(directory, SealKeysFileName), &p.SealKeys),
+		ReadJSON(filepath.Join(directory, SealKeyFileName), &p.SealKey))
+	if err != nil {
+		return err
+	}
+	private, isPrivate := p.SealKey.Key.(ed25519.PrivateKey)
+	if !isPrivate {
+		return fmt.Errorf("%s is not a private Ed25519 key", SealKeyFileName)
+	}
+	published := p.SealKeys.Key(p.SealKey.KeyID)
+	if len(published) == 0 || !published[0].Key.(ed25519.PublicKey).Equal(private.Public()) {
+		return fmt.Errorf("%s lacks the public key of %s (kid %q)", SealKeysFileName, SealKeyFileName, p.SealKey.KeyID)
+	}
+	return nil
+}
+
+// readPublicKeys rejects private keys, because nodes publish key sets.
+func readPublicKeys(path string, keys *jose.JSONWebKeySet) error {
+	if err := ReadJSON(path, keys); err != nil {
+		return err
+	}
+	if len(keys.Keys) == 0 {
+		return fmt.Errorf("%s contains no key", path)
+	}
+	for _, key := range keys.Keys {
+		if _, isPublic := key.Key.(ed25519.PublicKey); !isPublic {
+			return fmt.Errorf("key %q in %s is not a public Ed25519 key", key.KeyID, path)
+		}
+	}
+	return nil
+}
+
+// GetDialAddresses returns the address at which this process dials each process.
+func (p *Process) GetDialAddresses() map[ids.NodeID]string {
+	addresses := map[ids.NodeID]string{ids.Witness: p.Witness.Address}
+	for _, node := range p.Nodes {
+		addresses[node.ID] = node.getAddressFrom(p.Self.GetSite())
+	}
+	for id := range addresses {
+		if p.GatewayAddress != "" && id.GetSite() != p.Self.GetSite() {
+			addresses[id] = p.GatewayAddress
+		}
+	}
+	return addresses
+}
+
+// StartTransport listens on PeerListenAddress and returns the process's transport.
+func (p *Process) StartTransport() (*transport.Transport, error) {
+	listener, err := net.Listen("tcp", p.PeerListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("open the peer port of %s: %w", p.Self, err)
+	}
+	addresses := p.GetDialAddresses()
+	return transport.New(transport.Options{
+		Self:        p.Self,
+		Listener:    listener,
+		Certificate: p.Certificate,
+		Roots:       p.Roots,
+		GetAddress:  func(id ids.NodeID) string { return addresses[id] },
+	}), nil
+}
