@@ -381,8 +381,8 @@ type Request struct {
 	Metadata []*MetadataEntry `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty"`
 	Title    string           `protobuf:"bytes,5,opt,name=title,proto3" json:"title,omitempty"`
 	Parties  []*Party         `protobuf:"bytes,6,rep,name=parties,proto3" json:"parties,omitempty"`
-	// 0 if the client sets no condition.
-	ExpectedVersion uint32 `protobuf:"varint,7,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// Absent if the client sets no condition. 0 is a condition that no envelope meets.
+	ExpectedVersion *uint64 `protobuf:"varint,7,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// Empty if the client sent none.
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// 16 bytes that identify the request across retries: a digest of idempotency_key, or random without one.
@@ -465,9 +465,9 @@ func (x *Request) GetParties() []*Party {
 	return nil
 }
 
-func (x *Request) GetExpectedVersion() uint32 {
-	if x != nil {
-		return x.ExpectedVersion
+func (x *Request) GetExpectedVersion() uint64 {
+	if x != nil && x.ExpectedVersion != nil {
+		return *x.ExpectedVersion
 	}
 	return 0
 }
@@ -614,20 +614,21 @@ const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\x05order\x18\x05 \x01(\rR\x05order\"7\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xa9\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc3\x03\n" +
 	"\aRequest\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.serafin.envelope.v1.StepTypeR\x04type\x12\x19\n" +
 	"\bparty_id\x18\x02 \x01(\tR\apartyId\x12/\n" +
 	"\x05files\x18\x03 \x03(\v2\x19.serafin.envelope.v1.FileR\x05files\x12>\n" +
 	"\bmetadata\x18\x04 \x03(\v2\".serafin.envelope.v1.MetadataEntryR\bmetadata\x12\x14\n" +
 	"\x05title\x18\x05 \x01(\tR\x05title\x124\n" +
-	"\aparties\x18\x06 \x03(\v2\x1a.serafin.envelope.v1.PartyR\aparties\x12)\n" +
-	"\x10expected_version\x18\a \x01(\rR\x0fexpectedVersion\x12'\n" +
+	"\aparties\x18\x06 \x03(\v2\x1a.serafin.envelope.v1.PartyR\aparties\x12.\n" +
+	"\x10expected_version\x18\a \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\t \x01(\fR\trequestId\x12 \n" +
 	"\vfingerprint\x18\n" +
-	" \x01(\fR\vfingerprint\"\x96\x02\n" +
+	" \x01(\fR\vfingerprintB\x13\n" +
+	"\x11_expected_version\"\x96\x02\n" +
 	"\x04Step\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12&\n" +
@@ -699,6 +700,7 @@ func file_internal_envelope_envelope_proto_init() {
 	if File_internal_envelope_envelope_proto != nil {
 		return
 	}
+	file_internal_envelope_envelope_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

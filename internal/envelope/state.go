@@ -1,0 +1,169 @@
+// Package envelope holds the rules of an envelope: validation, routing, the hash chain and the
+// seal. It does no I/O and reads no clock, so every replica computes the same steps.
+package envelope
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+)
+
+// State is the fold of an envelope's steps: what is needed to check and build the next one. The zero
+// value means that the envelope does not exist. A copy made by assignment is independent.
+type State struct {
+	routing       routing
+	lastHash      ids.Hash
+	lastTimeMicro int64
+	version       uint32
+	status        Status
+	fileCount     int
+}
+
+// GetVersion returns the version of the last step, or 0 if there is none.
+func (s *State) GetVersion() uint32 { return s.version }
+
+// GetStatus returns the status after the last step.
+func (s *State) GetStatus() Status { return s.status }
+
+// IsTerminal reports whether the envelope accepts no further step.
+func (s *State) IsTerminal() bool { return s.status != Status_STATUS_SENT }
+
+// CheckRequest returns nil if request, which has passed Validate, can be the next step.
+func (s *State) CheckRequest(request *Request) *problem.Error {
+	isCreate := request.Type == StepType_STEP_TYPE_CREATE
+	switch {
+	case isCreate && s.version == 0:
+		return nil
+	case isCreate:
+		return problem.Permanentf(problem.InvalidTransition, "the envelope already exists")
+	case s.version == 0:
+		return problem.Errorf(problem.NotFound, "the envelope does not exist")
+	}
+
+	partyIndex := s.routing.findParty(request.PartyId)
+	// A terminal envelope answers every action with a conflict, even one with an unknown party.
+	if partyIndex < 0 && request.Type != StepType_STEP_TYPE_VOID && !s.IsTerminal() {
+		return problem.Permanentf(problem.InvalidRequest, "party_id %.80q is not a party of the envelope", request.PartyId)
+	}
+	if expected := request.ExpectedVersion; expected != nil && *expected != uint64(s.version) {
+		err := problem.Errorf(problem.VersionConflict, "expected_version is %d, but the envelope has version %d", *expected, s.version)
+		err.IsPermanent = *expected < uint64(s.version) || s.IsTerminal()
+		return err
+	}
+	if s.IsTerminal() {
+		return problem.Permanentf(problem.InvalidTransition, "the envelope has the terminal status %q", s.status.GetName())
+	}
+	if request.Type.requiresTurn() {
+		if err := s.checkTurn(request.Type, partyIndex); err != nil {
+			return err
+		}
+	}
+	return s.checkLimits(request)
+}
+
+func (s *State) checkTurn(stepType StepType, partyIndex int) *problem.Error {
+	party := s.routing.parties[partyIndex]
+	if !party.role.permitsAction(stepType) {
+		return problem.Permanentf(problem.InvalidTransition,
+			"party_id %q has role %q and cannot %s", party.id, party.role.GetName(), stepType.GetName())
+	}
+	switch status := s.routing.getPartyStatus(partyIndex, s.status); status {
+	case partyPending:
+		return nil
+	case partyWaiting:
+		return problem.Errorf(problem.InvalidTransition, "party_id %q has order %d and cannot %s until order %d has finished",
+			party.id, party.order, stepType.GetName(), s.routing.currentOrder)
+	default:
+		return problem.Permanentf(problem.InvalidTransition, "party_id %q has already %s", party.id, status)
+	}
+}
+
+func (s *State) checkLimits(request *Request) *problem.Error {
+	maxVersion := uint32(MaxStepCount)
+	if request.Type == StepType_STEP_TYPE_VIEW {
+		maxVersion = MaxViewVersion
+	}
+	if s.version >= maxVersion {
+		return problem.Permanentf(problem.TooLarge,
+			"the envelope has %d steps; the limit for type %q is %d", s.version, request.Type.GetName(), maxVersion)
+	}
+	if s.fileCount+len(request.Files) > MaxFileCount {
+		return problem.Permanentf(problem.TooLarge,
+			"files has %d entries and the envelope has %d files; the limit is %d", len(request.Files), s.fileCount, MaxFileCount)
+	}
+	return nil
+}
+
+// BuildStep returns the next step for a request that CheckRequest has accepted. The step references
+// request, which must not change afterwards. The result depends only on s and the arguments, and s is
+// not modified. The step's time is never below that of the previous step.
+func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, timeUnixMicro int64, sealer *Sealer) *Step {
+	// One allocation holds the step and the arrays of both hashes.
+	storage := &struct {
+		step               Step
+		previousHash, hash ids.Hash
+	}{previousHash: s.lastHash}
+	if s.version == 0 {
+		storage.previousHash = sha256.Sum256([]byte(id.String()))
+	}
+	step := &storage.step
+	step.Request = request
+	step.Version = s.version + 1
+	step.TimeUnixMicro = max(timeUnixMicro, s.lastTimeMicro)
+	step.Site = uint32(site)
+	step.Status = s.getStatusAfter(request.Type)
+	step.PreviousHash = storage.previousHash[:]
+	storage.hash = computeStepHash(step)
+	step.Hash = storage.hash[:]
+	if step.Status == Status_STATUS_COMPLETED {
+		step.Seal = sealer.signStep(id, step)
+	}
+	return step
+}
+
+func (s *State) getStatusAfter(stepType StepType) Status {
+	switch {
+	case stepType == StepType_STEP_TYPE_VOID:
+		return Status_STATUS_VOIDED
+	case stepType == StepType_STEP_TYPE_DECLINE:
+		return Status_STATUS_DECLINED
+	case stepType.requiresTurn() && s.routing.unfinishedCount == 1:
+		return Status_STATUS_COMPLETED
+	default:
+		return Status_STATUS_SENT
+	}
+}
+
+// ApplyStep advances s by one step. If the step does not follow the last one, it returns an error
+// and leaves s unchanged. It retains no reference to step.
+func (s *State) ApplyStep(step *Step) error {
+	request := step.GetRequest()
+	switch {
+	case step.Version != s.version+1:
+		return fmt.Errorf("step has version %d, expected %d", step.Version, s.version+1)
+	case s.IsTerminal():
+		return fmt.Errorf("step %d follows the terminal status %q", step.Version, s.status.GetName())
+	case s.version > 0 && !bytes.Equal(step.PreviousHash, s.lastHash[:]):
+		return fmt.Errorf("step %d has previous_hash %x, expected %s", step.Version, step.PreviousHash, s.lastHash)
+	case len(step.Hash) != len(s.lastHash):
+		return fmt.Errorf("step %d has a hash of %d bytes, expected %d", step.Version, len(step.Hash), len(s.lastHash))
+	case request == nil || (request.Type == StepType_STEP_TYPE_CREATE) != (s.version == 0):
+		return fmt.Errorf("step %d cannot have type %s", step.Version, request.GetType())
+	case len(request.Parties) > MaxPartyCount:
+		return fmt.Errorf("step %d has %d parties; the limit is %d", step.Version, len(request.Parties), MaxPartyCount)
+	}
+	if s.version == 0 {
+		s.routing = newRouting(request.Parties)
+	} else if !s.routing.applyAction(request) {
+		return fmt.Errorf("step %d has a party_id that is not a party of the envelope", step.Version)
+	}
+	s.lastHash = ids.Hash(step.Hash)
+	s.lastTimeMicro = step.TimeUnixMicro
+	s.version = step.Version
+	s.status = step.Status
+	s.fileCount += len(request.Files)
+	return nil
+}
