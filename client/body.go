@@ -1,0 +1,140 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"mime/multipart"
+	"sync"
+)
+
+// maxBufferedBodySize is the largest body that is assembled in memory. net/http sends the headers of
+// a streamed body in a separate packet, which costs more than copying a small body.
+const maxBufferedBodySize = 64 << 10
+
+// segment is a part of a request body: literal bytes, then the content of file if it has any.
+type segment struct {
+	prefix []byte
+	file   File
+}
+
+func newSegmentedBody(contentType string, segments []segment) (requestBody, error) {
+	var size int64
+	for _, segment := range segments {
+		if segment.file.Size < 0 {
+			return requestBody{}, fmt.Errorf("file %q: Size %d is negative", segment.file.Name, segment.file.Size)
+		}
+		size += int64(len(segment.prefix)) + segment.file.Size
+	}
+	openStream := func() io.Reader {
+		readers := make([]io.Reader, 0, 2*len(segments))
+		for _, segment := range segments {
+			readers = append(readers, bytes.NewReader(segment.prefix), segment.file.openContent())
+		}
+		return io.MultiReader(readers...)
+	}
+	if size > maxBufferedBodySize {
+		return requestBody{contentType: contentType, openStream: openStream, streamSize: size}, nil
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(openStream(), data); err != nil {
+		return requestBody{}, fmt.Errorf("read file content: %w", err)
+	}
+	return requestBody{contentType: contentType, data: data}, nil
+}
+
+// newWriteBody encodes a create or an action: JSON, or multipart if any file has content.
+func newWriteBody(request any, files []File) (requestBody, error) {
+	body, err := newJSONBody(request)
+	inlineFiles := selectInlineFiles(files)
+	if err != nil || len(inlineFiles) == 0 {
+		return body, err
+	}
+	// The multipart writer produces only the framing; file contents are spliced in between.
+	var framing bytes.Buffer
+	writer := multipart.NewWriter(&framing)
+	if err := writer.WriteField("request", string(body.data)); err != nil {
+		return requestBody{}, err
+	}
+	segments := make([]segment, 0, len(inlineFiles)+1)
+	for _, file := range inlineFiles {
+		if _, err := writer.CreateFormField(file.SHA256.String()); err != nil {
+			return requestBody{}, err
+		}
+		segments = append(segments, segment{prefix: bytes.Clone(framing.Bytes()), file: file})
+		framing.Reset()
+	}
+	if err := writer.Close(); err != nil {
+		return requestBody{}, err
+	}
+	return newSegmentedBody(writer.FormDataContentType(), append(segments, segment{prefix: framing.Bytes()}))
+}
+
+// selectInlineFiles returns the files that have content, one per hash.
+func selectInlineFiles(files []File) []File {
+	var inlineFiles []File
+	isSelected := map[Hash]bool{}
+	for _, file := range files {
+		if file.Content != nil && !isSelected[file.SHA256] {
+			isSelected[file.SHA256] = true
+			inlineFiles = append(inlineFiles, file)
+		}
+	}
+	return inlineFiles
+}
+
+// singleUseStream hashes a stream that cannot be rewound. A transport may still read the body of a
+// failed attempt, so each attempt gets a reader that a retry invalidates.
+type singleUseStream struct {
+	content io.Reader
+
+	mutex        sync.Mutex
+	hasher       hash.Hash
+	size         int64
+	isRead       bool
+	attemptIndex int
+}
+
+type streamAttempt struct {
+	stream *singleUseStream
+	index  int
+}
+
+func (s *singleUseStream) open() io.Reader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return streamAttempt{stream: s, index: s.attemptIndex}
+}
+
+// detachIfUnread invalidates the current reader and reports whether content is still unread.
+func (s *singleUseStream) detachIfUnread() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.attemptIndex++
+	return !s.isRead
+}
+
+func (s *singleUseStream) getDigest() (Hash, int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Hash(s.hasher.Sum(nil)), s.size
+}
+
+func (a streamAttempt) Read(buffer []byte) (int, error) {
+	s := a.stream
+	s.mutex.Lock()
+	isCurrent := a.index == s.attemptIndex
+	s.isRead = s.isRead || isCurrent
+	s.mutex.Unlock()
+	if !isCurrent {
+		return 0, errors.New("the upload attempt was abandoned")
+	}
+	byteCount, err := s.content.Read(buffer)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasher.Write(buffer[:byteCount])
+	s.size += int64(byteCount)
+	return byteCount, err
+}

@@ -1,0 +1,154 @@
+// Package client is the Go client of the Serafin HTTP API.
+//
+// A Client adds an idempotency key to every write, retries with backoff, fails over between nodes
+// and sites, verifies file hashes, and never returns an older version of an envelope than it has
+// recently seen. Record.Verify checks a record's hash chain and seal without a server.
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	defaultRetryTimeout = 30 * time.Second
+	// A silent node costs one stall interval and one probe timeout: 1 s, about as long as a handoff.
+	defaultProbeTimeout     = 600 * time.Millisecond
+	defaultVersionCacheSize = 10_000
+	// connectionBufferSize lets a request with a small inline file leave in one system call.
+	connectionBufferSize = 16 << 10
+	maxIdleConnections   = 256
+)
+
+// Site is one site of a cluster.
+type Site struct {
+	// Name identifies the site in calls such as GetStatus, usually "a" or "b".
+	Name string
+	// URLs holds the base URL of each node, or of a load balancer.
+	URLs []string
+}
+
+// Options configures a Client. Only Sites is required.
+type Options struct {
+	// Sites is in order of preference.
+	Sites []Site
+	// Token is the bearer token of a tenant or an operator.
+	Token string
+	// Transport sends the requests. The default is like http.DefaultTransport with a larger pool.
+	Transport http.RoundTripper
+	// RetryTimeout limits how long after its first failure a call is retried. The default is 30 s.
+	RetryTimeout time.Duration
+	// DisableRetries makes every call return the result of its first attempt.
+	DisableRetries bool
+	// ProbeTimeout is how long a node may take to answer a readiness probe before its stalled
+	// requests are abandoned. The default is 600 ms; raise it above three network round trips.
+	ProbeTimeout time.Duration
+	// VersionCacheSize is the number of envelopes whose highest seen version is sent as min_version.
+	// The default is 10,000; a negative value disables the cache.
+	VersionCacheSize int
+}
+
+// Client calls the API. It is safe for concurrent use.
+type Client struct {
+	sites         []*sitePool
+	authorization string
+	transport     http.RoundTripper
+	retryTimeout  time.Duration // 0 if retries are disabled
+	versions      *versionCache
+}
+
+// New validates options and returns a Client. It opens no connection.
+func New(options Options) (*Client, error) {
+	if len(options.Sites) == 0 {
+		return nil, errors.New("client: Options.Sites is empty")
+	}
+	if options.RetryTimeout < 0 || options.ProbeTimeout < 0 {
+		return nil, fmt.Errorf("client: RetryTimeout %v and ProbeTimeout %v must not be negative", options.RetryTimeout, options.ProbeTimeout)
+	}
+	client := &Client{
+		transport: options.Transport,
+		versions:  newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
+	}
+	if client.transport == nil {
+		client.transport = newDefaultTransport()
+	}
+	if !options.DisableRetries {
+		client.retryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
+	}
+	for _, site := range options.Sites {
+		if _, err := client.findSite(site.Name); err == nil {
+			return nil, fmt.Errorf("client: site name %q appears twice", site.Name)
+		}
+		pool, err := newSitePool(site, client.transport, cmp.Or(options.ProbeTimeout, defaultProbeTimeout))
+		if err != nil {
+			return nil, err
+		}
+		client.sites = append(client.sites, pool)
+	}
+	return client.WithToken(options.Token), nil
+}
+
+func newDefaultTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     30 * time.Second,
+		TLSHandshakeTimeout: 10 * time.Second,
+		DisableCompression:  true,
+		WriteBufferSize:     connectionBufferSize,
+		ReadBufferSize:      connectionBufferSize,
+	}
+}
+
+// WithToken returns a Client that uses token. It shares connections, node health and the version
+// cache with c.
+func (c *Client) WithToken(token string) *Client {
+	derived := *c
+	derived.authorization = ""
+	if token = strings.TrimSpace(token); token != "" {
+		derived.authorization = "Bearer " + token
+	}
+	return &derived
+}
+
+// PreferSite returns a Client that tries the named site first. It shares state with c.
+func (c *Client) PreferSite(name string) (*Client, error) {
+	index, err := c.findSite(name)
+	if err != nil {
+		return nil, err
+	}
+	derived := *c
+	derived.sites = slices.Concat(c.sites[index:index+1], c.sites[:index], c.sites[index+1:])
+	return &derived, nil
+}
+
+// RestrictToSite returns a Client that calls only the named site. It shares state with c.
+func (c *Client) RestrictToSite(name string) (*Client, error) {
+	index, err := c.findSite(name)
+	if err != nil {
+		return nil, err
+	}
+	derived := *c
+	derived.sites = c.sites[index : index+1]
+	return &derived, nil
+}
+
+// CloseIdleConnections closes the transport's idle connections, if the transport supports that.
+func (c *Client) CloseIdleConnections() {
+	if closer, ok := c.transport.(interface{ CloseIdleConnections() }); ok {
+		closer.CloseIdleConnections()
+	}
+}
+
+func (c *Client) findSite(name string) (int, error) {
+	index := slices.IndexFunc(c.sites, func(site *sitePool) bool { return site.name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("client: no site is named %q", name)
+	}
+	return index, nil
+}

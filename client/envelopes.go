@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+const (
+	envelopesPath           = "/v1/envelopes"
+	maxIdempotencyKeyLength = 255
+)
+
+// CreateEnvelope creates an envelope. Documents with content are stored by the same request.
+// An error of the request itself is a *WriteError.
+func (c *Client) CreateEnvelope(ctx context.Context, request CreateRequest) (Receipt, error) {
+	return c.sendWrite(ctx, envelopesPath, request.IdempotencyKey, &request, request.Documents)
+}
+
+// ApplyAction appends an action to an envelope. Files with content are stored by the same request.
+// An error of the request itself is a *WriteError.
+func (c *Client) ApplyAction(ctx context.Context, envelopeID string, request ActionRequest) (Receipt, error) {
+	path, err := getEnvelopePath(envelopeID)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return c.sendWrite(ctx, path+"/actions", request.IdempotencyKey, &request, request.Files)
+}
+
+func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, request any, files []File) (Receipt, error) {
+	idempotencyKey, err := resolveIdempotencyKey(idempotencyKey)
+	if err != nil {
+		return Receipt{}, err
+	}
+	body, err := newWriteBody(request, files)
+	if err != nil {
+		return Receipt{}, err
+	}
+	receipt, err := sendForJSON[Receipt](ctx, c, &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body})
+	if err == nil {
+		err = c.acceptReceipt(receipt)
+	}
+	if err != nil {
+		return Receipt{}, &WriteError{IdempotencyKey: idempotencyKey, Err: err}
+	}
+	return receipt, nil
+}
+
+func (c *Client) acceptReceipt(receipt Receipt) error {
+	if receipt.EnvelopeID == "" || receipt.Version < 1 {
+		return newVerificationError("receipt has envelope_id %q and version %d", receipt.EnvelopeID, receipt.Version)
+	}
+	c.versions.raiseVersion(receipt.EnvelopeID, receipt.Version)
+	return nil
+}
+
+// GetEnvelope returns a record that is no older than any version this Client remembers. It does not
+// verify the hash chain or the seal; Record.Verify does.
+func (c *Client) GetEnvelope(ctx context.Context, envelopeID string) (*Record, error) {
+	return c.GetEnvelopeAtLeast(ctx, envelopeID, 0)
+}
+
+// GetEnvelopeAtLeast is GetEnvelope with a minimum version that was learned elsewhere.
+func (c *Client) GetEnvelopeAtLeast(ctx context.Context, envelopeID string, minVersion int) (*Record, error) {
+	path, err := getEnvelopePath(envelopeID)
+	if err != nil {
+		return nil, err
+	}
+	var record *Record
+	request := &call{method: http.MethodGet, path: path, handleResponse: func(response *http.Response) error {
+		data, err := readBody(response)
+		if err == nil {
+			record, err = parseOwnedRecord(data)
+		}
+		return err
+	}}
+	if minVersion = max(minVersion, c.versions.getVersion(envelopeID)); minVersion > 0 {
+		request.query = "min_version=" + strconv.Itoa(minVersion)
+	}
+	if err := c.send(ctx, request); err != nil {
+		return nil, err
+	}
+	if record.ID != envelopeID || record.Version < minVersion {
+		return nil, newVerificationError("record has id %q and version %d, expected %q and at least %d", record.ID, record.Version, envelopeID, minVersion)
+	}
+	c.versions.raiseVersion(envelopeID, record.Version)
+	return record, nil
+}
+
+// PurgeEnvelope deletes a terminal envelope and releases its files.
+func (c *Client) PurgeEnvelope(ctx context.Context, envelopeID string) error {
+	path, err := getEnvelopePath(envelopeID)
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, &call{method: http.MethodDelete, path: path})
+}
+
+func getEnvelopePath(envelopeID string) (string, error) {
+	if strings.Trim(envelopeID, ".") == "" || strings.Contains(envelopeID, "/") {
+		return "", fmt.Errorf("envelope id %q is not a path segment", envelopeID)
+	}
+	return envelopesPath + "/" + envelopeID, nil
+}
+
+// resolveIdempotencyKey returns key if it is a valid header value, or a random key if it is empty.
+func resolveIdempotencyKey(key string) (string, error) {
+	if key == "" {
+		return rand.Text(), nil
+	}
+	if len([]rune(key)) > maxIdempotencyKeyLength || !isHeaderValue(key) {
+		return "", fmt.Errorf("idempotency key %q must have at most %d characters, no control characters and no outer spaces", key, maxIdempotencyKeyLength)
+	}
+	return key, nil
+}
+
+func isHeaderValue(text string) bool {
+	return strings.Trim(text, " ") == text && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r == 0x7f })
+}

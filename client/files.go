@@ -1,0 +1,206 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	filesPath      = "/v1/files"
+	copyBufferSize = 64 << 10
+	// streamIdleTimeout allows for replicating a file of unknown size, at most 256 MiB.
+	streamIdleTimeout = 256 * time.Second
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+
+func copyWithPooledBuffer(destination io.Writer, source io.Reader) (int64, error) {
+	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
+	defer copyBuffers.Put(buffer)
+	return io.CopyBuffer(destination, source, buffer[:])
+}
+
+// NewFile returns a File with data as its content.
+func NewFile(name string, data []byte) File {
+	return File{Name: name, SHA256: sha256.Sum256(data), Content: bytes.NewReader(data), Size: int64(len(data))}
+}
+
+// NewFileFromReader hashes the first size bytes of content, such as an *os.File, and returns a File
+// that is streamed from it. content must not change while the File is in use.
+func NewFileFromReader(name string, content io.ReaderAt, size int64) (File, error) {
+	file := File{Name: name, Content: content, Size: size}
+	if size < 0 {
+		return File{}, fmt.Errorf("file %q: size %d is negative", name, size)
+	}
+	hasher := sha256.New()
+	if _, err := copyWithPooledBuffer(hasher, file.openContent()); err != nil {
+		return File{}, fmt.Errorf("hash file %q: %w", name, err)
+	}
+	hasher.Sum(file.SHA256[:0])
+	return file, nil
+}
+
+// GetReference returns the file without its content, for a request that follows an upload.
+func (f File) GetReference() File {
+	f.Content = nil
+	return f
+}
+
+func (f File) openContent() io.Reader { return &contentReader{content: f.Content, size: f.Size} }
+
+// contentReader reads exactly size bytes, and fails if content is shorter.
+type contentReader struct {
+	content      io.ReaderAt
+	offset, size int64
+}
+
+func (r *contentReader) Read(buffer []byte) (int, error) {
+	if r.offset >= r.size {
+		return 0, io.EOF
+	}
+	buffer = buffer[:min(int64(len(buffer)), r.size-r.offset)]
+	byteCount, err := r.content.ReadAt(buffer, r.offset)
+	r.offset += int64(byteCount)
+	if err == io.EOF && r.offset < r.size {
+		err = fmt.Errorf("content ends after %d of %d bytes", r.offset, r.size)
+	}
+	return byteCount, err
+}
+
+// UploadFile stores the content of file.
+func (c *Client) UploadFile(ctx context.Context, file File) (FileReceipt, error) {
+	if file.Content == nil {
+		return FileReceipt{}, fmt.Errorf("upload file %q: Content is nil", file.Name)
+	}
+	body, err := newSegmentedBody("application/octet-stream", []segment{{file: file}})
+	if err != nil {
+		return FileReceipt{}, err
+	}
+	receipt, err := sendForJSON[FileReceipt](ctx, c, &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body})
+	if err != nil {
+		return FileReceipt{}, err
+	}
+	return receipt, checkFileReceipt(receipt, file.SHA256, file.Size)
+}
+
+// UploadStream stores the bytes of content, whose size and hash are not known in advance. It is
+// retried only until the first read from content; prefer UploadFile where the content is seekable.
+func (c *Client) UploadStream(ctx context.Context, content io.Reader) (FileReceipt, error) {
+	stream := &singleUseStream{content: content, hasher: sha256.New()}
+	receipt, err := sendForJSON[FileReceipt](ctx, c, &call{
+		method: http.MethodPost, path: filesPath, extraIdleTimeout: streamIdleTimeout, canRetry: stream.detachIfUnread,
+		body: requestBody{contentType: "application/octet-stream", streamSize: -1, openStream: stream.open},
+	})
+	if err != nil {
+		return FileReceipt{}, err
+	}
+	sentHash, sentSize := stream.getDigest()
+	return receipt, checkFileReceipt(receipt, sentHash, sentSize)
+}
+
+func checkFileReceipt(receipt FileReceipt, sentHash Hash, sentSize int64) error {
+	if receipt.SHA256 != sentHash || receipt.Size != sentSize {
+		return newVerificationError("receipt has hash %s and size %d, expected %s and %d", receipt.SHA256, receipt.Size, sentHash, sentSize)
+	}
+	return nil
+}
+
+// GetFileSize returns the size of a stored file.
+func (c *Client) GetFileSize(ctx context.Context, fileHash Hash) (int64, error) {
+	var size int64
+	err := c.send(ctx, &call{method: http.MethodHead, path: getFilePath(fileHash), handleResponse: func(response *http.Response) error {
+		size = response.ContentLength
+		return nil
+	}})
+	// A response to HEAD has no body to carry the code.
+	if problem, ok := err.(*Problem); ok && problem.Status == http.StatusNotFound { //nolint:errorlint // send does not wrap permanent problems.
+		problem.Code = CodeNotFound
+	}
+	return size, err
+}
+
+// DownloadFile streams a file to destination and returns the number of bytes written. An
+// interrupted download resumes at its offset. The hash is verified at the end, so the caller must
+// discard what was written if there is an error.
+func (c *Client) DownloadFile(ctx context.Context, fileHash Hash, destination io.Writer) (int64, error) {
+	download := &download{destination: destination, hasher: sha256.New(), length: -1}
+	if err := c.runDownload(ctx, fileHash, download); err != nil {
+		return download.byteCount, err
+	}
+	if actual := Hash(download.hasher.Sum(nil)); actual != fileHash {
+		return download.byteCount, newVerificationError("download of file %s has hash %s", fileHash, actual)
+	}
+	return download.byteCount, nil
+}
+
+// DownloadRange streams length bytes from offset, or fewer if the file ends first, and returns
+// their number. A part of a file cannot be verified against its hash.
+func (c *Client) DownloadRange(ctx context.Context, fileHash Hash, offset, length int64, destination io.Writer) (int64, error) {
+	if offset < 0 || length <= 0 || offset+length < 0 {
+		return 0, fmt.Errorf("range with offset %d and length %d is invalid", offset, length)
+	}
+	download := &download{destination: destination, offset: offset, length: length}
+	err := c.runDownload(ctx, fileHash, download)
+	return download.byteCount, err
+}
+
+func (c *Client) runDownload(ctx context.Context, fileHash Hash, download *download) error {
+	request := &call{method: http.MethodGet, path: getFilePath(fileHash), getRange: download.getRange}
+	request.handleResponse = func(response *http.Response) error {
+		if download.getRange() != "" {
+			contentRange, position := response.Header.Get("Content-Range"), download.offset+download.byteCount
+			if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", position)) {
+				return newVerificationError("file %s: Content-Range %q does not start at offset %d", fileHash, contentRange, position)
+			}
+		}
+		byteCount, err := copyWithPooledBuffer(download, response.Body)
+		request.hasAdvanced = byteCount > 0
+		return err
+	}
+	return c.send(ctx, request)
+}
+
+// download is the position of a download across attempts.
+type download struct {
+	destination io.Writer
+	hasher      hash.Hash // nil for a range
+	offset      int64
+	length      int64 // -1 for the whole file
+	byteCount   int64
+}
+
+func (d *download) getRange() string {
+	switch {
+	case d.length >= 0:
+		return fmt.Sprintf("bytes=%d-%d", d.offset+d.byteCount, d.offset+d.length-1)
+	case d.byteCount > 0:
+		return fmt.Sprintf("bytes=%d-", d.byteCount)
+	default:
+		return ""
+	}
+}
+
+func (d *download) Write(data []byte) (int, error) {
+	if d.length >= 0 && d.byteCount+int64(len(data)) > d.length {
+		return 0, newVerificationError("response exceeds the requested length %d", d.length)
+	}
+	byteCount, err := d.destination.Write(data)
+	d.byteCount += int64(byteCount)
+	if d.hasher != nil {
+		d.hasher.Write(data[:byteCount])
+	}
+	if err != nil {
+		return byteCount, &callbackError{fmt.Errorf("write downloaded bytes: %w", err)}
+	}
+	return byteCount, nil
+}
+
+func getFilePath(fileHash Hash) string { return filesPath + "/" + fileHash.String() }

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// declareIdleTimeout allows for a scan of everything that the destroyed site still owed.
+const declareIdleTimeout = time.Hour
+
+// SiteState summarizes replication between the sites.
+type SiteState string
+
+// The states of a site.
+const (
+	StateInSync     SiteState = "in_sync"
+	StateAlone      SiteState = "alone"
+	StateCatchingUp SiteState = "catching_up"
+)
+
+// SiteMode is set by an operator.
+type SiteMode string
+
+const (
+	// ModeActive is normal operation.
+	ModeActive SiteMode = "active"
+	// ModeDraining moves homes to the other site and fails readiness checks. Requests are still served.
+	ModeDraining SiteMode = "draining"
+	// ModeFenced stops all traffic to the other site and the witness, and refuses requests.
+	ModeFenced SiteMode = "fenced"
+)
+
+// SiteStatus describes a site. The owed counts are what this site lacks.
+type SiteStatus struct {
+	Site              string    `json:"site"`
+	Node              string    `json:"node"`
+	State             SiteState `json:"state"`
+	Mode              SiteMode  `json:"mode"`
+	NodesUp           int       `json:"nodes_up"`
+	NodesTotal        int       `json:"nodes_total"`
+	WitnessReachable  bool      `json:"witness_reachable"`
+	RecordsOwed       int64     `json:"records_owed"`
+	FilesOwed         int64     `json:"files_owed"`
+	BytesOwed         int64     `json:"bytes_owed"`
+	FilesStored       int64     `json:"files_stored"`
+	UnderReplicated   int       `json:"under_replicated"`
+	GCRoundsCompleted int64     `json:"gc_rounds_completed"`
+	ShardsTotal       int       `json:"shards_total"`
+	ShardsUnavailable int       `json:"shards_unavailable"`
+	// ShardsHandedOff counts shards in which the other site is home of envelopes created here.
+	ShardsHandedOff int `json:"shards_handed_off"`
+	// ShardsTakenOver counts shards in which this site is home of envelopes created at the other site.
+	ShardsTakenOver int `json:"shards_taken_over"`
+}
+
+// LostStep is a single_site step that was removed when the other site was declared destroyed.
+type LostStep struct {
+	Tenant         string `json:"tenant"`
+	EnvelopeID     string `json:"envelope_id"`
+	Version        int    `json:"version"`
+	IdempotencyKey string `json:"idempotency_key"`
+}
+
+// GetStatus returns the status of the named site. It never fails over to another site.
+func (c *Client) GetStatus(ctx context.Context, site string) (SiteStatus, error) {
+	restricted, err := c.RestrictToSite(site)
+	if err != nil {
+		return SiteStatus{}, err
+	}
+	return sendForJSON[SiteStatus](ctx, restricted, &call{method: http.MethodGet, path: "/v1/status"})
+}
+
+// SetSiteMode sets the mode of the named site. It requires an operator's token.
+func (c *Client) SetSiteMode(ctx context.Context, site string, mode SiteMode) error {
+	restricted, err := c.RestrictToSite(site)
+	if err != nil {
+		return err
+	}
+	body, err := newJSONBody(map[string]SiteMode{"mode": mode})
+	if err != nil {
+		return err
+	}
+	return restricted.send(ctx, &call{method: http.MethodPut, path: "/v1/admin/site/mode", body: body})
+}
+
+// DeclarePeerDestroyed makes survivingSite give up on everything that only the other site held, and
+// returns the steps that are lost. It is irreversible and requires an operator's token.
+func (c *Client) DeclarePeerDestroyed(ctx context.Context, survivingSite string) ([]LostStep, error) {
+	restricted, err := c.RestrictToSite(survivingSite)
+	if err != nil {
+		return nil, err
+	}
+	type response struct {
+		LostSteps []LostStep `json:"lost_steps"`
+	}
+	result, err := sendForJSON[response](ctx, restricted, &call{
+		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", extraIdleTimeout: declareIdleTimeout,
+	})
+	return result.LostSteps, err
+}

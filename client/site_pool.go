@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// probeInterval is the minimum time between two probes of a site.
+const probeInterval = 250 * time.Millisecond
+
+// node is a base URL and its last known health.
+type node struct {
+	site    *sitePool
+	baseURL *url.URL
+	// isAvoided is set by a network error or a failed probe, and cleared by a successful probe.
+	isAvoided atomic.Bool
+	// isSilent is true if the last probe got no HTTP response.
+	isSilent atomic.Bool
+}
+
+// sitePool selects among the nodes of one site. It probes them only after a failure or a stall.
+type sitePool struct {
+	name         string
+	nodes        []*node
+	transport    http.RoundTripper
+	probeTimeout time.Duration
+
+	mutex        sync.Mutex
+	probeDone    chan struct{} // closed when the latest probe ends
+	isProbing    bool
+	probeEndTime time.Time
+}
+
+func newSitePool(site Site, transport http.RoundTripper, probeTimeout time.Duration) (*sitePool, error) {
+	if len(site.URLs) == 0 {
+		return nil, fmt.Errorf("client: site %q has no URLs", site.Name)
+	}
+	pool := &sitePool{name: site.Name, transport: transport, probeTimeout: probeTimeout}
+	for _, text := range site.URLs {
+		baseURL, err := url.Parse(strings.TrimRight(text, "/"))
+		if err != nil || (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" {
+			return nil, fmt.Errorf("client: URL %q of site %q is not an absolute http or https URL", text, site.Name)
+		}
+		pool.nodes = append(pool.nodes, &node{site: pool, baseURL: baseURL})
+	}
+	return pool, nil
+}
+
+// selectHealthyNode returns a random node that is neither avoided nor excluded, or nil.
+func (p *sitePool) selectHealthyNode(excluded *node) *node {
+	var selected *node
+	candidateCount, hasAvoidedNode := 0, false
+	for _, candidate := range p.nodes {
+		switch {
+		case candidate.isAvoided.Load():
+			hasAvoidedNode = true
+		case candidate != excluded:
+			if candidateCount++; rand.IntN(candidateCount) == 0 {
+				selected = candidate
+			}
+		}
+	}
+	if hasAvoidedNode {
+		p.startProbe()
+	}
+	return selected
+}
+
+// startProbe probes all nodes unless a probe is running or recent, and returns a channel that is
+// closed when the results are stored. Probing all nodes at once lets one timeout reveal a silent site.
+func (p *sitePool) startProbe() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isProbing && time.Since(p.probeEndTime) >= probeInterval {
+		p.isProbing, p.probeDone = true, make(chan struct{})
+		go p.probeNodes()
+	}
+	return p.probeDone
+}
+
+func (p *sitePool) probeNodes() {
+	ctx, cancel := context.WithTimeout(context.Background(), p.probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	for _, target := range p.nodes {
+		probes.Go(func() { target.probeReadiness(ctx) })
+	}
+	probes.Wait()
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isProbing, p.probeEndTime = false, time.Now()
+	close(p.probeDone)
+}
+
+func (n *node) probeReadiness(ctx context.Context) {
+	response, err := n.site.transport.RoundTrip(n.newRequest(ctx, http.MethodGet, "/readyz", ""))
+	n.isSilent.Store(err != nil)
+	n.isAvoided.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)
+	if err == nil {
+		_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.
+		_ = response.Body.Close()
+	}
+}
+
+func (n *node) newRequest(ctx context.Context, method, path, query string) *http.Request {
+	target := *n.baseURL
+	target.Path += path
+	target.RawQuery = query
+	request := http.Request{Method: method, URL: &target, Host: target.Host, Header: http.Header{}}
+	return request.WithContext(ctx)
+}
