@@ -33,7 +33,8 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
 	root.AddCommand(
-	// Subcommands, one per line.
+		// Subcommands, one per line.
+		newBenchCommand(),
 	)
 	return root
 }

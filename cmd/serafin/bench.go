@@ -1,0 +1,169 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/bench"
+)
+
+// benchOutput holds the flags that select where a report goes.
+type benchOutput struct {
+	isJSON, includesSeries bool
+	path                   string
+}
+
+type benchRunner func(context.Context, bench.Options) (*bench.Result, error)
+
+func newBenchCommand() *cobra.Command {
+	mix := bench.NewDefaultMixOptions()
+	command := &cobra.Command{
+		Use:   "bench --cluster FILE",
+		Short: "Generate load, check every answer and report latencies",
+		Long: "Runs an open-loop signing workload with Poisson arrivals. Latency counts from the intended start.\n" +
+			"The exit status is 1 if any answer was wrong.",
+		Example: "  serafin bench --cluster DIR/cluster.json --rate 3000 --duration 30s\n" +
+			"  serafin bench --cluster DIR/cluster.json --retries --audit --series",
+	}
+	configureBenchMode(command, 4<<10, 8192, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		mix.Audit = mix.Audit || len(mix.AuditSites) > 0
+		return bench.RunMix(ctx, options, mix)
+	})
+	flags := command.Flags()
+	flags.Float64Var(&mix.Rate, "rate", mix.Rate, "actions per second; reads and downloads are additional")
+	flags.DurationVar(&mix.Duration, "duration", mix.Duration, "length of the measurement")
+	flags.DurationVar(&mix.WarmUp, "warm-up", mix.WarmUp, "load before the measurement; needs four step intervals to reach the rate")
+	flags.DurationVar(&mix.StepInterval, "step-interval", mix.StepInterval, "time between the actions of an envelope")
+	flags.Float64Var(&mix.Skew, "skew", mix.Skew, "Zipf exponent for tenants, hot envelopes and shared documents (0: uniform)")
+	flags.Float64Var(&mix.HotShare, "hot-share", mix.HotShare, "fraction of actions that are views of hot envelopes")
+	flags.IntVar(&mix.HotEnvelopeCount, "hot-envelopes", mix.HotEnvelopeCount, "number of hot envelopes at a time")
+	flags.IntVar(&mix.HotStepCount, "hot-steps", mix.HotStepCount, "steps after which a hot envelope is replaced")
+	flags.Float64Var(&mix.SharedShare, "shared-share", mix.SharedShare, "fraction of envelopes that also reference a shared document")
+	flags.Float64Var(&mix.UploadShare, "upload-share", mix.UploadShare, "fraction of actions with a file that upload it in a separate request")
+	flags.Float64Var(&mix.ReadsPerAction, "reads-per-action", mix.ReadsPerAction, "mean number of reads and downloads after an action, 0 to 2")
+	flags.BoolVar(&mix.Audit, "audit", false, "afterwards, read every acknowledged envelope and its files at every site")
+	flags.StringSliceVar(&mix.AuditSites, "audit-sites", nil, "audit at these sites only (implies --audit)")
+	command.AddCommand(newBenchBulkCommand(), newBenchFillCommand(), newBenchBacklogCommand(), newBenchFilesCommand(), newBenchMergeCommand())
+	return command
+}
+
+func newBenchBulkCommand() *cobra.Command {
+	command := &cobra.Command{Use: "bulk --cluster FILE", Short: "Time one bulk send"}
+	rowCount := command.Flags().Int("rows", 50_000, "number of rows")
+	configureBenchMode(command, 4<<10, 1, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		return bench.RunBulk(ctx, options, *rowCount, *rowCount)
+	})
+	return command
+}
+
+func newBenchFillCommand() *cobra.Command {
+	command := &cobra.Command{Use: "fill --cluster FILE", Short: "Create many open envelopes by concurrent bulk sends"}
+	envelopeCount := command.Flags().Int("envelopes", 100_000, "number of envelopes")
+	rowCount := command.Flags().Int("rows", 10_000, "rows per bulk send")
+	configureBenchMode(command, 4<<10, 4, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		return bench.RunBulk(ctx, options, *envelopeCount, *rowCount)
+	})
+	return command
+}
+
+func newBenchBacklogCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "backlog --cluster FILE",
+		Short:   "Write a given number of new files and changes in a closed loop",
+		Example: "  serafin bench backlog --cluster DIR/cluster.json --sites a --retries --files 1000000 --changes 1600000",
+	}
+	fileCount := command.Flags().Int("files", 10_000, "number of new files; at least one per five changes")
+	changeCount := command.Flags().Int("changes", 16_000, "number of creates and actions")
+	configureBenchMode(command, 4<<10, 512, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		return bench.RunBacklog(ctx, options, *fileCount, *changeCount)
+	})
+	return command
+}
+
+func newBenchFilesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "files --cluster FILE", Short: "Measure upload, then download throughput in a closed loop"}
+	fileCount := command.Flags().Int("count", 2000, "number of files")
+	configureBenchMode(command, 400<<10, 256, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		return bench.RunFiles(ctx, options, *fileCount)
+	})
+	return command
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge FILE...", Short: "Merge the results of copies that shared a --start-at", Args: cobra.MinimumNArgs(1)}
+	output := addBenchOutputFlags(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		result, err := bench.MergeFiles(paths)
+		if err != nil {
+			return err
+		}
+		return output.writeResult(command, result)
+	}
+	return command
+}
+
+// configureBenchMode adds the flags that all modes share, and makes the command call run.
+func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultConcurrency int, run benchRunner) {
+	var options bench.Options
+	flags := command.Flags()
+	flags.StringVar(&options.ClusterPath, "cluster", "", "path of cluster.json")
+	flags.StringSliceVar(&options.Sites, "sites", nil, "sites that receive requests (default: all)")
+	flags.BoolVar(&options.Retries, "retries", false, "retry and fail over like an application, instead of counting each failed attempt")
+	flags.Int64Var(&options.FileSize, "file-size", defaultFileSize, "bytes per file")
+	flags.IntVar(&options.Concurrency, "concurrency", defaultConcurrency, "limit of requests in flight")
+	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which load begins, for several copies")
+	profilePath := flags.String("cpu-profile", "", "write a CPU profile of the generator to this file")
+	output := addBenchOutputFlags(command)
+	cobra.CheckErr(command.MarkFlagRequired("cluster"))
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *profilePath != "" {
+			profile, err := os.Create(*profilePath)
+			if err != nil {
+				return err
+			}
+			defer profile.Close()
+			if err := pprof.StartCPUProfile(profile); err != nil {
+				return err
+			}
+			defer pprof.StopCPUProfile()
+		}
+		result, err := run(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		return output.writeResult(command, result)
+	}
+}
+
+func addBenchOutputFlags(command *cobra.Command) *benchOutput {
+	output := &benchOutput{}
+	command.Flags().BoolVar(&output.isJSON, "json", false, "print JSON instead of text")
+	command.Flags().BoolVar(&output.includesSeries, "series", false, "include the per-second time series in the text")
+	command.Flags().StringVar(&output.path, "output", "", "also write JSON, with mergeable histograms, to this file")
+	return output
+}
+
+// writeResult prints the report, and returns an error if an answer was wrong.
+func (o *benchOutput) writeResult(command *cobra.Command, result *bench.Result) error {
+	var printError, fileError error
+	if o.isJSON {
+		printError = result.WriteJSON(command.OutOrStdout())
+	} else {
+		printError = result.WriteText(command.OutOrStdout(), o.includesSeries)
+	}
+	if o.path != "" {
+		var data bytes.Buffer
+		if err := errors.Join(result.WriteJSON(&data), os.WriteFile(o.path, data.Bytes(), 0o644)); err != nil {
+			fileError = fmt.Errorf("write --output: %w", err)
+		}
+	}
+	return errors.Join(printError, fileError, result.CheckVerdict())
+}
