@@ -1,0 +1,83 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var errDetached = errors.New("file was deleted, replaced or truncated")
+
+// diskFile is an open file that can tell whether its path still refers to it.
+type diskFile struct {
+	vfs.File
+	disk *disk
+	path string
+	// inode is 0 on an in-memory file system.
+	inode uint64
+}
+
+type fileStatus struct {
+	inode uint64
+	size  int64
+}
+
+func getFileStatus(info vfs.FileInfo) fileStatus {
+	status := fileStatus{size: info.Size()}
+	if system, isNative := info.Sys().(*syscall.Stat_t); isNative {
+		status.inode = system.Ino
+	}
+	return status
+}
+
+func (d *disk) statPath(path string) (fileStatus, error) {
+	info, err := d.fs.Stat(path)
+	if err != nil {
+		return fileStatus{}, err
+	}
+	return getFileStatus(info), nil
+}
+
+// wrapFile closes file if it fails.
+func (d *disk) wrapFile(path string, file vfs.File) (*diskFile, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &diskFile{File: file, disk: d, path: path, inode: getFileStatus(info).inode}, nil
+}
+
+// checkAttached returns errDetached unless the path refers to this file and the file has at least
+// minLength bytes. Reads, writes and syncs all succeed on an unlinked file, but its data is lost on close.
+func (f *diskFile) checkAttached(minLength int64) error {
+	status, err := f.statOwnPath()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (status.inode != f.inode || status.size < minLength) {
+		return fmt.Errorf("%s: %w", f.path, errDetached)
+	}
+	return err
+}
+
+func (f *diskFile) writeBytes(data []byte, offset int64) error {
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return describeWriteError(f.path, err)
+	}
+	return nil
+}
+
+// startWriteback waits for earlier writeback and starts that of the first length bytes. It makes
+// nothing durable.
+func (f *diskFile) startWriteback(length int64) error {
+	_, err := f.SyncTo(length)
+	return f.disk.checkSync(f.path, err)
+}
+
+// makeDurable returns nil if the file's first length bytes survive a crash under its path.
+func (f *diskFile) makeDurable(length int64) error {
+	if err := f.disk.checkSync(f.path, f.SyncData()); err != nil {
+		return err
+	}
+	return f.checkAttached(length)
+}

@@ -1,0 +1,22 @@
+package pack
+
+import "golang.org/x/sys/unix"
+
+// statOwnPath does not request timestamps. Since Linux 6.13, reading them makes the next write
+// update the inode, which the next sync may have to write too.
+func (f *diskFile) statOwnPath() (fileStatus, error) {
+	var status unix.Statx_t
+	if f.inode != 0 && unix.Statx(unix.AT_FDCWD, f.path, 0, unix.STATX_INO|unix.STATX_SIZE, &status) == nil {
+		return fileStatus{inode: status.Ino, size: int64(status.Size)}, nil
+	}
+	return f.disk.statPath(f.path)
+}
+
+// evictCachedPages makes later reads come from the disk. After a failed sync, Linux keeps pages that
+// never reached the disk in the cache and marks them clean.
+func (f *diskFile) evictCachedPages(offset int64) error {
+	if f.inode == 0 {
+		return nil
+	}
+	return unix.Fadvise(int(f.Fd()), offset, 0, unix.FADV_DONTNEED)
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package pack
+
+func (f *diskFile) statOwnPath() (fileStatus, error) { return f.disk.statPath(f.path) }
+
+// evictCachedPages is needed on Linux only.
+func (f *diskFile) evictCachedPages(int64) error { return nil }

@@ -1,0 +1,80 @@
+package pack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+// location is a position in a pack.
+type location struct {
+	pack   packID
+	offset uint32
+}
+
+const (
+	locationLength = 16
+	entryLength    = locationLength + 16
+)
+
+func appendLocation(buffer []byte, l location) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, l.pack.number)
+	buffer = binary.LittleEndian.AppendUint64(buffer, l.pack.marker)
+	return binary.LittleEndian.AppendUint32(buffer, l.offset)
+}
+
+func parseLocation(data []byte) location {
+	return location{
+		pack:   packID{number: binary.LittleEndian.Uint32(data), marker: binary.LittleEndian.Uint64(data[4:])},
+		offset: binary.LittleEndian.Uint32(data[12:]),
+	}
+}
+
+// entry is the index's value for one file. The zero value means that the file is absent.
+type entry struct {
+	location
+	size            int64
+	uploadUnixMicro int64
+}
+
+func (e entry) isPresent() bool { return e.pack.marker != 0 }
+
+func (e entry) getInfo() Info {
+	return Info{Size: e.size, UploadTime: time.UnixMicro(e.uploadUnixMicro)}
+}
+
+// applyRecord returns the entry that results from the log record h at recordLocation.
+func (e entry) applyRecord(h *header, recordLocation location) entry {
+	next := entry{size: h.size, uploadUnixMicro: h.uploadUnixMicro}
+	if e.isPresent() {
+		next.uploadUnixMicro = max(e.uploadUnixMicro, h.uploadUnixMicro)
+	}
+	switch {
+	case h.kind == kindFile:
+		next.location = recordLocation
+	case h.kind == kindStreamed:
+		next.pack.marker = h.streamedMarker
+	case h.kind == kindRenewal && e.isPresent():
+		next.location, next.size = e.location, e.size
+	default:
+		return entry{}
+	}
+	return next
+}
+
+func appendEntry(buffer []byte, e entry) []byte {
+	buffer = appendLocation(buffer, e.location)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.size))
+	return binary.LittleEndian.AppendUint64(buffer, uint64(e.uploadUnixMicro))
+}
+
+func parseEntry(data []byte) (entry, error) {
+	if len(data) != entryLength {
+		return entry{}, fmt.Errorf("index entry has %d bytes, expected %d", len(data), entryLength)
+	}
+	return entry{
+		location:        parseLocation(data),
+		size:            int64(binary.LittleEndian.Uint64(data[locationLength:])),
+		uploadUnixMicro: int64(binary.LittleEndian.Uint64(data[locationLength+8:])),
+	}, nil
+}

@@ -1,0 +1,193 @@
+package pack
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"serafin.example/store/internal/ids"
+)
+
+// index maps keys to entries. It is the last checkpoint, in Pebble, overlaid with the changes since
+// then, in memory. One goroutine, the replay or the committer, applies records and starts
+// checkpoints; any goroutine may read, pin and discard.
+type index struct {
+	db     *indexDB
+	groups [ids.FileGroupCount]indexGroup
+	// changeCount counts the changes since the last call of freezeChanges.
+	changeCount atomic.Int64
+}
+
+type indexGroup struct {
+	mutex sync.Mutex
+	// changed holds the entries that are in no checkpoint, with zero entries for removed files.
+	changed map[ids.FileKey]entry
+	// frozen holds the entries of the latest checkpoint, which may still be in progress. It is
+	// immutable, and afterwards serves as the cache of recently written files.
+	frozen map[ids.FileKey]entry
+	// buckets is nil if the group never held a file.
+	buckets *bucketSummaries
+	pins    pinSet
+}
+
+func (x *index) lockGroup(group ids.FileGroup) *indexGroup {
+	g := &x.groups[group]
+	g.mutex.Lock()
+	return g
+}
+
+func (g *indexGroup) findRecentEntry(key ids.FileKey) (entry, bool) {
+	if e, isFound := g.changed[key]; isFound {
+		return e, true
+	}
+	e, isFound := g.frozen[key]
+	return e, isFound
+}
+
+// getEntry returns the zero entry for an absent file.
+func (x *index) getEntry(key ids.FileKey) (entry, error) {
+	g := x.lockGroup(key.GetGroup())
+	e, isFound := g.findRecentEntry(key)
+	g.mutex.Unlock()
+	if isFound {
+		return e, nil
+	}
+	return x.db.getEntry(key)
+}
+
+// setEntry requires the lock of g.
+func (x *index) setEntry(g *indexGroup, key ids.FileKey, previous, next entry) {
+	if previous == next {
+		return
+	}
+	if g.changed == nil {
+		g.changed = make(map[ids.FileKey]entry, len(g.frozen))
+	}
+	if g.buckets == nil {
+		g.buckets = new(bucketSummaries)
+	}
+	g.changed[key] = next
+	g.buckets.replaceEntry(key, previous, next)
+	x.changeCount.Add(1)
+}
+
+// applyRecord applies a log record and returns the pack of the copy that it supersedes, if any.
+// previous is a result of getEntry for the record's key from after the last freezeChanges; it saves
+// a second lookup in Pebble.
+func (x *index) applyRecord(h *header, recordLocation location, previous entry) (superseded packID) {
+	g := x.lockGroup(h.key.GetGroup())
+	defer g.mutex.Unlock()
+	if recent, isFound := g.findRecentEntry(h.key); isFound {
+		previous = recent
+	}
+	next := previous.applyRecord(h, recordLocation)
+	x.setEntry(g, h.key, previous, next)
+	if next.location == previous.location {
+		return packID{}
+	}
+	return previous.pack
+}
+
+// removeUnlessPinned removes key and returns true, unless it may be pinned at epoch or later.
+// previous is as in applyRecord.
+func (x *index) removeUnlessPinned(key ids.FileKey, epoch uint64, previous entry) bool {
+	g := x.lockGroup(key.GetGroup())
+	defer g.mutex.Unlock()
+	if g.pins.mayBePinned(key, epoch) {
+		return false
+	}
+	if recent, isFound := g.findRecentEntry(key); isFound {
+		previous = recent
+	}
+	x.setEntry(g, key, previous, entry{})
+	return true
+}
+
+// discardCopy removes key and returns true if its entry still refers to damaged.
+func (x *index) discardCopy(key ids.FileKey, damaged location) (isDiscarded bool, err error) {
+	g := x.lockGroup(key.GetGroup())
+	defer g.mutex.Unlock()
+	current, isFound := g.findRecentEntry(key)
+	if !isFound {
+		current, err = x.db.getEntry(key)
+	}
+	if err != nil || current.location != damaged {
+		return false, err
+	}
+	x.setEntry(g, key, current, entry{})
+	return true, nil
+}
+
+func (x *index) addPin(key ids.FileKey, epoch uint64) {
+	g := x.lockGroup(key.GetGroup())
+	defer g.mutex.Unlock()
+	g.pins.addPin(key, epoch)
+}
+
+func (x *index) getBucketSummaries(group ids.FileGroup) (buckets bucketSummaries) {
+	g := x.lockGroup(group)
+	defer g.mutex.Unlock()
+	if g.buckets != nil {
+		buckets = *g.buckets
+	}
+	return buckets
+}
+
+// appendGroupFiles appends the files of group from start to end, in key order, until files has
+// limit elements.
+func (x *index) appendGroupFiles(files []ids.FileInfo, group ids.FileGroup, start, end ids.FileKey, limit int) ([]ids.FileInfo, error) {
+	groupStart, _ := GetBucketRange(group, 0)
+	_, groupEnd := GetBucketRange(group, BucketCount-1)
+	start = slices.MaxFunc([]ids.FileKey{start, groupStart}, compareKeys)
+	end = slices.MinFunc([]ids.FileKey{end, groupEnd}, compareKeys)
+
+	// The overlay is copied first: an entry leaves it only after it has reached Pebble.
+	g := x.lockGroup(group)
+	isEmpty := g.buckets == nil
+	overlay := make(map[ids.FileKey]entry, len(g.frozen)+len(g.changed))
+	maps.Copy(overlay, g.frozen)
+	maps.Copy(overlay, g.changed)
+	g.mutex.Unlock()
+	if isEmpty {
+		return files, nil
+	}
+
+	firstIndex := len(files)
+	err := x.db.visitEntries(start, end, func(key ids.FileKey, e entry) bool {
+		if _, isOverlaid := overlay[key]; !isOverlaid {
+			files = append(files, ids.FileInfo{Key: key, Size: e.size})
+		}
+		return len(files) < limit
+	})
+	if err != nil {
+		return nil, err
+	}
+	for key, e := range overlay {
+		if e.isPresent() && compareKeys(start, key) <= 0 && compareKeys(key, end) <= 0 {
+			files = append(files, ids.FileInfo{Key: key, Size: e.size})
+		}
+	}
+	slices.SortFunc(files[firstIndex:], func(a, b ids.FileInfo) int { return compareKeys(a.Key, b.Key) })
+	return files[:min(len(files), limit)], nil
+}
+
+// freezeChanges returns the checkpoint for logEnd, the end of the last applied record. The previous
+// checkpoint must have been written.
+func (x *index) freezeChanges(logEnd location) *checkpoint {
+	x.changeCount.Store(0)
+	result := &checkpoint{logEnd: logEnd}
+	for group := range ids.FileGroup(ids.FileGroupCount) {
+		g := x.lockGroup(group)
+		g.frozen, g.changed = g.changed, nil
+		if g.frozen != nil {
+			summaries := appendBucketSummaries(make([]byte, 0, BucketCount*summaryLength), g.buckets)
+			result.groups = append(result.groups, groupCheckpoint{group: group, entries: g.frozen, summaries: summaries})
+		}
+		g.mutex.Unlock()
+	}
+	return result
+}
+
+func compareKeys(a, b ids.FileKey) int { return bytes.Compare(a[:], b[:]) }

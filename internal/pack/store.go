@@ -1,0 +1,270 @@
+// Package pack stores one node's files in append-only pack files.
+//
+// The log packs are the source of truth: they hold small files, upload times and deletes, written
+// with one sync per batch. A streamed file has a pack of its own and a commit record in the log.
+// The index is checkpointed in the background and can be rebuilt from the packs.
+// docs/pack-format.md describes the files.
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"serafin.example/store/internal/ids"
+)
+
+// ChunkSize is the maximum length of a chunk, the unit of checksums and reads.
+const ChunkSize = 1 << 20
+
+var (
+	// ErrNotFound means that the store holds no durable copy of the file.
+	ErrNotFound = errors.New("file not found")
+	// ErrCorrupt means that the copy was damaged or missing on disk. It has left the index.
+	ErrCorrupt = errors.New("file is corrupt")
+	// ErrDiskFull means that a write was refused for lack of space. Reads continue.
+	ErrDiskFull = errors.New("disk is full")
+	// ErrBusy means that a write was refused because too many are in progress.
+	ErrBusy = errors.New("pack store is overloaded")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("pack store is closed")
+)
+
+// Options configures a Store.
+type Options struct {
+	// FS defaults to vfs.Default.
+	FS        vfs.FS
+	Directory string
+	// OnFatal is called at most once, after a failed sync or when the index is found damaged. No write
+	// succeeds afterwards. It must not block or call the Store.
+	OnFatal func(error)
+}
+
+// Info describes a stored file.
+type Info struct {
+	Size int64
+	// UploadTime is the latest upload time, truncated to microseconds.
+	UploadTime time.Time
+}
+
+// limits holds the bounds on resources. Tests lower them.
+type limits struct {
+	// packBytes is the length at which a log pack is sealed.
+	packBytes int64
+	// A checkpoint starts after checkpointBytes of log or checkpointChanges index changes. A start
+	// replays about twice that at most.
+	checkpointBytes, checkpointChanges int64
+	queueBytes                         int64
+	writerCount                        int64
+	cachedFileCount                    int
+}
+
+var defaultLimits = limits{
+	packBytes:         256 << 20,
+	checkpointBytes:   256 << 20,
+	checkpointChanges: 64 << 10,
+	queueBytes:        256 << 20,
+	writerCount:       512,
+	cachedFileCount:   128,
+}
+
+// Store is one node's file store. Its methods are safe for concurrent use.
+type Store struct {
+	limits        limits
+	disk          *disk
+	index         *index
+	files         *fileCache
+	queue         *writeQueue
+	writerSlots   *semaphore.Weighted
+	recentChecks  *lru.Cache[packID, recentCheck]
+	runningChecks singleflight.Group
+
+	floorMutex sync.Mutex
+	epochFloor uint64
+	hasFloor   bool
+
+	isClosed  atomic.Bool
+	closeOnce func() error
+}
+
+// Open opens or creates the store in options.Directory. It replays the log since the last index
+// checkpoint, or all packs if the index is lost or damaged.
+func Open(options Options) (*Store, error) {
+	s, err := openStore(options, defaultLimits)
+	if err != nil {
+		return nil, fmt.Errorf("open pack store %s: %w", options.Directory, err)
+	}
+	return s, nil
+}
+
+func openStore(options Options, limits limits) (_ *Store, err error) {
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	d := &disk{fs: options.FS, directory: options.Directory, onFatal: options.OnFatal}
+	s := &Store{limits: limits, disk: d, queue: newWriteQueue(limits.queueBytes), writerSlots: semaphore.NewWeighted(limits.writerCount)}
+	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {
+		return nil, err
+	}
+	if s.recentChecks, err = lru.New[packID, recentCheck](recentCheckCount); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"", logDirectory, streamedDirectory, pendingDirectory} {
+		if err := d.makeDirectory(d.getPath(name)); err != nil {
+			return nil, err
+		}
+	}
+	lock, err := d.fs.Lock(d.getPath(lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("lock the directory: %w", err)
+	}
+	checkpointer, err := s.recoverIndex()
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	s.startCommitter(checkpointer, lock)
+	return s, nil
+}
+
+func (s *Store) startCommitter(checkpointer *checkpointer, lock io.Closer) {
+	c := &committer{
+		store:        s,
+		log:          logWriter{disk: s.disk, packBytes: s.limits.packBytes, id: checkpointer.logEnd.pack},
+		checkpointer: checkpointer,
+		uploadedKeys: make(map[ids.FileKey]struct{}),
+	}
+	result := make(chan error, 1)
+	go func() { result <- c.runUntilClosed() }()
+	s.closeOnce = sync.OnceValue(func() error {
+		s.queue.close()
+		err := <-result
+		s.isClosed.Store(true)
+		s.files.close()
+		return errors.Join(err, s.index.db.close(), lock.Close())
+	})
+}
+
+// Close completes the queued writes, checkpoints the index and releases the directory.
+func (s *Store) Close() error { return s.closeOnce() }
+
+// Put stores a file of at most ChunkSize bytes, whose hash the caller has verified. For a file held
+// with an intact copy it only renews the upload time; a corrupt copy is replaced.
+//
+// Put does not block. done runs once the change is durable, or before Put returns if the request is
+// refused, and must not block. data is never modified, and not retained after done.
+func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, done func(isNew bool, err error)) {
+	if len(data) > ChunkSize {
+		done(false, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize))
+		return
+	}
+	r := &request{done: done}
+	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro()}
+	r.payload = data
+	if err := s.queue.addRequest(r); err != nil {
+		done(false, err)
+	}
+}
+
+// Stat consults the index only, which holds only durable files.
+func (s *Store) Stat(key ids.FileKey) (Info, error) {
+	e, err := s.getPresentEntry(key)
+	if err != nil {
+		return Info{}, err
+	}
+	return e.getInfo(), nil
+}
+
+// Pin is Stat, and makes Delete refuse the file at epoch and below, even if it arrives later.
+func (s *Store) Pin(key ids.FileKey, epoch uint64) (Info, error) {
+	s.index.addPin(key, epoch)
+	return s.Stat(key)
+}
+
+// SetEpochFloor makes Delete refuse epochs below epoch. The floor never falls. Pins do not survive a
+// restart, so Delete refuses every file until the first call.
+func (s *Store) SetEpochFloor(epoch uint64) {
+	s.floorMutex.Lock()
+	defer s.floorMutex.Unlock()
+	s.epochFloor, s.hasFloor = max(s.epochFloor, epoch), true
+}
+
+func (s *Store) isAtEpochFloor(epoch uint64) bool {
+	s.floorMutex.Lock()
+	defer s.floorMutex.Unlock()
+	return s.hasFloor && epoch >= s.epochFloor
+}
+
+// Delete returns true once the file is durably absent, also if it was not held. It returns false if
+// epoch is below the floor, if the last upload is not before uploadedBefore, or if the file may have
+// been pinned at epoch or later. After an error the file may or may not be deleted.
+func (s *Store) Delete(key ids.FileKey, epoch uint64, uploadedBefore time.Time) (isDeleted bool, err error) {
+	r := &request{epoch: epoch, uploadedBeforeUnixMicro: uploadedBefore.UnixMicro()}
+	r.header = header{kind: kindDelete, key: key}
+	return s.commitAndWait(r)
+}
+
+// GetGroupSummary returns the summary of the files held in group.
+func (s *Store) GetGroupSummary(group ids.FileGroup) (summary Summary) {
+	for _, bucket := range s.index.getBucketSummaries(group) {
+		summary.addSummary(bucket)
+	}
+	return summary
+}
+
+// GetBucketSummaries returns the BucketCount summaries of group, in key order.
+func (s *Store) GetBucketSummaries(group ids.FileGroup) []Summary {
+	buckets := s.index.getBucketSummaries(group)
+	return buckets[:]
+}
+
+// List returns the first limit files with start <= key <= end, in ascending order.
+func (s *Store) List(start, end ids.FileKey, limit int) (files []ids.FileInfo, err error) {
+	if compareKeys(start, end) > 0 {
+		return nil, nil
+	}
+	for group := start.GetGroup(); group <= end.GetGroup() && len(files) < limit && err == nil; group++ {
+		files, err = s.index.appendGroupFiles(files, group, start, end, limit)
+	}
+	return files, err
+}
+
+func (s *Store) getPresentEntry(key ids.FileKey) (entry, error) {
+	if s.isClosed.Load() {
+		return entry{}, ErrClosed
+	}
+	e, err := s.index.getEntry(key)
+	if err == nil && !e.isPresent() {
+		err = ErrNotFound
+	}
+	return e, err
+}
+
+func (s *Store) checkWritable() error {
+	if s.isClosed.Load() {
+		return ErrClosed
+	}
+	return errors.Join(s.disk.getFatalError(), s.disk.checkFreeSpace())
+}
+
+// commitAndWait commits r and frees the streamed pack that it supersedes.
+func (s *Store) commitAndWait(r *request) (bool, error) {
+	completion := make(chan error, 1)
+	r.done = func(_ bool, err error) { completion <- err }
+	err := s.queue.addRequest(r)
+	if err == nil {
+		err = <-completion
+	}
+	if err != nil {
+		return false, err
+	}
+	s.removeStreamedPack(r.key, r.superseded)
+	return r.result, nil
+}
