@@ -19,9 +19,10 @@ type committer struct {
 	verifiers    sync.WaitGroup
 
 	// The state of the current batch.
-	accepted     []*request
-	records      []*logRecord
-	uploadedKeys map[ids.FileKey]struct{}
+	accepted []*request
+	records  []*logRecord
+	// uploadTimes holds the upload time, in Unix microseconds, of each accepted upload.
+	uploadTimes map[ids.FileKey]int64
 }
 
 // runUntilClosed returns once the queue is closed and empty and the index is durable.
@@ -63,12 +64,12 @@ func (c *committer) commitBatch(batch []*request) {
 	s.queue.completeRequests(c.writeAccepted(), c.accepted...)
 	clear(c.accepted)
 	clear(c.records)
-	clear(c.uploadedKeys)
+	clear(c.uploadTimes)
 	c.accepted, c.records = c.accepted[:0], c.records[:0]
 }
 
 func (c *committer) planUpload(r *request) {
-	_, isInBatch := c.uploadedKeys[r.key]
+	batchUploadTime, isInBatch := c.uploadTimes[r.key]
 	if r.kind == kindFile && (isInBatch || r.previous.isPresent()) {
 		if !isInBatch && r.verifiedLocation != r.previous.location {
 			c.verifiers.Go(func() { c.verifyHeldCopy(r) })
@@ -77,7 +78,14 @@ func (c *committer) planUpload(r *request) {
 		r.kind = kindRenewal
 	}
 	r.result = !isInBatch && !r.previous.isPresent()
-	c.uploadedKeys[r.key] = struct{}{}
+	// Each record carries the latest upload time, so that replay needs no superseded record.
+	if r.previous.isPresent() {
+		r.uploadUnixMicro = max(r.uploadUnixMicro, r.previous.uploadUnixMicro)
+	}
+	if isInBatch {
+		r.uploadUnixMicro = max(r.uploadUnixMicro, batchUploadTime)
+	}
+	c.uploadTimes[r.key] = r.uploadUnixMicro
 	c.accepted = append(c.accepted, r)
 }
 
@@ -96,7 +104,7 @@ func (c *committer) verifyHeldCopy(r *request) {
 // planDelete removes the entry before the tombstone is written, and does not restore it if the write
 // fails. A tombstone may reach the disk despite an error, so no later Pin may rely on the file.
 func (c *committer) planDelete(r *request) {
-	_, isInBatch := c.uploadedKeys[r.key]
+	_, isInBatch := c.uploadTimes[r.key]
 	isInGracePeriod := r.previous.isPresent() && r.previous.uploadUnixMicro >= r.uploadedBeforeUnixMicro
 	r.result = !isInBatch && !isInGracePeriod && c.store.isAtEpochFloor(r.epoch) &&
 		c.store.index.removeUnlessPinned(r.key, r.epoch, r.previous)

@@ -139,7 +139,7 @@ func (s *Store) startCommitter(checkpointer *checkpointer, lock io.Closer) {
 		store:        s,
 		log:          logWriter{disk: s.disk, packBytes: s.limits.packBytes, id: checkpointer.logEnd.pack},
 		checkpointer: checkpointer,
-		uploadedKeys: make(map[ids.FileKey]struct{}),
+		uploadTimes:  make(map[ids.FileKey]int64),
 	}
 	result := make(chan error, 1)
 	go func() { result <- c.runUntilClosed() }()
