@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// Subcommands, one per line.
 		newBenchCommand(),
+		newWitnessCommand(),
 	)
 	return root
 }

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/witness"
+)
+
+func newWitnessCommand() *cobra.Command {
+	var configDirectory, dataDirectory string
+	command := &cobra.Command{
+		Use:   "witness --config DIR --data-dir DIR",
+		Short: "Run the witness, which decides handoff between the sites",
+		Long: "Runs the witness until SIGINT or SIGTERM. It belongs at a third location and stores no records.\n" +
+			"If its data directory is lost or damaged, start it on an empty one. Never restore it from a backup.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWitness(command.Context(), configDirectory, dataDirectory)
+		},
+	}
+	command.Flags().StringVar(&configDirectory, "config", "", "configuration directory of the witness")
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "directory for the witness's state; created if missing")
+	for _, name := range []string{"config", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+		cobra.CheckErr(command.MarkFlagDirname(name))
+	}
+	return command
+}
+
+func runWitness(ctx context.Context, configDirectory, dataDirectory string) error {
+	process, err := config.LoadProcess(configDirectory)
+	if err != nil {
+		return err
+	}
+	if process.Self != ids.Witness {
+		return fmt.Errorf("--config %s is the configuration of node %s, not of the witness", configDirectory, process.Self)
+	}
+	network, err := process.StartTransport()
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	return witness.RunServer(ctx, witness.ServerOptions{
+		Transport: network, FS: vfs.Default, Directory: dataDirectory, ClusterID: process.ID, ShardCount: process.ShardCount,
+		Nodes: slices.Concat(process.GetNodeIDs(ids.SiteA), process.GetNodeIDs(ids.SiteB)),
+	})
+}

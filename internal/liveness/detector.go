@@ -1,0 +1,216 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// startGraceTicks delays the first vote of a process that has never reached the peer site.
+	startGraceTicks = 50
+	// auditTicks is the interval of sweeps while a part of the peer site is unreachable. They find a
+	// majority that failed gradually, whose last members were nobody's partner.
+	auditTicks = 100
+)
+
+var (
+	siteConfig = proberConfig{heartbeatTicks: 1, sweepTicks: 2, timeoutTicks: 3, retryTicks: 5}
+	peerConfig = proberConfig{heartbeatTicks: 2, sweepTicks: 2, timeoutTicks: 2, retryTicks: 4, isRemote: true}
+)
+
+// effects is the I/O that a detector asks for.
+type effects struct {
+	probes []probe
+	// needsBroadcast asks to send the table to all other nodes of the site.
+	needsBroadcast bool
+	// staleControlNodes and staleDataNodes ask to close the control connection, or all others, to a node.
+	staleControlNodes, staleDataNodes []ids.NodeID
+}
+
+// detector is the failure detector of one node, with no I/O and no clock. It joins the node's own probes
+// with the site's table, which is broadcast on every change and repaired by the heartbeats.
+type detector struct {
+	self       ids.NodeID
+	site, peer *prober
+	table      table
+	indexes    map[ids.NodeID]int
+	output     effects
+
+	isReady, isVoting   bool
+	remainingGraceTicks int
+	// isClaimed holds the unreachable nodes that this node has announced as down. It announces each
+	// outage once, so a refuted claim stays refuted while only this node's route is lost.
+	isClaimed map[ids.NodeID]bool
+}
+
+// newDetector takes a firstVersion that should exceed the versions of the node's earlier processes. If it
+// does not, the node raises it when it receives a table.
+func newDetector(self ids.NodeID, siteNodes, peerNodes []ids.NodeID, firstVersion uint64) *detector {
+	d := &detector{self: self, indexes: map[ids.NodeID]int{}, isClaimed: map[ids.NodeID]bool{}, remainingGraceTicks: startGraceTicks}
+	siteNodes = slices.Compact(slices.Sorted(slices.Values(append([]ids.NodeID{self}, siteNodes...))))
+	for index, node := range siteNodes {
+		d.table, d.indexes[node] = append(d.table, tableEntry{node: node}), index
+	}
+	selfIndex := d.indexes[self]
+	d.site = newProber(siteConfig, slices.Delete(siteNodes, selfIndex, selfIndex+1), selfIndex, &d.output)
+	d.peer = newProber(peerConfig, slices.Sorted(slices.Values(peerNodes)), selfIndex, &d.output)
+	d.peer.tickCount = selfIndex // Spreads the retries of the site's nodes over the retry interval.
+	d.table[selfIndex].record = record(firstVersion) * versionUnit
+	d.publishOwnRecord()
+	return d
+}
+
+func (d *detector) takeEffects() effects {
+	taken := d.output
+	d.output = effects{}
+	return taken
+}
+
+func (d *detector) getProber(node ids.NodeID) *prober {
+	if node.GetSite() == d.self.GetSite() {
+		return d.site
+	}
+	return d.peer
+}
+
+func (d *detector) isUp(node ids.NodeID) bool {
+	if index, found := d.indexes[node]; found && d.table[index].record.isDown() {
+		return false
+	}
+	t := d.getProber(node).byNode[node]
+	return t == nil || !t.isUnreachable
+}
+
+func (d *detector) isPeerSiteGone() bool {
+	voteCount := 0
+	for _, entry := range d.table {
+		if entry.record.isVoting() && d.isUp(entry.node) {
+			voteCount++
+		}
+	}
+	return isMajority(voteCount, len(d.table))
+}
+
+func isMajority(count, total int) bool { return 2*count > total }
+
+// setReady also opens the connections to the peer site, which tells its nodes that this one is back.
+func (d *detector) setReady() {
+	if !d.isReady {
+		d.isReady = true
+		d.publishOwnRecord()
+		d.peer.startSweep()
+	}
+}
+
+func (d *detector) publishOwnRecord() {
+	own := &d.table[d.indexes[d.self]].record
+	*own = *own&^flagMask + versionUnit
+	if !d.isReady {
+		*own |= flagDown
+	}
+	if d.isVoting {
+		*own |= flagVote
+	}
+	d.output.needsBroadcast = true
+}
+
+// advanceTick takes the number of the interval on the wall clock. It only aligns heartbeats.
+func (d *detector) advanceTick(phase int) {
+	d.site.advanceTick(phase)
+	d.claimUnreachableNodes()
+	if !d.isReady {
+		return
+	}
+	d.remainingGraceTicks = max(d.remainingGraceTicks-1, 0)
+	d.peer.advanceTick(phase)
+	d.updateVote()
+	if !d.isVoting && d.peer.tickCount-d.peer.lastSweepTick >= auditTicks && d.peer.countUnreachable() > 0 {
+		d.peer.startSweep()
+	}
+}
+
+// claimUnreachableNodes announces nothing while most of the site is unreachable, since the fault is then
+// probably at this node.
+func (d *detector) claimUnreachableNodes() {
+	isIsolated := isMajority(d.site.countUnreachable(), len(d.table))
+	for _, t := range d.site.targets {
+		if !t.isUnreachable || d.isClaimed[t.node] {
+			continue
+		}
+		d.isClaimed[t.node] = true
+		if claimed := &d.table[d.indexes[t.node]].record; !isIsolated && !claimed.isDown() {
+			*claimed |= flagDown
+			d.output.needsBroadcast = true
+		}
+	}
+}
+
+func (d *detector) updateVote() {
+	isVoting := d.remainingGraceTicks == 0 && isMajority(d.peer.countTargets(d.peer.isSilent), len(d.peer.targets))
+	if d.isVoting {
+		// Only replies withdraw a vote, not a longer allowance for a connection that must be dialed again.
+		isVoting = isMajority(d.peer.countUnreachable(), len(d.peer.targets))
+	}
+	if isVoting != d.isVoting {
+		d.isVoting = isVoting
+		d.publishOwnRecord()
+	}
+}
+
+func (d *detector) reportFailure(node ids.NodeID) {
+	if p := d.getProber(node); p == d.site || d.isReady {
+		p.reportFailure(node)
+	}
+}
+
+// recordMessage takes a heartbeat or broadcast that another node originated.
+func (d *detector) recordMessage(from ids.NodeID) { d.getProber(from).recordHint(from) }
+
+func (d *detector) recordReply(sent probe) {
+	p := d.getProber(sent.node)
+	p.recordReply(sent)
+	delete(d.isClaimed, sent.node)
+	if p == d.peer {
+		d.remainingGraceTicks = 0
+		if d.isVoting {
+			d.updateVote()
+		}
+	}
+}
+
+func (d *detector) recordError(sent probe) { d.getProber(sent.node).recordError(sent) }
+
+// mergeTable takes another node's table. A change of a vote makes this node check the peer site itself.
+func (d *detector) mergeTable(received table) {
+	for _, entry := range received {
+		index, found := d.indexes[entry.node]
+		if !found || entry.record <= d.table[index].record {
+			continue
+		}
+		previous := d.table[index].record
+		d.table[index].record = entry.record
+		if entry.node == d.self {
+			d.publishOwnRecord()
+			continue
+		}
+		if !entry.record.isDown() {
+			d.site.recordHint(entry.node)
+			d.followVote(previous.isVoting(), entry.record.isVoting())
+		}
+	}
+}
+
+func (d *detector) followVote(wasVoting, isVoting bool) {
+	if isVoting {
+		d.remainingGraceTicks = 0
+	}
+	switch {
+	case wasVoting && !isVoting:
+		d.peer.recordHintForAll()
+	case isVoting && !wasVoting && d.isReady && !d.isVoting && d.peer.lastSweepTick != d.peer.tickCount:
+		d.peer.startSweep()
+	}
+}

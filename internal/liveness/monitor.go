@@ -1,0 +1,247 @@
+// Package liveness detects failed nodes and the loss of the peer site.
+//
+// An idle node sends heartbeats to one node of its own site and to one of the peer site. A missing reply
+// makes it probe that whole site once. What it finds is announced to its own site: a node that is down,
+// or its vote that the peer site is gone. Each node derives the site's verdict from those votes.
+// journal/failure-detection.md gives the reasons and the costs.
+package liveness
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness/ticker"
+	"serafin.example/store/internal/transport"
+)
+
+const (
+	// methodHeartbeat carries the digest of the sender's table inside a site, and nothing across sites.
+	// The reply is the receiver's table if its digest differs.
+	methodHeartbeat = transport.MethodBaseLiveness + iota
+	// methodTable carries the sender's table and has no reply.
+	methodTable
+)
+
+// probeTimeout ends a probe that a fenced node has dropped on a working connection.
+const probeTimeout = 3 * time.Second
+
+var errNotReady = errors.New("node is not ready")
+
+// Options configures a Monitor.
+type Options struct {
+	Transport *transport.Transport
+	// SiteNodes and PeerNodes are the configured nodes of this site and of the peer site.
+	SiteNodes, PeerNodes []ids.NodeID
+}
+
+type nodeState struct {
+	isDown atomic.Bool
+	// isReported limits ReportFailure to one probe per tick.
+	isReported atomic.Bool
+}
+
+// Monitor runs the failure detector of one node. Its methods are safe for concurrent use and do not block.
+type Monitor struct {
+	options        Options
+	stop           context.CancelFunc
+	states         map[ids.NodeID]*nodeState
+	isPeerSiteGone atomic.Bool
+
+	mutex       sync.Mutex
+	detector    *detector
+	subscribers []func()
+	isClosed    bool
+}
+
+// New starts a Monitor and registers it as the failure observer of the transport.
+func New(options Options) *Monitor {
+	ctx, stop := context.WithCancel(context.Background())
+	self := options.Transport.GetSelf()
+	m := &Monitor{
+		options: options, stop: stop, states: map[ids.NodeID]*nodeState{self: {}},
+		detector: newDetector(self, options.SiteNodes, options.PeerNodes, uint64(time.Now().UnixMicro())),
+	}
+	for _, node := range slices.Concat(options.SiteNodes, options.PeerNodes) {
+		m.states[node] = &nodeState{}
+	}
+	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, m.handleHeartbeat)
+	options.Transport.Handle(methodTable, transport.ScopeSite, m.handleTable)
+	options.Transport.SetFailureObserver(m.probeNode)
+	m.updateDetector(func(*detector) {})
+	go ticker.Run(ctx, tickInterval, m.advanceTick)
+	return m
+}
+
+// Close stops the Monitor. Other nodes then find this node down.
+func (m *Monitor) Close() {
+	m.stop()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isClosed = true
+}
+
+// SetReady ends the start-up. Until then the node counts as down in its own site, also for itself, and
+// exchanges no heartbeats with the peer site.
+func (m *Monitor) SetReady() { m.updateDetector((*detector).setReady) }
+
+// IsUp reports whether a node of either site is usable from this node. It is true unless there is evidence.
+// For a node of the peer site it is only a routing hint.
+func (m *Monitor) IsUp(node ids.NodeID) bool {
+	state := m.states[node]
+	return state == nil || !state.isDown.Load()
+}
+
+// IsPeerSiteGone reports whether a majority of this site's configured nodes each find that most of the
+// peer site's nodes do not answer.
+func (m *Monitor) IsPeerSiteGone() bool { return m.isPeerSiteGone.Load() }
+
+// ReportFailure probes a node to which a call has failed or is slow. Repeated reports cost an atomic load.
+func (m *Monitor) ReportFailure(node ids.NodeID) {
+	if state := m.states[node]; state != nil && !state.isReported.Load() && !state.isReported.Swap(true) {
+		m.probeNode(node)
+	}
+}
+
+// Subscribe registers a function that is called after any change of IsUp or IsPeerSiteGone. It must not
+// block, and may run concurrently with itself or inside a call of ReportFailure or SetReady.
+func (m *Monitor) Subscribe(onChange func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.subscribers = append(m.subscribers, onChange)
+}
+
+func (m *Monitor) probeNode(node ids.NodeID) {
+	m.updateDetector(func(d *detector) { d.reportFailure(node) })
+}
+
+func (m *Monitor) advanceTick() {
+	for _, state := range m.states {
+		state.isReported.Store(false)
+	}
+	phase := int(time.Now().Round(tickInterval).UnixNano() / int64(tickInterval))
+	m.updateDetector(func(d *detector) { d.advanceTick(phase) })
+}
+
+func (m *Monitor) isInSite(node ids.NodeID) bool {
+	return node.GetSite() == m.options.Transport.GetSelf().GetSite()
+}
+
+func (m *Monitor) handleHeartbeat(request *transport.Request) {
+	var reply []byte
+	isAnswered := false
+	m.updateDetector(func(d *detector) {
+		d.recordMessage(request.From)
+		isAnswered = d.isReady || m.isInSite(request.From)
+		if m.isInSite(request.From) && !bytes.Equal(request.Payload, encodeDigest(d.table)) {
+			reply = d.table.encode()
+		}
+	})
+	if isAnswered {
+		request.Reply(reply)
+	} else {
+		request.Fail(errNotReady)
+	}
+}
+
+func encodeDigest(t table) []byte { return binary.BigEndian.AppendUint64(nil, t.getDigest()) }
+
+func (m *Monitor) handleTable(request *transport.Request) {
+	received, err := decodeTable(request.Payload)
+	if err != nil {
+		slog.Warn("invalid liveness announcement", "node", request.From, "error", err)
+		return
+	}
+	m.updateDetector(func(d *detector) {
+		d.recordMessage(request.From)
+		d.mergeTable(received)
+	})
+}
+
+func (m *Monitor) handleProbeResult(sent probe, payload []byte, err error) {
+	var received table
+	if err == nil && m.isInSite(sent.node) {
+		received, err = decodeTable(payload)
+	}
+	m.updateDetector(func(d *detector) {
+		if err != nil {
+			d.recordError(sent)
+			return
+		}
+		d.recordReply(sent)
+		d.mergeTable(received)
+	})
+}
+
+// updateDetector applies one event. The effects run without the lock, because a call can fail at once.
+func (m *Monitor) updateDetector(applyEvent func(*detector)) {
+	m.mutex.Lock()
+	if m.isClosed {
+		m.mutex.Unlock()
+		return
+	}
+	applyEvent(m.detector)
+	output := m.detector.takeEffects()
+	var subscribers []func()
+	if m.publishState() {
+		subscribers = m.subscribers
+	}
+	var snapshot table
+	if output.needsBroadcast || len(output.probes) > 0 {
+		snapshot = slices.Clone(m.detector.table)
+	}
+	m.mutex.Unlock()
+	m.runEffects(output, snapshot)
+	for _, onChange := range subscribers {
+		onChange()
+	}
+}
+
+// publishState copies the detector's results to the lock-free fields and reports whether any has changed.
+func (m *Monitor) publishState() (hasChanged bool) {
+	for node, state := range m.states {
+		if isDown := !m.detector.isUp(node); isDown != state.isDown.Load() {
+			state.isDown.Store(isDown)
+			slog.Debug("node liveness changed", "node", node, "is_up", !isDown)
+			hasChanged = true
+		}
+	}
+	if isGone := m.detector.isPeerSiteGone(); isGone != m.isPeerSiteGone.Swap(isGone) {
+		slog.Info("verdict on the peer site changed", "is_gone", isGone)
+		hasChanged = true
+	}
+	return hasChanged
+}
+
+func (m *Monitor) runEffects(output effects, snapshot table) {
+	network := m.options.Transport
+	for _, node := range output.staleControlNodes {
+		network.ResetConnections(node, func(channel transport.Channel) bool { return channel == transport.ChannelControl })
+	}
+	for _, node := range output.staleDataNodes {
+		network.ResetConnections(node, func(channel transport.Channel) bool { return channel != transport.ChannelControl })
+	}
+	if output.needsBroadcast {
+		encoded := snapshot.encode()
+		for _, entry := range snapshot {
+			if entry.node != network.GetSelf() {
+				_ = network.Send(entry.node, transport.ChannelControl, methodTable, encoded) // Heartbeats repair a loss.
+			}
+		}
+	}
+	for _, sent := range output.probes {
+		var payload []byte
+		if m.isInSite(sent.node) {
+			payload = encodeDigest(snapshot)
+		}
+		network.StartCall(sent.node, transport.ChannelControl, methodHeartbeat, probeTimeout,
+			func(reply []byte, err error) { m.handleProbeResult(sent, reply, err) }, payload)
+	}
+}

@@ -1,0 +1,232 @@
+package liveness
+
+import "serafin.example/store/internal/ids"
+
+const (
+	// maxRoundTripTicks caps the round trip estimate, which late replies of a paused node would inflate.
+	maxRoundTripTicks = 5
+	// coldRoundTripCount is the cost of a probe without a connection: TCP, TLS and the call.
+	coldRoundTripCount = 3
+	// silenceTicks is the time, beyond the round trip, after which a node counts as not answering.
+	// The heartbeat interval and the peer's timeoutTicks come before it, which gives 0.8 to 1.0 s.
+	silenceTicks = 6
+	// hintRetryTicks covers the transport's redial delay and the reset of a stale connection.
+	hintRetryTicks = 4
+)
+
+// probe is one heartbeat call. The caller passes it back with the result.
+type probe struct {
+	node     ids.NodeID
+	sentTick int
+	// isTimed is true if the probe left at a tick on a working connection, so its delay is a round trip sample.
+	isTimed bool
+}
+
+// proberConfig holds the timing of a prober, in ticks.
+type proberConfig struct {
+	heartbeatTicks int
+	// sweepTicks and timeoutTicks are the times beyond the round trip after which the partner's missing
+	// reply causes a sweep, and any node's missing reply makes it unreachable.
+	sweepTicks, timeoutTicks int
+	// retryTicks is the interval at which one of the unreachable nodes is probed again.
+	retryTicks int
+	// isRemote enables the round trip estimate and the reset of stale connections.
+	isRemote bool
+}
+
+type target struct {
+	node         ids.NodeID
+	pendingCount int
+	// isAwaited is true from a probe to the next reply. awaitedTicks counts the whole ticks since.
+	isAwaited     bool
+	awaitedTicks  int
+	isConnected   bool
+	isUnreachable bool
+	// remainingRetryTicks is the number of ticks at which an unreachable node is still probed.
+	remainingRetryTicks int
+}
+
+// prober finds out which nodes of one site answer this node. It sends regular heartbeats to one partner
+// only: the first reachable target. All others are probed on suspicion, singly or in a sweep.
+type prober struct {
+	config  proberConfig
+	output  *effects
+	targets []*target
+	byNode  map[ids.NodeID]*target
+
+	tickCount, lastSweepTick int
+	isInTick                 bool
+	roundTripTicks           int
+	retryIndex               int
+}
+
+// newProber orders nodes as a ring that starts at firstIndex.
+func newProber(config proberConfig, nodes []ids.NodeID, firstIndex int, output *effects) *prober {
+	p := &prober{config: config, output: output, byNode: map[ids.NodeID]*target{}}
+	for offset := range nodes {
+		added := &target{node: nodes[(firstIndex+offset)%len(nodes)]}
+		p.targets, p.byNode[added.node] = append(p.targets, added), added
+	}
+	if config.isRemote {
+		p.roundTripTicks = maxRoundTripTicks
+	}
+	return p
+}
+
+func (p *prober) getPartner() *target {
+	for _, t := range p.targets {
+		if !t.isUnreachable {
+			return t
+		}
+	}
+	return nil
+}
+
+// getOverdueTicks returns by how many ticks the reply of t is later than the round trip explains.
+func (p *prober) getOverdueTicks(t *target) int {
+	if t.isConnected {
+		return t.awaitedTicks - p.roundTripTicks
+	}
+	return t.awaitedTicks - coldRoundTripCount*p.roundTripTicks
+}
+
+func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= silenceTicks }
+
+func (p *prober) countTargets(matches func(*target) bool) (count int) {
+	for _, t := range p.targets {
+		if matches(t) {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *prober) countUnreachable() int {
+	return p.countTargets(func(t *target) bool { return t.isUnreachable })
+}
+
+// advanceTick takes the node's count of ticks, whose phase is shared by all heartbeats.
+func (p *prober) advanceTick(phase int) {
+	p.tickCount++
+	p.isInTick = true
+	partner, needsSweep := p.getPartner(), false
+	for _, t := range p.targets {
+		if t.isAwaited {
+			t.awaitedTicks++
+			needsSweep = needsSweep || t == partner && p.getOverdueTicks(t) >= p.config.sweepTicks
+			t.isUnreachable = t.isUnreachable || p.getOverdueTicks(t) >= p.config.timeoutTicks
+		}
+	}
+	if partner = p.getPartner(); partner != nil && phase%p.config.heartbeatTicks == 0 {
+		p.sendProbe(partner)
+	}
+	if needsSweep {
+		p.startSweep()
+	}
+	if p.tickCount%p.config.retryTicks == 0 {
+		p.scheduleNextRetry()
+	}
+	for _, t := range p.targets {
+		p.retryTarget(t)
+	}
+	p.isInTick = false
+}
+
+func (p *prober) sendProbe(t *target) {
+	if !t.isAwaited && !p.isInTick {
+		t.awaitedTicks = -1 // The next tick ends only a part of an interval.
+	}
+	t.isAwaited = true
+	t.pendingCount++
+	p.output.probes = append(p.output.probes, probe{t.node, p.tickCount, p.isInTick && t.isConnected})
+}
+
+// startSweep probes every node that has no probe in flight.
+func (p *prober) startSweep() {
+	p.lastSweepTick = p.tickCount
+	for _, t := range p.targets {
+		if t.pendingCount == 0 {
+			p.sendProbe(t)
+		}
+	}
+}
+
+// scheduleNextRetry selects the unreachable nodes in turn, so a lost site costs the same whatever its size.
+func (p *prober) scheduleNextRetry() {
+	for range p.targets {
+		p.retryIndex = (p.retryIndex + 1) % len(p.targets)
+		if t := p.targets[p.retryIndex]; t.isUnreachable && (t.pendingCount == 0 || p.isStale(t)) {
+			t.remainingRetryTicks = max(t.remainingRetryTicks, 1)
+			return
+		}
+	}
+}
+
+// isStale reports whether the connection to t was working before t became silent. A restarted node does
+// not know it, and after a cut its retransmissions have backed off.
+func (p *prober) isStale(t *target) bool { return p.config.isRemote && t.isConnected && p.isSilent(t) }
+
+func (p *prober) retryTarget(t *target) {
+	switch {
+	case t.remainingRetryTicks == 0:
+		return
+	case t.pendingCount == 0:
+		p.sendProbe(t)
+	case p.isStale(t):
+		t.isConnected = false
+		p.output.staleControlNodes = append(p.output.staleControlNodes, t.node)
+		return // The next tick dials again.
+	}
+	t.remainingRetryTicks--
+}
+
+// reportFailure probes a node that is not known to be unreachable.
+func (p *prober) reportFailure(node ids.NodeID) {
+	if t := p.byNode[node]; t != nil && !t.isUnreachable && t.pendingCount == 0 {
+		p.sendProbe(t)
+	}
+}
+
+// recordHint takes a sign that an unreachable node may be back. Only a reply proves it.
+func (p *prober) recordHint(node ids.NodeID) {
+	t := p.byNode[node]
+	if t == nil || !t.isUnreachable {
+		return
+	}
+	if t.remainingRetryTicks == 0 && t.pendingCount == 0 {
+		p.sendProbe(t)
+	}
+	t.remainingRetryTicks = hintRetryTicks
+}
+
+func (p *prober) recordHintForAll() {
+	for _, t := range p.targets {
+		p.recordHint(t.node)
+	}
+}
+
+func (p *prober) recordReply(sent probe) {
+	t := p.byNode[sent.node]
+	hasReturned := t.isUnreachable
+	if p.config.isRemote && t.awaitedTicks >= silenceTicks+p.roundTripTicks && hasReturned {
+		p.output.staleDataNodes = append(p.output.staleDataNodes, t.node)
+	}
+	if p.config.isRemote && sent.isTimed && t.awaitedTicks <= silenceTicks+p.roundTripTicks {
+		p.roundTripTicks = min(p.tickCount-sent.sentTick, maxRoundTripTicks)
+	}
+	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true}
+	if hasReturned {
+		p.recordHintForAll()
+	}
+}
+
+// recordError takes a probe that failed: the connection broke or was refused, or the node is not ready.
+func (p *prober) recordError(sent probe) {
+	t := p.byNode[sent.node]
+	wasPartner := t == p.getPartner()
+	t.isAwaited, t.isUnreachable, t.isConnected = true, true, false
+	if wasPartner && p.lastSweepTick != p.tickCount {
+		p.startSweep()
+	}
+	t.pendingCount--
+}

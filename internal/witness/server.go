@@ -1,0 +1,158 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness/ticker"
+	"serafin.example/store/internal/transport"
+)
+
+// methodHeartbeat takes a HeartbeatRequest and returns a HeartbeatReply.
+const methodHeartbeat = transport.MethodBaseWitness
+
+// maxWaitingReplyCount bounds the replies that wait for a stalled disk. It is 30 s of heartbeats of 100 nodes.
+const maxWaitingReplyCount = 10_000
+
+// ServerOptions configures the witness process.
+type ServerOptions struct {
+	Transport *transport.Transport
+	FS        vfs.FS
+	Directory string
+	ClusterID string
+	// Nodes are the configured nodes of both sites.
+	Nodes      []ids.NodeID
+	ShardCount int
+}
+
+type waitingReply struct {
+	request *transport.Request
+	payload []byte
+}
+
+type server struct {
+	// wakeWriter has capacity 1.
+	wakeWriter chan struct{}
+
+	mutex          sync.Mutex
+	arbiter        *arbiter
+	durableCounter uint64
+	waiting        []waitingReply
+	isStopped      bool
+}
+
+// RunServer answers the nodes until ctx ends. It returns an error if the state cannot be read or saved.
+func RunServer(ctx context.Context, options ServerOptions) (err error) {
+	disk, err := openStore(options.FS, options.Directory, options.ClusterID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.close()) }()
+	saved, err := disk.loadState(options.ShardCount)
+	if err != nil {
+		return err
+	}
+	nonce := rand.Uint64()
+	s := &server{
+		wakeWriter: make(chan struct{}, 1),
+		arbiter:    &arbiter{ledger: NewLedger(options.ShardCount, nonce, saved), presence: newPresence(options.Nodes)},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.stopServing()
+	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, s.handleHeartbeat)
+	go ticker.Run(ctx, tickInterval, s.advanceTick)
+	for {
+		if err := s.flushReplies(disk); err != nil {
+			return fmt.Errorf("save witness state in %q: %w", options.Directory, err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.wakeWriter:
+		}
+	}
+}
+
+func (s *server) stopServing() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+}
+
+func (s *server) advanceTick() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.arbiter.advanceTick()
+	s.requestSaveLocked()
+}
+
+// requestSaveLocked wakes the writer and returns true if the state is not durable.
+func (s *server) requestSaveLocked() bool {
+	if s.arbiter.ledger.GetCounter() == s.durableCounter {
+		return false
+	}
+	select {
+	case s.wakeWriter <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (s *server) handleHeartbeat(request *transport.Request) {
+	payload, isDeferred, err := s.processHeartbeat(request)
+	switch {
+	case err != nil:
+		request.Fail(err)
+	case !isDeferred:
+		request.Reply(payload)
+	}
+}
+
+// processHeartbeat takes the site from the sender's certificate. The writer sends a deferred reply.
+func (s *server) processHeartbeat(request *transport.Request) (payload []byte, isDeferred bool, err error) {
+	heartbeat := &HeartbeatRequest{}
+	if err := heartbeat.UnmarshalVT(request.Payload); err != nil {
+		return nil, false, fmt.Errorf("decode heartbeat: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopped {
+		return nil, false, errors.New("witness has stopped")
+	}
+	payload, err = s.arbiter.handleHeartbeat(request.From, heartbeat).MarshalVT()
+	if err != nil || !s.requestSaveLocked() {
+		return payload, false, err
+	}
+	if len(s.waiting) == maxWaitingReplyCount {
+		return nil, false, fmt.Errorf("%d replies already wait for the witness's disk", maxWaitingReplyCount)
+	}
+	s.waiting = append(s.waiting, waitingReply{request, payload})
+	return nil, true, nil
+}
+
+// flushReplies saves the state once for all replies that wait, and then sends them.
+func (s *server) flushReplies(disk *store) error {
+	s.mutex.Lock()
+	state, waiting, durableCounter := s.arbiter.ledger.GetState(), s.waiting, s.durableCounter
+	s.waiting = nil
+	s.mutex.Unlock()
+	if state.Counter != durableCounter {
+		if err := disk.saveState(state); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	s.durableCounter = state.Counter
+	s.mutex.Unlock()
+	for _, reply := range waiting {
+		reply.request.Reply(reply.payload)
+	}
+	return nil
+}
