@@ -1,0 +1,138 @@
+package sitemap
+
+import (
+	"maps"
+	"slices"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/multiraft"
+)
+
+// survey holds the replies of one query to all nodes of the site, the sender included.
+type survey struct {
+	nodeCount int
+	states    map[ids.NodeID]*NodeState
+}
+
+func (s survey) isComplete() bool { return len(s.states) == s.nodeCount }
+
+func (s survey) getStoreIDs() map[ids.NodeID]uint64 {
+	storeIDs := make(map[ids.NodeID]uint64, len(s.states))
+	for node, state := range s.states {
+		storeIDs[node] = state.StoreId
+	}
+	return storeIDs
+}
+
+func (s survey) getHighestBallot() (ballot uint32) {
+	for _, state := range s.states {
+		ballot = max(ballot, state.PromisedBallot, getBallot(state.MapVersion))
+	}
+	return ballot
+}
+
+// findNewestMap returns the node with the highest map version, or 0 if no node has a map.
+func (s survey) findNewestMap() (holder ids.NodeID, version uint64) {
+	for node, state := range s.states {
+		if state.MapVersion > version {
+			holder, version = node, state.MapVersion
+		}
+	}
+	return holder, version
+}
+
+// hasRegisteredMajority reports whether a majority of the site has a disk that is registered under
+// bootstrapID. Other disks are empty or obsolete, so their replies prove nothing.
+func (s survey) hasRegisteredMajority(bootstrapID uint64) bool {
+	count := 0
+	for _, state := range s.states {
+		if state.IsRegistered && state.BootstrapId == bootstrapID {
+			count++
+		}
+	}
+	return isMajority(count, s.nodeCount)
+}
+
+// chooseBootstrap returns the bootstrap id that the sender must follow, given that of its own map,
+// or 0 if there is none. Ids differ only if a disk from before a wipe of the whole site has returned.
+func (s survey) chooseBootstrap(ownID uint64) uint64 {
+	chosen := ownID
+	for _, node := range slices.Sorted(maps.Keys(s.states)) {
+		id := s.states[node].BootstrapId
+		if s.hasRegisteredMajority(id) {
+			return id
+		}
+		if chosen == 0 {
+			chosen = id
+		}
+	}
+	return chosen
+}
+
+// selectBootstrap returns the survey without the nodes that have a map of another bootstrap.
+func (s survey) selectBootstrap(bootstrapID uint64) survey {
+	states := maps.Clone(s.states)
+	maps.DeleteFunc(states, func(_ ids.NodeID, state *NodeState) bool {
+		return state.BootstrapId != 0 && state.BootstrapId != bootstrapID
+	})
+	return survey{nodeCount: s.nodeCount, states: states}
+}
+
+// findBallotLeader returns the only node that should start a ballot, or 0: the lowest unregistered
+// node, else the lowest with an unfinished ballot. Any choice would be safe; a single one keeps ballots
+// from preempting each other. Each node's own view counts, because only that makes it act.
+func (s survey) findBallotLeader() (leader ids.NodeID) {
+	for _, node := range slices.Sorted(maps.Keys(s.states)) {
+		state := s.states[node]
+		if !state.IsRegistered {
+			return node
+		}
+		if leader == 0 && state.PromisedBallot > getBallot(state.MapVersion) {
+			leader = node
+		}
+	}
+	return leader
+}
+
+type admissionDecision uint8
+
+const (
+	admissionWait admissionDecision = iota
+	admissionResetDisk
+	admissionRegister
+	admissionAdmit
+)
+
+type admissionInput struct {
+	self ids.NodeID
+	disk multiraft.DiskState
+	// isDiskNew is true if this process has reset the disk, which therefore cannot be behind.
+	isDiskNew bool
+	// newest is the newest map in survey, or nil.
+	newest *MapRecord
+	survey survey
+	// hasWaitExpired is true once the replies of a majority suffice.
+	hasWaitExpired bool
+}
+
+// decideAdmission decides whether a node that has not yet voted or served may start to.
+func decideAdmission(input admissionInput) admissionDecision {
+	isRegistered := input.newest.isRegistered(input.self, input.disk.StoreID)
+	switch {
+	case input.isDiskNew && isRegistered:
+		return admissionAdmit
+	case input.isDiskNew:
+		return admissionRegister
+	case !isRegistered:
+		return admissionResetDisk
+	}
+	for _, state := range input.survey.states {
+		if state.SeenStoreId == input.disk.StoreID && state.SeenCounter > input.disk.Counter {
+			return admissionResetDisk
+		}
+	}
+	if input.survey.isComplete() || input.hasWaitExpired && input.survey.hasRegisteredMajority(input.newest.BootstrapId) {
+		return admissionAdmit
+	}
+	return admissionWait
+}

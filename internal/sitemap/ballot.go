@@ -1,0 +1,84 @@
+package sitemap
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/multiraft"
+)
+
+// A ballot creates the site map's Raft group, at bootstrap and after the group has lost its majority.
+//
+// Every node of the site durably promises to install no map of a lower ballot, and reports its map.
+// The ballot's first map continues the newest of those. This is safe at any time: a node acts on a map
+// only after it has installed it, so the older group can no longer have an effect, and every version
+// that had one on a surviving node is kept. Only a site in which no node has a map starts from nothing.
+
+// isBallotRequired reports whether the site has no map, an unfinished ballot or a lost site map group.
+func (m *Manager) isBallotRequired(ctx context.Context, newest *MapRecord, replies survey) bool {
+	if newest == nil || replies.getHighestBallot() > getBallot(newest.Version) {
+		return true
+	}
+	survivors := slices.DeleteFunc(newest.MapGroup.getListedMembers(), func(member multiraft.Member) bool {
+		return !newest.isRegistered(member.Node, replies.states[member.Node].GetStoreId())
+	})
+	group := &GroupRecord{Replicas: convertToReplicas(survivors)}
+	states := m.queryReplicaStates(ctx, newest.Version, map[multiraft.GroupID]*GroupRecord{GroupID: group})
+	return isMajorityLost(group, states[GroupID])
+}
+
+func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
+	promises, err := m.surveySite(ctx, ballot)
+	if err != nil {
+		return fmt.Errorf("ballot %d: %w", ballot, err)
+	}
+	if !promises.selectBootstrap(promises.chooseBootstrap(0)).isComplete() {
+		return fmt.Errorf("ballot %d: the nodes have site maps of different bootstraps", ballot)
+	}
+	var record *MapRecord
+	if holder, _ := promises.findNewestMap(); holder == 0 {
+		record = newInitialMap(m.options.Racks, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
+		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(m.nodes))
+	} else {
+		newest, err := m.fetchMap(ctx, holder)
+		if err != nil {
+			return fmt.Errorf("ballot %d: %w", ballot, err)
+		}
+		if getBallot(newest.Version) >= ballot {
+			return fmt.Errorf("ballot %d was preempted by ballot %d", ballot, getBallot(newest.Version))
+		}
+		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot)
+		m.logger.Warn("re-creating the site map's group from the newest cached map", "ballot", ballot, "source_node", holder, "map_version", newest.Version)
+	}
+	if err := m.cache.installMap(record); err != nil {
+		return fmt.Errorf("ballot %d: %w", ballot, err)
+	}
+	// A node that misses this message has an unfinished ballot, so it queries the site by itself.
+	payload := encodeMessage(record)
+	for _, node := range m.nodes {
+		m.pushMap(node, payload, func(error) {})
+	}
+	return nil
+}
+
+// finishBallot is the step of a loop. It does nothing unless an admitted node has promised a ballot
+// whose map it lacks, or that map lists another disk for it.
+func (m *Manager) finishBallot(ctx context.Context) time.Duration {
+	current := m.cache.getRecord()
+	if m.cache.getPromisedBallot() <= getBallot(current.Version) && current.isRegistered(m.self, m.host.GetDiskState().StoreID) {
+		return noTimeout
+	}
+	replies, _ := m.surveySite(ctx, 0) // registerOrRecover checks which nodes replied.
+	replies = replies.selectBootstrap(current.BootstrapId)
+	err := m.installNewestMap(ctx, replies)
+	if err == nil {
+		err = m.registerOrRecover(ctx, replies)
+	}
+	if err != nil {
+		m.logger.Warn("ballot is unfinished", "error", err)
+	}
+	return max(m.getSurveyInterval(), m.getRetryDelay())
+}

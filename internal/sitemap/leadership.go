@@ -1,0 +1,189 @@
+package sitemap
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/multiraft"
+)
+
+const (
+	// leaderReturnDelay is how long a preferred replica must be current before it gets the leadership.
+	leaderReturnDelay = 3 * time.Second
+	// leaderPollInterval is the delay until a node notices that it has become the leader of a shard.
+	// A poll reads only atomic values unless there is work.
+	leaderPollInterval   = time.Second
+	handoverPollInterval = 5 * time.Millisecond
+	// maxConcurrentGroupTasks bounds the groups that are changed at one time. They share their fsyncs.
+	maxConcurrentGroupTasks = 32
+)
+
+// groupMaintainer changes the configuration and the leader of the groups that this node leads.
+type groupMaintainer struct {
+	*Manager
+	ledGroups map[multiraft.GroupID]*ledGroup
+}
+
+type ledGroup struct {
+	// verifiedVersion is the map version for which the configuration required no change.
+	verifiedVersion uint64
+	preferredLeader ids.NodeID
+	preferredSince  time.Time
+}
+
+// iterateHostedGroups yields this node's replicas that record lists.
+func (m *Manager) iterateHostedGroups(record *MapRecord) iter.Seq2[*multiraft.Group, *GroupRecord] {
+	return func(yield func(*multiraft.Group, *GroupRecord) bool) {
+		for _, id := range m.host.ListGroups() {
+			group := m.host.GetGroup(id)
+			if group != nil && isReplicaListed(group, record.getGroup(id)) && !yield(group, record.getGroup(id)) {
+				return
+			}
+		}
+	}
+}
+
+// maintainGroups is the step of a loop.
+func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
+	record, timeout := g.cache.getRecord(), leaderPollInterval
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentGroupTasks)
+	for group, target := range g.iterateHostedGroups(record) {
+		id, isStable := group.GetID(), target.State == GroupState_GROUP_STATE_STABLE
+		if group.GetLeader() != g.self {
+			delete(g.ledGroups, id)
+			if !isStable {
+				group.Wake() // The leader may have been on the replaced disk.
+				timeout = g.getRetryDelay()
+			}
+			continue
+		}
+		if g.ledGroups[id] == nil {
+			g.ledGroups[id] = new(ledGroup)
+		}
+		state := g.ledGroups[id]
+		if isStable && state.verifiedVersion == record.Version && g.findFirstLiveNode(target, g.getExcludedLeader()) == g.self {
+			state.preferredLeader = 0
+			continue
+		}
+		timeout = g.getRetryDelay()
+		tasks.Go(func() error { return g.maintainGroup(ctx, group, record, state) })
+	}
+	if err := tasks.Wait(); err != nil {
+		g.logger.Debug("maintenance of a group failed", "error", err)
+	}
+	return timeout
+}
+
+// findFirstLiveNode returns the node of the first target replica that is up and not excludedNode, or 0.
+func (m *Manager) findFirstLiveNode(group *GroupRecord, excludedNode ids.NodeID) ids.NodeID {
+	for _, replica := range group.Replicas {
+		if node := ids.NodeID(replica.Node); node != excludedNode && m.isUp(node) {
+			return node
+		}
+	}
+	return 0
+}
+
+// getExcludedLeader returns this node after HandOverLeadership, else 0.
+func (m *Manager) getExcludedLeader() ids.NodeID {
+	if m.isHandingOver.Load() {
+		return m.self
+	}
+	return 0
+}
+
+// maintainGroup makes all configuration changes that are possible now, then checks the leadership.
+func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Group, record *MapRecord, state *ledGroup) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	target := record.getGroup(group.GetID())
+	for {
+		status, err := group.GetStatus(ctx)
+		if err != nil || !status.IsLeader {
+			return err
+		}
+		change := planConfigurationChange(target, group.GetSelf(), status)
+		if change.kind == changeNone || g.isHandingOver.Load() {
+			state.verifiedVersion = record.Version
+			g.transferLeadership(group, choosePreferredLeader(target, status, g.getExcludedLeader()), state)
+			return nil
+		}
+		if err := applyConfigurationChange(ctx, group, change); err != nil {
+			return fmt.Errorf("change member %v of group %d: %w", change.member, group.GetID(), err)
+		}
+	}
+}
+
+func applyConfigurationChange(ctx context.Context, group *multiraft.Group, change configurationChange) error {
+	switch change.kind {
+	case changeAddLearner:
+		return group.AddLearner(ctx, change.member)
+	case changePromoteLearner:
+		return group.PromoteLearner(ctx, change.member)
+	default:
+		return group.RemoveMember(ctx, change.member)
+	}
+}
+
+func (g *groupMaintainer) transferLeadership(group *multiraft.Group, preferredLeader ids.NodeID, state *ledGroup) {
+	if preferredLeader != state.preferredLeader {
+		state.preferredLeader, state.preferredSince = preferredLeader, time.Now()
+	}
+	if preferredLeader != 0 && preferredLeader != g.self && (g.isHandingOver.Load() || time.Since(state.preferredSince) >= leaderReturnDelay) {
+		group.TransferLeadership(preferredLeader)
+		state.preferredSince = time.Now() // A transfer stalls the group, so one that fails is not repeated at once.
+	}
+}
+
+// HandOverLeadership prepares a graceful stop: from now on this node transfers every leadership that
+// it has or gets. It returns once each group that it led has another leader or no other live replica.
+func (m *Manager) HandOverLeadership(ctx context.Context) error {
+	if !m.isAdmitted.Load() {
+		return nil
+	}
+	var remaining []*multiraft.Group
+	for group := range m.iterateHostedGroups(m.cache.getRecord()) {
+		if group.GetLeader() == m.self {
+			remaining = append(remaining, group)
+		}
+	}
+	m.isHandingOver.Store(true)
+	m.wakeLoops()
+	for {
+		record := m.cache.getRecord()
+		remaining = slices.DeleteFunc(remaining, func(group *multiraft.Group) bool {
+			leader, target := group.GetLeader(), record.getGroup(group.GetID())
+			return leader != 0 && leader != m.self || !isReplicaListed(group, target) || m.findFirstLiveNode(target, m.self) == 0
+		})
+		if len(remaining) == 0 {
+			return nil
+		}
+		if !waitForWake(ctx, nil, handoverPollInterval) {
+			return fmt.Errorf("hand over the leadership of %d groups: %w", len(remaining), ctx.Err())
+		}
+	}
+}
+
+// CountUnderReplicated returns the number of groups that this node leads in which a replica is
+// missing, down, behind or being replaced. A group that does not answer before ctx ends is counted.
+func (m *Manager) CountUnderReplicated(ctx context.Context) (count int) {
+	if !m.isAdmitted.Load() {
+		return 0
+	}
+	for group, target := range m.iterateHostedGroups(m.cache.getRecord()) {
+		if group.GetLeader() != m.self {
+			continue
+		}
+		if status, err := group.GetStatus(ctx); err != nil || status.IsLeader && !isFullyReplicated(target, status) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,205 @@
+// Package sitemap maintains a site's membership and placement.
+//
+// One Raft group per site orders the versions of the map, and every node caches the newest version
+// that it knows on disk. Requests use only that cache, so they do not depend on the group's quorum.
+// The map describes target configurations: each node creates and deletes its own replicas to match,
+// the leader of each group changes the Raft configuration to match, and the leader of the site map's
+// group records the outcome and plans the next repair.
+//
+// The decisions are pure functions in the files *_rules.go and map_changes.go.
+package sitemap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/transport"
+)
+
+// GroupID is the id of the site map's Raft group.
+const GroupID multiraft.GroupID = 1 << 31
+
+// DefaultReplaceAfter is long enough for a machine to reboot.
+const DefaultReplaceAfter = 5 * time.Minute
+
+var errClosed = errors.New("site map manager is closed")
+
+// Options configures a Manager.
+type Options struct {
+	Transport *transport.Transport
+	// DB must be the database of the multiraft.Host, so that a copy of the disk has both from one moment.
+	DB        *pebble.DB
+	Liveness  *liveness.Monitor
+	ClusterID string
+	// Racks maps each configured node of this site to its rack.
+	Racks      map[ids.NodeID]string
+	ShardCount int
+	// ReplaceAfter is how long a node must be down before its Raft replicas are re-created on other
+	// nodes. Zero means DefaultReplaceAfter.
+	ReplaceAfter time.Duration
+}
+
+// Manager is one node's part of the site map. Its methods are safe for concurrent use.
+type Manager struct {
+	options Options
+	self    ids.NodeID
+	// nodes are the configured nodes of the site.
+	nodes  []ids.NodeID
+	logger *slog.Logger
+	cache  *cache
+	// host is set by Start, before any handler or loop runs.
+	host *multiraft.Host
+
+	isAdmitted    atomic.Bool
+	isMapLeader   atomic.Bool
+	isHandingOver atomic.Bool
+	// reconciledVersion is the version of the last map that the host's replicas have matched.
+	reconciledVersion atomic.Uint64
+
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup
+
+	mutex        sync.Mutex
+	subscribers  []func()
+	wakeChannels []chan struct{}
+	lastWakeTime time.Time
+}
+
+// New reads the cached map. It fails if DB belongs to another cluster, node or shard count.
+func New(options Options) (*Manager, error) {
+	self := options.Transport.GetSelf()
+	if _, isConfigured := options.Racks[self]; !isConfigured {
+		return nil, fmt.Errorf("node %s is not in Options.Racks", self)
+	}
+	if options.ShardCount < 1 {
+		return nil, fmt.Errorf("shard count is %d, expected at least 1", options.ShardCount)
+	}
+	options.ReplaceAfter = cmp.Or(options.ReplaceAfter, DefaultReplaceAfter)
+	m := &Manager{options: options, self: self, nodes: placement.GetSortedNodes(options.Racks), logger: slog.With("node", self)}
+	identity := &Identity{ClusterId: options.ClusterID, Node: uint32(self), ShardCount: uint32(options.ShardCount)}
+	var err error
+	if m.cache, err = openCache(options.DB, identity, m.wakeLoops); err != nil {
+		return nil, err
+	}
+	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Start blocks until the site has admitted this node, and then starts host. From then on the host's
+// replicas, their configurations and their leaders follow the map. ctx applies only to the call.
+func (m *Manager) Start(ctx context.Context, host *multiraft.Host) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.lifetime, cancel)()
+	result := make(chan error, 1)
+	if !m.startTask(func() { result <- m.startHost(ctx, host) }) {
+		return errClosed
+	}
+	return <-result
+}
+
+func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
+	m.host = host
+	if err := m.waitForAdmission(ctx); err != nil {
+		return err
+	}
+	// Obsolete replicas are deleted before any group runs.
+	if err := m.reconcileReplicas(); err != nil {
+		return err
+	}
+	if err := host.Start(); err != nil {
+		return err
+	}
+	m.isAdmitted.Store(true)
+	m.options.Liveness.Subscribe(m.wakeLoops)
+	m.startLoop(m.maintainReplicas)
+	m.startLoop(m.finishBallot)
+	m.startLoop(m.newNotifier())
+	m.startLoop((&groupMaintainer{Manager: m, ledGroups: map[multiraft.GroupID]*ledGroup{}}).maintainGroups)
+	m.startLoop((&repairer{Manager: m, downSince: map[ids.NodeID]time.Time{}}).repairMap)
+	m.startLoop((&distributor{Manager: m, deliveries: map[ids.NodeID]delivery{}}).distributeMap)
+	return nil
+}
+
+// Close stops all background work and makes a pending Start fail. Close the host afterwards.
+func (m *Manager) Close() {
+	m.mutex.Lock()
+	m.endLifetime()
+	m.mutex.Unlock()
+	m.tasks.Wait()
+}
+
+// GetMap returns the newest map that this node knows, without a lock. It returns nil until Start has
+// admitted the node, which is before any state machine of the host runs.
+func (m *Manager) GetMap() *Map {
+	if m.reconciledVersion.Load() == 0 {
+		return nil
+	}
+	return m.cache.getMap()
+}
+
+// Subscribe registers a function that is called, from one goroutine, at the end of Start and after
+// GetMap's result has changed. It must not block.
+func (m *Manager) Subscribe(onChange func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.subscribers = append(m.subscribers, onChange)
+}
+
+// newNotifier returns the step of a loop that calls the subscribers.
+func (m *Manager) newNotifier() func(context.Context) time.Duration {
+	var notified *Map
+	return func(context.Context) time.Duration {
+		if current := m.cache.getMap(); current != notified {
+			notified = current
+			m.mutex.Lock()
+			subscribers := m.subscribers
+			m.mutex.Unlock()
+			for _, onChange := range subscribers {
+				onChange()
+			}
+		}
+		return noTimeout
+	}
+}
+
+// SetSiteMode returns nil once mode is committed and in this node's map. It retries until ctx ends,
+// and after an error the change may still take effect.
+func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+	if err := validateSiteMode(mode); err != nil {
+		return err
+	}
+	if !m.isAdmitted.Load() {
+		return errNotAdmitted
+	}
+	for m.lifetime.Err() == nil {
+		// An equal mode is committed too, because the cached map may be obsolete.
+		successor := m.cache.getRecord().newSuccessor()
+		successor.Mode = string(mode)
+		err := m.commitMap(ctx, successor)
+		if err == nil {
+			return nil
+		}
+		if !waitForWake(ctx, nil, m.getRetryDelay()) {
+			return fmt.Errorf("set site mode %q: %w: %w", mode, ctx.Err(), err)
+		}
+	}
+	return errClosed
+}
+
+// isUp is true for this node even before it reports that it is ready.
+func (m *Manager) isUp(node ids.NodeID) bool { return node == m.self || m.options.Liveness.IsUp(node) }

@@ -1,0 +1,119 @@
+package sitemap
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/service"
+)
+
+const (
+	// From largeSiteNodeCount nodes up, the site map's group has largeMapGroupSize members.
+	largeSiteNodeCount = 7
+	largeMapGroupSize  = 5
+	// recoveryIncarnationGap skips the incarnations of map versions that were lost with the site
+	// map's majority. They may still be in the Raft configuration of a shard.
+	recoveryIncarnationGap = 1 << 16
+)
+
+// newInitialMap returns the first map of a site whose nodes have the given stores.
+func newInitialMap(racks map[ids.NodeID]string, shardCount int, storeIDs map[ids.NodeID]uint64, bootstrapID uint64, ballot uint32) *MapRecord {
+	record := &MapRecord{
+		FormatVersion: formatVersion,
+		BootstrapId:   bootstrapID,
+		Version:       uint64(ballot) << ballotShift,
+		Files:         &FilePlacement{Version: 1},
+		Epoch:         1,
+		Mode:          string(service.ModeActive),
+	}
+	for _, node := range placement.GetSortedNodes(racks) {
+		record.Members = append(record.Members, &MemberRecord{Node: uint32(node), StoreId: storeIDs[node], Rack: racks[node]})
+	}
+	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(racks))
+	for _, nodes := range placement.GetInitialShardNodes(racks, shardCount) {
+		record.Shards = append(record.Shards, newGroup(record.Version, nodes))
+	}
+	for _, nodes := range placement.GetInitialFileNodes(racks) {
+		record.Files.Groups = append(record.Files.Groups, &NodeList{Nodes: convertNodes[uint32](nodes)})
+	}
+	return record
+}
+
+func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
+	size := min(placement.ReplicaCount, len(racks))
+	if len(racks) >= largeSiteNodeCount {
+		size = largeMapGroupSize
+	}
+	for range size {
+		chosen = append(chosen, placement.ChooseAdditionalNode(racks, chosen, placement.GetSortedNodes(racks), nil))
+	}
+	return chosen
+}
+
+// newRecoveredMap returns a copy of newest with the given stores and a new Raft group for the site map.
+func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot uint32) *MapRecord {
+	record := proto.CloneOf(newest)
+	record.Version = uint64(ballot) << ballotShift
+	for _, shard := range record.Shards {
+		shard.NextIncarnation += recoveryIncarnationGap
+	}
+	record.replaceStores(storeIDs)
+	record.MapGroup = record.MapGroup.newGeneration(record.Version)
+	return record
+}
+
+// replaceStores records the disk of each given member. The replicas of a disk that was replaced are
+// no longer listed, and the target replicas among them get successors on the new disk.
+func (r *MapRecord) replaceStores(storeIDs map[ids.NodeID]uint64) {
+	for _, member := range r.Members {
+		storeID, isGiven := storeIDs[ids.NodeID(member.Node)]
+		if !isGiven || storeID == member.StoreId {
+			continue
+		}
+		member.StoreId = storeID
+		isOnMember := func(replica *ReplicaRecord) bool { return replica.Node == member.Node }
+		for _, group := range r.iterateGroups() {
+			group.Departing = slices.DeleteFunc(group.Departing, isOnMember)
+			if index := slices.IndexFunc(group.Replicas, isOnMember); index >= 0 {
+				group.replaceReplica(index, ids.NodeID(member.Node))
+			}
+		}
+	}
+}
+
+func newGroup(generation uint64, nodes []ids.NodeID) *GroupRecord {
+	group := &GroupRecord{Generation: generation, NextIncarnation: 1}
+	for _, node := range nodes {
+		replica := group.allocateReplica(node)
+		group.Replicas = append(group.Replicas, replica)
+		group.InitialReplicas = append(group.InitialReplicas, proto.CloneOf(replica))
+	}
+	return group
+}
+
+// newGeneration returns a new, empty group on the nodes of the target replicas.
+func (g *GroupRecord) newGeneration(generation uint64) *GroupRecord {
+	return newGroup(generation, getMemberNodes(convertToMembers(g.Replicas)))
+}
+
+func (g *GroupRecord) allocateReplica(node ids.NodeID) *ReplicaRecord {
+	g.NextIncarnation++
+	return &ReplicaRecord{Node: uint32(node), Incarnation: g.NextIncarnation - 1}
+}
+
+// replaceReplica makes a new replica on node the target at index.
+func (g *GroupRecord) replaceReplica(index int, node ids.NodeID) {
+	g.Replicas[index] = g.allocateReplica(node)
+	if g.State == GroupState_GROUP_STATE_STABLE {
+		g.State = GroupState_GROUP_STATE_RECONFIGURING
+	}
+}
+
+// moveReplica is replaceReplica for a replica whose disk still exists.
+func (g *GroupRecord) moveReplica(index int, node ids.NodeID) {
+	g.Departing = append(g.Departing, g.Replicas[index])
+	g.replaceReplica(index, node)
+}
