@@ -47,6 +47,10 @@ const (
 	ReasonOutcomeUnknown Reason = "outcome_unknown"
 	// ReasonDiskFull means that too few replicas have free space.
 	ReasonDiskFull Reason = "disk_full"
+	// ReasonFenced means that the site has taken itself out of service.
+	ReasonFenced Reason = "fenced"
+	// ReasonDraining means that an operator is moving work away from the site. Only readiness checks report it.
+	ReasonDraining Reason = "draining"
 	// ReasonInternal means an unclassified error.
 	ReasonInternal Reason = "internal"
 )

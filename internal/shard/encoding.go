@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"serafin.example/store/internal/ids"
+)
+
+// formatVersion covers the key layout below and the messages of state.proto.
+const formatVersion = 1
+
+// The first byte of each key.
+const (
+	// prefixStep, the envelope key and the version map to a StoredStep.
+	prefixStep = 'e'
+	// prefixHeader alone maps to the Header.
+	prefixHeader = 'h'
+	// prefixLog and a position map to a record of this site's log that the peer has not confirmed.
+	prefixLog = 'l'
+	// prefixOwed and the complement of a sequence number map to an OwedRecord, so the newest is first.
+	prefixOwed = 'o'
+	// prefixExpress and a position in the peer's log map to an ExpressCopy.
+	prefixExpress = 'x'
+)
+
+var headerKey = []byte{prefixHeader}
+
+func getPrefixRange(prefix byte) (start, end []byte) { return []byte{prefix}, []byte{prefix + 1} }
+
+func makeStepKey(key ids.EnvelopeKey, version uint32) []byte {
+	encoded := append(make([]byte, 0, 1+len(key)+4), prefixStep)
+	return binary.BigEndian.AppendUint32(append(encoded, key[:]...), version)
+}
+
+func makeNumberedKey(prefix byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), number)
+}
+
+func makeLogKey(position uint64) []byte { return makeNumberedKey(prefixLog, position) }
+
+func makeExpressKey(position uint64) []byte { return makeNumberedKey(prefixExpress, position) }
+
+func makeOwedKey(sequence uint64) []byte { return makeNumberedKey(prefixOwed, ^sequence) }
+
+func getOwedSequence(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[1:]) }
+
+type encoder interface{ MarshalVT() ([]byte, error) }
+
+type decoder[T any] interface {
+	*T
+	encoder
+	UnmarshalVT([]byte) error
+}
+
+// mustEncode relies on generated marshalers, which have no failing path for these messages.
+func mustEncode(message encoder) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", message, err))
+	}
+	return encoded
+}
+
+// mustDecode is for bytes that this package wrote or validated. A failure means a damaged replica,
+// which must stop instead of diverging.
+func mustDecode[T any, P decoder[T]](encoded []byte) P {
+	message := P(new(T))
+	if err := message.UnmarshalVT(encoded); err != nil {
+		panic(fmt.Errorf("decode stored %T: %w", message, err))
+	}
+	return message
+}
+
+func cloneMessage[T any, P decoder[T]](message P) P { return mustDecode[T, P](mustEncode(message)) }
+
+const recordHashSize = 8
+
+// encodeRecord returns the log record of entry, which follows the record with previousHash.
+func encodeRecord(previousHash uint64, entry *Entry) []byte {
+	record := make([]byte, recordHashSize+entry.SizeVT())
+	if _, err := entry.MarshalToSizedBufferVT(record[recordHashSize:]); err != nil {
+		panic(fmt.Errorf("encode log entry: %w", err))
+	}
+	binary.BigEndian.PutUint64(record, computeRecordHash(previousHash, record))
+	return record
+}
+
+func computeRecordHash(previousHash uint64, record []byte) uint64 {
+	return xxh3.HashSeed(record[recordHashSize:], previousHash)
+}
+
+func getRecordHash(record []byte) uint64 { return binary.BigEndian.Uint64(record) }
+
+func mustDecodeRecord(record []byte) *Entry { return mustDecode[Entry](record[recordHashSize:]) }
+
+// decodeRecord validates a log record from the peer.
+func decodeRecord(record []byte) (*Entry, error) {
+	if len(record) < recordHashSize {
+		return nil, fmt.Errorf("log record has %d bytes, fewer than its hash", len(record))
+	}
+	entry := &Entry{}
+	if err := entry.UnmarshalVT(record[recordHashSize:]); err != nil {
+		return nil, err
+	}
+	if entry.Step != nil && len(entry.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(entry.Files) {
+		return nil, errors.New("log entry has a key of the wrong length")
+	}
+	return entry, nil
+}
+
+func areValidReferences(references []*FileReference) bool {
+	for _, reference := range references {
+		if len(reference.Key) != ids.FileKeyLength {
+			return false
+		}
+	}
+	return true
+}
+
+// NewFileReference encodes file.
+func NewFileReference(file ids.FileInfo, isNew bool) *FileReference {
+	return &FileReference{Key: file.Key[:], Size: file.Size, IsNew: isNew}
+}
+
+func newFileReferences(files []ids.FileInfo, isNew bool) []*FileReference {
+	references := make([]*FileReference, len(files))
+	for index, file := range files {
+		references[index] = NewFileReference(file, isNew)
+	}
+	return references
+}
+
+// fileSet is a list of distinct files in insertion order.
+type fileSet struct {
+	files   []ids.FileInfo
+	isAdded map[ids.FileKey]bool
+}
+
+func (s *fileSet) addReferences(references []*FileReference) {
+	for _, reference := range references {
+		key := ids.FileKey(reference.Key)
+		if s.isAdded == nil {
+			s.isAdded = map[ids.FileKey]bool{}
+		}
+		if !s.isAdded[key] {
+			s.isAdded[key] = true
+			s.files = append(s.files, ids.FileInfo{Key: key, Size: reference.Size})
+		}
+	}
+}
+
+func getDistinctFiles(references []*FileReference) []ids.FileInfo {
+	var set fileSet
+	set.addReferences(references)
+	return set.files
+}
+
+func getTotalSize(files []ids.FileInfo) (size int64) {
+	for _, file := range files {
+		size += file.Size
+	}
+	return size
+}

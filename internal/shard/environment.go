@@ -1,0 +1,99 @@
+// Package shard is the replicated state machine of one shard at one site, and the behavior of its leader.
+//
+// A Replica is single-threaded and performs no I/O of its own. Storage, Raft, the network, files and
+// time all come through Environment, so the same code runs in a node and in a deterministic simulation.
+package shard
+
+import (
+	"time"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/witness"
+)
+
+// Reader reads the shard's key space. A storage failure stops the process, so there are no errors.
+type Reader interface {
+	// Scan visits the keys in [start, end) in order until visit returns false. The slices are valid
+	// only during the visit.
+	Scan(start, end []byte, visit func(key, value []byte) bool)
+}
+
+// Snapshot is a Reader of one point in time.
+type Snapshot interface {
+	Reader
+	Close()
+}
+
+// Storage holds the effects of all commands whose Apply has returned.
+type Storage interface {
+	Reader
+	// Get returns a copy of the value, or nil.
+	Get(key []byte) []byte
+	NewSnapshot() Snapshot
+}
+
+// Batch collects the writes of one command, which are committed atomically. It copies its arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(start, end []byte)
+}
+
+// Consensus is the shard's Raft group at this site.
+type Consensus interface {
+	// Propose submits a command. Unless SetLeader(false) comes first, it applies in proposal order.
+	Propose(command []byte)
+	// HasLeaderLease reports whether no other replica can be the leader now.
+	HasLeaderLease() bool
+	// ConfirmLeadership calls done at a moment after the call at which this replica is the only
+	// leader. It never calls done if SetLeader(false) comes first.
+	ConfirmLeadership(done func())
+}
+
+// Files is the file store of this site.
+type Files interface {
+	// EnsureFiles makes files durable at this site. isExpected means that they are probably in flight.
+	EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error))
+	// PushFiles makes files of this site durable at the peer.
+	PushFiles(files []ids.FileInfo, done func(error))
+	// DrainFiles is EnsureFiles at backlog priority.
+	DrainFiles(files []ids.FileInfo, done func(failed []ids.FileInfo))
+	// FindAbsentFiles returns the files that are certainly not at this site.
+	FindAbsentFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error))
+	// ListFiles pages through this shard's share of the site's files. An empty cursor is the start and the end.
+	ListFiles(cursor []byte, done func(files []ids.FileInfo, nextCursor []byte, err error))
+}
+
+// Environment is everything outside a Replica. It runs each callback at most once, on the Replica's
+// thread, after the method has returned, and calls Flush afterwards. It also calls Flush when the
+// result of IsPeerSiteGone or IsDraining changes.
+type Environment interface {
+	Storage
+	Consensus
+	Files
+	// GetTime must have a monotonic reading. Only the timestamps of steps use the wall clock.
+	GetTime() time.Time
+	GetRandom() uint64
+	// ScheduleFlush requests a call of Flush after delay. It replaces the previous request.
+	ScheduleFlush(delay time.Duration)
+	// CallPeer calls the leader of the peer's group. The call may be lost, delayed or repeated.
+	CallPeer(call *Call, timeout time.Duration, done func(*Reply, error))
+	RequestGrant(request witness.GrantRequest, done func(witness.Grant))
+	// IsPeerSiteGone returns the verdict of this whole site.
+	IsPeerSiteGone() bool
+	// IsDraining reports whether an operator has asked this site to give up its homes.
+	IsDraining() bool
+}
+
+// Options configures a Replica.
+type Options struct {
+	Site   ids.Site
+	Shard  ids.Shard
+	Sealer *envelope.Sealer
+	// CacheSize is the approximate limit for cached envelopes, in bytes.
+	CacheSize int
+	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
+	// peer. The first read after that costs one round trip. 0 means no limit.
+	LeaseIdleTimeout time.Duration
+}

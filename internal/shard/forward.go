@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+// maxForwardBatch bounds the operations of one forwarded call.
+const maxForwardBatch = 64
+
+// watchKey identifies the step for which a forwarded action waits in the mirror.
+type watchKey struct {
+	envelope  ids.EnvelopeKey
+	requestID requestDigest
+}
+
+func (o *operation) getWatchKey() watchKey {
+	return watchKey{o.key, newRequestDigest(o.Request.RequestId)}
+}
+
+// mayWriteAtPeer is false for a create, which is forwarded only to look up its key.
+func (o *operation) mayWriteAtPeer() bool {
+	return o.Kind == OperationKind_OPERATION_KIND_WRITE && !isCreate(o.Request)
+}
+
+// forwardOperation sends an operation to the peer, unless it came from there.
+func (l *leader) forwardOperation(o *operation) {
+	table := &l.operations
+	switch {
+	case o.isForwarded:
+		l.finishOperation(o, &Result{NeedsRetry: true})
+	case l.peer.isGone() || l.peer.isEmpty():
+		l.awaitHandoff(o)
+	default:
+		table.forwardQueue = append(table.forwardQueue, o.suspend())
+		if o.mayWriteAtPeer() {
+			// The step reaches the mirror one round trip before the home's reply.
+			if table.mirrorWatchers == nil {
+				table.mirrorWatchers = map[watchKey]*operation{}
+			}
+			table.mirrorWatchers[o.getWatchKey()], o.isMirrorWatching = o, true
+		}
+	}
+}
+
+func (l *leader) stopWatchingMirror(o *operation) {
+	if o.isMirrorWatching {
+		o.isMirrorWatching = false
+		if key := o.getWatchKey(); l.operations.mirrorWatchers[key] == o {
+			delete(l.operations.mirrorWatchers, key)
+		}
+	}
+}
+
+// wakeMirrorWatchers resumes the forwarded actions whose steps were just mirrored.
+func (l *leader) wakeMirrorWatchers(mirrored []watchKey) {
+	for _, key := range mirrored {
+		if o := l.operations.mirrorWatchers[key]; o != nil {
+			l.evaluateOperation(o)
+		}
+	}
+}
+
+// sendForwards batches the queued operations. Reads go apart from writes, because a call is answered
+// only when all its operations are, and a write takes the home a round trip.
+func (l *leader) sendForwards() {
+	var writes, reads []suspension
+	for _, waiter := range l.operations.forwardQueue {
+		switch {
+		case !waiter.isCurrent():
+		case waiter.operation.mayWriteAtPeer():
+			writes = append(writes, waiter)
+		default:
+			reads = append(reads, waiter)
+		}
+	}
+	l.operations.forwardQueue = nil
+	for _, waiters := range [...][]suspension{writes, reads} {
+		for batch := range slices.Chunk(waiters, maxForwardBatch) {
+			l.sendForwardBatch(batch)
+		}
+	}
+}
+
+func (l *leader) sendForwardBatch(waiters []suspension) {
+	request, timeout := &Operations{}, time.Duration(0)
+	for _, waiter := range waiters {
+		o := waiter.operation
+		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(l.now))
+		forwarded := o.NewAttempt(o.isAmbiguous)
+		if isCreate(o.Request) {
+			forwarded.Kind = OperationKind_OPERATION_KIND_FIND_CREATE
+		}
+		request.Operations = append(request.Operations, forwarded)
+	}
+	request.TimeoutMilliseconds = uint32(timeout.Milliseconds())
+	l.callPeer(&Call{Operations: request}, timeout+sweepInterval, func(reply *Reply, err error) {
+		for index, waiter := range waiters {
+			switch {
+			case !waiter.isCurrent():
+			case err != nil || len(reply.Results) != len(waiters):
+				l.parkOperation(waiter.operation)
+			default:
+				l.handleForwardResult(waiter.operation, reply.Results[index])
+			}
+		}
+	})
+}
+
+func (l *leader) handleForwardResult(o *operation, result *Result) {
+	o.isAtPeer = false
+	switch {
+	case result.NeedsRetry:
+		o.isAmbiguous = o.isAmbiguous || result.IsAmbiguous
+		l.parkOperation(o)
+	case result.Receipt == nil && result.Record == nil && result.Problem == nil:
+		o.isKeyFreeAtPeer = true
+		l.evaluateOperation(o)
+	default:
+		l.finishOperation(o, result)
+	}
+}

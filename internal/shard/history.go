@@ -1,0 +1,200 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+)
+
+// requestDigest is a request id or a fingerprint.
+type requestDigest [16]byte
+
+func newRequestDigest(value []byte) (digest requestDigest) {
+	copy(digest[:], value)
+	return digest
+}
+
+// historyStep is a step with the fields that requests need already decoded.
+type historyStep struct {
+	encoded     []byte
+	location    crosssite.StepLocation
+	requestID   requestDigest
+	fingerprint requestDigest
+	hash        ids.Hash
+	status      envelope.Status
+}
+
+// history is this site's copy of an envelope, tentative steps included. It has no steps if the
+// envelope is unknown. The elements of steps never change, so a prefix can be retained.
+type history struct {
+	key   ids.EnvelopeKey
+	steps []historyStep
+	state envelope.State
+	// size estimates the memory that the history occupies.
+	size int
+}
+
+// The estimated memory of a history and of a historyStep, apart from the encoded steps.
+const (
+	historyOverhead     = 400
+	historyStepOverhead = 160
+)
+
+func (h *history) exists() bool { return len(h.steps) > 0 }
+
+func (h *history) getVersion() uint32 { return uint32(len(h.steps)) }
+
+func (h *history) getLastStep() *historyStep { return &h.steps[len(h.steps)-1] }
+
+func (h *history) getBirth() crosssite.Birth {
+	birth := crosssite.Birth{Origin: h.key.GetOrigin()}
+	if h.exists() {
+		birth.Position = h.steps[0].location.Position
+	}
+	return birth
+}
+
+// findRequest returns the version of the action with the given request id, or 0. The create step is
+// not searched, because its key belongs to the tenant's key space.
+func (h *history) findRequest(requestID []byte) uint32 {
+	expected := newRequestDigest(requestID)
+	for index := len(h.steps) - 1; index > 0; index-- {
+		if h.steps[index].requestID == expected {
+			return uint32(index + 1)
+		}
+	}
+	return 0
+}
+
+// appendStep fails if the step does not follow the last one. The history retains encoded.
+func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
+	step := stored.GetStep()
+	if step.GetRequest() == nil || len(step.Hash) != len(ids.Hash{}) {
+		return fmt.Errorf("step %d of envelope %s has no request or no hash", step.GetVersion(), h.key.GetID())
+	}
+	if err := h.state.ApplyStep(step); err != nil {
+		return fmt.Errorf("envelope %s: %w", h.key.GetID(), err)
+	}
+	h.size += len(encoded) + historyStepOverhead
+	h.steps = append(h.steps, historyStep{
+		encoded:     encoded,
+		location:    crosssite.StepLocation{Site: ids.Site(step.Site), Position: stored.Position, IsBacklog: stored.IsBacklog},
+		requestID:   newRequestDigest(step.Request.RequestId),
+		fingerprint: newRequestDigest(step.Request.Fingerprint),
+		hash:        ids.Hash(step.Hash),
+		status:      step.Status,
+	})
+	return nil
+}
+
+// mustAppendEncoded is for a step that was appended once before.
+func (h *history) mustAppendEncoded(encoded []byte) {
+	if err := h.appendStep(mustDecode[StoredStep](encoded), encoded); err != nil {
+		panic(fmt.Errorf("stored history is inconsistent: %w", err))
+	}
+}
+
+// truncateSteps keeps the steps up to version.
+func (h *history) truncateSteps(version uint32) {
+	kept := h.steps[:version]
+	*h = history{key: h.key, size: historyOverhead}
+	for _, step := range kept {
+		h.mustAppendEncoded(step.encoded)
+	}
+}
+
+func (s *historyStep) decodeRequest() *envelope.Request {
+	return mustDecode[StoredStep](s.encoded).Step.Request
+}
+
+// getStepFiles returns the files that steps of one envelope reference.
+func getStepFiles(key ids.EnvelopeKey, steps []historyStep) (files []ids.FileInfo) {
+	for index := range steps {
+		files = append(files, steps[index].decodeRequest().GetFileInfos(key.GetTenant())...)
+	}
+	return files
+}
+
+func getEncodedSteps(steps []historyStep) [][]byte {
+	encoded := make([][]byte, len(steps))
+	for index := range steps {
+		encoded[index] = steps[index].encoded
+	}
+	return encoded
+}
+
+func readHistory(storage Reader, key ids.EnvelopeKey) *history {
+	loaded := &history{key: key, size: historyOverhead}
+	storage.Scan(makeStepKey(key, 1), makeStepKey(key, math.MaxUint32), func(_, value []byte) bool {
+		loaded.mustAppendEncoded(bytes.Clone(value))
+		return true
+	})
+	loaded.steps = slices.Clip(loaded.steps)
+	return loaded
+}
+
+// historyCache keeps recently used histories in two generations. It evicts only in evictOldEntries,
+// which runs between commands, so a command always sees its own uncommitted writes.
+type historyCache struct {
+	storage           Storage
+	maxGenerationSize int
+	current, previous map[ids.EnvelopeKey]*history
+	currentSize       int
+}
+
+func newHistoryCache(storage Storage, maxSize int) *historyCache {
+	return &historyCache{storage: storage, maxGenerationSize: maxSize / 2, current: map[ids.EnvelopeKey]*history{}}
+}
+
+func (c *historyCache) findCached(key ids.EnvelopeKey) *history {
+	found := c.current[key]
+	if found == nil {
+		if found = c.previous[key]; found != nil {
+			c.addHistory(found)
+		}
+	}
+	return found
+}
+
+func (c *historyCache) addHistory(added *history) *history {
+	c.current[added.key] = added
+	c.currentSize += added.size
+	return added
+}
+
+// getHistory is for an envelope that probably exists.
+func (c *historyCache) getHistory(key ids.EnvelopeKey) *history {
+	if found := c.findCached(key); found != nil {
+		return found
+	}
+	return c.addHistory(readHistory(c.storage, key))
+}
+
+// findHistory returns nil for an unknown envelope. A point lookup lets Bloom filters answer, so this
+// is the cheaper method for an envelope that probably does not exist.
+func (c *historyCache) findHistory(key ids.EnvelopeKey) *history {
+	found := c.findCached(key)
+	if found == nil && c.storage.Get(makeStepKey(key, 1)) != nil {
+		found = c.getHistory(key)
+	}
+	if found == nil || !found.exists() {
+		return nil
+	}
+	return found
+}
+
+// addEmptyHistory is for an envelope that findHistory did not find.
+func (c *historyCache) addEmptyHistory(key ids.EnvelopeKey) *history {
+	return c.addHistory(&history{key: key, size: historyOverhead})
+}
+
+func (c *historyCache) evictOldEntries() {
+	if c.currentSize > c.maxGenerationSize {
+		c.previous, c.current, c.currentSize = c.current, make(map[ids.EnvelopeKey]*history, len(c.current)), 0
+	}
+}

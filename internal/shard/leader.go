@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"time"
+
+	"serafin.example/store/internal/crosssite"
+)
+
+const (
+	// retryDelay separates attempts after a failure that no event will announce the end of.
+	retryDelay = 50 * time.Millisecond
+	// peerCallTimeout bounds a call that the peer answers within shipmentReplyTimeout.
+	peerCallTimeout = 3 * time.Second
+	// trimInterval is how long the committed confirmed position may lag behind the leader's.
+	trimInterval = time.Second
+
+	// While maxProposalsInFlight commands await their commit, further work joins the next command.
+	maxProposalsInFlight = 2
+	maxCommandSize       = 1 << 20
+)
+
+// leader is the volatile state of the leader of a seeded group. A new leader starts from the replicated
+// state alone. Callbacks only record their results; flushWork acts on them.
+type leader struct {
+	environment Environment
+	machine     *machine
+	proposer    *proposer
+	protocol    *crosssite.State
+	isStopped   bool
+
+	// now is the time of the latest event. wakeTime is the earliest time that needs a Flush, and
+	// scheduledTime the one that the environment was given.
+	now, wakeTime, scheduledTime time.Time
+	lastTrimTime                 time.Time
+
+	peer       peerView
+	lease      leaseState
+	handoff    handoffState
+	operations operationTable
+	shipper    shipper
+	receiver   receiver
+	express    expressState
+	drain      drainState
+	source     seedSource
+}
+
+func newLeader(environment Environment, state *machine, proposer *proposer) *leader {
+	now := environment.GetTime()
+	l := &leader{environment: environment, machine: state, proposer: proposer, protocol: state.header.Protocol, now: now}
+	l.peer = peerView{confirmedPosition: l.protocol.ConfirmedPosition, firstReportDeadline: now.Add(firstReportTimeout)}
+	// An earlier leader may have issued a lease until now.
+	l.lease.recordIssue(now)
+	l.receiver.resetQueue(l.protocol.MirrorPosition)
+	l.shipper.window = newBacklogWindow()
+	return l
+}
+
+func (l *leader) stopLeading() {
+	l.isStopped = true
+	l.abortOperations()
+	l.receiver.refuseWaiters()
+	l.express.refuseCopies()
+	l.source.closeSnapshot()
+}
+
+// observeOutcome runs inside Apply, where the command's writes are not readable yet.
+func (l *leader) observeOutcome(result *outcome) {
+	l.shipper.addRecords(l.protocol.LogPosition, result.records)
+	l.operations.needsRestart = l.operations.needsRestart || result.hasRemovedSteps
+	if result.seedHeader != nil {
+		l.forgetPeerGroup()
+		l.source.awaitSnapshot()
+	}
+}
+
+func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
+	l.now = l.environment.GetTime()
+	if !isFromPeer {
+		l.startOperations(call.Operations, false, reply)
+		return
+	}
+	replyWithReport := func(answer *Reply) {
+		if !l.isStopped {
+			answer.Report = l.newReport()
+		}
+		reply(answer)
+	}
+	switch {
+	case call.SeedRequest != nil:
+		l.handleSeedRequest(call.SeedRequest, replyWithReport)
+	case call.SeedPageRequest != nil:
+		l.handleSeedPageRequest(call.SeedPageRequest, replyWithReport)
+	case !l.observeReport(call.Report):
+		replyWithReport(&Reply{IsRefused: true})
+	case call.Shipment != nil:
+		l.handleShipment(call.Shipment, replyWithReport)
+	case call.Express != nil:
+		l.handleExpress(call.Express, replyWithReport)
+	case call.IsProbe:
+		l.handleProbe(replyWithReport)
+	default:
+		l.startOperations(call.Operations, true, replyWithReport)
+	}
+}
+
+// flushWork has one ordering constraint: operations that refer to removed steps restart before any is
+// judged final, because a confirmed position may cover the positions of voided steps.
+func (l *leader) flushWork() {
+	l.now, l.wakeTime = l.environment.GetTime(), time.Time{}
+	l.source.captureSnapshot(l.environment)
+	l.machine.histories.evictOldEntries()
+	l.updatePeerView()
+	l.restartOperationsIfNeeded()
+	l.proposer.runCallbacks()
+	l.shipRecords()
+	l.answerShipments()
+	l.advanceOperations()
+	l.sendForwards()
+	l.sendProbe()
+	l.advanceHandoff()
+	l.drainOwedFiles()
+	l.proposeWork()
+	l.expireSeedSource()
+	l.scheduleWake()
+}
+
+// isDue reports whether deadline has passed, and otherwise arranges a Flush for it.
+func (l *leader) isDue(deadline time.Time) bool {
+	if !l.now.Before(deadline) {
+		return true
+	}
+	if l.wakeTime.IsZero() || deadline.Before(l.wakeTime) {
+		l.wakeTime = deadline
+	}
+	return false
+}
+
+// scheduleWake keeps a pending earlier request, so that a busy leader rarely resets its timer.
+func (l *leader) scheduleWake() {
+	if !l.wakeTime.IsZero() && (!l.now.Before(l.scheduledTime) || l.wakeTime.Before(l.scheduledTime)) {
+		l.scheduledTime = l.wakeTime
+		l.environment.ScheduleFlush(l.wakeTime.Sub(l.now))
+	}
+}
+
+// proposeWork merges everything that is ready into as few commands as possible.
+func (l *leader) proposeWork() {
+	for !l.proposer.isStopped && len(l.proposer.inFlight) < maxProposalsInFlight {
+		command := &Command{TimeUnixMicro: l.now.UnixMicro()}
+		var callbacks []func(*outcome)
+		for _, addPart := range [...]func(*Command) func(*outcome){l.addIngest, l.addAppends, l.addExpressCopies, l.addSettledRecords} {
+			if callback := addPart(command); callback != nil {
+				callbacks = append(callbacks, callback)
+			}
+		}
+		if l.peer.confirmedPosition > l.protocol.ConfirmedPosition && l.isDue(l.lastTrimTime.Add(trimInterval)) {
+			command.ConfirmedPosition, l.lastTrimTime = l.peer.confirmedPosition, l.now
+		} else if len(callbacks) == 0 {
+			return
+		}
+		l.proposer.proposeCommand(command, func(result *outcome) {
+			for _, callback := range callbacks {
+				callback(result)
+			}
+		})
+	}
+}

@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/service"
+)
+
+// machine is the replicated state. Every replica applies the same commands to it with the same result.
+type machine struct {
+	options   Options
+	storage   Storage
+	header    *Header
+	histories *historyCache
+
+	// batch and outcome belong to the command that is being applied.
+	batch   Batch
+	outcome *outcome
+}
+
+// outcome tells the leader what a command did.
+type outcome struct {
+	// isAppended has one element per Append of the command.
+	isAppended []bool
+	// records holds the records that the command added to this site's log.
+	records [][]byte
+	// mirroredActions identifies the actions that the command ingested from the peer's log.
+	mirroredActions []watchKey
+	// hasRemovedSteps is set if steps were voided, replaced or cut back.
+	hasRemovedSteps bool
+	// seedHeader is set if the command replaced the peer's group.
+	seedHeader *Header
+	lostSteps  []service.LostStep
+}
+
+func loadMachine(options Options, storage Storage) (*machine, error) {
+	header := &Header{FormatVersion: formatVersion}
+	if encoded := storage.Get(headerKey); encoded != nil {
+		header = mustDecode[Header](encoded)
+	}
+	if header.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("shard %d has format version %d; this program reads version %d", options.Shard, header.FormatVersion, formatVersion)
+	}
+	return &machine{options: options, storage: storage, header: header, histories: newHistoryCache(storage, options.CacheSize)}, nil
+}
+
+func (m *machine) isHalted() bool { return m.header.HaltReason != "" }
+
+func (m *machine) isEmpty() bool { return m.header.Protocol == nil }
+
+func (m *machine) owesFiles() bool { return m.header.Owed.GetRecordCount() > 0 }
+
+func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
+	m.histories.evictOldEntries()
+	m.batch, m.outcome = batch, &outcome{isAppended: make([]bool, len(command.Appends))}
+	switch {
+	case m.isHalted():
+	case m.isEmpty():
+		m.applySeed(command.Seed)
+	default:
+		m.applyParts(command)
+	}
+	batch.Set(headerKey, mustEncode(m.header))
+	return m.outcome
+}
+
+func (m *machine) applyParts(command *Command) {
+	m.applyConfirmation(command.ConfirmedPosition)
+	if command.Ingest != nil {
+		if err := m.applyIngest(command.Ingest); err != nil {
+			m.haltShard(err.Error())
+			return
+		}
+	}
+	for index, requested := range command.Appends {
+		m.outcome.isAppended[index] = m.applyAppend(requested, command.TimeUnixMicro)
+	}
+	for _, expressCopy := range command.ExpressCopies {
+		m.storeExpressCopy(expressCopy)
+	}
+	for _, sequence := range command.SettledOwedSequences {
+		m.removeOwedRecord(sequence)
+	}
+	switch {
+	case command.Transition != nil:
+		m.applyTransition(command.Transition)
+	case command.Halt != nil:
+		if command.Halt.ConfirmedPosition == 0 || command.Halt.ConfirmedPosition > m.header.Protocol.LogPosition {
+			m.haltShard(command.Halt.Reason)
+		}
+	case command.Reseed != nil:
+		m.applyReseed(command.Reseed)
+	case command.CutBack != nil:
+		m.applyCutBack(command.CutBack)
+	}
+}
+
+// applyConfirmation trims the log. No entry up to a confirmed position is shipped or voided again.
+func (m *machine) applyConfirmation(position uint64) {
+	if protocol := m.header.Protocol; position > protocol.ConfirmedPosition {
+		m.batch.DeleteRange(makeLogKey(protocol.ConfirmedPosition+1), makeLogKey(position+1))
+		protocol.ConfirmedPosition = position
+	}
+}
+
+func (m *machine) applyTransition(transition *Transition) {
+	protocol := m.header.Protocol
+	if transition.GrantDetachNumber != 0 {
+		protocol.CommitGrant(transition.GrantDetachNumber, transition.GrantAllowsTakeover)
+		m.header.WitnessCounter = max(m.header.WitnessCounter, transition.WitnessCounter)
+	}
+	if protocol.CanAppendMarker(transition.MarkerKind) {
+		m.writeMarker(protocol.AppendMarker(transition.MarkerKind))
+	}
+}
+
+func (m *machine) writeMarker(marker *crosssite.Marker) { m.writeEntry(&Entry{Marker: marker}) }
+
+// writeEntry stores the entry for which the protocol state has just advanced the log position.
+func (m *machine) writeEntry(entry *Entry) {
+	record := encodeRecord(m.header.LogHash, entry)
+	m.header.LogHash, m.header.LogTotals = getRecordHash(record), m.header.LogTotals.addEntry(entry)
+	m.batch.Set(makeLogKey(m.header.Protocol.LogPosition), record)
+	m.outcome.records = append(m.outcome.records, record)
+}
+
+// addEntry returns the totals with entry counted. t may be nil.
+func (t *LogTotals) addEntry(entry *Entry) *LogTotals {
+	if t == nil {
+		t = &LogTotals{}
+	}
+	if entry.Step != nil {
+		t.StepCount++
+	}
+	for _, file := range entry.Files {
+		if entry.IsBacklog && file.IsNew {
+			t.FileCount, t.ByteCount = t.FileCount+1, t.ByteCount+file.Size
+		}
+	}
+	return t
+}
+
+// writeStep appends a step to an envelope, or fails if it does not follow the envelope's last step.
+func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte) error {
+	previousSize := target.size
+	if err := target.appendStep(stored, encoded); err != nil {
+		return err
+	}
+	m.histories.currentSize += target.size - previousSize
+	m.batch.Set(makeStepKey(target.key, target.getVersion()), encoded)
+	return nil
+}
+
+// removeSteps deletes the steps of an envelope after version, and with them their idempotency keys.
+func (m *machine) removeSteps(target *history, version uint32) {
+	if version >= target.getVersion() {
+		return
+	}
+	for removed := version + 1; removed <= target.getVersion(); removed++ {
+		m.batch.Delete(makeStepKey(target.key, removed))
+	}
+	target.truncateSteps(version)
+	m.outcome.hasRemovedSteps = true
+}
+
+func (m *machine) haltShard(reason string) {
+	slog.Error("shard halted", "shard", m.options.Shard, "reason", reason)
+	m.header.HaltReason = reason
+}
+
+func (m *machine) getPeerSite() ids.Site { return m.options.Site.GetPeer() }

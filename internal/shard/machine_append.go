@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+)
+
+type writeVerdict uint8
+
+const (
+	// verdictAppend means that the request can be the envelope's next step.
+	verdictAppend writeVerdict = iota
+	// verdictRepeat means that a step has the request's id.
+	verdictRepeat
+	verdictReject
+	verdictNotHome
+	verdictNeedsGrant
+	// verdictNeedsFiles means that this site may still owe files of earlier steps.
+	verdictNeedsFiles
+)
+
+type writeDecision struct {
+	verdict writeVerdict
+	// history is nil for a create with verdictAppend.
+	history *history
+	// repeatedVersion is set with verdictRepeat.
+	repeatedVersion uint32
+	// rejection is set with verdictReject.
+	rejection *problem.Error
+}
+
+func isCreate(request *envelope.Request) bool {
+	return request.GetType() == envelope.StepType_STEP_TYPE_CREATE
+}
+
+// decideWrite judges a request against the current state. The leader calls it before it proposes, and
+// every replica calls it again when the command applies.
+func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, checkedVersion uint32) writeDecision {
+	if isCreate(request) {
+		for _, origin := range [...]ids.Site{m.options.Site, m.getPeerSite()} {
+			if found := m.histories.findHistory(key.WithOrigin(origin)); found != nil {
+				return writeDecision{verdict: verdictRepeat, history: found, repeatedVersion: 1}
+			}
+		}
+		return writeDecision{verdict: verdictAppend}
+	}
+	protocol, target := m.header.Protocol, m.histories.getHistory(key)
+	decision := writeDecision{history: target, repeatedVersion: target.findRequest(request.RequestId)}
+	switch {
+	case decision.repeatedVersion != 0:
+		decision.verdict = verdictRepeat
+	case !target.exists():
+		decision.verdict, decision.rejection = verdictReject, newNotFoundError(key)
+	case !target.state.IsTerminal() && protocol.GetHome(target.getBirth()) != m.options.Site:
+		decision.verdict = verdictNotHome
+	default:
+		decision.rejection = target.state.CheckRequest(request)
+		switch {
+		case decision.rejection != nil:
+			decision.verdict = verdictReject
+		case !protocol.CanAppendStep(target.getBirth()):
+			decision.verdict = verdictNeedsGrant
+		case target.getVersion() > checkedVersion && m.mayOweFiles(target.getLastStep()):
+			decision.verdict = verdictNeedsFiles
+		}
+	}
+	return decision
+}
+
+func newNotFoundError(key ids.EnvelopeKey) *problem.Error {
+	return problem.Errorf(problem.NotFound, "envelope %q does not exist", key.GetID())
+}
+
+// mayOweFiles reports whether this site may lack a file of the envelope up to step. A site holds all
+// of them when it orders a step, and when it ingests a gated one.
+func (m *machine) mayOweFiles(step *historyStep) bool {
+	protocol := m.header.Protocol
+	isOrderedHere := step.location.Site == m.options.Site && !protocol.IsSeeded(step.location)
+	return m.owesFiles() && !isOrderedHere && !protocol.IsGated(step.location)
+}
+
+// findUngatedSteps returns the steps after the last gated one. The peer may lack their files.
+func (m *machine) findUngatedSteps(steps []historyStep) []historyStep {
+	start := len(steps)
+	for start > 0 && !m.header.Protocol.IsGated(steps[start-1].location) {
+		start--
+	}
+	return steps[start:]
+}
+
+func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppended bool) {
+	protocol := m.header.Protocol
+	if requested.Request == nil {
+		// Only an entry after a Detach is safe from being skipped.
+		if protocol.IsDetached {
+			protocol.AppendEntry()
+			m.writeEntry(&Entry{Files: requested.StagedFiles, IsBacklog: true})
+		}
+		return protocol.IsDetached
+	}
+	key := ids.EnvelopeKey(requested.EnvelopeKey)
+	decision := m.decideWrite(key, requested.Request, requested.CheckedVersion)
+	if decision.verdict != verdictAppend {
+		return false
+	}
+	target := decision.history
+	if target == nil {
+		target = m.histories.addEmptyHistory(key)
+	}
+	entry := &Entry{EnvelopeKey: requested.EnvelopeKey, Files: m.listEntryFiles(target, requested), IsBacklog: protocol.IsDetached}
+	stored := &StoredStep{
+		Step:      target.state.BuildStep(key.GetID(), requested.Request, m.options.Site, timeUnixMicro, m.options.Sealer),
+		Position:  protocol.AppendEntry(),
+		IsBacklog: entry.IsBacklog,
+	}
+	entry.Step = mustEncode(stored)
+	if err := m.writeStep(target, stored, entry.Step); err != nil {
+		panic(fmt.Errorf("a new step does not follow its own envelope: %w", err))
+	}
+	m.writeEntry(entry)
+	return true
+}
+
+// listEntryFiles returns the request's files and, for a gated entry, those that no earlier gate covered.
+func (m *machine) listEntryFiles(target *history, requested *Append) []*FileReference {
+	references := newFileReferences(requested.Request.GetFileInfos(target.key.GetTenant()), false)
+	for _, staged := range requested.StagedFiles {
+		index := slices.IndexFunc(references, func(reference *FileReference) bool { return bytes.Equal(reference.Key, staged.Key) })
+		if index >= 0 && staged.IsNew {
+			references[index].IsNew = true
+		}
+	}
+	if m.header.Protocol.IsDetached {
+		return references
+	}
+	return append(references, newFileReferences(getStepFiles(target.key, m.findUngatedSteps(target.steps)), false)...)
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/service"
+)
+
+// applyReseed gives up on the peer's group. The express copies hold its last acknowledged steps.
+func (m *machine) applyReseed(reseed *Reseed) {
+	if m.header.Protocol.Closed != reseed.ExpectedClosed {
+		return
+	}
+	var err error
+	start, end := getPrefixRange(prefixExpress)
+	m.storage.Scan(start, end, func(_, value []byte) bool {
+		err = m.adoptExpressCopy(mustDecode[ExpressCopy](value))
+		return err == nil
+	})
+	if err != nil {
+		m.haltShard(fmt.Sprintf("an express copy does not fit this site's state: %v", err))
+		return
+	}
+	m.batch.DeleteRange(start, end)
+	m.header.MirrorHash, m.header.ExpressPosition = 0, 0
+	m.outcome.seedHeader = cloneMessage(&Header{
+		FormatVersion: formatVersion, Protocol: m.header.Protocol.Reseed(), MirrorHash: m.header.LogHash,
+		LogTotals: m.header.MirrorTotals, MirrorTotals: m.header.LogTotals,
+	})
+}
+
+func (m *machine) adoptExpressCopy(expressCopy *ExpressCopy) error {
+	target := m.histories.getHistory(ids.EnvelopeKey(expressCopy.EnvelopeKey))
+	for index, encoded := range expressCopy.Steps {
+		stored := &StoredStep{}
+		if err := stored.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		if index == 0 {
+			m.removeSteps(target, stored.GetStep().GetVersion()-1)
+		}
+		if err := m.writeStep(target, stored, encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *machine) applyCutBack(cutBack *CutBack) {
+	isLost := map[ids.FileKey]bool{}
+	for _, key := range cutBack.LostFileKeys {
+		isLost[ids.FileKey(key)] = true
+	}
+	for _, sequence := range cutBack.OwedSequences {
+		record := m.removeOwedRecord(sequence)
+		if len(record.GetEnvelopeKey()) == 0 || len(isLost) == 0 {
+			continue
+		}
+		target := m.histories.getHistory(ids.EnvelopeKey(record.EnvelopeKey))
+		firstLost := slices.IndexFunc(target.steps, func(step historyStep) bool {
+			files := step.decodeRequest().GetFileInfos(target.key.GetTenant())
+			return slices.ContainsFunc(files, func(file ids.FileInfo) bool { return isLost[file.Key] })
+		})
+		if firstLost >= 0 {
+			m.reportLostSteps(target, firstLost)
+			m.removeSteps(target, uint32(firstLost))
+		}
+	}
+}
+
+// reportLostSteps also logs each step, so that the list survives the loss of the operator's request.
+func (m *machine) reportLostSteps(target *history, firstIndex int) {
+	tenant := target.key.GetTenant()
+	for index := firstIndex; index < len(target.steps); index++ {
+		lost := service.LostStep{
+			Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: target.key.GetID().String(), Version: uint32(index + 1),
+			IdempotencyKey: target.steps[index].decodeRequest().IdempotencyKey,
+		}
+		slog.Warn("step lost with the destroyed site", "tenant", lost.Tenant, "envelope_id", lost.EnvelopeID, "version", lost.Version)
+		m.outcome.lostSteps = append(m.outcome.lostSteps, lost)
+	}
+}
+
+// applySeed is the only command that an empty group applies. seed may be nil.
+func (m *machine) applySeed(seed *Seed) {
+	if seed.GetIsStart() {
+		for _, prefix := range []byte{prefixStep, prefixOwed} {
+			m.batch.DeleteRange(getPrefixRange(prefix))
+		}
+		m.header = &Header{FormatVersion: formatVersion, SeedId: seed.SeedId}
+		return
+	}
+	if seed == nil || seed.SeedId != m.header.SeedId {
+		return
+	}
+	for _, step := range seed.Page.GetSteps() {
+		m.batch.Set(step.Key, step.Value)
+		key := ids.EnvelopeKey(step.Key[1:])
+		files := mustDecode[StoredStep](step.Value).Step.Request.GetFileInfos(key.GetTenant())
+		m.addOwedRecord(&OwedRecord{EnvelopeKey: key[:], Files: newFileReferences(files, false)})
+	}
+	for files := range slices.Chunk(seed.Page.GetFiles(), filesPerOwedRecord) {
+		m.addOwedRecord(&OwedRecord{Files: files})
+	}
+	if seed.Header != nil {
+		// The command may be the leader's own message, which must not change.
+		seeded := cloneMessage(seed.Header)
+		seeded.Owed, m.header = m.header.Owed, seeded
+	}
+}
+
+// filesPerOwedRecord groups the listed files of a snapshot, which belong to no envelope.
+const filesPerOwedRecord = 4

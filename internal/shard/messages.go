@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"fmt"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/problem"
+)
+
+// NewAttempt returns a copy of the operation. isAmbiguous says that the last attempt may still take effect.
+func (o *Operation) NewAttempt(isAmbiguous bool) *Operation {
+	return &Operation{
+		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, MissingFileHash: o.MissingFileHash,
+		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.Kind == OperationKind_OPERATION_KIND_WRITE,
+	}
+}
+
+// GetError returns the result's problem as a *problem.Error, or nil.
+func (r *Result) GetError() error {
+	if r.Problem == nil {
+		return nil
+	}
+	return &problem.Error{Code: problem.Code(r.Problem.Code), Reason: problem.Reason(r.Problem.Reason), Detail: r.Problem.Detail}
+}
+
+// DecodeSteps returns the steps of a Record.
+func (r *Record) DecodeSteps() ([]*envelope.Step, error) {
+	steps := make([]*envelope.Step, len(r.Steps))
+	for index, encoded := range r.Steps {
+		var stored StoredStep
+		if err := stored.UnmarshalVT(encoded); err != nil {
+			return nil, fmt.Errorf("decode step %d: %w", index+1, err)
+		}
+		steps[index] = stored.Step
+	}
+	return steps, nil
+}

@@ -1,0 +1,62 @@
+package shard
+
+import "serafin.example/store/internal/problem"
+
+func (l *leader) evaluateRead(o *operation) {
+	target := l.machine.histories.getHistory(o.key)
+	if !target.exists() {
+		l.rejectOperation(o, target, newNotFoundError(o.key))
+		return
+	}
+	if l.ensureFreshness(o, target) {
+		// The read waits for the steps that it found, not for later ones.
+		record := &Record{HomeSite: uint32(l.protocol.GetHome(target.getBirth())), Steps: getEncodedSteps(target.steps)}
+		l.awaitFinality(o, target, target.getVersion(), func() { l.finishOperation(o, &Result{Record: record}) })
+	}
+}
+
+// rejectOperation treats a rejection as a read of the state against which it was judged.
+func (l *leader) rejectOperation(o *operation, target *history, rejection *problem.Error) {
+	if l.ensureFreshness(o, target) {
+		l.awaitFinality(o, target, target.getVersion(), func() { l.failOperation(o, rejection) })
+	}
+}
+
+// ensureLeadership reports whether this replica's state includes everything that this site had shown
+// when the operation arrived. If not, it resumes the operation once that is certain.
+func (l *leader) ensureLeadership(o *operation) bool {
+	if o.isLeadershipConfirmed || l.environment.HasLeaderLease() {
+		return true
+	}
+	resume := l.awaitSuccess(o, func() { o.isLeadershipConfirmed = true })
+	l.environment.ConfirmLeadership(func() { resume(nil) })
+	return false
+}
+
+// ensureFreshness reports whether target includes every step that was final at either site when the
+// operation arrived. If not, it has suspended, forwarded or finished the operation.
+func (l *leader) ensureFreshness(o *operation, target *history) bool {
+	if target.state.IsTerminal() {
+		return true
+	}
+	if !l.ensureLeadership(o) {
+		return false
+	}
+	birth := target.getBirth()
+	isHome := l.protocol.GetHome(birth) == l.machine.options.Site
+	if l.protocol.CanReadWithoutPeer(birth) || l.hasLease() || isHome && o.probeResult != nil && l.protocol.CanAccept(o.probeResult) {
+		return true
+	}
+	switch {
+	case l.peer.isGone():
+		l.awaitHandoff(o)
+	case o.probeResult == nil && (isHome || !l.protocol.IsMirrorOpen && !o.isForwarded):
+		l.lease.waiters = append(l.lease.waiters, o.suspend())
+	case isHome:
+		// The peer has appended a Takeover that this site has yet to ingest.
+		l.parkOperation(o)
+	default:
+		l.forwardOperation(o)
+	}
+	return false
+}

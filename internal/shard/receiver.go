@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	// shipmentReplyTimeout is how long a reply waits for the gate. The records themselves wait forever.
+	shipmentReplyTimeout = time.Second
+	// maxQueuedSize bounds the records that wait at the gate or for their commit.
+	maxQueuedSize = 2 * maxShippedSize
+)
+
+// receiver is the receiving end of the record channel. It checks the files of all queued shipments
+// concurrently, and proposes the shipments in order as their files become durable.
+type receiver struct {
+	// generation rises at each reset, which makes the results of earlier proposals irrelevant.
+	generation uint64
+	queue      []*queuedShipment
+	// The records up to proposedPosition are proposed or applied; those up to acceptedPosition are queued.
+	proposedPosition, acceptedPosition uint64
+	queuedSize                         int
+	waiters                            []shipmentWaiter
+}
+
+type queuedShipment struct {
+	records [][]byte
+	size    int
+	// missingFiles is empty once the shipment has passed the gate.
+	missingFiles []ids.FileInfo
+	isChecking   bool
+	retryTime    time.Time
+}
+
+type shipmentWaiter struct {
+	position uint64
+	deadline time.Time
+	reply    func(*Reply)
+}
+
+func (r *receiver) resetQueue(mirrorPosition uint64) {
+	r.generation++
+	r.queue, r.queuedSize, r.proposedPosition, r.acceptedPosition = nil, 0, mirrorPosition, mirrorPosition
+}
+
+func (r *receiver) refuseWaiters() {
+	for _, waiter := range r.waiters {
+		waiter.reply(&Reply{IsRefused: true})
+	}
+}
+
+func (l *leader) handleShipment(shipment *Shipment, reply func(*Reply)) {
+	r := &l.receiver
+	lastPosition := shipment.PreviousPosition + uint64(len(shipment.Records))
+	if shipment.PreviousPosition <= r.acceptedPosition && lastPosition > r.acceptedPosition && r.queuedSize < maxQueuedSize {
+		if err := l.queueRecords(shipment.Records[r.acceptedPosition-shipment.PreviousPosition:]); err != nil {
+			slog.Error("invalid shipment from the peer", "shard", l.machine.options.Shard, "error", err)
+			reply(&Reply{IsRefused: true})
+			return
+		}
+	}
+	r.waiters = append(r.waiters, shipmentWaiter{lastPosition, l.now.Add(shipmentReplyTimeout), reply})
+}
+
+func (l *leader) queueRecords(records [][]byte) error {
+	queued := &queuedShipment{records: records}
+	var gated fileSet
+	for _, record := range records {
+		entry, err := decodeRecord(record)
+		if err != nil {
+			return err
+		}
+		if needsGate(entry) {
+			gated.addReferences(entry.Files)
+		}
+		queued.size += len(record)
+	}
+	queued.missingFiles = gated.files
+	r := &l.receiver
+	r.queue, r.queuedSize = append(r.queue, queued), r.queuedSize+queued.size
+	r.acceptedPosition += uint64(len(records))
+	if !l.protocol.IsSkipping {
+		l.checkGate(queued)
+	}
+	return nil
+}
+
+// checkGate has no timeout: an entry let through without its file would leave a record that this site
+// cannot serve if the peer is lost.
+func (l *leader) checkGate(queued *queuedShipment) {
+	if len(queued.missingFiles) == 0 || queued.isChecking || !l.isDue(queued.retryTime) {
+		return
+	}
+	queued.isChecking = true
+	l.environment.EnsureFiles(queued.missingFiles, true, func(err error) {
+		queued.isChecking, queued.retryTime = false, l.environment.GetTime().Add(retryDelay)
+		if err == nil {
+			queued.missingFiles = nil
+		}
+	})
+}
+
+// addIngest moves the shipments at the head of the queue into command. It returns nil if none is ready.
+func (l *leader) addIngest(command *Command) func(*outcome) {
+	r := &l.receiver
+	ingest, size := &Ingest{PreviousPosition: r.proposedPosition, IsGated: true}, 0
+	for ; len(r.queue) > 0 && size < maxCommandSize; r.queue = r.queue[1:] {
+		queued := r.queue[0]
+		if len(queued.missingFiles) > 0 {
+			if !l.protocol.IsSkipping {
+				l.retryGates()
+				break
+			}
+			// Skipped entries need no files. If skipping ends first, the command stops there.
+			ingest.IsGated = false
+		}
+		ingest.Records, size = append(ingest.Records, queued.records...), size+queued.size
+	}
+	if size == 0 {
+		return nil
+	}
+	command.Ingest = ingest
+	r.proposedPosition += uint64(len(ingest.Records))
+	generation, lastPosition := r.generation, r.proposedPosition
+	return func(result *outcome) {
+		l.wakeMirrorWatchers(result.mirroredActions)
+		switch {
+		case generation != r.generation:
+		case l.protocol.MirrorPosition < lastPosition:
+			r.resetQueue(l.protocol.MirrorPosition)
+		default:
+			r.queuedSize -= size
+		}
+	}
+}
+
+// retryGates repeats failed checks. While the peer site is gone, no file can arrive.
+func (l *leader) retryGates() {
+	if head := l.receiver.queue[0]; !head.isChecking && !l.peer.isGone() {
+		for _, queued := range l.receiver.queue {
+			l.checkGate(queued)
+		}
+	}
+}
+
+// answerShipments replies to the shipments that are ingested, were not accepted, or have waited too long.
+func (l *leader) answerShipments() {
+	r := &l.receiver
+	r.waiters = slices.DeleteFunc(r.waiters, func(waiter shipmentWaiter) bool {
+		isDone := waiter.position <= l.protocol.MirrorPosition || waiter.position > r.acceptedPosition || l.isDue(waiter.deadline)
+		if isDone {
+			waiter.reply(&Reply{AcceptedPosition: r.acceptedPosition})
+		}
+		return isDone
+	})
+}

@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"errors"
+
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/witness"
+)
+
+// ErrNotLeader is the error of an operation that only the leader of a seeded group performs.
+var ErrNotLeader = errors.New("replica is not the leader of a seeded shard")
+
+// Replica is one member of a shard's Raft group. None of its methods may run concurrently.
+type Replica struct {
+	environment Environment
+	machine     *machine
+	// proposer is non-nil while this replica leads. Then one of leader and seeder is too, unless the shard is halted.
+	proposer *proposer
+	leader   *leader
+	seeder   *seeder
+}
+
+// NewReplica loads the shard's state from storage.
+func NewReplica(options Options, environment Environment) (*Replica, error) {
+	loaded, err := loadMachine(options, environment)
+	if err != nil {
+		return nil, err
+	}
+	return &Replica{environment: environment, machine: loaded}, nil
+}
+
+// Apply applies a committed command. The caller commits batch before it calls any other method.
+func (r *Replica) Apply(batch Batch, encoded []byte) {
+	if r.proposer == nil {
+		r.machine.applyCommand(batch, mustDecode[Command](encoded))
+		return
+	}
+	if r.leader != nil {
+		r.leader.source.captureSnapshot(r.environment)
+	}
+	result := r.proposer.applyNext(r.machine, batch)
+	if r.leader != nil {
+		r.leader.observeOutcome(result)
+	}
+}
+
+// SetLeader starts or ends this replica's leadership. While it lasts, only this replica's proposals may
+// apply, and everything committed earlier must have applied.
+func (r *Replica) SetLeader(isLeader bool) {
+	if r.proposer != nil {
+		r.proposer.isStopped = true
+	}
+	r.stopRoles()
+	r.proposer = nil
+	if isLeader {
+		r.proposer = &proposer{consensus: r.environment}
+		r.updateRoles()
+	}
+}
+
+// IsLeader reports whether the replica accepts calls.
+func (r *Replica) IsLeader() bool { return r.proposer != nil }
+
+// IsSeeded reports whether this replica has state that it can serve from.
+func (r *Replica) IsSeeded() bool { return !r.machine.isEmpty() && !r.machine.isHalted() }
+
+func (r *Replica) stopRoles() {
+	if r.leader != nil {
+		r.leader.stopLeading()
+	}
+	if r.seeder != nil {
+		r.seeder.abandonAttempt()
+	}
+	r.leader, r.seeder = nil, nil
+}
+
+func (r *Replica) updateRoles() {
+	switch {
+	case r.machine.isHalted():
+		r.stopRoles()
+	case r.machine.isEmpty() && r.seeder == nil:
+		r.seeder = &seeder{environment: r.environment, machine: r.machine, proposer: r.proposer}
+	case !r.machine.isEmpty() && r.leader == nil:
+		r.stopRoles()
+		r.leader = newLeader(r.environment, r.machine, r.proposer)
+	}
+}
+
+// Flush does the work that the preceding events made possible, batching it. It must follow every run of
+// calls of Apply before any other event, and every run of other events.
+func (r *Replica) Flush() {
+	if r.proposer == nil {
+		return
+	}
+	r.updateRoles()
+	switch {
+	case r.leader != nil:
+		r.leader.flushWork()
+	case r.seeder != nil:
+		r.proposer.runCallbacks()
+		r.seeder.flushWork()
+	}
+}
+
+// HandleCall serves a call from a node of this site, or from the peer's leader. IsLeader must be true.
+// reply is called at most once; the caller of a call that gets none relies on its timeout.
+func (r *Replica) HandleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
+	switch {
+	case r.leader != nil:
+		r.leader.handleCall(call, isFromPeer, reply)
+	case r.seeder != nil:
+		r.seeder.handleCall(call, reply)
+	default:
+		reply(&Reply{IsRefused: true})
+	}
+}
+
+// GetSummary describes the shard. IsLeader must be true.
+func (r *Replica) GetSummary() *Summary {
+	summary := &Summary{Shard: uint32(r.machine.options.Shard)}
+	if r.leader != nil {
+		summary.Header = r.machine.header
+	}
+	return cloneMessage(summary)
+}
+
+// GetWitnessReport answers the query of a recovering witness. It calls done only if this replica leads a seeded group.
+func (r *Replica) GetWitnessReport(done func(witness.Report)) {
+	if r.leader != nil {
+		r.leader.proposer.runAsLeader(func() {
+			done(witness.Report{DetachNumber: r.machine.header.Protocol.DetachNumber, WitnessCounter: r.machine.header.WitnessCounter})
+		})
+	}
+}
+
+// DeclarePeerDestroyed gives up on the peer's group and on the files that only the peer site held.
+// done is called at most once, with the steps that were removed so far. Repeating it is safe.
+func (r *Replica) DeclarePeerDestroyed(done func([]service.LostStep, error)) {
+	if r.leader == nil {
+		done(nil, ErrNotLeader)
+		return
+	}
+	r.leader.declarePeerDestroyed(done)
+}
