@@ -1,0 +1,130 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	blockCacheSize = 128 << 20
+	memTableSize   = 64 << 20
+	// bloomBitsPerKey gives about 1% false positives.
+	bloomBitsPerKey = 10
+)
+
+// OpenDB opens or creates a node's records DB. A failed write or fsync of its WAL or manifest, and
+// detected corruption, end the process with exit status 1: after a failed fsync the kernel may have
+// dropped the dirty pages, so a retry would prove nothing.
+func OpenDB(fs vfs.FS, directory string) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, newDBOptions(fs))
+	if err != nil {
+		return nil, fmt.Errorf("open records DB in %q: %w", directory, err)
+	}
+	return db, nil
+}
+
+func newDBOptions(fs vfs.FS) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 fs,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             pebbleLogger{},
+		CacheSize:          blockCacheSize,
+		MemTableSize:       memTableSize,
+		// A write stall stops every group of the node, so these limits are far above the defaults of 2
+		// and 12. Installing a snapshot alone adds two entries to the memtable queue.
+		MemTableStopWritesThreshold: 6,
+		L0StopWritesThreshold:       200,
+		LBaseMaxBytes:               8 * memTableSize,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+	}
+	options.TargetFileSizes[0] = memTableSize / 8
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct{}
+
+func (pebbleLogger) Infof(format string, arguments ...any) {
+	slog.Debug("records DB", "event", fmt.Sprintf(format, arguments...))
+}
+
+func (pebbleLogger) Errorf(format string, arguments ...any) {
+	slog.Error("records DB", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble would report the failed commit as successful.
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	slog.Error("records DB failed, so the node stops", "error", fmt.Sprintf(format, arguments...))
+	os.Exit(1)
+}
+
+// record is a protobuf message that is stored as a value.
+type record interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// putRecord encodes value directly into batch.
+func putRecord(batch *pebble.Batch, key []byte, value record) error {
+	operation := batch.SetDeferred(len(key), value.SizeVT())
+	copy(operation.Key, key)
+	if _, err := value.MarshalToSizedBufferVT(operation.Value); err != nil {
+		return err
+	}
+	return operation.Finish()
+}
+
+// getRecord returns an error that wraps pebble.ErrNotFound if key is absent.
+func getRecord(db *pebble.DB, key []byte, value record) error {
+	encoded, closer, err := db.Get(key)
+	if err == nil {
+		err = errors.Join(value.UnmarshalVT(encoded), closer.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("read key %x: %w", key, err)
+	}
+	return nil
+}
+
+// commitBatch commits the writes that fill adds to a new batch.
+func commitBatch(db *pebble.DB, options *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	batch := db.NewBatch()
+	err := fill(batch)
+	if err == nil {
+		err = batch.Commit(options)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+func newIterator(db *pebble.DB, keys pebble.KeyRange) (*pebble.Iterator, error) {
+	return db.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
+}
+
+// scanRange calls visit for each key in keys, until visit returns false or an error.
+func scanRange(db *pebble.DB, keys pebble.KeyRange, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := newIterator(db, keys)
+	if err != nil {
+		return err
+	}
+	for hasNext := iterator.First(); hasNext; hasNext = hasNext && err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			hasNext, err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func deleteRange(batch *pebble.Batch, keys pebble.KeyRange) error {
+	return batch.DeleteRange(keys.Start, keys.End, nil)
+}

@@ -1,0 +1,158 @@
+package multiraft
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"serafin.example/store/internal/ids"
+)
+
+// renewLease returns just after a renewal, when the lease has most of its duration left.
+func (c *cluster) renewLease(node ids.NodeID) {
+	c.tb.Helper()
+	waitUntil(c.tb, "the lease is renewed", func() bool {
+		return inspectMachine(c, node, 0, func(m *listMachine) bool {
+			return m.checkLease() && m.group.lease.expiry-readClock() > leaseDuration*3/4
+		})
+	})
+}
+
+// pollLeaseUntilReplaced lets listMachine check the old leader's lease until a successor has started.
+func (c *cluster) pollLeaseUntilReplaced(oldLeader ids.NodeID, successors ...ids.NodeID) {
+	c.tb.Helper()
+	waitUntil(c.tb, "another replica leads", func() bool {
+		isReplaced := false
+		for _, node := range successors {
+			isReplaced = isReplaced || c.isLeader(node, 0)
+		}
+		return !c.hasLease(oldLeader, 0) && isReplaced
+	})
+}
+
+func (c *cluster) confirmLeadership(node ids.NodeID) <-chan bool {
+	result, group := make(chan bool, 1), c.getGroup(node, 0)
+	require.True(c.tb, group.Do(func() { group.ConfirmLeadership(func(ok bool) { result <- ok }) }))
+	return result
+}
+
+func TestLeaseEndsBeforeSuccessorStarts(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.renewLease(node1)
+	c.isolateNode(node1)
+	c.setDown(node1, true)
+	c.pollLeaseUntilReplaced(node1, node2, node3)
+	require.False(t, <-c.confirmLeadership(node1))
+}
+
+// node3 has made no promise, and campaigns at once. Only node2's refusal to vote protects the lease.
+func TestPromiseBlocksVotes(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	c.isolateNode(node3)
+	c.renewLease(node1)
+	c.isolateNode(node1)
+	c.setDown(node1, true)
+	c.pollLeaseUntilReplaced(node1, node2, node3)
+}
+
+func TestPromiseSurvivesRestart(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.renewLease(node1)
+	c.stopNode(node2)
+	c.stopNode(node3)
+	c.isolateNode(node1)
+	c.restartNode(node2)
+	c.restartNode(node3)
+	c.pollLeaseUntilReplaced(node1, node2, node3)
+}
+
+// The stalled leader's mailbox holds the responses to a renewal, which must not revive the lease.
+func TestStalledLeaderHasNoLeaseAfterResuming(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	c.setFilter(func(_, to ids.NodeID, message *WireMessage) bool {
+		return to != node1 || message.getRaftType() == raftpb.MsgHeartbeatResp
+	})
+	group, isStalled, resume := c.getGroup(node1, 0), make(chan struct{}), make(chan struct{})
+	resumeLeader := sync.OnceFunc(func() { close(resume) })
+	defer resumeLeader()
+	group.Do(func() {
+		group.HasLease()
+		group.processReady()
+		close(isStalled)
+		<-resume
+	})
+	<-isStalled
+	c.setDown(node1, true)
+	require.True(t, <-c.startProposal(c.waitForLeader(0, node2, node3), 0, c.newCommand(0)))
+	confirmation := c.confirmLeadership(node1)
+	resumeLeader()
+	require.False(t, c.hasLease(node1, 0))
+	require.False(t, <-confirmation)
+}
+
+func TestTransferRevokesLease(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	c.renewLease(node1)
+	c.setFilter(func(_, to ids.NodeID, _ *WireMessage) bool { return to != node1 })
+	c.getGroup(node1, 0).TransferLeadership(node2)
+	c.pollLeaseUntilReplaced(node1, node2, node3)
+}
+
+func TestDelayedTimeoutNowCannotBreakLease(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	var delayed atomic.Pointer[WireMessage]
+	c.setFilter(func(from, _ ids.NodeID, message *WireMessage) bool {
+		if message.getRaftType() == raftpb.MsgTimeoutNow {
+			delayed.Store(message)
+			return false
+		}
+		return from == node1 || message.getRaftType() != raftpb.MsgPreVote
+	})
+	c.getGroup(node1, 0).TransferLeadership(node2)
+	require.False(t, <-c.startProposal(node1, 0, c.newCommand(0)))
+	c.renewLease(node1) // After the transfer has failed.
+	c.isolateNode(node1)
+	require.NotNil(t, delayed.Load())
+	c.getGroup(node2, 0).mailbox.postMessage(routedMessage{node1, delayed.Load()})
+	c.setDown(node1, true)
+	c.pollLeaseUntilReplaced(node1, node2, node3)
+}
+
+func TestMembershipChangeRevokesLease(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.renewLease(node1)
+	require.NoError(t, c.getGroup(node1, 0).RemoveMember(t.Context(), Member{node3, 1}))
+	c.isolateNode(node1)
+	require.False(t, c.hasLease(node1, 0))
+}
+
+func TestLeaseReadsCostNoMessageEach(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	require.True(t, <-c.confirmLeadership(node1))
+	require.False(t, <-c.confirmLeadership(node2))
+	var renewalCount atomic.Int64
+	c.setFilter(func(_, to ids.NodeID, message *WireMessage) bool {
+		if to == node2 && len(message.Context) > 0 {
+			renewalCount.Add(1)
+		}
+		return true
+	})
+	start := time.Now()
+	for time.Since(start) < time.Second {
+		require.True(t, <-c.confirmLeadership(node1))
+		time.Sleep(time.Millisecond)
+	}
+	// One renewal per half lease, and at most one repeat per tick.
+	require.LessOrEqual(t, renewalCount.Load(), int64(time.Since(start)/(leaseDuration/2)+time.Since(start)/tickInterval)+2)
+	c.waitForQuiescence()
+	require.False(t, c.hasLease(node1, 0), "an unused lease was renewed")
+}

@@ -1,0 +1,99 @@
+// Package multiraft runs many Raft groups on one node, over one Pebble DB and one transport.
+//
+// Each Group has a goroutine that owns its raft.RawNode and its StateMachine. All groups of a Host
+// share one log writer, which makes their appends durable with one fsync, and one ticker, which
+// serves only the groups that are not quiescent.
+//
+// lease.go argues why lease reads are safe, quiescence.go why an idle group can stop its timers, and
+// election.go how a failed leader is replaced before Raft's election timeout.
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
+)
+
+var (
+	// ErrNotLeader is the error of a membership change on a replica that does not lead, or that lost
+	// leadership during the call. In the second case the change may still take effect.
+	ErrNotLeader = errors.New("replica is not the leader")
+	// ErrStopped is the error of a call on a Group or Host that is not running.
+	ErrStopped = errors.New("replica is not running")
+)
+
+// GroupID identifies a Raft group within a site. Shards are 0 to ShardCount-1.
+type GroupID uint32
+
+// Member identifies a replica within its group. A replica whose data was deleted must return with a
+// new Incarnation, because Raft relies on the votes and acknowledgements of the old one.
+type Member struct {
+	Node        ids.NodeID
+	Incarnation uint32
+}
+
+func (m Member) String() string { return fmt.Sprintf("%s#%d", m.Node, m.Incarnation) }
+
+func (m Member) getRaftID() uint64 { return uint64(m.Node)<<32 | uint64(m.Incarnation) }
+
+func decodeMember(raftID uint64) Member {
+	return Member{Node: getNode(raftID), Incarnation: uint32(raftID)}
+}
+
+func getNode(raftID uint64) ids.NodeID { return ids.NodeID(raftID >> 32) }
+
+// StateMachine is the replicated state of one group. All methods run on the group's goroutine, never
+// concurrently with each other or with a task given to Group.Do.
+type StateMachine interface {
+	// Restore loads the state from the DB: before any other call, and after a snapshot was installed.
+	Restore()
+	// Apply adds the writes of a committed command to batch, under Group.GetKeyPrefix. The batch is
+	// not indexed. It is committed, without fsync, before any other call. Apply may retain command but
+	// must not modify it.
+	Apply(batch *pebble.Batch, command []byte)
+	// SetLeader(true) is called once an entry of this replica's own term has applied. Until
+	// SetLeader(false), the commands that apply are exactly this replica's accepted proposals, in order.
+	// SetLeader(false) precedes any other command, any later term, and Close. Proposals that have not
+	// applied by then may or may not apply later.
+	SetLeader(isLeader bool)
+	// Flush is called after each run of tasks, of applies and of other callbacks.
+	Flush()
+	// Close is the last call.
+	Close()
+}
+
+// Options configures a Host. The callbacks must not block.
+type Options struct {
+	// DB comes from OpenDB. The caller closes it after the Host.
+	DB *pebble.DB
+	// FS is the file system that was passed to OpenDB.
+	FS vfs.FS
+	// SnapshotDirectory holds snapshots while they arrive. NewHost deletes its content. It should be on
+	// the same device as DB, so that installing a snapshot copies nothing.
+	SnapshotDirectory string
+	Transport         *transport.Transport
+	// NewStateMachine is called when a group starts. It must not create or remove replicas.
+	NewStateMachine func(*Group) StateMachine
+	// IsUp may be wrong: it affects availability, never safety.
+	IsUp func(ids.NodeID) bool
+	// ReportFailure is called with a node whose Raft messages are overdue.
+	ReportFailure func(ids.NodeID)
+	// OnFatal is called with a storage error, after which the node must stop.
+	OnFatal func(error)
+	// RetainedLogEntries is the number of applied entries that a replica keeps for followers that lag,
+	// unless they exceed retainedLogBytes. Zero selects defaultRetainedLogEntries.
+	RetainedLogEntries uint64
+	// MinSyncInterval is the least time between the starts of two group commits.
+	MinSyncInterval time.Duration
+}
+
+var clockOrigin = time.Now()
+
+// readClock returns the monotonic time since the process started.
+func readClock() time.Duration { return time.Since(clockOrigin) }

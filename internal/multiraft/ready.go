@@ -1,0 +1,133 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"serafin.example/store/internal/ids"
+)
+
+// processReady carries out one raft.Ready. Messages leave before the entries apply, and a leader's
+// appends leave in parallel with its own write.
+func (g *Group) processReady() {
+	g.submitProposals()
+	var apply *raftpb.Message
+	if g.node.HasReady() {
+		apply = g.dispatchReady(g.node.Ready())
+	}
+	g.hasProbe = false
+	for _, node := range g.outbox.sendFrames(g.host) {
+		g.reportUnreachable(node)
+	}
+	if apply != nil {
+		g.applyEntries(apply.Entries)
+		g.stepMessages(apply.Responses)
+		g.flushMachine()
+	}
+}
+
+func (g *Group) submitProposals() {
+	if len(g.proposals) > 0 {
+		// Raft drops a proposal only after leadership has ended, and then stopServing has run or will run.
+		g.stepMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.self.getRaftID()), Entries: g.proposals})
+		g.proposals = clearSlice(g.proposals)
+	}
+}
+
+// dispatchReady returns the MsgStorageApply of ready, if there is one.
+func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
+	if ready.SoftState != nil || ready.HardState != nil && ready.GetTerm() != g.term {
+		g.refreshRole()
+	}
+	for _, state := range ready.ReadStates {
+		g.extendLease(state)
+	}
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			g.submitWrite(message, ready.HardState)
+		case raftpb.MsgStorageApply:
+			apply = message
+		case raftpb.MsgSnap:
+			g.startSnapshotTransfer(message)
+		default:
+			g.queueMessage(message)
+		}
+	}
+	return apply
+}
+
+func (g *Group) queueMessage(message *raftpb.Message) {
+	// Raft announces each new commit index in an append without entries, which doubles the messages.
+	// The next append or heartbeat carries it anyway. A membership change is announced at once, because
+	// a leader that removes itself sends nothing later.
+	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !g.hasProbe && g.membership.changeDone == nil {
+		return
+	}
+	routed := g.encodeMessage(message)
+	switch wire := routed.message; message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if g.isIdleLeader() && wire.Commit == g.log.lastIndex {
+			wire.QuiescenceIndex = wire.Commit
+		}
+	case raftpb.MsgHeartbeatResp:
+		wire.QuiescenceIndex, wire.HasLostEntries = g.quiescence.index, wire.Term == g.lostTerm
+	default:
+	}
+	g.outbox.add(routed)
+}
+
+// reportUnreachable makes a leader stop streaming appends to node until it answers a heartbeat.
+func (g *Group) reportUnreachable(node ids.NodeID) {
+	for _, member := range g.listOtherMembers() {
+		if getNode(member) == node {
+			g.node.ReportUnreachable(member)
+		}
+	}
+}
+
+// submitWrite handles a MsgStorageAppend. hardState is nil if it has not changed.
+func (g *Group) submitWrite(message *raftpb.Message, hardState *raftpb.HardState) {
+	write := &logWrite{group: g, entries: message.Entries, isUrgent: g.role != raft.StateFollower}
+	previous := g.log.hardState
+	if hardState != nil {
+		g.log.hardState = &StoredHardState{Term: hardState.GetTerm(), Vote: hardState.GetVote(), Commit: hardState.GetCommit()}
+	}
+	if message.Snapshot != nil {
+		g.installSnapshot()
+	}
+	// The commit index is relearned after a restart, so it alone is not worth a write. It must be as
+	// durable as a membership change, though: Raft is safe only if a replica that stores a change knows
+	// that the previous one is committed. The write after a snapshot raises the disk counter.
+	if current := g.log.hardState; current.Term != previous.Term || current.Vote != previous.Vote ||
+		message.Snapshot != nil || slices.ContainsFunc(message.Entries, isMembershipChange) {
+		write.hardState, write.isUrgent = current, true
+	}
+	if len(message.Entries) > 0 {
+		write.previousLastIndex = g.log.lastIndex
+		g.log.appendEntries(message.Entries)
+		g.quiescence.idleTickCount = 0
+	}
+	for _, response := range message.Responses {
+		if response.GetTo() == g.self.getRaftID() {
+			write.localResponses = append(write.localResponses, response)
+		} else {
+			g.recordGrantedVote(response)
+			write.remoteResponses = append(write.remoteResponses, g.encodeMessage(response))
+		}
+	}
+	if write.hasData() || g.pendingWriteCount > 0 && len(message.Responses) > 0 {
+		g.pendingWriteCount++
+		g.host.writer.submit(write)
+		return
+	}
+	for _, response := range write.remoteResponses {
+		g.outbox.add(response)
+	}
+	if len(write.localResponses) > 0 {
+		g.stepMessages(write.localResponses)
+		g.refreshRole()
+	}
+}

@@ -1,0 +1,81 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"serafin.example/store/internal/ids"
+)
+
+// receiveMessage handles a message of a frame.
+func (g *Group) receiveMessage(node ids.NodeID, wire *WireMessage) {
+	from := Member{node, wire.FromIncarnation}.getRaftID()
+	if wire.IsWake {
+		g.handleWakeMessage(from, wire.Term)
+		return
+	}
+	switch wire.getRaftType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !g.admitVoteRequest(from, wire) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.hasLostEntries() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		g.detectLostEntries(wire)
+	default:
+	}
+	g.stepRemoteMessage(decodeMessage(from, g.self.getRaftID(), wire), wire)
+}
+
+func (g *Group) stepRemoteMessage(message *raftpb.Message, wire *WireMessage) {
+	from := message.GetFrom()
+	g.stepMessage(message)
+	if wire.Term != g.term || g.role != raft.StateLeader && from != g.leader {
+		g.refreshRole()
+	}
+	if wire.Term != g.term {
+		return
+	}
+	switch wire.getRaftType() {
+	case raftpb.MsgHeartbeat:
+		if len(wire.Context) > 0 {
+			g.promiseLease()
+		}
+		g.recordLeaderMessage(wire)
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		g.recordLeaderMessage(wire)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if g.role == raft.StateLeader && g.isMember(from) {
+			g.handleFollowerResponse(from, wire)
+		}
+	default:
+	}
+}
+
+func (g *Group) handleFollowerResponse(from uint64, wire *WireMessage) {
+	g.recordFollowerMessage(from, wire)
+	g.hasProbe = g.hasProbe || wire.Reject || wire.getRaftType() == raftpb.MsgHeartbeatResp
+	if wire.HasLostEntries {
+		// Raft never lowers a follower's match index within a term, so only a new term can repair it.
+		g.logger.Warn("a follower lost acknowledged entries, so the leader starts a new term", "follower", decodeMember(from).String())
+		g.stepDown()
+	}
+}
+
+// detectLostEntries removes from a heartbeat a commit index beyond the log, on which Raft would panic.
+// The leader sends only indexes that this replica has acknowledged, so the disk was rolled back.
+func (g *Group) detectLostEntries(heartbeat *WireMessage) {
+	if heartbeat.Commit <= g.log.lastIndex {
+		return
+	}
+	if !g.hasLostEntries() {
+		g.logger.Error("the log lacks acknowledged entries", "last_index", g.log.lastIndex, "commit_index", heartbeat.Commit)
+	}
+	g.lostIndex, g.lostTerm = max(g.lostIndex, heartbeat.Commit), heartbeat.Term
+	heartbeat.Commit, heartbeat.QuiescenceIndex = 0, 0
+}
+
+func (g *Group) hasLostEntries() bool { return g.log.applied.Index < g.lostIndex }

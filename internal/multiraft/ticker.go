@@ -1,0 +1,49 @@
+package multiraft
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// tickInterval is also the interval of heartbeats.
+	tickInterval = 100 * time.Millisecond
+	// electionTicks gives election timeouts of 0.7 to 1.4 s, over twice a 300 ms fsync stall.
+	electionTicks   = 7
+	electionTimeout = electionTicks * tickInterval
+)
+
+// ticker ticks the subscribed groups at the same moment, so that their heartbeats share writes. It has
+// no timer while it has no subscriber. A paused process gets one tick on resumption, not all it missed.
+type ticker struct {
+	mutex       sync.Mutex
+	subscribers map[*mailbox]struct{}
+	isScheduled bool
+}
+
+func newTicker() *ticker { return &ticker{subscribers: map[*mailbox]struct{}{}} }
+
+func (t *ticker) setSubscribed(subscriber *mailbox, isSubscribed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !isSubscribed {
+		delete(t.subscribers, subscriber)
+		return
+	}
+	t.subscribers[subscriber] = struct{}{}
+	if !t.isScheduled {
+		t.isScheduled = true
+		time.AfterFunc(tickInterval, t.postTicks)
+	}
+}
+
+func (t *ticker) postTicks() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for subscriber := range t.subscribers {
+		subscriber.postSignal(signalTick)
+	}
+	if t.isScheduled = len(t.subscribers) > 0; t.isScheduled {
+		time.AfterFunc(tickInterval, t.postTicks)
+	}
+}
