@@ -35,6 +35,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// Subcommands, one per line.
 		newBenchCommand(),
+		newSiteCommand(),
+		newNodeCommand(),
 		newWitnessCommand(),
 	)
 	return root

@@ -25,12 +25,7 @@ func newWitnessCommand() *cobra.Command {
 			return runWitness(command.Context(), configDirectory, dataDirectory)
 		},
 	}
-	command.Flags().StringVar(&configDirectory, "config", "", "configuration directory of the witness")
-	command.Flags().StringVar(&dataDirectory, "data-dir", "", "directory for the witness's state; created if missing")
-	for _, name := range []string{"config", "data-dir"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-		cobra.CheckErr(command.MarkFlagDirname(name))
-	}
+	addProcessFlags(command, &configDirectory, &dataDirectory)
 	return command
 }
 

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var configDirectory, dataDirectory string
+	command := &cobra.Command{
+		Use:   "node --config DIR --data-dir DIR",
+		Short: "Run a storage node",
+		Long:  "Runs a storage node until SIGINT or SIGTERM. `serafin init` writes its configuration directory.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			process, err := config.LoadProcess(configDirectory)
+			if err != nil {
+				return err
+			}
+			if process.Self == ids.Witness {
+				return fmt.Errorf("--config %s is the configuration of the witness; run `serafin witness`", configDirectory)
+			}
+			return node.Run(command.Context(), process, dataDirectory)
+		},
+	}
+	addProcessFlags(command, &configDirectory, &dataDirectory)
+	return command
+}
+
+// addProcessFlags adds the flags that `node` and `witness` share.
+func addProcessFlags(command *cobra.Command, configDirectory, dataDirectory *string) {
+	command.Flags().StringVar(configDirectory, "config", "", "configuration directory of this process")
+	command.Flags().StringVar(dataDirectory, "data-dir", "", "directory for this process's data; created if missing")
+	for _, name := range []string{"config", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+		cobra.CheckErr(command.MarkFlagDirname(name))
+	}
+}

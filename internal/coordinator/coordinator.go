@@ -1,0 +1,166 @@
+// Package coordinator implements service.Store on one node. It joins the two channels: it puts a
+// request's files in place before a shard orders the step, and checks a record's files before a client sees it.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/shardhost"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/witness"
+)
+
+const (
+	// operationTimeout leaves time to answer within the API's limit of 4 s.
+	operationTimeout = 3400 * time.Millisecond
+	// replyMargin lets the leader's own, more specific timeout answer come first.
+	replyMargin = 300 * time.Millisecond
+	retryDelay  = 10 * time.Millisecond
+)
+
+const (
+	methodNodeSummary = transport.MethodBaseCoordinator + iota
+	methodSiteSummary
+	methodDeclareDestroyed
+)
+
+// Options configures a Coordinator.
+type Options struct {
+	ShardCount int
+	PeerNodes  []ids.NodeID
+	Transport  *transport.Transport
+	Liveness   *liveness.Monitor
+	SiteMap    *sitemap.Manager
+	Shards     *shardhost.Host
+	Files      *blob.Service
+	Witness    *witness.Client
+}
+
+// Coordinator is safe for concurrent use.
+type Coordinator struct {
+	options     Options
+	site        ids.Site
+	statusCalls singleflight.Group
+}
+
+var _ service.Store = (*Coordinator)(nil)
+
+// New requires a site map manager that has started.
+func New(options Options) *Coordinator {
+	c := &Coordinator{options: options, site: options.Transport.GetSelf().GetSite()}
+	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
+	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
+	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
+	return c
+}
+
+func (c *Coordinator) handleInBackground(method transport.Method, scope transport.Scope, serve func(payload []byte) ([]byte, error)) {
+	c.options.Transport.Handle(method, scope, func(request *transport.Request) {
+		go func() {
+			if reply, err := serve(request.Payload); err != nil {
+				request.Fail(err)
+			} else {
+				request.Reply(reply)
+			}
+		}()
+	})
+}
+
+// checkNotFenced keeps a fenced site from accepting work that it could not replicate.
+func (c *Coordinator) checkNotFenced() error {
+	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
+		return problem.Unavailablef(problem.ReasonFenced, "site %s is fenced; use site %s", c.site, c.site.GetPeer())
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// submitOperations returns one result per operation. It follows changes of leader, which is safe
+// because every write has a request id.
+func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operations []*shard.Operation) ([]*shard.Result, error) {
+	results := make([]*shard.Result, len(operations))
+	deadline := time.Now().Add(operationTimeout)
+	for pending := operations; ; {
+		attempt, err := c.callLeader(ctx, id, pending, time.Until(deadline))
+		if err != nil {
+			return nil, err
+		}
+		var repeated []*shard.Operation
+		next := 0
+		for index := range results {
+			if results[index] != nil {
+				continue
+			}
+			if result := attempt[next]; result.NeedsRetry {
+				repeated = append(repeated, pending[next].NewAttempt(result.IsAmbiguous))
+			} else {
+				results[index] = result
+			}
+			next++
+		}
+		if pending = repeated; len(pending) == 0 {
+			return results, nil
+		}
+		if time.Until(deadline) < 2*retryDelay {
+			return nil, problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site)
+		}
+		if err := sleep(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// callLeader makes one attempt. A failed call gives results that ask for a retry.
+func (c *Coordinator) callLeader(ctx context.Context, id ids.Shard, operations []*shard.Operation, timeout time.Duration) ([]*shard.Result, error) {
+	type outcome struct {
+		reply *shard.Reply
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	call := &shard.Call{Operations: &shard.Operations{Operations: operations, TimeoutMilliseconds: uint32(max(timeout.Milliseconds(), 0))}}
+	c.options.Shards.StartCall(id, call, timeout+replyMargin, func(reply *shard.Reply, err error) { outcomes <- outcome{reply, err} })
+	var result outcome
+	select {
+	case result = <-outcomes:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if result.err != nil {
+		retries := make([]*shard.Result, len(operations))
+		for index := range retries {
+			retries[index] = &shard.Result{NeedsRetry: true, IsAmbiguous: !errors.Is(result.err, transport.ErrNotSent)}
+		}
+		return retries, nil
+	}
+	if len(result.reply.Results) != len(operations) {
+		return nil, problem.Unavailablef(problem.ReasonStarting, "shard %d at site %s is being rebuilt or has halted", id, c.site)
+	}
+	return result.reply.Results, nil
+}
+
+func (c *Coordinator) submitOperation(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+	results, err := c.submitOperations(ctx, id, []*shard.Operation{operation})
+	if err != nil {
+		return nil, err
+	}
+	return results[0], results[0].GetError()
+}

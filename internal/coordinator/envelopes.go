@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+)
+
+// newCreateKey derives the key of a new envelope. A request with no idempotency key uses its random
+// request id, behind a byte that no valid key contains.
+func (c *Coordinator) newCreateKey(tenant ids.Tenant, request *envelope.Request, rowIndex int) ids.EnvelopeKey {
+	idempotencyKey := request.IdempotencyKey
+	if idempotencyKey == "" {
+		idempotencyKey = "\xff" + string(request.RequestId)
+	}
+	return ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(c.site, tenant, idempotencyKey, rowIndex))
+}
+
+func (c *Coordinator) getShard(key ids.EnvelopeKey) ids.Shard {
+	return key.GetID().GetShard(c.options.ShardCount)
+}
+
+// CreateEnvelope implements service.Store.
+func (c *Coordinator) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
+	return c.ApplyAction(ctx, c.newCreateKey(tenant, request, 0), request, staged)
+}
+
+// ApplyAction implements service.Store.
+func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
+	missingHash, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
+	if err != nil {
+		return service.Receipt{}, err
+	}
+	operation := newWriteOperation(key, request, missingHash)
+	for _, file := range staged {
+		operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
+	}
+	result, err := c.submitOperation(ctx, c.getShard(key), operation)
+	if err != nil {
+		return service.Receipt{}, err
+	}
+	return decodeReceipt(key, result)
+}
+
+func newWriteOperation(key ids.EnvelopeKey, request *envelope.Request, missingHash []byte) *shard.Operation {
+	return &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: request, MissingFileHash: missingHash}
+}
+
+func decodeReceipt(key ids.EnvelopeKey, result *shard.Result) (service.Receipt, error) {
+	if err := result.GetError(); err != nil {
+		return service.Receipt{}, err
+	}
+	encoded := result.Receipt
+	if len(encoded.GetStepHash()) != len(ids.Hash{}) {
+		return service.Receipt{}, fmt.Errorf("the result for envelope %s has no receipt", key.GetID())
+	}
+	receipt := service.Receipt{
+		EnvelopeID: key.WithOrigin(ids.Site(encoded.Origin)).GetID(), Version: encoded.Version, Status: encoded.Status,
+		StepHash: ids.Hash(encoded.StepHash), Durability: service.SingleSite,
+	}
+	if encoded.IsTwoSite {
+		receipt.Durability = service.TwoSite
+	}
+	return receipt, nil
+}
+
+// pinFiles makes sure that this site holds files, and sets their sizes. It returns the hash of a file
+// that neither site has, if there is one; the shard still has to look for a repeat before it rejects.
+func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*envelope.File, staged []service.StagedFile) (missingHash []byte, err error) {
+	if err := c.checkNotFenced(); err != nil {
+		return nil, err
+	}
+	var referenced []*envelope.File
+	var keys []ids.FileKey
+	for _, file := range files {
+		key := ids.NewFileKey(tenant, ids.Hash(file.Sha256))
+		if index := slices.IndexFunc(staged, func(candidate service.StagedFile) bool { return candidate.Key == key }); index >= 0 {
+			file.Size = staged[index].Size
+		} else {
+			referenced, keys = append(referenced, file), append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	sizes, err := c.options.Files.Resolve(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	for index, file := range referenced {
+		if sizes[index] < 0 {
+			return file.Sha256, nil
+		}
+		file.Size = sizes[index]
+	}
+	return nil, nil
+}
+
+// GetEnvelope implements service.Store.
+func (c *Coordinator) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (service.Record, error) {
+	if err := c.checkNotFenced(); err != nil {
+		return service.Record{}, err
+	}
+	result, err := c.submitOperation(ctx, c.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_READ, EnvelopeKey: key[:]})
+	if err != nil {
+		return service.Record{}, err
+	}
+	if version := len(result.Record.GetSteps()); version < int(max(minVersion, 1)) {
+		return service.Record{}, problem.Unavailablef(problem.ReasonVersionUnavailable,
+			"envelope %s has version %d at site %s, below min_version %d", key.GetID(), version, c.site, minVersion)
+	}
+	steps, err := result.Record.DecodeSteps()
+	if err != nil {
+		return service.Record{}, err
+	}
+	var files []ids.FileInfo
+	for _, step := range steps {
+		files = append(files, step.Request.GetFileInfos(key.GetTenant())...)
+	}
+	return service.Record{HomeSite: ids.Site(result.Record.HomeSite), Steps: steps}, c.options.Files.Check(ctx, files)
+}

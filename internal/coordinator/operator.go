@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
+)
+
+const (
+	// declarationTimeout bounds the walk over the owed lists of one node's shards.
+	declarationTimeout = 10 * time.Minute
+
+	// A site fences itself when more than one shard in fenceShardDivisor has had no leader for fenceTimeout.
+	fenceShardDivisor  = 10
+	fenceTimeout       = 30 * time.Second
+	fenceCheckInterval = 5 * time.Second
+)
+
+// SetSiteMode implements service.Store.
+func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+	return c.options.SiteMap.SetSiteMode(ctx, mode)
+}
+
+// declaration is one node's reply to methodDeclareDestroyed.
+type declaration struct {
+	Shards    []ids.Shard        `json:"shards"`
+	LostSteps []service.LostStep `json:"lost_steps"`
+	Problem   *problem.Error     `json:"problem"`
+}
+
+func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), declarationTimeout)
+	defer cancel()
+	shards, lostSteps, err := c.options.Shards.DeclarePeerDestroyed(ctx)
+	refusal, _ := errors.AsType[*problem.Error](err)
+	return json.Marshal(declaration{shards, lostSteps, refusal})
+}
+
+// DeclarePeerDestroyed implements service.Store.
+func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostStep, error) {
+	replies := make(chan [][]byte)
+	go func() { replies <- c.callSiteNodes(ctx, methodDeclareDestroyed, nil) }()
+	for {
+		select {
+		case <-time.After(time.Second):
+			progress.Report(ctx)
+		case collected := <-replies:
+			return c.mergeDeclarations(collected)
+		}
+	}
+}
+
+func (c *Coordinator) mergeDeclarations(replies [][]byte) ([]service.LostStep, error) {
+	lostSteps, isCompleted := []service.LostStep{}, map[ids.Shard]bool{}
+	var refusal *problem.Error
+	for _, reply := range replies {
+		var declared declaration
+		if err := json.Unmarshal(reply, &declared); err != nil {
+			return nil, err
+		}
+		lostSteps = append(lostSteps, declared.LostSteps...)
+		for _, id := range declared.Shards {
+			isCompleted[id] = true
+		}
+		if declared.Problem != nil {
+			refusal = declared.Problem
+		}
+	}
+	switch {
+	case len(isCompleted) == c.options.ShardCount:
+		return lostSteps, nil
+	case len(isCompleted) == 0 && len(lostSteps) == 0 && refusal != nil:
+		return nil, refusal
+	default:
+		return nil, problem.Unavailablef(problem.ReasonNoQuorum,
+			"%d of %d shards completed the declaration; repeat it. The %d steps lost so far are listed in the nodes' logs",
+			len(isCompleted), c.options.ShardCount, len(lostSteps))
+	}
+}
+
+// RunFenceMonitor fences this site if it has lost too many shards while the peer is healthy, so that the
+// peer can take over. It returns when ctx ends.
+func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
+	lastHealthyTime := time.Now()
+	for sleep(ctx, fenceCheckInterval) == nil {
+		if !c.isSiteDegraded() {
+			lastHealthyTime = time.Now()
+		} else if time.Since(lastHealthyTime) >= fenceTimeout {
+			slog.Error("fencing this site: too many shards have no quorum; `serafin site resume` ends this", "error", c.SetSiteMode(ctx, service.ModeFenced))
+		}
+	}
+}
+
+// isSiteDegraded queries the site only on its first live node, and only if enough nodes are down to break a quorum.
+func (c *Coordinator) isSiteDegraded() bool {
+	siteMap := c.options.SiteMap.GetMap()
+	liveNodes := slices.DeleteFunc(slices.Clone(siteMap.GetNodes()), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
+	isMonitor := len(liveNodes) > 0 && liveNodes[0] == c.options.Transport.GetSelf()
+	if !isMonitor || len(siteMap.GetNodes())-len(liveNodes) < 2 || siteMap.GetSiteMode() == service.ModeFenced {
+		return false
+	}
+	return shouldFence(c.collectSiteSummary(false), c.fetchPeerSummary(), c.options.ShardCount)
+}
+
+// shouldFence also requires that the peer could take over: it has all its shards and reaches the witness.
+func shouldFence(local, peer *Summary, shardCount int) bool {
+	leaderlessCount := shardCount - len(local.indexShards())
+	peerStatus := computeStatus(&Summary{Shards: peer.GetShards()}, nil, shardCount)
+	return leaderlessCount*fenceShardDivisor > shardCount && peerStatus.ShardsUnavailable == 0 && peer.GetWitnessReachableCount() > 0
+}

@@ -1,0 +1,253 @@
+// Package node assembles and runs one storage node.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/api"
+	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/coordinator"
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/shardhost"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/witness"
+)
+
+const (
+	// envelopeCacheSize is shared by the shard replicas of a node.
+	envelopeCacheSize = 64 << 20
+	// A cluster with more than maxAlwaysLeasedShards shards lets the leases of unused shards lapse,
+	// because renewing all of them would dominate its idle cost.
+	maxAlwaysLeasedShards = 64
+	leaseIdleTimeout      = 10 * time.Second
+
+	shutdownTimeout = 5 * time.Second
+	handOverTimeout = time.Second
+)
+
+type node struct {
+	process       *config.Process
+	dataDirectory string
+	// cleanups run in reverse order when the node stops.
+	cleanups []func()
+
+	transport *transport.Transport
+	liveness  *liveness.Monitor
+	records   *pebble.DB
+	packs     *pack.Store
+	raft      *multiraft.Host
+	siteMap   *sitemap.Manager
+	files     *blob.Service
+	shards    *shardhost.Host
+	witness   *witness.Client
+}
+
+// Run serves until ctx ends, and then stops gracefully. A storage failure ends the process.
+func Run(ctx context.Context, process *config.Process, dataDirectory string) error {
+	n := &node{process: process, dataDirectory: dataDirectory}
+	defer func() {
+		for index := range n.cleanups {
+			n.cleanups[len(n.cleanups)-1-index]()
+		}
+	}()
+	if err := n.openStorage(); err != nil {
+		return err
+	}
+	if err := n.joinSite(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	return n.serveAPI(ctx)
+}
+
+// stopProcess exits without cleanup: after a failed fsync, no further write may be acknowledged.
+func stopProcess(err error) {
+	slog.Error("stopping after a storage failure", "error", err)
+	os.Exit(1)
+}
+
+func (n *node) closeOnStop(closer io.Closer) {
+	n.cleanups = append(n.cleanups, func() {
+		if err := closer.Close(); err != nil {
+			slog.Warn("close failed during shutdown", "error", err)
+		}
+	})
+}
+
+func (n *node) openStorage() (err error) {
+	if err := os.MkdirAll(n.dataDirectory, 0o700); err != nil {
+		return err
+	}
+	if n.records, err = multiraft.OpenDB(vfs.Default, filepath.Join(n.dataDirectory, "records")); err != nil {
+		return fmt.Errorf("open the records in %s: %w", n.dataDirectory, err)
+	}
+	n.closeOnStop(n.records)
+	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess}); err != nil {
+		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
+	}
+	n.closeOnStop(n.packs)
+	return nil
+}
+
+// joinSite returns once the site has admitted this node and its replicas run.
+func (n *node) joinSite(ctx context.Context) (err error) {
+	process, site := n.process, n.process.Self.GetSite()
+	if n.transport, err = process.StartTransport(); err != nil {
+		return err
+	}
+	n.closeOnStop(n.transport)
+	n.liveness = liveness.New(liveness.Options{Transport: n.transport, SiteNodes: process.GetNodeIDs(site), PeerNodes: process.GetNodeIDs(site.GetPeer())})
+	n.cleanups = append(n.cleanups, n.liveness.Close)
+	n.siteMap, err = sitemap.New(sitemap.Options{
+		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Racks: process.GetRacks(site), ShardCount: process.ShardCount,
+	})
+	if err != nil {
+		return err
+	}
+	// The services need the map, and the replicas need the services. Both become available inside siteMap.Start.
+	startServices := sync.OnceValue(n.startServices)
+	n.raft, err = multiraft.NewHost(multiraft.Options{
+		DB: n.records, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
+		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: stopProcess,
+		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
+			if group.GetID() == sitemap.GroupID {
+				return n.siteMap.NewStateMachine(group)
+			}
+			if err := startServices(); err != nil {
+				stopProcess(err)
+			}
+			return n.shards.NewStateMachine(group)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.liveness.Subscribe(n.raft.NotifyLivenessChanged)
+	if err = n.siteMap.Start(ctx, n.raft); err == nil {
+		err = startServices()
+	}
+	n.cleanups = append(n.cleanups, n.raft.Close, n.siteMap.Close)
+	n.liveness.SetReady()
+	return err
+}
+
+func (n *node) startServices() error {
+	process, site := n.process, n.process.Self.GetSite()
+	sealer, err := envelope.NewSealer(process.SealKey)
+	if err != nil {
+		return err
+	}
+	peerNodes := process.GetNodeIDs(site.GetPeer())
+	n.applySiteMode()
+	n.files, err = blob.New(blob.Options{
+		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), PeerNodes: peerNodes,
+		GetFileNodes: func(group ids.FileGroup) []ids.NodeID { return n.siteMap.GetMap().GetFileNodes(group) },
+		GetEpoch:     func() uint64 { return n.siteMap.GetMap().GetEpoch() },
+		IsUp:         n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+	})
+	if err != nil {
+		return err
+	}
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	n.cleanups = append(n.cleanups, n.files.Close, endLifetime)
+	peerPlacement := placement.GetInitialShardNodes(process.GetRacks(site.GetPeer()), process.ShardCount)
+	n.shards = shardhost.New(lifetime, shardhost.Options{
+		Replica: getReplicaOptions(process, sealer), ShardCount: process.ShardCount, PeerNodes: peerNodes, GetMap: n.siteMap.GetMap,
+		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return peerPlacement[id] },
+		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files,
+		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
+	})
+	n.siteMap.Subscribe(func() {
+		n.applySiteMode()
+		n.shards.NotifyChange()
+	})
+	n.witness, err = witness.NewClient(witness.ClientOptions{Transport: n.transport, DB: n.records, ShardCount: process.ShardCount, GetReport: n.shards.GetWitnessReport})
+	if err != nil {
+		return err
+	}
+	n.cleanups = append(n.cleanups, n.witness.Close)
+	return nil
+}
+
+func (n *node) applySiteMode() {
+	n.transport.SetIsolated(n.siteMap.GetMap().GetSiteMode() == service.ModeFenced)
+}
+
+func getReplicaOptions(process *config.Process, sealer *envelope.Sealer) shard.Options {
+	site := process.Self.GetSite()
+	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/len(process.GetNodeIDs(site)), 1)
+	options := shard.Options{Site: site, Sealer: sealer, CacheSize: envelopeCacheSize / replicasPerNode}
+	if process.ShardCount > maxAlwaysLeasedShards {
+		options.LeaseIdleTimeout = leaseIdleTimeout
+	}
+	return options
+}
+
+func (n *node) serveAPI(ctx context.Context) error {
+	process := n.process
+	store := coordinator.New(coordinator.Options{
+		ShardCount: process.ShardCount, PeerNodes: process.GetNodeIDs(process.Self.GetSite().GetPeer()),
+		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
+	})
+	go store.RunFenceMonitor(ctx)
+	listener, err := net.Listen("tcp", process.APIListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen on the API address: %w", err)
+	}
+	server := api.NewServer(api.Options{Store: store, Verifier: auth.NewVerifier(process.TokenKeys), SealKeys: process.SealKeys})
+	served := make(chan error, 1)
+	go func() {
+		if server.TLSConfig = process.APITLS; server.TLSConfig != nil {
+			served <- server.ServeTLS(listener, "", "")
+		} else {
+			served <- server.Serve(listener)
+		}
+	}()
+	slog.Info("node is serving", "node", process.Self, "api_address", process.APIListenAddress)
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve the API: %w", err)
+	case <-ctx.Done():
+	}
+	n.stopServing(server)
+	return nil
+}
+
+// stopServing lets requests finish and moves leadership away, so that a planned stop delays no client.
+func (n *node) stopServing(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); err != nil {
+		slog.Warn("requests were still running at shutdown", "error", errors.Join(err, server.Close()))
+	}
+	ctx, cancel = context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	if err := n.siteMap.HandOverLeadership(ctx); err != nil {
+		slog.Info("stopping without handing over all leadership", "error", err)
+	}
+}

@@ -1,0 +1,169 @@
+// Package shardhost connects shard replicas to Raft, Pebble, the file store and the network, and routes
+// calls to the leaders of both sites.
+package shardhost
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/witness"
+)
+
+// Options configures a Host.
+type Options struct {
+	// Replica applies to every shard; its Shard field is ignored.
+	Replica    shard.Options
+	ShardCount int
+	// GetPeerShardNodes guesses where the peer site keeps a shard, and PeerNodes lists all its nodes.
+	GetPeerShardNodes func(ids.Shard) []ids.NodeID
+	PeerNodes         []ids.NodeID
+	GetMap            func() *sitemap.Map
+	DB                *pebble.DB
+	Raft              *multiraft.Host
+	Transport         *transport.Transport
+	Liveness          *liveness.Monitor
+	Files             *blob.Service
+	// RequestGrant is witness.Client.RequestGrant.
+	RequestGrant func(witness.GrantRequest, func(witness.Grant))
+}
+
+// Host serves the shard replicas of one node.
+type Host struct {
+	options Options
+	router  *router
+	ctx     context.Context
+}
+
+// New registers the handler of shard calls. Background work ends with ctx.
+func New(ctx context.Context, options Options) *Host {
+	h := &Host{options: options, ctx: ctx}
+	h.router = newRouter(h)
+	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
+	options.Liveness.Subscribe(func() {
+		h.router.checkCalls()
+		h.NotifyChange()
+	})
+	return h
+}
+
+// NewStateMachine returns the state machine of a shard's group.
+func (h *Host) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
+	prefix := group.GetKeyPrefix()
+	return &hostedReplica{
+		prefixedReader: prefixedReader{h.options.DB, prefix}, batch: prefixedBatch{prefix: prefix},
+		host: h, group: group, shard: ids.Shard(group.GetID()),
+	}
+}
+
+// NotifyChange makes every replica look at the site's verdict and mode again.
+func (h *Host) NotifyChange() {
+	for _, hosted := range h.listReplicas() {
+		hosted.requestFlush()
+	}
+}
+
+// findReplica returns nil if this node runs no replica of the shard.
+func (h *Host) findReplica(id ids.Shard) *hostedReplica {
+	group := h.options.Raft.GetGroup(multiraft.GroupID(id))
+	if group == nil {
+		return nil
+	}
+	hosted, _ := group.GetStateMachine().(*hostedReplica)
+	return hosted
+}
+
+func (h *Host) listReplicas() (replicas []*hostedReplica) {
+	for _, id := range h.options.Raft.ListGroups() {
+		if hosted := h.findReplica(ids.Shard(id)); hosted != nil {
+			replicas = append(replicas, hosted)
+		}
+	}
+	return replicas
+}
+
+// AreReplicasSeeded reports whether every replica on this node has state to serve from.
+func (h *Host) AreReplicasSeeded() bool {
+	for _, hosted := range h.listReplicas() {
+		if !hosted.isSeeded.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// StartCall calls the leader of a shard at this site. done is called exactly once and must not block.
+// Unless the error wraps transport.ErrNotSent, the call may have had an effect. The leader may share
+// call's memory, so the caller must not change it.
+func (h *Host) StartCall(id ids.Shard, call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
+	h.router.startCall(h.options.Replica.Site, id, call, timeout, done)
+}
+
+// GetWitnessReport implements witness.ClientOptions.GetReport.
+func (h *Host) GetWitnessReport(id ids.Shard, done func(witness.Report)) {
+	if hosted := h.findReplica(id); hosted != nil {
+		hosted.runTask(func() { hosted.replica.GetWitnessReport(done) })
+	}
+}
+
+// collectFromLeaders runs start on every replica that leads, and returns what they pass to done.
+func collectFromLeaders[T any](ctx context.Context, h *Host, start func(leader *hostedReplica, done func(T))) ([]T, error) {
+	replicas := h.listReplicas()
+	results := make(chan []T, len(replicas))
+	for _, hosted := range replicas {
+		isQueued := hosted.group.Do(func() {
+			if hosted.replica.IsLeader() {
+				start(hosted, func(result T) { results <- []T{result} })
+			} else {
+				results <- nil
+			}
+		})
+		if !isQueued {
+			results <- nil
+		}
+	}
+	var collected []T
+	for range replicas {
+		select {
+		case result := <-results:
+			collected = append(collected, result...)
+		case <-ctx.Done():
+			return collected, ctx.Err()
+		}
+	}
+	return collected, nil
+}
+
+// GetSummaries describes the shards that this node leads.
+func (h *Host) GetSummaries(ctx context.Context) ([]*shard.Summary, error) {
+	return collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(*shard.Summary)) { done(leader.replica.GetSummary()) })
+}
+
+// DeclarePeerDestroyed acts on the shards that this node leads, and returns those that it completed.
+func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed []ids.Shard, lostSteps []service.LostStep, err error) {
+	type declaration struct {
+		shard     ids.Shard
+		lostSteps []service.LostStep
+		err       error
+	}
+	declarations, err := collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(declaration)) {
+		leader.replica.DeclarePeerDestroyed(func(lost []service.LostStep, err error) { done(declaration{leader.shard, lost, err}) })
+	})
+	for _, declared := range declarations {
+		lostSteps, err = append(lostSteps, declared.lostSteps...), errors.Join(err, declared.err)
+		if declared.err == nil {
+			completed = append(completed, declared.shard)
+		}
+	}
+	return completed, lostSteps, err
+}

@@ -1,0 +1,169 @@
+package shardhost
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/witness"
+)
+
+const (
+	// fileTimeout is how long a file operation of a shard may make no progress.
+	fileTimeout  = 10 * time.Second
+	fileListSize = 2048
+)
+
+// hostedReplica is the multiraft.StateMachine of a shard.Replica, and that replica's shard.Environment.
+type hostedReplica struct {
+	prefixedReader
+	host    *Host
+	group   *multiraft.Group
+	shard   ids.Shard
+	replica *shard.Replica
+	batch   prefixedBatch
+	timer   *time.Timer
+	// isSeeded is read by readiness checks on other goroutines.
+	isSeeded atomic.Bool
+}
+
+// runTask runs task on the group's goroutine, unless the group has stopped.
+func (r *hostedReplica) runTask(task func()) { r.group.Do(task) }
+
+func (r *hostedReplica) Restore() {
+	options := r.host.options.Replica
+	options.Shard = r.shard
+	replica, err := shard.NewReplica(options, r)
+	mustSucceed(err)
+	r.replica = replica
+	r.isSeeded.Store(replica.IsSeeded())
+}
+
+func (r *hostedReplica) Apply(batch *pebble.Batch, command []byte) {
+	r.batch.batch = batch
+	r.replica.Apply(&r.batch, command)
+	r.isSeeded.Store(r.replica.IsSeeded())
+}
+
+func (r *hostedReplica) SetLeader(isLeader bool) { r.replica.SetLeader(isLeader) }
+
+func (r *hostedReplica) Flush() { r.replica.Flush() }
+
+func (r *hostedReplica) Close() {
+	r.replica.SetLeader(false)
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+}
+
+func (r *hostedReplica) NewSnapshot() shard.Snapshot {
+	return prefixedSnapshot{prefixedReader{r.host.options.DB.NewSnapshot(), r.prefix}}
+}
+
+func (r *hostedReplica) Propose(command []byte) { r.group.Propose(command) }
+
+func (r *hostedReplica) HasLeaderLease() bool { return r.group.HasLease() }
+
+func (r *hostedReplica) ConfirmLeadership(done func()) {
+	r.group.ConfirmLeadership(func(isConfirmed bool) {
+		if isConfirmed {
+			done()
+		}
+	})
+}
+
+func (r *hostedReplica) GetTime() time.Time { return time.Now() }
+
+func (r *hostedReplica) GetRandom() uint64 { return rand.Uint64() }
+
+func (r *hostedReplica) ScheduleFlush(delay time.Duration) {
+	if r.timer == nil {
+		r.timer = time.AfterFunc(delay, r.requestFlush)
+	} else {
+		r.timer.Reset(delay)
+	}
+}
+
+// requestFlush relies on the Flush that follows every task.
+func (r *hostedReplica) requestFlush() { r.runTask(func() {}) }
+
+func (r *hostedReplica) CallPeer(call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
+	r.host.router.startCall(r.host.options.Replica.Site.GetPeer(), r.shard, call, timeout, func(reply *shard.Reply, err error) {
+		r.runTask(func() { done(reply, err) })
+	})
+}
+
+func (r *hostedReplica) RequestGrant(request witness.GrantRequest, done func(witness.Grant)) {
+	r.host.options.RequestGrant(request, func(grant witness.Grant) { r.runTask(func() { done(grant) }) })
+}
+
+func (r *hostedReplica) IsPeerSiteGone() bool { return r.host.options.Liveness.IsPeerSiteGone() }
+
+func (r *hostedReplica) IsDraining() bool {
+	return r.host.options.GetMap().GetSiteMode() == service.ModeDraining
+}
+
+func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
+	r.host.options.Files.Ensure(files, isExpected, func(err error) { r.runTask(func() { done(err) }) })
+}
+
+// runInBackground runs a blocking file operation on its own goroutine, and the function that it returns on the group's.
+func (r *hostedReplica) runInBackground(operation func(context.Context) func()) {
+	go func() {
+		ctx, cancel := progress.WithTimeout(r.host.ctx, fileTimeout)
+		defer cancel()
+		r.runTask(operation(ctx))
+	}()
+}
+
+func (r *hostedReplica) PushFiles(files []ids.FileInfo, done func(error)) {
+	r.runInBackground(func(ctx context.Context) func() {
+		err := r.host.options.Files.Push(ctx, files)
+		return func() { done(err) }
+	})
+}
+
+// DrainFiles has no timeout, because the pacer may hold the files back for long.
+func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]ids.FileInfo)) {
+	go func() {
+		failed := r.host.options.Files.Drain(r.host.ctx, files)
+		r.runTask(func() { done(failed) })
+	}()
+}
+
+func (r *hostedReplica) FindAbsentFiles(files []ids.FileInfo, done func([]ids.FileInfo, error)) {
+	r.runInBackground(func(ctx context.Context) func() {
+		absent, err := r.host.options.Files.FindAbsent(ctx, files)
+		return func() { done(absent, err) }
+	})
+}
+
+// ListFiles visits the placement groups of this shard. The cursor is the last key that was listed.
+func (r *hostedReplica) ListFiles(cursor []byte, done func([]ids.FileInfo, []byte, error)) {
+	group, after := ids.FileGroup(r.shard), (*ids.FileKey)(nil)
+	if len(cursor) == ids.FileKeyLength {
+		after = (*ids.FileKey)(cursor)
+		group = after.GetGroup()
+	}
+	r.runInBackground(func(ctx context.Context) func() {
+		var files []ids.FileInfo
+		for ; group < ids.FileGroupCount; group, after = group+ids.FileGroup(r.host.options.ShardCount), nil {
+			listed, err := r.host.options.Files.ListGroup(ctx, group, after, fileListSize-len(files))
+			if err != nil {
+				return func() { done(nil, nil, err) }
+			}
+			if files = append(files, listed...); len(files) >= fileListSize {
+				return func() { done(files, files[len(files)-1].Key[:], nil) }
+			}
+		}
+		return func() { done(files, nil, nil) }
+	})
+}

@@ -1,0 +1,228 @@
+package shardhost
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/transport"
+)
+
+const (
+	// maxImmediateRedirects allows a non-member to name a follower, and the follower to name the leader.
+	maxImmediateRedirects = 2
+	minRetryDelay         = 5 * time.Millisecond
+	maxRetryDelay         = 40 * time.Millisecond
+	// slowCallTime is the age at which a call makes the failure detector probe its target.
+	slowCallTime  = 150 * time.Millisecond
+	checkInterval = 50 * time.Millisecond
+)
+
+var errTargetDown = errors.New("the node failed during the call")
+
+// router finds the leaders of shards at both sites. It repeats a call only while no leader has accepted it.
+type router struct {
+	host *Host
+	self ids.NodeID
+	// leaders caches the last known leader, by site and shard.
+	leaders [2][]atomic.Uint32
+
+	mutex sync.Mutex
+	// inFlight holds the calls that a node has not answered. The timer runs while it is not empty.
+	inFlight       map[*routedCall]struct{}
+	isTimerRunning bool
+}
+
+type routedCall struct {
+	site     ids.Site
+	shard    ids.Shard
+	call     *shard.Call
+	deadline time.Time
+	done     func(*shard.Reply, error)
+
+	// Only the goroutine that has taken the call out of inFlight changes these.
+	encoded      []byte
+	attemptCount int
+	target       ids.NodeID
+	sendTime     time.Time
+}
+
+func newRouter(host *Host) *router {
+	r := &router{host: host, self: host.options.Transport.GetSelf(), inFlight: map[*routedCall]struct{}{}}
+	for site := range r.leaders {
+		r.leaders[site] = make([]atomic.Uint32, host.options.ShardCount)
+	}
+	return r
+}
+
+func (r *router) startCall(site ids.Site, id ids.Shard, call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
+	routed := &routedCall{site: site, shard: id, call: call, deadline: time.Now().Add(timeout), done: done}
+	r.sendCall(routed, r.chooseNode(site, id, 0))
+}
+
+// chooseNode returns the probable leader, or after failed attempts each live candidate in turn. It returns 0 if there is none.
+func (r *router) chooseNode(site ids.Site, id ids.Shard, attemptCount int) ids.NodeID {
+	options := &r.host.options
+	leader := ids.NodeID(r.leaders[site][id].Load())
+	if site == r.self.GetSite() {
+		if hosted := r.host.findReplica(id); hosted != nil && hosted.group.GetLeader() != 0 && attemptCount == 0 {
+			leader = hosted.group.GetLeader()
+		}
+	}
+	if leader != 0 && options.Liveness.IsUp(leader) {
+		return leader
+	}
+	var candidates []ids.NodeID
+	if site != r.self.GetSite() {
+		// The peer may have moved the shard. Any of its nodes can say where.
+		candidates = append(slices.Clone(options.GetPeerShardNodes(id)), options.PeerNodes[(int(id)+attemptCount)%len(options.PeerNodes)])
+	} else if siteMap := options.GetMap(); siteMap != nil {
+		candidates = slices.Clone(siteMap.GetShardNodes(id))
+	}
+	candidates = slices.DeleteFunc(candidates, func(node ids.NodeID) bool { return !options.Liveness.IsUp(node) })
+	if len(candidates) == 0 {
+		return 0
+	}
+	return candidates[attemptCount%len(candidates)]
+}
+
+func getChannel(call *shard.Call) transport.Channel {
+	switch {
+	case call.Shipment != nil:
+		return transport.ChannelRecord
+	case call.SeedPageRequest != nil:
+		return transport.ChannelSnapshot
+	default:
+		return transport.ChannelRequest
+	}
+}
+
+func (r *router) sendCall(routed *routedCall, target ids.NodeID) {
+	routed.attemptCount++
+	routed.target, routed.sendTime = target, time.Now()
+	if target == 0 {
+		r.retryCall(routed)
+		return
+	}
+	if target == r.self {
+		r.trackCall(routed)
+		r.host.serveCall(routed.shard, routed.call, false, func(result response) { r.handleResponse(routed, result, nil) })
+		return
+	}
+	if routed.encoded == nil {
+		routed.encoded = binary.BigEndian.AppendUint32(make([]byte, 0, 4+routed.call.SizeVT()), uint32(routed.shard))
+		routed.encoded = routed.encoded[:cap(routed.encoded)]
+		if _, err := routed.call.MarshalToSizedBufferVT(routed.encoded[4:]); err != nil {
+			routed.done(nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err))
+			return
+		}
+	}
+	timeout := max(routed.deadline.Sub(routed.sendTime), time.Millisecond)
+	r.trackCall(routed)
+	r.host.options.Transport.StartCall(target, getChannel(routed.call), methodCall, timeout, func(payload []byte, err error) {
+		var result response
+		if err == nil {
+			result, err = decodeResponse(payload)
+		}
+		r.handleResponse(routed, result, err)
+	}, routed.encoded)
+}
+
+func (r *router) handleResponse(routed *routedCall, result response, err error) {
+	if !r.untrackCall(routed) {
+		return
+	}
+	cached := &r.leaders[routed.site][routed.shard]
+	if err == nil && result.reply != nil {
+		if cached.Load() != uint32(routed.target) {
+			cached.Store(uint32(routed.target))
+		}
+		routed.done(result.reply, nil)
+		return
+	}
+	cached.CompareAndSwap(uint32(routed.target), 0)
+	isUsable := result.redirect != 0 && result.redirect != routed.target && r.host.options.Liveness.IsUp(result.redirect)
+	switch {
+	case err != nil && !errors.Is(err, transport.ErrNotSent):
+		routed.done(nil, err)
+	case isUsable && routed.attemptCount%(maxImmediateRedirects+1) != 0:
+		r.sendCall(routed, result.redirect)
+	default:
+		r.retryCall(routed)
+	}
+}
+
+func (r *router) retryCall(routed *routedCall) {
+	delay := min(time.Duration(routed.attemptCount)*minRetryDelay, maxRetryDelay)
+	if time.Until(routed.deadline) < delay {
+		routed.done(nil, fmt.Errorf("%w: shard %d has no reachable leader at site %s", transport.ErrNotSent, routed.shard, routed.site))
+		return
+	}
+	time.AfterFunc(delay, func() { r.sendCall(routed, r.chooseNode(routed.site, routed.shard, routed.attemptCount)) })
+}
+
+func (r *router) trackCall(routed *routedCall) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.inFlight[routed] = struct{}{}
+	r.startTimerLocked()
+}
+
+func (r *router) startTimerLocked() {
+	if r.isTimerRunning || len(r.inFlight) == 0 {
+		return
+	}
+	r.isTimerRunning = true
+	time.AfterFunc(checkInterval, func() {
+		r.checkCalls()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isTimerRunning = false
+		r.startTimerLocked()
+	})
+}
+
+// untrackCall reports false if checkCalls has already failed the call.
+func (r *router) untrackCall(routed *routedCall) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isTracked := r.inFlight[routed]
+	delete(r.inFlight, routed)
+	return isTracked
+}
+
+// checkCalls fails the calls that are past their deadline or whose target is down. A paused node, and
+// any failed node of the peer site, stays silent, so its calls would otherwise wait for their deadline.
+func (r *router) checkCalls() {
+	monitor, now := r.host.options.Liveness, time.Now()
+	failed, slowTargets := map[*routedCall]error{}, map[ids.NodeID]bool{}
+	r.mutex.Lock()
+	for routed := range r.inFlight {
+		switch {
+		case now.After(routed.deadline):
+			failed[routed] = transport.ErrTimeout
+		case routed.target == r.self:
+		case !monitor.IsUp(routed.target):
+			failed[routed] = errTargetDown
+		case now.Sub(routed.sendTime) > slowCallTime:
+			slowTargets[routed.target] = true
+		}
+	}
+	for routed := range failed {
+		delete(r.inFlight, routed)
+	}
+	r.mutex.Unlock()
+	for target := range slowTargets {
+		monitor.ReportFailure(target)
+	}
+	for routed, err := range failed {
+		r.leaders[routed.site][routed.shard].CompareAndSwap(uint32(routed.target), 0)
+		routed.done(nil, fmt.Errorf("shard %d on node %s: %w", routed.shard, routed.target, err))
+	}
+}

@@ -1,0 +1,77 @@
+package shardhost
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/transport"
+)
+
+// The payload of methodCall is the shard (4 bytes) and a shard.Call. The reply is statusServed and a
+// shard.Reply, or statusRedirected and a node id (4 bytes), which is 0 if no leader is known.
+const (
+	methodCall = transport.MethodBaseShard
+
+	statusServed     = 0
+	statusRedirected = 1
+)
+
+// response has a reply from the leader, or else names a node that is closer to it.
+type response struct {
+	reply    *shard.Reply
+	redirect ids.NodeID
+}
+
+func decodeResponse(payload []byte) (response, error) {
+	switch {
+	case len(payload) == 5 && payload[0] == statusRedirected:
+		return response{redirect: ids.NodeID(binary.BigEndian.Uint32(payload[1:]))}, nil
+	case len(payload) > 0 && payload[0] == statusServed:
+		reply := &shard.Reply{}
+		return response{reply: reply}, reply.UnmarshalVT(payload[1:])
+	default:
+		return response{}, fmt.Errorf("shard reply of %d bytes has no valid status", len(payload))
+	}
+}
+
+func (h *Host) handleRequest(request *transport.Request) {
+	call := &shard.Call{}
+	if len(request.Payload) < 4 || int(binary.BigEndian.Uint32(request.Payload)) >= h.options.ShardCount {
+		request.Fail(errors.New("shard call names no shard of this cluster"))
+		return
+	}
+	if err := call.UnmarshalVT(request.Payload[4:]); err != nil {
+		request.Fail(fmt.Errorf("decode shard call: %w", err))
+		return
+	}
+	isFromPeer := request.From.GetSite() != h.options.Replica.Site
+	h.serveCall(ids.Shard(binary.BigEndian.Uint32(request.Payload)), call, isFromPeer, func(result response) {
+		if result.reply == nil {
+			request.Reply(binary.BigEndian.AppendUint32([]byte{statusRedirected}, uint32(result.redirect)))
+		} else if encoded, err := result.reply.MarshalVT(); err != nil {
+			request.Fail(err)
+		} else {
+			request.Reply([]byte{statusServed}, encoded)
+		}
+	})
+}
+
+// serveCall calls respond at most once, from any goroutine.
+func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respond func(response)) {
+	hosted := h.findReplica(id)
+	isQueued := hosted != nil && hosted.group.Do(func() {
+		if hosted.replica.IsLeader() {
+			hosted.replica.HandleCall(call, isFromPeer, func(reply *shard.Reply) { respond(response{reply: reply}) })
+			return
+		}
+		// The caller may be unable to reach the leader, so the group checks it.
+		hosted.group.Wake()
+		respond(response{redirect: hosted.group.GetLeader()})
+	})
+	if !isQueued {
+		respond(response{redirect: h.router.chooseNode(h.options.Replica.Site, id, 0)})
+	}
+}
