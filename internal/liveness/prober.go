@@ -37,7 +37,8 @@ type proberConfig struct {
 type target struct {
 	node         ids.NodeID
 	pendingCount int
-	// isAwaited is true from a probe to the next reply. awaitedTicks counts the whole ticks since.
+	// isAwaited is true while a probe is unanswered. awaitedTicks counts the whole ticks of that time
+	// since the last reply.
 	isAwaited     bool
 	awaitedTicks  int
 	isConnected   bool
@@ -105,7 +106,7 @@ func (p *prober) countUnreachable() int {
 	return p.countTargets(func(t *target) bool { return t.isUnreachable })
 }
 
-// advanceTick takes the node's count of ticks, whose phase is shared by all heartbeats.
+// advanceTick sends a heartbeat if phase is a multiple of heartbeatTicks.
 func (p *prober) advanceTick(phase int) {
 	p.tickCount++
 	p.isInTick = true
@@ -180,9 +181,10 @@ func (p *prober) retryTarget(t *target) {
 	t.remainingRetryTicks--
 }
 
-// reportFailure probes a node that is not known to be unreachable.
+// reportFailure probes a node that is not known to be unreachable. One probe in flight does not suffice,
+// because its reply may have left before the failure.
 func (p *prober) reportFailure(node ids.NodeID) {
-	if t := p.byNode[node]; t != nil && !t.isUnreachable && t.pendingCount == 0 {
+	if t := p.byNode[node]; t != nil && !t.isUnreachable && t.pendingCount <= 1 {
 		p.sendProbe(t)
 	}
 }
@@ -215,6 +217,9 @@ func (p *prober) recordReply(sent probe) {
 		p.roundTripTicks = min(p.tickCount-sent.sentTick, maxRoundTripTicks)
 	}
 	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true}
+	if t.pendingCount > 0 {
+		t.isAwaited, t.awaitedTicks = true, -1
+	}
 	if hasReturned {
 		p.recordHintForAll()
 	}

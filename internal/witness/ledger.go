@@ -115,6 +115,10 @@ func (l *Ledger) GetCounter() uint64 { return l.counter }
 // AdvanceCounter must be called every second, so that the sites hold recent evidence of the disk's age.
 func (l *Ledger) AdvanceCounter() { l.counter++ }
 
+// RaiseCounter makes the counter at least floor. With the time as floor at each start, the counters of a run
+// also exceed those of disks that it does not descend from, and a return to such a disk is found too.
+func (l *Ledger) RaiseCounter(floor uint64) { l.counter = max(l.counter, floor) }
+
 // CheckCounter takes the highest counter that a node has received. It must precede any reply to that node,
 // because the reply replaces the node's evidence.
 func (l *Ledger) CheckCounter(node ids.NodeID, seenCounter uint64) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,11 +59,9 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	nonce := rand.Uint64()
-	s := &server{
-		wakeWriter: make(chan struct{}, 1),
-		arbiter:    &arbiter{ledger: NewLedger(options.ShardCount, nonce, saved), presence: newPresence(options.Nodes)},
-	}
+	ledger := NewLedger(options.ShardCount, rand.Uint64(), saved)
+	ledger.RaiseCounter(uint64(max(time.Now().UnixMicro(), 0)))
+	s := &server{wakeWriter: make(chan struct{}, 1), arbiter: &arbiter{ledger: ledger, presence: newPresence(options.Nodes)}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.stopServing()

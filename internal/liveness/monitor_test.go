@@ -1,0 +1,150 @@
+package liveness_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/transport/transporttest"
+)
+
+const (
+	waitTimeout  = 15 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+var (
+	a1, a2, a3 = ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 2), ids.NewNodeID(ids.SiteA, 3)
+	b1, b2, b3 = ids.NewNodeID(ids.SiteB, 1), ids.NewNodeID(ids.SiteB, 2), ids.NewNodeID(ids.SiteB, 3)
+	sites      = [2][]ids.NodeID{{a1, a2, a3}, {b1, b2, b3}}
+)
+
+type testCluster struct {
+	t          *testing.T
+	network    *transporttest.Network
+	transports map[ids.NodeID]*transport.Transport
+	monitors   map[ids.NodeID]*liveness.Monitor
+}
+
+func startCluster(t *testing.T) *testCluster {
+	t.Parallel()
+	c := &testCluster{t, transporttest.NewNetwork(t), map[ids.NodeID]*transport.Transport{}, map[ids.NodeID]*liveness.Monitor{}}
+	for _, site := range sites {
+		for _, node := range site {
+			c.startNode(node).SetReady()
+		}
+	}
+	for _, site := range sites {
+		for _, node := range site {
+			c.waitForLiveness(node, true, a1, a2, a3, b1, b2, b3)
+		}
+	}
+	return c
+}
+
+func (c *testCluster) startNode(node ids.NodeID) *liveness.Monitor {
+	c.transports[node] = c.network.StartTransport(node)
+	c.monitors[node] = liveness.New(liveness.Options{
+		Transport: c.transports[node], SiteNodes: sites[node.GetSite()], PeerNodes: sites[node.GetSite().GetPeer()],
+	})
+	c.t.Cleanup(c.monitors[node].Close)
+	return c.monitors[node]
+}
+
+func (c *testCluster) stopNode(node ids.NodeID) {
+	c.monitors[node].Close()
+	require.NoError(c.t, c.transports[node].Close())
+}
+
+func (c *testCluster) waitForLiveness(node ids.NodeID, isUp bool, observers ...ids.NodeID) {
+	c.t.Helper()
+	for _, observer := range observers {
+		monitor := c.monitors[observer]
+		require.Eventually(c.t, func() bool { return monitor.IsUp(node) == isUp }, waitTimeout, pollInterval, "IsUp(%s) at %s", node, observer)
+	}
+}
+
+func (c *testCluster) waitForVerdict(isGone bool, observers ...ids.NodeID) {
+	c.t.Helper()
+	for _, observer := range observers {
+		monitor := c.monitors[observer]
+		require.Eventually(c.t, func() bool { return monitor.IsPeerSiteGone() == isGone }, waitTimeout, pollInterval, "verdict at %s", observer)
+	}
+}
+
+func TestRestartedNodeIsDownUntilReady(t *testing.T) {
+	c := startCluster(t)
+	var changeCount atomic.Int32
+	c.monitors[a1].Subscribe(func() { changeCount.Add(1) })
+	c.stopNode(a3)
+	c.waitForLiveness(a3, false, a1, a2, b1, b2, b3)
+	require.Eventually(t, func() bool { return changeCount.Load() > 0 }, waitTimeout, pollInterval)
+	restarted := c.startNode(a3)
+	require.Never(t, func() bool { return restarted.IsUp(a3) || c.monitors[a1].IsUp(a3) || c.monitors[b1].IsUp(a3) }, time.Second, pollInterval)
+	restarted.SetReady()
+	c.waitForLiveness(a3, true, a1, a2, a3, b1, b2, b3)
+}
+
+func TestReportedSilentNodeIsDownUntilItAnswers(t *testing.T) {
+	c := startCluster(t)
+	c.network.SetStalled(b2, true)
+	require.Eventually(t, func() bool {
+		c.monitors[a1].ReportFailure(b2)
+		return !c.monitors[a1].IsUp(b2)
+	}, waitTimeout, pollInterval)
+	require.Never(t, func() bool { return c.monitors[a1].IsUp(b2) || c.monitors[a1].IsPeerSiteGone() }, 2*time.Second, pollInterval)
+	c.network.SetStalled(b2, false)
+	c.waitForLiveness(b2, true, a1, a2, a3, b1, b3)
+}
+
+// Site b keeps sending its own heartbeats while it answers none.
+func TestOnlyRepliesPreventVerdict(t *testing.T) {
+	c := startCluster(t)
+	c.stopNode(a3)
+	for _, isStalled := range []bool{true, false} {
+		for _, node := range sites[ids.SiteB] {
+			c.network.SetStalled(node, isStalled)
+		}
+		c.waitForVerdict(isStalled, a1, a2)
+	}
+}
+
+func TestFencedSiteIsGone(t *testing.T) {
+	c := startCluster(t)
+	for _, isIsolated := range []bool{true, false} {
+		for _, node := range sites[ids.SiteB] {
+			c.transports[node].SetIsolated(isIsolated)
+		}
+		c.waitForVerdict(isIsolated, a1, a2, a3)
+	}
+}
+
+func TestReturnOfPeerNodeResetsDataConnections(t *testing.T) {
+	c := startCluster(t)
+	const method = transport.MethodBaseShard
+	arrived := make(chan struct{})
+	c.transports[b1].Handle(method, transport.ScopeCluster, func(*transport.Request) { close(arrived) })
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	results := make(chan error, 1)
+	go func() {
+		_, err := c.transports[a1].Call(ctx, b1, transport.ChannelRecord, method)
+		results <- err
+	}()
+	<-arrived
+	// Isolation leaves the connections open and their keep-alives flowing.
+	for _, isIsolated := range []bool{true, false} {
+		for _, node := range sites[ids.SiteB] {
+			c.transports[node].SetIsolated(isIsolated)
+		}
+		c.waitForVerdict(isIsolated, a1)
+		time.Sleep(500 * time.Millisecond)
+	}
+	require.ErrorIs(t, <-results, transport.ErrConnectionLost)
+}
