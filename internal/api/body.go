@@ -1,0 +1,148 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
+)
+
+// initialBufferSize is the first capacity for a body of unknown length.
+const initialBufferSize = 2048
+
+// bodyReader reads the request body, reports progress, and fails if the client stalls. Its errors
+// are io.EOF or a *problem.Error. It never returns io.ErrUnexpectedEOF, which callers of io.ReadFull
+// cannot distinguish from the regular end of a file.
+type bodyReader struct {
+	call *call
+	// err is the result of every further Read.
+	err error
+}
+
+func (c *call) openBody() {
+	c.body.call = c
+	if c.request.ContentLength == 0 {
+		c.body.err = io.EOF
+		return
+	}
+	// Otherwise net/http reads an unread body, with no timeout, before it sends the response.
+	// drainBody does that after the response. Only a writer without a connection returns an error.
+	_ = c.controller.EnableFullDuplex()
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	// After io.EOF a deadline would expire net/http's background read and cancel the request.
+	if r.err != nil {
+		return 0, r.err
+	}
+	c := r.call
+	_ = c.controller.SetReadDeadline(time.Now().Add(c.limits.progressTimeout)) // Read reports a closed connection.
+	length, err := c.request.Body.Read(buffer)
+	if length > 0 {
+		progress.Report(c.ctx)
+	}
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		r.err = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		r.err = problem.Unavailablef(problem.ReasonTimeout, "the request body made no progress for %s", c.limits.progressTimeout)
+	default:
+		r.err = problem.Errorf(problem.InvalidRequest, "the request body is truncated or has an invalid transfer encoding")
+	}
+	return length, r.err
+}
+
+// getFailure returns the error that ended the body early, or nil.
+func (r *bodyReader) getFailure() error {
+	if errors.Is(r.err, io.EOF) {
+		return nil
+	}
+	return r.err
+}
+
+// drainBody sends the response and then discards the unread body of an HTTP/1 request, for a bounded
+// time. A client that reads only after it has sent everything then gets the response instead of a
+// reset, and the connection stays reusable.
+func (c *call) drainBody() {
+	if c.body.err != nil || c.request.ProtoMajor != 1 {
+		return
+	}
+	// If either call fails, so does the read.
+	_ = c.controller.Flush()
+	_ = c.controller.SetReadDeadline(time.Now().Add(c.limits.progressTimeout))
+	if _, err := io.Copy(io.Discard, c.request.Body); err != nil {
+		// In full duplex mode net/http would parse the rest of the body as the next request.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// readJSONBody buffers the request body and charges its memory to source.
+func (c *call) readJSONBody(maxLength int64, source *budget) ([]byte, error) {
+	return c.readAll(&c.body, c.request.ContentLength, maxLength, source)
+}
+
+// readAll buffers JSON text and charges its memory to source. declaredLength is -1 if unknown.
+func (c *call) readAll(reader io.Reader, declaredLength, maxLength int64, source *budget) ([]byte, error) {
+	if declaredLength > maxLength {
+		return nil, newLengthError(declaredLength, maxLength)
+	}
+	// The extra byte detects the end, or an excess, without another allocation.
+	capacity := declaredLength + 1
+	if declaredLength < 0 {
+		capacity = initialBufferSize
+	}
+	var data []byte
+	for int64(len(data)) <= maxLength {
+		if err := c.reservations.reserveAmount(source, capacity-int64(len(data))); err != nil {
+			return nil, err
+		}
+		var isAtEnd bool
+		var err error
+		data, isAtEnd, err = fillBuffer(append(make([]byte, 0, capacity), data...), reader)
+		if err != nil || isAtEnd {
+			return data, err
+		}
+		if capacity *= 2; capacity >= maxLength {
+			capacity = maxLength + 1
+		}
+	}
+	return nil, problem.Errorf(problem.TooLarge, "the JSON body exceeds the limit of %d bytes", maxLength)
+}
+
+// fillBuffer appends from reader up to the capacity of buffer. isAtEnd is true if the input ended
+// before the buffer was full.
+func fillBuffer(buffer []byte, reader io.Reader) (filled []byte, isAtEnd bool, err error) {
+	for len(buffer) < cap(buffer) {
+		length, err := reader.Read(buffer[len(buffer):cap(buffer)])
+		buffer = buffer[:len(buffer)+length]
+		if errors.Is(err, io.EOF) {
+			return buffer, len(buffer) < cap(buffer), nil
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	return buffer, false, nil
+}
+
+func newLengthError(declaredLength, maxLength int64) error {
+	return problem.Errorf(problem.TooLarge, "header Content-Length is %d; the limit is %d bytes", declaredLength, maxLength)
+}
+
+// fileReader fails once its source has delivered more than maxFileSize bytes.
+type fileReader struct {
+	source io.Reader
+	size   int64
+}
+
+func (r *fileReader) Read(buffer []byte) (int, error) {
+	length, err := r.source.Read(buffer)
+	if r.size += int64(length); r.size > maxFileSize {
+		return 0, problem.Errorf(problem.TooLarge, "the file exceeds the limit of %d bytes", maxFileSize)
+	}
+	return length, err
+}

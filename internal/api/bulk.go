@@ -1,0 +1,115 @@
+package api
+
+import (
+	"fmt"
+	"strconv"
+
+	"serafin.example/store/internal/service"
+)
+
+var contentTypeNDJSON = []string{"application/x-ndjson"}
+
+// maxLineBatchSize bounds the lines that are buffered before they are sent.
+const maxLineBatchSize = 64 << 10
+
+func (c *call) sendBulk() error {
+	bulk, err := c.readBulkSend()
+	if err != nil {
+		return err
+	}
+	stream := &rowStream{call: c, hasResult: make([]bool, len(bulk.rows))}
+	err = c.Store.SendBulk(c.ctx, c.identity.Tenant,
+		service.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}, stream.emitResults)
+	if stream.resultCount == len(bulk.rows) || stream.writeErr != nil {
+		return nil
+	}
+	if err == nil {
+		err = fmt.Errorf("SendBulk returned results for %d of %d rows", stream.resultCount, len(bulk.rows))
+	}
+	if stream.resultCount == 0 {
+		return err
+	}
+	stream.failRemainingRows(err)
+	return nil
+}
+
+func (c *call) readBulkSend() (*bulkSend, error) {
+	key, err := parseIdempotencyKey(c.request.Header)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.reservations.reserveAmount(&c.admission.bulkCount, 1); err != nil {
+		return nil, err
+	}
+	data, err := c.readJSONBody(maxBulkLength, &c.admission.bulkBytes)
+	if err != nil {
+		return nil, err
+	}
+	// Parsing is progress, and 64 MiB can take seconds on a busy node.
+	resume := c.suspendTimeout()
+	defer resume()
+	bulk, err := parseBulkSend(data)
+	if err != nil {
+		return nil, err
+	}
+	setIdempotencyKey(bulk.shared, key)
+	return bulk, nil
+}
+
+// rowStream writes one line per row. The first line commits the response to status 200.
+type rowStream struct {
+	call        *call
+	hasResult   []bool
+	resultCount int
+	lines       []byte
+	writeErr    error
+}
+
+func (s *rowStream) emitResults(results []service.RowResult) error {
+	for _, result := range results {
+		s.startLine(result.RowIndex)
+		if result.Err == nil {
+			s.lines = appendReceiptMembers(s.lines, result.Receipt)
+		} else {
+			s.lines = s.call.newProblemDocument(result.Err).appendJSON(append(s.lines, `"error":`...))
+		}
+		s.endLine()
+	}
+	s.flushLines()
+	return s.writeErr
+}
+
+// failRemainingRows gives err as the result of each row that has none.
+func (s *rowStream) failRemainingRows(err error) {
+	member := s.call.newProblemDocument(err).appendJSON([]byte(`"error":`))
+	for rowIndex, hasResult := range s.hasResult {
+		if !hasResult {
+			s.startLine(rowIndex)
+			s.lines = append(s.lines, member...)
+			s.endLine()
+		}
+	}
+	s.flushLines()
+}
+
+func (s *rowStream) startLine(rowIndex int) {
+	if s.resultCount == 0 {
+		s.call.setContentType(contentTypeNDJSON)
+	}
+	s.hasResult[rowIndex] = true
+	s.resultCount++
+	s.lines = append(strconv.AppendInt(append(s.lines, `{"row":`...), int64(rowIndex), 10), ',')
+}
+
+func (s *rowStream) endLine() {
+	if s.lines = append(s.lines, "}\n"...); len(s.lines) >= maxLineBatchSize {
+		s.flushLines()
+	}
+}
+
+func (s *rowStream) flushLines() {
+	if len(s.lines) > 0 && s.writeErr == nil {
+		s.writeErr = s.call.streamBytes(s.lines)
+	}
+	s.lines = s.lines[:0]
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strconv"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+)
+
+// requestParser is parseCreate or parseAction.
+type requestParser func(data []byte) (*envelope.Request, error)
+
+func (c *call) createEnvelope() error {
+	request, staged, err := c.readEnvelopeRequest(parseCreate)
+	if err != nil {
+		return err
+	}
+	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged)
+	if err != nil {
+		return err
+	}
+	c.writer.Header()["Location"] = []string{"/v1/envelopes/" + receipt.EnvelopeID.String()}
+	c.writeReceipt(http.StatusCreated, receipt)
+	return nil
+}
+
+func (c *call) applyAction() error {
+	key, err := c.getEnvelopeKey()
+	if err != nil {
+		return err
+	}
+	request, staged, err := c.readEnvelopeRequest(parseAction)
+	if err != nil {
+		return err
+	}
+	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged)
+	if err != nil {
+		return err
+	}
+	c.writeReceipt(http.StatusOK, receipt)
+	return nil
+}
+
+func (c *call) getEnvelope() error {
+	key, err := c.getEnvelopeKey()
+	if err != nil {
+		return err
+	}
+	minVersion, err := parseMinVersion(c.request.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	record, err := c.Store.GetEnvelope(c.ctx, key, minVersion)
+	if err != nil {
+		return err
+	}
+	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
+		return envelope.AppendRecordJSON(buffer, key.GetID(), record.HomeSite, record.Steps)
+	})
+	return nil
+}
+
+// getEnvelopeKey treats a malformed id as an unknown one, because ids are opaque to clients.
+func (c *call) getEnvelopeKey() (ids.EnvelopeKey, error) {
+	text := c.request.PathValue("id")
+	id, err := ids.ParseEnvelopeID(text)
+	if err != nil {
+		return ids.EnvelopeKey{}, problem.Errorf(problem.NotFound, "envelope %.80q does not exist", text)
+	}
+	return ids.NewEnvelopeKey(c.identity.Tenant, id), nil
+}
+
+// readEnvelopeRequest reads a multipart body, or a JSON body under any other Content-Type.
+func (c *call) readEnvelopeRequest(parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
+	key, err := parseIdempotencyKey(c.request.Header)
+	if err != nil {
+		return nil, nil, err
+	}
+	if contentType := c.request.Header.Get("Content-Type"); isMultipart(contentType) {
+		request, staged, err = c.readMultipart(contentType, parse)
+	} else {
+		var data []byte
+		if data, err = c.readJSONBody(maxJSONLength, &c.admission.jsonBytes); err == nil {
+			request, err = parse(data)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	setIdempotencyKey(request, key)
+	return request, staged, nil
+}
+
+func (c *call) writeReceipt(status int, receipt service.Receipt) {
+	c.writeAppended(status, func(buffer []byte) []byte {
+		return append(appendReceiptMembers(append(buffer, '{'), receipt), '}')
+	})
+}
+
+// appendReceiptMembers appends the members without braces. None of the values needs escaping.
+func appendReceiptMembers(buffer []byte, receipt service.Receipt) []byte {
+	buffer = append(append(buffer, `"envelope_id":"`...), receipt.EnvelopeID.String()...)
+	buffer = strconv.AppendUint(append(buffer, `","version":`...), uint64(receipt.Version), 10)
+	buffer = append(append(buffer, `,"status":"`...), receipt.Status.GetName()...)
+	buffer = hex.AppendEncode(append(buffer, `","step_hash":"`...), receipt.StepHash[:])
+	buffer = append(append(buffer, `","durability":"`...), receipt.Durability...)
+	return append(buffer, '"')
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/problem"
+)
+
+// The limits of one request that belong to the public contract.
+const (
+	maxFileSize             = 256 << 20
+	maxJSONLength           = 1 << 20
+	maxBulkLength           = 64 << 20
+	maxBulkRowCount         = 100_000
+	maxIdempotencyKeyLength = 255
+)
+
+// storeBufferSize estimates the memory that the store holds for one streaming file: one chunk.
+const storeBufferSize = 1 << 20
+
+// limits holds the timeouts and the admission capacities of one node.
+type limits struct {
+	// progressTimeout ends a request in which neither the store nor the request body advances.
+	progressTimeout time.Duration
+	// writeTimeout closes a connection whose client stops reading.
+	writeTimeout time.Duration
+
+	requestCount, bulkCount int64
+	// The byte capacities are separate, so that files and bulk sends cannot starve signing.
+	jsonBytes, bulkBytes, fileBytes int64
+}
+
+var defaultLimits = limits{
+	// Leaves 200 ms to deliver the 503 that is due after 4 s.
+	progressTimeout: 3800 * time.Millisecond,
+	// The kernel unblocks a writer only after a third of the socket buffer has drained, so a client
+	// that reads slowly but steadily can block one write for much longer than progressTimeout.
+	writeTimeout: time.Minute,
+	// Requests wait about 1.5 s during a failover, and arrive at thousands per second.
+	requestCount: 8192,
+	bulkCount:    32,
+	jsonBytes:    128 << 20,
+	bulkBytes:    4 * maxBulkLength,
+	fileBytes:    1 << 30,
+}
+
+// admission holds the budgets that bound a node's concurrency and memory.
+type admission struct {
+	requestCount, bulkCount, jsonBytes, bulkBytes, fileBytes budget
+}
+
+func newAdmission(l limits) *admission {
+	return &admission{
+		requestCount: budget{capacity: l.requestCount, unit: "concurrent requests"},
+		bulkCount:    budget{capacity: l.bulkCount, unit: "concurrent bulk sends"},
+		jsonBytes:    budget{capacity: l.jsonBytes, unit: "bytes of buffered JSON bodies"},
+		bulkBytes:    budget{capacity: l.bulkBytes, unit: "bytes of buffered bulk sends"},
+		fileBytes:    budget{capacity: l.fileBytes, unit: "bytes of file buffers"},
+	}
+}
+
+// budget is a semaphore that never waits.
+type budget struct {
+	used     atomic.Int64
+	capacity int64
+	unit     string
+}
+
+func (b *budget) tryAcquire(amount int64) bool {
+	if b.used.Add(amount) > b.capacity {
+		b.releaseAmount(amount)
+		return false
+	}
+	return true
+}
+
+func (b *budget) releaseAmount(amount int64) { b.used.Add(-amount) }
+
+// reservations holds what one request has acquired until it ends.
+type reservations []reservation
+
+type reservation struct {
+	budget *budget
+	amount int64
+}
+
+// reserveAmount acquires amount from source, or returns an error with code Overloaded.
+func (r *reservations) reserveAmount(source *budget, amount int64) error {
+	if !source.tryAcquire(amount) {
+		return problem.Errorf(problem.Overloaded, "this node has reached its limit of %d %s", source.capacity, source.unit)
+	}
+	*r = append(*r, reservation{source, amount})
+	return nil
+}
+
+func (r *reservations) releaseAll() {
+	for _, held := range *r {
+		held.budget.releaseAmount(held.amount)
+	}
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	_ "embed"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/service"
+)
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+var probeSuccessBody = []byte(`{"status":"ok"}` + "\n")
+
+func (c *call) getHealth() error {
+	c.writeResponse(http.StatusOK, contentTypeJSON, probeSuccessBody)
+	return nil
+}
+
+func (c *call) getReadiness() error {
+	if err := c.Store.CheckReadiness(); err != nil {
+		return err
+	}
+	return c.getHealth()
+}
+
+func (c *call) getOpenAPIDocument() error {
+	c.writeResponse(http.StatusOK, contentTypeJSON, openAPIDocument)
+	return nil
+}
+
+func (c *call) getKeys() error {
+	public := jose.JSONWebKeySet{Keys: make([]jose.JSONWebKey, len(c.SealKeys.Keys))}
+	for index, key := range c.SealKeys.Keys {
+		public.Keys[index] = key.Public()
+	}
+	return c.writeValue(public)
+}
+
+func (c *call) getStatus() error {
+	status, err := c.Store.GetStatus(c.ctx)
+	if err != nil {
+		return err
+	}
+	return c.writeValue(status)
+}
+
+func (c *call) setSiteMode() error {
+	// Operators are exempt from admission, so the body is charged to a budget of its own.
+	data, err := c.readJSONBody(maxJSONLength, &budget{capacity: maxJSONLength + 1})
+	if err != nil {
+		return err
+	}
+	mode, err := parseSiteMode(data)
+	if err != nil {
+		return err
+	}
+	if err := c.Store.SetSiteMode(c.ctx, mode); err != nil {
+		return err
+	}
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) declarePeerDestroyed() error {
+	lostSteps, err := c.Store.DeclarePeerDestroyed(c.ctx)
+	if err != nil {
+		return err
+	}
+	return c.writeValue(map[string][]service.LostStep{"lost_steps": append([]service.LostStep{}, lostSteps...)})
+}
+
+// getProfile passes on the original request, so the progress timeout does not end a long profile.
+func (c *call) getProfile() error {
+	switch c.request.PathValue("name") {
+	case "profile":
+		pprof.Profile(c.writer, c.request)
+	case "trace":
+		pprof.Trace(c.writer, c.request)
+	default:
+		pprof.Index(c.writer, c.request)
+	}
+	return nil
+}

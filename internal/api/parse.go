@@ -1,0 +1,229 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"unicode/utf8"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+)
+
+// defaultOrder is the order of a party that specifies none.
+const defaultOrder = 1
+
+// parseCreate parses and validates the JSON of POST /v1/envelopes.
+func parseCreate(data []byte) (*envelope.Request, error) {
+	request := &envelope.Request{Type: envelope.StepType_STEP_TYPE_CREATE}
+	return parseRequest(data, request, func(d *decoder, name []byte) {
+		if string(name) == "parties" {
+			request.Parties = d.readParties()
+		} else if !d.readSharedMember(request, name) {
+			d.rejectMember("title, parties, documents or metadata")
+		}
+	})
+}
+
+// parseAction parses and validates the JSON of POST /v1/envelopes/{id}/actions.
+func parseAction(data []byte) (*envelope.Request, error) {
+	request := &envelope.Request{}
+	return parseRequest(data, request, func(d *decoder, name []byte) {
+		switch string(name) {
+		case "type":
+			request.Type = d.readActionType()
+		case "party_id":
+			request.PartyId = d.readOptionalString()
+		case "files":
+			request.Files = d.readFiles()
+		case "expected_version":
+			if !d.skipNull() {
+				request.ExpectedVersion = new(d.readInteger(math.MaxUint64))
+			}
+		case "metadata":
+			request.Metadata = d.readMetadata()
+		default:
+			d.rejectMember("type, party_id, files, expected_version or metadata")
+		}
+	})
+}
+
+// parseRequest lets readMember fill request, validates the result and sets its fingerprint.
+func parseRequest(data []byte, request *envelope.Request, readMember func(d *decoder, name []byte)) (*envelope.Request, error) {
+	err := decodeJSON(data, func(d *decoder) {
+		d.readObject(func(name []byte) { readMember(d, name) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	request.Fingerprint = computeFingerprint(request)
+	return request, nil
+}
+
+// readSharedMember reads a member that a create and a bulk send have in common, or returns false.
+func (d *decoder) readSharedMember(request *envelope.Request, name []byte) bool {
+	switch string(name) {
+	case "title":
+		request.Title = d.readOptionalString()
+	case "documents":
+		request.Files = d.readFiles()
+	case "metadata":
+		request.Metadata = d.readMetadata()
+	default:
+		return false
+	}
+	return true
+}
+
+func (d *decoder) readActionType() envelope.StepType {
+	name := d.readBytes()
+	stepType, ok := envelope.ParseActionType(string(name))
+	if !ok {
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected view, sign, approve, decline or void", name)
+	}
+	return stepType
+}
+
+func (d *decoder) readParties() (parties []*envelope.Party) {
+	d.readOptionalArray(envelope.MaxPartyCount, func() { parties = append(parties, d.readParty()) })
+	return parties
+}
+
+func (d *decoder) readParty() *envelope.Party {
+	party := &envelope.Party{Role: envelope.Role_ROLE_SIGNER, Order: defaultOrder}
+	d.readObject(func(name []byte) {
+		switch string(name) {
+		case "id":
+			party.Id = string(d.readBytes())
+		case "name":
+			party.Name = d.readOptionalString()
+		case "email":
+			party.Email = d.readOptionalString()
+		case "role":
+			if !d.skipNull() {
+				party.Role = d.readRole()
+			}
+		case "order":
+			if !d.skipNull() {
+				party.Order = uint32(d.readInteger(math.MaxUint32))
+			}
+		default:
+			d.rejectMember("id, name, email, role or order")
+		}
+	})
+	return party
+}
+
+func (d *decoder) readRole() envelope.Role {
+	name := d.readBytes()
+	role, ok := envelope.ParseRole(string(name))
+	if !ok {
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected signer, approver or cc", name)
+	}
+	return role
+}
+
+func (d *decoder) readFiles() (files []*envelope.File) {
+	d.readOptionalArray(envelope.MaxFileCount, func() { files = append(files, d.readFile()) })
+	return files
+}
+
+func (d *decoder) readFile() *envelope.File {
+	file := &envelope.File{}
+	d.readObject(func(name []byte) {
+		switch string(name) {
+		case "name":
+			file.Name = d.readOptionalString()
+		case "sha256":
+			hash, err := ids.ParseHash(string(d.readBytes()))
+			if err != nil {
+				d.rejectValue(problem.InvalidRequest, "is invalid: %v", err)
+			}
+			file.Sha256 = hash[:]
+		default:
+			d.rejectMember("name or sha256")
+		}
+	})
+	if file.Sha256 == nil {
+		d.rejectValue(problem.InvalidRequest, "lacks the required member sha256")
+	}
+	return file
+}
+
+func (d *decoder) readMetadata() (metadata []*envelope.MetadataEntry) {
+	if d.skipNull() {
+		return nil
+	}
+	d.readObject(func(name []byte) {
+		if len(metadata) == envelope.MaxMetadataEntryCount {
+			d.rejectValue(problem.TooLarge, "exceeds the limit of %d entries", envelope.MaxMetadataEntryCount)
+		}
+		entry := &envelope.MetadataEntry{Key: string(name)}
+		entry.Value = string(d.readBytes())
+		metadata = append(metadata, entry)
+	})
+	envelope.SortMetadata(metadata)
+	return metadata
+}
+
+// parseSiteMode parses the JSON of PUT /v1/admin/site/mode.
+func parseSiteMode(data []byte) (mode service.SiteMode, err error) {
+	err = decodeJSON(data, func(d *decoder) {
+		d.readObject(func(name []byte) {
+			if string(name) != "mode" {
+				d.rejectMember("mode")
+			}
+			mode = service.SiteMode(d.readBytes())
+		})
+	})
+	if err == nil && mode != service.ModeActive && mode != service.ModeDraining && mode != service.ModeFenced {
+		err = problem.Errorf(problem.InvalidRequest, "mode is %.80q; expected active, draining or fenced", mode)
+	}
+	return mode, err
+}
+
+// parseIdempotencyKey returns the value of the Idempotency-Key header, or "" if it is absent.
+func parseIdempotencyKey(header http.Header) (string, error) {
+	values := header["Idempotency-Key"]
+	if len(values) == 0 {
+		return "", nil
+	}
+	key := values[0]
+	switch length := utf8.RuneCountInString(key); {
+	case len(values) > 1:
+		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key occurs %d times; expected at most one", len(values))
+	case !utf8.ValidString(key):
+		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key is %.80q; expected valid UTF-8", key)
+	case length == 0 || length > maxIdempotencyKeyLength:
+		return "", problem.Errorf(problem.InvalidRequest,
+			"header Idempotency-Key %.80q has %d characters; expected 1 to %d", key, length, maxIdempotencyKeyLength)
+	}
+	return key, nil
+}
+
+// parseMinVersion returns the query parameter min_version, or 0 if it is absent.
+func parseMinVersion(rawQuery string) (uint32, error) {
+	if rawQuery == "" {
+		return 0, nil
+	}
+	// URL.Query would drop a malformed min_version, and the answer could then be older.
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return 0, problem.Errorf(problem.InvalidRequest, "query %.80q is malformed", rawQuery)
+	}
+	var minVersion uint64
+	for _, text := range query["min_version"] {
+		version, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return 0, problem.Errorf(problem.InvalidRequest, "min_version is %.80q; expected an integer from 0", text)
+		}
+		minVersion = max(minVersion, version)
+	}
+	return uint32(min(minVersion, math.MaxUint32)), nil
+}
