@@ -1,0 +1,144 @@
+package blob
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
+)
+
+const (
+	// maxBatchFiles and one chunk of bytes are the limits of a batch of small files.
+	maxBatchFiles = 512
+	// maxDrainBatches is the number of batches or large files that a node pulls or stores at a time.
+	maxDrainBatches = 12
+	// maxDrainWriteBytes bounds the backlog's part of a group commit, and so its delay of live writes.
+	maxDrainWriteBytes = 1 << 20
+	// minWriteCost is the number of bytes that the index entry and messages of one file count as.
+	minWriteCost = 4 << 10
+)
+
+// splitBatches groups files into batches of small files, and batches that hold one large file.
+func splitBatches(files []ids.FileInfo) (batches [][]ids.FileInfo) {
+	for len(files) > 0 {
+		count, byteCount := 1, files[0].Size
+		for ; count < min(len(files), maxBatchFiles) && byteCount+files[count].Size <= pack.ChunkSize; count++ {
+			byteCount += files[count].Size
+		}
+		batches, files = append(batches, files[:count]), files[count:]
+	}
+	return batches
+}
+
+func newFirstChunkReads(files []ids.FileInfo) []*chunkRead {
+	reads := make([]*chunkRead, len(files))
+	for index, file := range files {
+		reads[index] = newChunkRead(file.Key, 0)
+	}
+	return reads
+}
+
+// failureList collects files from concurrent goroutines.
+type failureList struct {
+	mutex sync.Mutex
+	files []ids.FileInfo
+}
+
+func (l *failureList) addFiles(files ...ids.FileInfo) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.files = append(l.files, files...)
+}
+
+// Drain makes owed files durable and pinned at this site at backlog priority, roughly in the given
+// order, and returns those that it could not get. Concurrent calls share one pacer. A call takes at
+// least two round trips, so a node needs some thousand files in its calls to fill a fast link.
+func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids.FileInfo) {
+	var failures failureList
+	var running sync.WaitGroup
+	for page := range slices.Chunk(files, maxBatchFiles) {
+		locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(page)})
+		if err != nil {
+			failures.addFiles(page...)
+			continue
+		}
+		startBatches := func(isSelected func(*location) bool, source batchSource) {
+			for _, batch := range splitBatches(selectFiles(page, locations, isSelected)) {
+				if s.drainBatches.Acquire(ctx, 1) != nil {
+					failures.addFiles(batch...)
+					continue
+				}
+				running.Go(func() {
+					defer s.drainBatches.Release(1)
+					failures.addFiles(s.copyBatchToSite(ctx, batch, source)...)
+				})
+			}
+		}
+		startBatches(func(found *location) bool { return found.holderCount == 0 }, s.pullFromPeer)
+		startBatches(func(found *location) bool { return found.holderCount > 0 && !found.isDurable() }, s.pullFromSite)
+	}
+	running.Wait()
+	return failures.files
+}
+
+// batchSource is a chunkSource for several reads.
+type batchSource func(context.Context, []*chunkRead) error
+
+func (source batchSource) readChunk(ctx context.Context, read *chunkRead) error {
+	return source(ctx, []*chunkRead{read})
+}
+
+func (s *Service) pullFromPeer(ctx context.Context, reads []*chunkRead) error {
+	return s.tryPartners(ctx, func(partner ids.NodeID) error {
+		reply, err := s.backlog.Pull(ctx, partner, encodeReads(transport.ChannelBulkBacklog, reads))
+		if err != nil {
+			return err
+		}
+		return decodeChunks(reply, reads)
+	})
+}
+
+func (s *Service) pullFromSite(ctx context.Context, reads []*chunkRead) error {
+	s.readFromSite(ctx, transport.ChannelBulkBacklog, reads)
+	return nil
+}
+
+// copyBatchToSite writes a batch of splitBatches to this site at backlog priority, and returns the failed files.
+func (s *Service) copyBatchToSite(ctx context.Context, batch []ids.FileInfo, source batchSource) []ids.FileInfo {
+	if file := batch[0]; file.Size > pack.ChunkSize {
+		err := s.copyLargeFile(ctx, file, source.readChunk, func() transfer.Sink {
+			return newVerifyingSink(file.Key, s.openSiteStream(transport.ChannelBulkBacklog, file.Key))
+		})
+		if err != nil {
+			return batch
+		}
+		return nil
+	}
+	reads := newFirstChunkReads(batch)
+	if source(ctx, reads) != nil {
+		return batch
+	}
+	var failures failureList
+	var writing sync.WaitGroup
+	for index, read := range reads {
+		cost := min(max(int64(len(read.data)), minWriteCost), maxDrainWriteBytes)
+		if !read.answer.isHeld() || sha256.Sum256(read.data) != read.key.GetHash() || s.drainWrites.Acquire(ctx, cost) != nil {
+			failures.addFiles(batch[index])
+			continue
+		}
+		writing.Add(1)
+		s.startSiteWrite(transport.ChannelBulkBacklog, read.key, read.data, func(_ bool, err error) {
+			if err != nil {
+				failures.addFiles(batch[index])
+			}
+			writing.Done()
+		}, func() { s.drainWrites.Release(cost) })
+	}
+	writing.Wait()
+	return failures.files
+}

@@ -1,0 +1,35 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+)
+
+// ErrPeerGone is the error of a transfer to the peer site once Options.IsPeerSiteGone reports true.
+var ErrPeerGone = errors.New("peer site is gone")
+
+// errAbsent means that a file is certainly at neither site.
+var errAbsent = errors.New("file is at neither site")
+
+// newUnavailableError wraps a *problem.Error and cause, which may be nil. The cause can name
+// addresses and paths, so it stays out of the detail that a tenant sees.
+func newUnavailableError(reason problem.Reason, detail string, cause error) error {
+	if cause == nil {
+		return problem.Unavailablef(reason, "%s", detail)
+	}
+	return fmt.Errorf("%w: %w", problem.Unavailablef(reason, "%s", detail), cause)
+}
+
+func newFileUnavailableError(key ids.FileKey, cause error) error {
+	return newUnavailableError(problem.ReasonFileUnavailable, fmt.Sprintf("no copy of file %s can be reached", key.GetHash()), cause)
+}
+
+func checkHash(expected, actual ids.Hash) error {
+	if expected != actual {
+		return problem.Errorf(problem.HashMismatch, "the body has sha256 %s, expected %s", actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package blob
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
+)
+
+const (
+	maxFlightCount = 4096
+	// maxFlightsPerCall keeps one call with many files from taking all flights.
+	maxFlightsPerCall = 128
+	// flightTimeout is the time without progress after which a flight ends.
+	flightTimeout = 10 * time.Second
+	// progressInterval is the period at which a flight's progress reaches its waiters.
+	progressInterval = 250 * time.Millisecond
+)
+
+// flightTable merges concurrent transfers of one file in one direction.
+type flightTable struct {
+	mutex   sync.Mutex
+	flights map[ids.FileKey]*flight
+}
+
+// flight is a transfer that continues when its waiters leave.
+type flight struct {
+	startTime time.Time
+	// located is closed if and when a fetch has set firstChunk.
+	located    chan struct{}
+	firstChunk *chunkRead
+	// finished is closed once err is set and the flight has left its table.
+	finished   chan struct{}
+	err        error
+	chunkCount atomic.Int64
+}
+
+// startFlight returns the running flight of key, or starts one with run.
+func (s *Service) startFlight(table *flightTable, key ids.FileKey, run func(context.Context, *flight) error) *flight {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if running := table.flights[key]; running != nil {
+		return running
+	}
+	state := &flight{startTime: time.Now(), located: make(chan struct{}), finished: make(chan struct{})}
+	var err error = problem.Errorf(problem.Overloaded, "%d file transfers are running", maxFlightCount)
+	if len(table.flights) < maxFlightCount {
+		err = s.startTask(func(ctx context.Context) {
+			ctx, cancel := progress.WithTimeout(ctx, flightTimeout)
+			defer cancel()
+			if state.err = run(ctx, state); state.err != nil && ctx.Err() != nil {
+				state.err = newFileUnavailableError(key, context.Cause(ctx))
+			}
+			table.mutex.Lock()
+			delete(table.flights, key)
+			table.mutex.Unlock()
+			close(state.finished)
+		})
+	}
+	if err != nil {
+		state.err = err
+		close(state.finished)
+		return state
+	}
+	if table.flights == nil {
+		table.flights = map[ids.FileKey]*flight{}
+	}
+	table.flights[key] = state
+	return state
+}
+
+// observeReads counts the chunks that read returns as the flight's progress.
+func (f *flight) observeReads(read chunkSource) chunkSource {
+	return func(ctx context.Context, chunk *chunkRead) error {
+		err := read(ctx, chunk)
+		if err == nil {
+			f.chunkCount.Add(1)
+		}
+		return err
+	}
+}
+
+func (f *flight) waitUntilFinished(ctx context.Context) error {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for reportedCount := f.chunkCount.Load(); ; {
+		select {
+		case <-f.finished:
+			return f.err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+			if count := f.chunkCount.Load(); count > reportedCount {
+				reportedCount = count
+				progress.Report(ctx)
+			}
+		}
+	}
+}
+
+// runFlights transfers files, maxFlightsPerCall at a time, and returns each one's error.
+func runFlights(ctx context.Context, files []ids.FileInfo, start func(ids.FileInfo) *flight) []error {
+	flights, errs := make([]*flight, len(files)), make([]error, len(files))
+	startedCount := 0
+	for index := range files {
+		for ; startedCount < min(index+maxFlightsPerCall, len(files)) && ctx.Err() == nil; startedCount++ {
+			flights[startedCount] = start(files[startedCount])
+		}
+		if errs[index] = ctx.Err(); errs[index] == nil {
+			errs[index], flights[index] = flights[index].waitUntilFinished(ctx), nil
+		}
+		if errs[index] == nil {
+			progress.Report(ctx)
+		}
+	}
+	return errs
+}

@@ -1,0 +1,121 @@
+package blob
+
+// A node that holds files of a group without being its replica, as a substitute or a former member,
+// copies them to the replicas and then deletes its own copies.
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
+)
+
+// evictionDelay lies between the first sight of a file on all replicas and the deletion of a surplus
+// copy. It exceeds queryTimeout, so no query can miss the file first on a replica and then here.
+const evictionDelay = queryTimeout + 500*time.Millisecond
+
+// handoff holds the files of one group that were seen on all replicas.
+type handoff struct {
+	replicas         []ids.NodeID
+	files            []ids.FileInfo
+	confirmationTime time.Time
+}
+
+// handOffGroups reports whether this node holds surplus copies. While a replica is down they are the
+// third copy, and stay.
+func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
+	var groups []ids.FileGroup
+	var handoffs []handoff
+	for group := range ids.FileGroup(ids.FileGroupCount) {
+		replicas := getReplicas(r.options.GetFileNodes(group))
+		if len(replicas) == 0 || slices.Contains(replicas, r.self) || r.options.Packs.GetGroupSummary(group).FileCount == 0 {
+			delete(r.handoffs, group)
+			continue
+		}
+		hasWork = true
+		previous := r.handoffs[group]
+		if !slices.Equal(previous.replicas, replicas) {
+			previous = handoff{replicas: replicas}
+		}
+		isWaiting := len(previous.files) > 0 && time.Since(previous.confirmationTime) < evictionDelay
+		if !isWaiting && !slices.ContainsFunc(replicas, r.links.IsSuspect) {
+			groups, handoffs = append(groups, group), append(handoffs, previous)
+		}
+	}
+	forEachGroup(ctx, len(groups), func(index int) {
+		if err := r.handOffGroup(ctx, groups[index], &handoffs[index]); err != nil {
+			slog.Debug("file handoff failed", "group", groups[index], "error", err)
+		}
+	})
+	for index, group := range groups {
+		r.handoffs[group] = handoffs[index]
+	}
+	return hasWork
+}
+
+// handOffGroup deletes the files of state that the replicas still hold, and hands off the next batch.
+func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff) error {
+	epoch := r.options.GetEpoch()
+	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, state.files, epoch)
+	state.files = nil
+	if err != nil {
+		return err
+	}
+	for _, file := range evictable {
+		// A pin at a later epoch has not been passed on to the replicas, and keeps the copy for now.
+		if err := r.deleteLocal(file.Key, epoch+1); err != nil {
+			return err
+		}
+	}
+	keys := getGroupRange(group)
+	files, err := r.options.Packs.List(keys.start, keys.end, maxBatchFiles)
+	if err != nil {
+		return err
+	}
+	confirmed, missing, err := r.pinOnReplicas(ctx, state.replicas, files, epoch)
+	if err != nil {
+		return err
+	}
+	if len(missing) == 0 {
+		state.files, state.confirmationTime = confirmed, time.Now()
+	}
+	readLocal := func(_ context.Context, reads []*chunkRead) error {
+		r.readLocal(reads)
+		return nil
+	}
+	for _, batch := range splitBatches(missing) {
+		// The next round finds the files that failed.
+		err = runThrottled(ctx, func() error {
+			r.copyBatchToSite(ctx, batch, readLocal)
+			return nil
+		})
+	}
+	return err
+}
+
+// pinOnReplicas splits files into those that all replicas hold, and the others.
+func (r *repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, epoch uint64) (confirmed, missing []ids.FileInfo, err error) {
+	confirmed = files
+	for _, node := range replicas {
+		if len(confirmed) == 0 {
+			break
+		}
+		answers, err := r.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, epoch: epoch, keys: getKeys(confirmed)})
+		if err != nil {
+			return nil, nil, err
+		}
+		candidates := confirmed
+		confirmed = nil
+		for index, file := range candidates {
+			if answers[index].isHeld() {
+				confirmed = append(confirmed, file)
+			} else {
+				missing = append(missing, file)
+			}
+		}
+	}
+	return confirmed, missing, nil
+}

@@ -1,0 +1,275 @@
+package blob
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
+)
+
+// queryTimeout bounds the time between the first and the last answer that one decision combines.
+const queryTimeout = 2 * time.Second
+
+// queryOptions describes a search for files on the nodes of this site. modePin looks for a write
+// quorum, and the other modes for one copy.
+type queryOptions struct {
+	mode lookupMode
+	keys []ids.FileKey
+	// arrivalWait is the time for which nodes wait for files that are in flight.
+	arrivalWait time.Duration
+	// excludedNodes are treated as failed.
+	excludedNodes []ids.NodeID
+	// isBlocking lets startQuery access the local disk on the caller's goroutine.
+	isBlocking bool
+}
+
+// location is the state of the search for one file.
+type location struct {
+	tally
+	order nodeOrder
+	// order.nodes[:askedCount] have been asked, and pendingCount of them have not answered.
+	askedCount, pendingCount int
+}
+
+// query asks the fewest nodes that can satisfy it, with one message per node. It turns to the rest of
+// a file's list after a negative answer, or when transfer.CheckInterval has passed.
+type query struct {
+	queryOptions
+	service   *Service
+	epoch     uint64
+	startTime time.Time
+	done      func([]location)
+
+	mutex      sync.Mutex
+	locations  []location
+	batches    []*queryBatch
+	timer      *time.Timer
+	isLate     bool
+	isFinished bool
+}
+
+// queryBatch is one lookup at one node.
+type queryBatch struct {
+	node       ids.NodeID
+	keyIndexes []int
+	startTime  time.Time
+	isAnswered bool
+}
+
+// startQuery calls done once, within about queryTimeout plus arrivalWait. done must not block.
+func (s *Service) startQuery(options queryOptions, done func([]location)) {
+	q := &query{
+		queryOptions: options, service: s, epoch: s.options.GetEpoch(), startTime: time.Now(), done: done,
+		locations: make([]location, len(options.keys)),
+	}
+	for index, key := range options.keys {
+		state := &q.locations[index]
+		state.order = s.orderNodes(key.GetGroup())
+		state.listLength = state.order.length
+		if options.mode != modePin {
+			continue
+		}
+		if size, isFound := s.sitePins.getSize(key, q.epoch); isFound {
+			state.size, state.holderCount = size, writeQuorum
+		}
+	}
+	q.mutex.Lock()
+	q.advanceAndUnlock(options.isBlocking)
+}
+
+// runQuery is the blocking form of startQuery.
+func (s *Service) runQuery(ctx context.Context, options queryOptions) ([]location, error) {
+	results := make(chan []location, 1)
+	options.isBlocking = true
+	s.startQuery(options, func(locations []location) { results <- locations })
+	select {
+	case locations := <-results:
+		return locations, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (q *query) getMissingCopyCount(state *location) int {
+	if q.mode == modePin {
+		return getWriteQuorum(state.listLength) - state.holderCount
+	}
+	return 1 - state.holderCount
+}
+
+// getAskLimit returns how many nodes of the file's order should have been asked by now.
+func (q *query) getAskLimit(state *location) int {
+	missingCount := q.getMissingCopyCount(state)
+	switch {
+	case missingCount <= 0:
+		return 0
+	case state.askedCount == 0:
+		return min(missingCount, state.order.length)
+	case state.askedCount >= state.order.healthyCount && state.pendingCount == 0 && !state.isAbsent():
+		return state.order.upCount
+	case q.isLate || state.pendingCount < missingCount:
+		return state.order.healthyCount
+	default:
+		return 0
+	}
+}
+
+// planBatches returns the lookups to send now, and whether any file still awaits an answer.
+func (q *query) planBatches() (planned []*queryBatch, isWaiting bool) {
+	for keyIndex := range q.locations {
+		state := &q.locations[keyIndex]
+		for limit := 0; ; state.askedCount++ {
+			if limit = max(limit, q.getAskLimit(state)); state.askedCount >= limit {
+				break
+			}
+			node := state.order.nodes[state.askedCount]
+			if slices.Contains(q.excludedNodes, node) {
+				continue
+			}
+			batchIndex := slices.IndexFunc(planned, func(batch *queryBatch) bool { return batch.node == node })
+			if batchIndex < 0 {
+				batchIndex, planned = len(planned), append(planned, &queryBatch{node: node, startTime: time.Now()})
+			}
+			planned[batchIndex].keyIndexes = append(planned[batchIndex].keyIndexes, keyIndex)
+			state.pendingCount++
+		}
+		isWaiting = isWaiting || state.pendingCount > 0 && q.getMissingCopyCount(state) > 0
+	}
+	return planned, isWaiting
+}
+
+// advanceAndUnlock sends the next lookups or finishes the query. Replies may arrive before it returns.
+func (q *query) advanceAndUnlock(mayBlock bool) {
+	planned, isWaiting := q.planBatches()
+	if !isWaiting {
+		q.finishAndUnlock()
+		return
+	}
+	q.batches = append(q.batches, planned...)
+	localIndex := -1
+	if mayBlock {
+		localIndex = slices.IndexFunc(planned, func(batch *queryBatch) bool { return batch.node == q.service.self })
+	}
+	if q.timer == nil && (localIndex < 0 || len(planned) > 1) {
+		q.timer = time.AfterFunc(transfer.CheckInterval, q.checkBatches)
+	}
+	q.mutex.Unlock()
+	for index, batch := range planned {
+		if index != localIndex {
+			q.service.startLookup(batch.node, q.buildLookup(batch), func(answers []answer, _ error) { q.receiveAnswers(batch, answers) })
+		}
+	}
+	if localIndex >= 0 {
+		q.receiveAnswers(planned[localIndex], q.service.lookUpLocal(q.buildLookup(planned[localIndex])))
+	}
+}
+
+func (q *query) finishAndUnlock() {
+	q.isFinished = true
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	q.mutex.Unlock()
+	for index := range q.locations {
+		// A file that came from sitePins was not asked for, and must not extend its own entry.
+		if state := &q.locations[index]; q.mode == modePin && state.isDurable() && state.askedCount > 0 {
+			q.service.sitePins.addFile(ids.FileInfo{Key: q.keys[index], Size: state.size}, q.epoch)
+		}
+	}
+	q.done(q.locations)
+}
+
+func (q *query) buildLookup(batch *queryBatch) lookup {
+	request := lookup{mode: q.mode, epoch: q.epoch, keys: q.keys}
+	request.waitMilliseconds = uint16(max(q.arrivalWait-batch.startTime.Sub(q.startTime), 0).Milliseconds())
+	if len(batch.keyIndexes) < len(q.keys) {
+		request.keys = make([]ids.FileKey, len(batch.keyIndexes))
+		for index, keyIndex := range batch.keyIndexes {
+			request.keys[index] = q.keys[keyIndex]
+		}
+	}
+	return request
+}
+
+func (q *query) isExpired() bool { return time.Since(q.startTime) > queryTimeout+q.arrivalWait }
+
+// receiveAnswers takes nil answers for a failed lookup.
+func (q *query) receiveAnswers(batch *queryBatch, answers []answer) {
+	q.mutex.Lock()
+	if q.isFinished || batch.isAnswered {
+		q.mutex.Unlock()
+		return
+	}
+	if q.isExpired() {
+		// A late negative answer may describe another state of the site than the earlier ones.
+		for index := range answers {
+			if !answers[index].isHeld() {
+				answers[index] = answerUnknown
+			}
+		}
+	}
+	q.recordAnswers(batch, answers)
+	q.advanceAndUnlock(false)
+}
+
+func (q *query) recordAnswers(batch *queryBatch, answers []answer) {
+	batch.isAnswered = true
+	for index, keyIndex := range batch.keyIndexes {
+		q.locations[keyIndex].pendingCount--
+		if answers != nil {
+			q.locations[keyIndex].addAnswer(batch.node, answers[index])
+		}
+	}
+}
+
+// isOnlyFailure reports whether the query can do without batch. If several nodes are silent it cannot,
+// and the cause is more likely to be a passing overload.
+func (q *query) isOnlyFailure(batch *queryBatch) bool {
+	return !slices.ContainsFunc(batch.keyIndexes, func(keyIndex int) bool {
+		state := &q.locations[keyIndex]
+		return q.getMissingCopyCount(state) > 0 && state.holderCount+state.lackingCount < state.listLength-1
+	})
+}
+
+// checkBatches widens the query, and gives up on unresponsive nodes.
+func (q *query) checkBatches() {
+	q.mutex.Lock()
+	if q.isFinished {
+		q.mutex.Unlock()
+		return
+	}
+	if q.isExpired() {
+		q.finishAndUnlock()
+		return
+	}
+	q.isLate = true
+	q.batches = slices.DeleteFunc(q.batches, func(batch *queryBatch) bool { return batch.isAnswered })
+	for _, batch := range q.batches {
+		if q.service.links.IsUnresponsive(batch.node, batch.startTime) && (q.isOnlyFailure(batch) || !q.service.isUp(batch.node)) {
+			q.recordAnswers(batch, nil)
+		}
+	}
+	q.timer.Reset(transfer.CheckInterval)
+	q.advanceAndUnlock(false)
+}
+
+// startLookup asks one node of this site. It does not block. done gets nil answers with an error.
+func (s *Service) startLookup(node ids.NodeID, request lookup, done func([]answer, error)) {
+	if node == s.self {
+		s.startLocalLookup(request, done)
+		return
+	}
+	timeout := queryTimeout + time.Duration(request.waitMilliseconds)*time.Millisecond
+	message := transfer.Message{Node: node, Channel: transport.ChannelBulk, Method: methodLookUp, Timeout: timeout}
+	s.links.StartCall(message, func(reply []byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(decodeAnswers(reply, len(request.keys)))
+	}, encodeLookup(request))
+}

@@ -1,0 +1,118 @@
+package blob
+
+import (
+	"slices"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	replicaCount = 3
+	writeQuorum  = 2
+	// maxListLength is the number of replicas and substitutes of a group.
+	maxListLength = 5
+)
+
+// getWriteQuorum is below writeQuorum only at a site with one node.
+func getWriteQuorum(listLength int) int { return max(min(writeQuorum, listLength), 1) }
+
+func getReplicas(list []ids.NodeID) []ids.NodeID { return list[:min(replicaCount, len(list))] }
+
+func isReplica(list []ids.NodeID, node ids.NodeID) bool {
+	return slices.Contains(getReplicas(list), node)
+}
+
+// answer is what a node or a site says about a file: its size, or one of the negative constants.
+type answer int64
+
+const (
+	// answerAbsent means that the file is not held, and that no copy can have been lost.
+	answerAbsent answer = -1
+	// answerMissing means that the node lacks the file, but may have lost a copy that it acknowledged.
+	answerMissing answer = -2
+	// answerUnknown carries no information.
+	answerUnknown answer = -3
+)
+
+func (a answer) isHeld() bool { return a >= 0 }
+
+// tally accumulates the answers of the nodes of one list about one file.
+type tally struct {
+	listLength  int
+	holderCount int
+	// absentCount counts answerAbsent, and lackingCount counts answerAbsent and answerMissing.
+	absentCount, lackingCount int
+	// size and holder are valid if holderCount is above 0. holder is the first to answer.
+	size   int64
+	holder ids.NodeID
+}
+
+func (t *tally) addAnswer(node ids.NodeID, value answer) {
+	switch {
+	case value.isHeld():
+		if t.holderCount++; t.holderCount == 1 {
+			t.size, t.holder = int64(value), node
+		}
+	case value == answerAbsent:
+		t.absentCount++
+		t.lackingCount++
+	case value == answerMissing:
+		t.lackingCount++
+	}
+}
+
+func (t *tally) isDurable() bool { return t.holderCount >= getWriteQuorum(t.listLength) }
+
+// coversWriteQuorums reports whether a durable file would be on a node that has answered: either the
+// whole list has, or the nodes without an authoritative answer are too few to be a write quorum.
+func coversWriteQuorums(listLength, answerCount, authoritativeCount int) bool {
+	return listLength > 0 && (answerCount == listLength || listLength-authoritativeCount < getWriteQuorum(listLength))
+}
+
+// isAbsent reports whether the file is certainly not durable at the site, and no copy was found.
+func (t *tally) isAbsent() bool {
+	return t.holderCount == 0 && coversWriteQuorums(t.listLength, t.lackingCount, t.absentCount)
+}
+
+// nodeOrder is a group's list in order of preference.
+type nodeOrder struct {
+	nodes [maxListLength]ids.NodeID
+	// nodes[:healthyCount] answer, nodes[healthyCount:upCount] are suspect, nodes[upCount:length] are down.
+	healthyCount, upCount, length int
+}
+
+// orderNodes puts healthy replicas before healthy substitutes, and this node first among the
+// replicas. Other nodes start at different replicas, which spreads the reads of a popular file.
+func (s *Service) orderNodes(group ids.FileGroup) (order nodeOrder) {
+	list := s.options.GetFileNodes(group)
+	replicas := getReplicas(list)
+	firstIndex := slices.Index(replicas, s.self)
+	if firstIndex < 0 {
+		firstIndex = int(s.self.GetNumber())
+	}
+	for index, node := range list[:min(len(list), maxListLength)] {
+		if index < len(replicas) {
+			node = replicas[(firstIndex+index)%len(replicas)]
+		}
+		position := order.length
+		switch {
+		case !s.links.IsSuspect(node):
+			position = order.healthyCount
+			order.healthyCount++
+			order.upCount++
+		case s.isUp(node):
+			position = order.upCount
+			order.upCount++
+		}
+		copy(order.nodes[position+1:], order.nodes[position:order.length])
+		order.nodes[position] = node
+		order.length++
+	}
+	return order
+}
+
+// getWriteTargetCount returns how many nodes get a write at once. A node that is down gets it only if
+// there is no quorum without it.
+func (o *nodeOrder) getWriteTargetCount() int {
+	return min(max(o.upCount, writeQuorum), replicaCount, o.length)
+}

@@ -1,0 +1,188 @@
+package blob
+
+// This file holds the operations that keep records from pointing at files which their site cannot serve.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/transfer"
+)
+
+const (
+	// minArrivalWait is the least wait for an expected file before it is fetched: five round trips.
+	minArrivalWait = 150 * time.Millisecond
+	maxArrivalWait = 2 * time.Second
+	// ensureTimeout is the time without progress after which Ensure fails.
+	ensureTimeout    = 3 * time.Second
+	ensureRetryDelay = 100 * time.Millisecond
+)
+
+// arrivalEstimator tracks how long expected files take. On a saturated link they all come late, and
+// a fixed wait would fetch each of them a second time.
+type arrivalEstimator struct{ averageWait atomic.Int64 }
+
+func (e *arrivalEstimator) getTimeout() time.Duration {
+	return min(max(3*time.Duration(e.averageWait.Load()), minArrivalWait), maxArrivalWait)
+}
+
+// recordWait may lose a concurrent sample, which an average tolerates.
+func (e *arrivalEstimator) recordWait(wait time.Duration) {
+	average := e.averageWait.Load()
+	e.averageWait.Store(average + (int64(wait)-average)/16)
+}
+
+func getKeys(files []ids.FileInfo) []ids.FileKey {
+	keys := make([]ids.FileKey, len(files))
+	for index := range files {
+		keys[index] = files[index].Key
+	}
+	return keys
+}
+
+// selectFiles returns the files whose location satisfies isSelected.
+func selectFiles(files []ids.FileInfo, locations []location, isSelected func(*location) bool) (selected []ids.FileInfo) {
+	for index := range files {
+		if isSelected(&locations[index]) {
+			selected = append(selected, files[index])
+		}
+	}
+	return selected
+}
+
+func lacksQuorum(found *location) bool { return !found.isDurable() }
+
+// findUnpinned pins files and returns those that are not on a write quorum.
+func (s *Service) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
+	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
+	if err != nil {
+		return files, err
+	}
+	return selectFiles(files, locations, lacksQuorum), nil
+}
+
+// Ensure calls done(nil) once each file is durable and pinned at this site, fetching what is missing.
+// With isExpected it first waits for files in flight. It fails after ensureTimeout without progress.
+// Ensure does not block, and the caller must not modify files. done must not block, and may run on
+// any goroutine, also before Ensure returns.
+func (s *Service) Ensure(files []ids.FileInfo, isExpected bool, done func(error)) {
+	options, startTime := queryOptions{mode: modePin, keys: getKeys(files)}, time.Now()
+	if isExpected {
+		options.arrivalWait = s.arrivalWaits.getTimeout()
+	}
+	finish := func(err error) {
+		if isExpected && err == nil {
+			s.arrivalWaits.recordWait(time.Since(startTime))
+		}
+		done(err)
+	}
+	s.startQuery(options, func(locations []location) {
+		missing := selectFiles(files, locations, lacksQuorum)
+		if len(missing) == 0 {
+			finish(nil)
+		} else if err := s.startTask(func(ctx context.Context) { finish(s.fetchUntilPinned(ctx, missing)) }); err != nil {
+			finish(err)
+		}
+	})
+}
+
+// fetchUntilPinned confirms each fetch with a pin, since a merged fetch may have used an older epoch.
+func (s *Service) fetchUntilPinned(ctx context.Context, files []ids.FileInfo) error {
+	ctx, cancel := progress.WithTimeout(ctx, ensureTimeout)
+	defer cancel()
+	for {
+		failure := errors.Join(runFlights(ctx, files, s.startFetch)...)
+		if failure != nil {
+			_ = transfer.Sleep(ctx, ensureRetryDelay)
+		}
+		var err error
+		if files, err = s.findUnpinned(ctx, files); len(files) == 0 {
+			return nil
+		}
+		if err != nil || ctx.Err() != nil {
+			return newFileUnavailableError(files[0].Key, failure)
+		}
+	}
+}
+
+// Resolve pins files and returns their sizes, or -1 for a file that is certainly at neither site.
+// It first fetches a file that only the peer site has.
+func (s *Service) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+	requestTime := time.Now()
+	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: keys})
+	if err != nil {
+		return nil, err
+	}
+	sizes := make([]int64, len(keys))
+	var fetches errgroup.Group
+	fetches.SetLimit(maxFlightsPerCall)
+	for index, key := range keys {
+		if sizes[index] = locations[index].size; !locations[index].isDurable() {
+			fetches.Go(func() (err error) {
+				sizes[index], err = s.fetchAndPin(ctx, key, requestTime)
+				return err
+			})
+		}
+	}
+	if err := fetches.Wait(); err != nil {
+		return nil, err
+	}
+	return sizes, nil
+}
+
+func (s *Service) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime time.Time) (int64, error) {
+	err := s.fetchForRequest(key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
+	if errors.Is(err, errAbsent) {
+		return unknownSize, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	progress.Report(ctx)
+	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: []ids.FileKey{key}})
+	if err != nil {
+		return 0, err
+	}
+	if !locations[0].isDurable() {
+		return 0, problem.Unavailablef(problem.ReasonNoQuorum, "too few nodes confirm file %s", key.GetHash())
+	}
+	return locations[0].size, nil
+}
+
+// Check returns nil once a live node of this site has read and checked a copy of each file, or a
+// missing file has been fetched. It never returns problem.NotFound.
+func (s *Service) Check(ctx context.Context, files []ids.FileInfo) error {
+	locations, err := s.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
+	if err != nil {
+		return err
+	}
+	missing := selectFiles(files, locations, func(found *location) bool { return found.holderCount == 0 })
+	for index, err := range runFlights(ctx, missing, s.startFetch) {
+		if err != nil {
+			return newFileUnavailableError(missing[index].Key, err)
+		}
+	}
+	return nil
+}
+
+// FindAbsent returns the files that this site certainly lacks. It fails if any file is in doubt.
+func (s *Service) FindAbsent(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
+	locations, err := s.runQuery(ctx, queryOptions{mode: modeStat, keys: getKeys(files)})
+	if err != nil {
+		return nil, err
+	}
+	for index := range locations {
+		if found := &locations[index]; found.holderCount == 0 && !found.isAbsent() {
+			return nil, newUnavailableError(problem.ReasonNoQuorum, fmt.Sprintf("too few nodes answer for file %s", files[index].Key.GetHash()), nil)
+		}
+	}
+	return selectFiles(files, locations, (*location).isAbsent), nil
+}

@@ -1,0 +1,212 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
+)
+
+const (
+	siteWriteTimeout = 3 * time.Second
+	// substituteInterval is the period at which a write without a quorum looks for stalled nodes.
+	substituteInterval = 50 * time.Millisecond
+)
+
+// siteWrite writes a small file to three nodes and succeeds with the second acknowledgement.
+type siteWrite struct {
+	service *Service
+	channel transport.Channel
+	key     ids.FileKey
+	data    []byte
+	epoch   uint64
+	order   nodeOrder
+	done    func(isNew bool, err error)
+	release func()
+
+	mutex sync.Mutex
+	// isSent and isPending are parallel to order.nodes.
+	isSent, isPending [maxListLength]bool
+	outcome           writeOutcome
+	isFinished        bool
+	timer             *time.Timer
+	// referenceCount counts the users of data: the undecided write, each running send, and the local put.
+	referenceCount int
+}
+
+// writeOutcome accumulates the results of one file's writes to the nodes of its list.
+type writeOutcome struct {
+	storedCount int
+	isRenewal   bool
+	failure     error
+}
+
+func (o *writeOutcome) addResult(isNew bool, err error) {
+	if err != nil {
+		o.failure = errors.Join(o.failure, err)
+		return
+	}
+	o.storedCount++
+	o.isRenewal = o.isRenewal || !isNew
+}
+
+// getError returns nil if a write quorum has stored the file.
+func (o *writeOutcome) getError(listLength int) error {
+	quorum := getWriteQuorum(listLength)
+	if o.storedCount >= quorum {
+		return nil
+	}
+	reason := problem.ReasonNoQuorum
+	if errors.Is(o.failure, pack.ErrDiskFull) {
+		reason = problem.ReasonDiskFull
+	}
+	return newUnavailableError(reason, "the file could not be stored on enough nodes", o.failure)
+}
+
+// startSiteWrite makes a small file durable and pinned at this site. It does not block. It calls done
+// once, and release once when it no longer uses data; neither may block.
+func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, data []byte, done func(isNew bool, err error), release func()) {
+	w := &siteWrite{
+		service: s, channel: channel, key: key, data: data, epoch: s.options.GetEpoch(),
+		order: s.orderNodes(key.GetGroup()), done: done, release: release, referenceCount: 1,
+	}
+	targetCount := w.order.getWriteTargetCount()
+	s.groups.hintOmittedReplicas(key.GetGroup(), w.order.nodes[:targetCount])
+	w.mutex.Lock()
+	if targetCount < w.order.upCount {
+		w.timer = time.AfterFunc(substituteInterval, w.replaceStalledNodes)
+	}
+	if targetCount == 0 {
+		w.finishAndUnlock()
+		return
+	}
+	w.sendAndUnlock(0, targetCount)
+}
+
+// writeToSite is the blocking form of startSiteWrite.
+func (s *Service) writeToSite(ctx context.Context, channel transport.Channel, key ids.FileKey, data []byte, release func()) (bool, error) {
+	var isNew bool
+	results := make(chan error, 1)
+	s.startSiteWrite(channel, key, data, func(isCreated bool, err error) {
+		isNew = isCreated
+		results <- err
+	}, release)
+	select {
+	case err := <-results:
+		return isNew, err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+// sendAndUnlock writes to order.nodes[start:end].
+func (w *siteWrite) sendAndUnlock(start, end int) {
+	w.referenceCount++
+	for index := start; index < end; index++ {
+		w.isSent[index], w.isPending[index] = true, true
+		if w.order.nodes[index] == w.service.self {
+			w.referenceCount++
+		}
+	}
+	w.mutex.Unlock()
+	header := appendWriteHeader(make([]byte, 0, writeHeaderSize), w.key, w.epoch)
+	for index := start; index < end; index++ {
+		node := w.order.nodes[index]
+		if node == w.service.self {
+			w.service.putLocal(w.key, w.data, w.epoch, func(isNew bool, err error) {
+				w.receiveResult(index, isNew, err)
+				w.dropReference()
+			})
+			continue
+		}
+		message := transfer.Message{Node: node, Channel: w.channel, Method: methodWrite, Timeout: siteWriteTimeout, IsWrite: true}
+		w.service.links.StartCall(message, func(reply []byte, err error) {
+			isNew, err := decodeWriteResult(reply, err)
+			w.receiveResult(index, isNew, err)
+		}, header, w.data)
+	}
+	w.dropReference()
+}
+
+func (w *siteWrite) dropReference() {
+	w.mutex.Lock()
+	w.referenceCount--
+	isUnused := w.referenceCount == 0
+	if isUnused {
+		w.data = nil
+	}
+	w.mutex.Unlock()
+	if isUnused {
+		w.release()
+	}
+}
+
+func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
+	if err != nil {
+		w.service.groups.addHint(w.key.GetGroup(), w.order.nodes[index])
+	}
+	w.mutex.Lock()
+	if w.isFinished {
+		w.mutex.Unlock()
+		return
+	}
+	w.isPending[index] = false
+	w.outcome.addResult(isNew, err)
+	spareIndex := slices.Index(w.isSent[:w.order.upCount], false)
+	switch {
+	case w.outcome.storedCount >= getWriteQuorum(w.order.length):
+		w.finishAndUnlock()
+	case err != nil && spareIndex >= 0:
+		w.sendAndUnlock(spareIndex, spareIndex+1)
+	case !slices.Contains(w.isPending[:], true):
+		w.finishAndUnlock()
+	default:
+		w.mutex.Unlock()
+	}
+}
+
+func (w *siteWrite) finishAndUnlock() {
+	w.isFinished = true
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	w.mutex.Unlock()
+	err := w.outcome.getError(w.order.length)
+	if err == nil {
+		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.epoch)
+	}
+	w.done(!w.outcome.isRenewal, err)
+	w.dropReference()
+}
+
+// replaceStalledNodes writes to a substitute if the nodes that still answer writes are no quorum. A
+// node that is merely slow still answers other writes, and a stalled substitute gets none, so a
+// saturated disk does not receive additional writes.
+func (w *siteWrite) replaceStalledNodes() {
+	w.mutex.Lock()
+	expectedCount, spareIndex := w.outcome.storedCount, -1
+	for index, node := range w.order.nodes[:w.order.upCount] {
+		switch {
+		case w.service.links.IsWriteStalled(node):
+		case w.isPending[index]:
+			expectedCount++
+		case !w.isSent[index] && spareIndex < 0:
+			spareIndex = index
+		}
+	}
+	if !w.isFinished {
+		w.timer.Reset(substituteInterval)
+	}
+	if w.isFinished || spareIndex < 0 || expectedCount >= getWriteQuorum(w.order.length) {
+		w.mutex.Unlock()
+		return
+	}
+	w.sendAndUnlock(spareIndex, spareIndex+1)
+}

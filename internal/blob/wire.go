@@ -1,0 +1,222 @@
+package blob
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/transport"
+)
+
+// The first three methods are hot and have fixed big-endian layouts. The others use repair.proto.
+const (
+	// methodWrite takes a write header and the bytes of a small file, and returns a writeStatus.
+	methodWrite = transport.MethodBaseBlob + iota
+	// methodLookUp takes a lookup and returns one answer per key.
+	methodLookUp
+	// methodRead takes chunk addresses and returns an answer for each, followed by the chunk if it is held.
+	methodRead
+	methodGetSummaries
+	methodGetBuckets
+	methodList
+	methodHint
+)
+
+const (
+	epochSize       = 8
+	answerSize      = 8
+	chunkIndexSize  = 4
+	writeHeaderSize = ids.FileKeyLength + epochSize
+)
+
+// appendWriteHeader encodes the key and the pin epoch of a small write or a stream.
+func appendWriteHeader(buffer []byte, key ids.FileKey, epoch uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, key[:]...), epoch)
+}
+
+func decodeWrite(payload []byte) (key ids.FileKey, epoch uint64, data []byte, err error) {
+	if len(payload) < writeHeaderSize || len(payload) > writeHeaderSize+pack.ChunkSize {
+		return key, 0, nil, fmt.Errorf("write has invalid length %d", len(payload))
+	}
+	return ids.FileKey(payload), binary.BigEndian.Uint64(payload[ids.FileKeyLength:]), payload[writeHeaderSize:], nil
+}
+
+// writeStatus is the reply to a write. Other failures are transport errors.
+type writeStatus byte
+
+const (
+	statusCreated writeStatus = iota
+	statusRenewed
+	statusDiskFull
+)
+
+func encodeWriteResult(isNew bool, err error) ([]byte, error) {
+	switch {
+	case errors.Is(err, pack.ErrDiskFull):
+		return []byte{byte(statusDiskFull)}, nil
+	case err != nil:
+		return nil, err
+	case isNew:
+		return []byte{byte(statusCreated)}, nil
+	default:
+		return []byte{byte(statusRenewed)}, nil
+	}
+}
+
+func decodeWriteResult(reply []byte, err error) (bool, error) {
+	switch {
+	case err != nil:
+		return false, err
+	case len(reply) != 1 || writeStatus(reply[0]) > statusDiskFull:
+		return false, fmt.Errorf("write reply %.8x is no status", reply)
+	case writeStatus(reply[0]) == statusDiskFull:
+		return false, pack.ErrDiskFull
+	default:
+		return writeStatus(reply[0]) == statusCreated, nil
+	}
+}
+
+// lookupMode selects what a node does for each key of a lookup.
+type lookupMode byte
+
+const (
+	// modeStat consults the index.
+	modeStat lookupMode = iota
+	// modeVerify reads and checks the bytes.
+	modeVerify
+	// modePin pins the file at the lookup's epoch.
+	modePin
+)
+
+// lookup asks one node about files.
+type lookup struct {
+	mode  lookupMode
+	epoch uint64
+	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
+	waitMilliseconds uint16
+	keys             []ids.FileKey
+}
+
+const lookupHeaderSize = 1 + epochSize + 2
+
+func encodeLookup(request lookup) []byte {
+	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength), byte(request.mode))
+	payload = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(payload, request.epoch), request.waitMilliseconds)
+	for index := range request.keys {
+		payload = append(payload, request.keys[index][:]...)
+	}
+	return payload
+}
+
+func decodeLookup(payload []byte) (lookup, error) {
+	if len(payload) < lookupHeaderSize+ids.FileKeyLength || (len(payload)-lookupHeaderSize)%ids.FileKeyLength != 0 || lookupMode(payload[0]) > modePin {
+		return lookup{}, fmt.Errorf("lookup of length %d has an invalid length or mode", len(payload))
+	}
+	request := lookup{
+		mode: lookupMode(payload[0]), epoch: binary.BigEndian.Uint64(payload[1:]),
+		waitMilliseconds: binary.BigEndian.Uint16(payload[1+epochSize:]),
+		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
+	}
+	for index := range request.keys {
+		request.keys[index] = ids.FileKey(payload[lookupHeaderSize+index*ids.FileKeyLength:])
+	}
+	return request, nil
+}
+
+func encodeAnswers(answers ...answer) []byte {
+	payload := make([]byte, 0, len(answers)*answerSize)
+	for _, value := range answers {
+		payload = binary.BigEndian.AppendUint64(payload, uint64(value))
+	}
+	return payload
+}
+
+func decodeAnswers(payload []byte, count int) ([]answer, error) {
+	if len(payload) != count*answerSize {
+		return nil, fmt.Errorf("reply of length %d does not hold %d answers", len(payload), count)
+	}
+	answers := make([]answer, count)
+	for index := range answers {
+		answers[index] = answer(binary.BigEndian.Uint64(payload[index*answerSize:]))
+	}
+	return answers, nil
+}
+
+// chunkRead is the address of a chunk and the result of reading it.
+type chunkRead struct {
+	key   ids.FileKey
+	index int
+	// answer is the size of the whole file if data holds the chunk.
+	answer answer
+	// data may hold a buffer before the read, which a read from the local disk reuses.
+	data []byte
+}
+
+func newChunkRead(key ids.FileKey, index int) *chunkRead {
+	return &chunkRead{key: key, index: index, answer: answerUnknown}
+}
+
+// getChunkCount counts an empty file as one empty chunk.
+func getChunkCount(size int64) int { return max(int((size+pack.ChunkSize-1)/pack.ChunkSize), 1) }
+
+func getChunkLength(size int64, index int) int {
+	return int(min(size-int64(index)*pack.ChunkSize, pack.ChunkSize))
+}
+
+// encodeReads starts with the channel on which a partner reads from the rest of its site.
+func encodeReads(channel transport.Channel, reads []*chunkRead) []byte {
+	payload := append(make([]byte, 0, 1+len(reads)*(ids.FileKeyLength+chunkIndexSize)), byte(channel))
+	for _, read := range reads {
+		payload = binary.BigEndian.AppendUint32(append(payload, read.key[:]...), uint32(read.index))
+	}
+	return payload
+}
+
+func decodeReads(payload []byte) (transport.Channel, []*chunkRead, error) {
+	const entrySize = ids.FileKeyLength + chunkIndexSize
+	if len(payload)%entrySize != 1 || len(payload)/entrySize > maxBatchFiles {
+		return 0, nil, fmt.Errorf("read request has invalid length %d", len(payload))
+	}
+	channel := transport.Channel(payload[0])
+	if channel < transport.ChannelBulk || channel > transport.ChannelBulkBacklog {
+		return 0, nil, fmt.Errorf("read request names channel %d, which is no bulk channel", channel)
+	}
+	reads := make([]*chunkRead, 0, len(payload)/entrySize)
+	for rest := payload[1:]; len(rest) > 0; rest = rest[entrySize:] {
+		reads = append(reads, newChunkRead(ids.FileKey(rest), int(binary.BigEndian.Uint32(rest[ids.FileKeyLength:]))))
+	}
+	return channel, reads, nil
+}
+
+func encodeChunks(reads []*chunkRead) [][]byte {
+	parts := make([][]byte, 0, 2*len(reads))
+	for _, read := range reads {
+		parts = append(parts, encodeAnswers(read.answer))
+		if read.answer.isHeld() {
+			parts = append(parts, read.data)
+		}
+	}
+	return parts
+}
+
+// decodeChunks sets the results of reads to slices of payload.
+func decodeChunks(payload []byte, reads []*chunkRead) error {
+	for _, read := range reads {
+		if len(payload) < answerSize {
+			return errors.New("read reply is truncated")
+		}
+		value := answer(binary.BigEndian.Uint64(payload))
+		payload = payload[answerSize:]
+		if value.isHeld() {
+			length := getChunkLength(int64(value), read.index)
+			if length < 0 || length > len(payload) {
+				return fmt.Errorf("read reply has %d bytes for chunk %d of a file of size %d", len(payload), read.index, value)
+			}
+			read.data, payload = payload[:length:length], payload[length:]
+		}
+		read.answer = value
+	}
+	return nil
+}

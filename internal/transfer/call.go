@@ -1,0 +1,55 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+// Call is a call in flight. It continues whether or not anyone waits for it.
+type Call struct {
+	links     *Links
+	node      ids.NodeID
+	startTime time.Time
+	// finished is closed once reply and err are set.
+	finished chan struct{}
+	reply    []byte
+	err      error
+}
+
+func (l *Links) newCall(node ids.NodeID) *Call {
+	return &Call{links: l, node: node, startTime: time.Now(), finished: make(chan struct{})}
+}
+
+func (c *Call) finish(reply []byte, err error) {
+	c.reply, c.err = reply, err
+	close(c.finished)
+}
+
+// BeginCall starts a call and does not block.
+func (l *Links) BeginCall(message Message, parts ...[]byte) *Call {
+	call := l.newCall(message.Node)
+	l.StartCall(message, call.finish, parts...)
+	return call
+}
+
+// WaitForReply returns the reply, or ErrUnresponsive as soon as the node is found to be silent.
+func (c *Call) WaitForReply(ctx context.Context) ([]byte, error) {
+	timer := time.NewTimer(probeDelay)
+	defer timer.Stop()
+	for {
+		select {
+		case <-c.finished:
+			return c.reply, c.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+			if c.links.IsUnresponsive(c.node, c.startTime) {
+				return nil, fmt.Errorf("node %s: %w", c.node, ErrUnresponsive)
+			}
+			timer.Reset(CheckInterval)
+		}
+	}
+}

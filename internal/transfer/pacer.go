@@ -1,0 +1,125 @@
+package transfer
+
+import "time"
+
+const (
+	// targetDelay is the standing queueing delay above which the window shrinks.
+	targetDelay = 4 * time.Millisecond
+	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
+	minWindow     = 2 << 10
+	initialWindow = 16 << 10
+	maxWindow     = 8 << 20
+	// fragmentsPerWindow keeps a fragment's own transmission time well below targetDelay.
+	fragmentsPerWindow = 16
+	minFragmentSize    = 1 << 10
+	maxFragmentSize    = 128 << 10
+	// growthStep is added to the relative growth of the window in each round without queueing.
+	growthStep = 0.01
+	maxGrowth  = 0.25
+	// drainFactor shrinks the window below the estimated bandwidth-delay product. The queue then
+	// empties, and every node can measure the base delay, also one that started later.
+	drainFactor  = 0.97
+	minReduction = 0.5
+	// pacingGain makes the window, not the spacing of fragments, limit the rate.
+	pacingGain = 1.2
+	// maxBurst is the sending time that can be made up after a timer fires late.
+	maxBurst = 2 * time.Millisecond
+	// baseDelayPeriod is the time after which the base delay starts to follow a longer route.
+	baseDelayPeriod = time.Minute
+	// idleTimeout is the pause after which the window no longer describes the link.
+	idleTimeout = 5 * time.Second
+)
+
+// pacer decides when to request the next fragment of the backlog. It has no clock and does no I/O:
+// times are offsets from any fixed origin.
+//
+// A round lasts one base delay. The least round-trip time of a round, less the base delay, is the
+// standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
+type pacer struct {
+	window        float64
+	growth        float64
+	inFlightBytes int
+	nextSendTime  time.Duration
+
+	// baseDelays holds the least round-trip time of the current and the previous period; 0 is unknown.
+	baseDelays      [2]time.Duration
+	periodStartTime time.Duration
+
+	// reductionTime is the last reduction of the window. Fragments sent before it do not show its effect.
+	reductionTime time.Duration
+	// roundDelay is the least round-trip time of the round, or 0 before its first sample.
+	roundDelay     time.Duration
+	roundStartTime time.Duration
+	// isLimited is true if the pacer delayed a fragment during the round, so that more window was of use.
+	isLimited bool
+}
+
+func newPacer() *pacer { return &pacer{window: initialWindow, growth: maxGrowth} }
+
+func (p *pacer) getBaseDelay() time.Duration {
+	if p.baseDelays[1] == 0 {
+		return p.baseDelays[0]
+	}
+	return min(p.baseDelays[0], p.baseDelays[1])
+}
+
+// reserveFragment returns the size of the fragment to request now, at most remainingBytes. If that
+// is 0, the caller retries after delay, or after the next finishFragment if delay is 0 too.
+func (p *pacer) reserveFragment(now time.Duration, remainingBytes int) (size int, delay time.Duration) {
+	if p.inFlightBytes == 0 && now-p.nextSendTime > idleTimeout {
+		p.window, p.growth, p.roundDelay = min(p.window, initialWindow), maxGrowth, 0
+	}
+	size = min(max(int(p.window)/fragmentsPerWindow, minFragmentSize), maxFragmentSize, remainingBytes)
+	switch {
+	case p.inFlightBytes+size/2 > int(p.window):
+		p.isLimited = true
+		return 0, 0
+	case now < p.nextSendTime:
+		p.isLimited = true
+		return 0, p.nextSendTime - now
+	}
+	spacing := time.Duration(float64(p.getBaseDelay()) * float64(size) / (p.window * pacingGain))
+	p.nextSendTime = max(p.nextSendTime, now-maxBurst) + spacing
+	p.inFlightBytes += size
+	return size, 0
+}
+
+// finishFragment records the end of a fragment that was requested at sendTime.
+func (p *pacer) finishFragment(now, sendTime time.Duration, size int, isReceived bool) {
+	p.inFlightBytes -= size
+	if !isReceived {
+		return
+	}
+	delay := max(now-sendTime, 1)
+	p.updateBaseDelay(now, delay)
+	if sendTime < p.reductionTime {
+		return
+	}
+	if p.roundDelay == 0 {
+		p.roundDelay, p.roundStartTime = delay, now
+	}
+	p.roundDelay = min(p.roundDelay, delay)
+	if now-p.roundStartTime >= p.getBaseDelay() {
+		p.finishRound(now)
+	}
+}
+
+func (p *pacer) updateBaseDelay(now, delay time.Duration) {
+	if p.baseDelays[0] == 0 || now-p.periodStartTime > baseDelayPeriod {
+		p.baseDelays, p.periodStartTime = [2]time.Duration{delay, p.baseDelays[0]}, now
+	}
+	p.baseDelays[0] = min(p.baseDelays[0], delay)
+}
+
+func (p *pacer) finishRound(now time.Duration) {
+	switch baseDelay := p.getBaseDelay(); {
+	case p.roundDelay-baseDelay > targetDelay:
+		p.window *= max(drainFactor*float64(baseDelay)/float64(p.roundDelay), minReduction)
+		p.growth, p.reductionTime = 0, now
+	case p.isLimited:
+		p.growth = min(p.growth+growthStep, maxGrowth)
+		p.window *= 1 + p.growth
+	}
+	p.window = min(max(p.window, minWindow), maxWindow)
+	p.roundDelay, p.isLimited = 0, false
+}
