@@ -1,0 +1,192 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+)
+
+// fakeStore is a service.Store in memory. Tests embed it to replace single methods.
+type fakeStore struct {
+	sealer *envelope.Sealer
+	// intercept, if set, runs first in each method that has a context. Its error is the method's result.
+	intercept func(context.Context) error
+
+	mutex     sync.Mutex
+	files     map[ids.FileKey][]byte
+	envelopes map[ids.EnvelopeKey]*fakeEnvelope
+	staged    []service.StagedFile
+	mode      service.SiteMode
+}
+
+type fakeEnvelope struct {
+	state envelope.State
+	steps []*envelope.Step
+}
+
+type fakeFile struct{ io.ReadSeeker }
+
+func (fakeFile) Close() error { return nil }
+
+func (s *fakeStore) runLocked(ctx context.Context, operation func() error) error {
+	if s.intercept != nil {
+		if err := s.intercept(ctx); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return operation()
+}
+
+func (s *fakeStore) getCounts() (fileCount, envelopeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.files), len(s.envelopes)
+}
+
+func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (receipt service.FileReceipt, err error) {
+	content, err := io.ReadAll(body)
+	if err != nil {
+		return receipt, err
+	}
+	hash := ids.Hash(sha256.Sum256(content))
+	if expectedHash != nil && *expectedHash != hash {
+		return receipt, problem.Errorf(problem.HashMismatch, "the content has the SHA-256 %s", hash)
+	}
+	receipt = service.FileReceipt{FileInfo: ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: int64(len(content))}, Durability: service.TwoSite}
+	err = s.runLocked(ctx, func() error {
+		receipt.IsNew = s.files[receipt.Key] == nil
+		s.files[receipt.Key] = content
+		return nil
+	})
+	return receipt, err
+}
+
+func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
+	receipt, err := s.PutFile(ctx, tenant, &expectedHash, body)
+	return service.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
+}
+
+func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error) {
+	var content []byte
+	err := s.runLocked(ctx, func() error {
+		if content = s.files[key]; content == nil {
+			return problem.Errorf(problem.NotFound, "the file does not exist")
+		}
+		return nil
+	})
+	return fakeFile{bytes.NewReader(content)}, int64(len(content)), err
+}
+
+func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
+	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged)
+}
+
+func newFakeKey(tenant ids.Tenant, request *envelope.Request, rowIndex int) ids.EnvelopeKey {
+	return ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, string(request.RequestId), rowIndex))
+}
+
+func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (receipt service.Receipt, err error) {
+	err = s.runLocked(ctx, func() error {
+		s.staged = staged
+		step, err := s.appendStep(key, request)
+		if err == nil {
+			receipt = service.Receipt{
+				EnvelopeID: key.GetID(), Version: step.Version, Status: step.Status, StepHash: ids.Hash(step.Hash), Durability: service.TwoSite,
+			}
+		}
+		return err
+	})
+	return receipt, err
+}
+
+func (s *fakeStore) appendStep(key ids.EnvelopeKey, request *envelope.Request) (*envelope.Step, error) {
+	stored := s.envelopes[key]
+	if stored == nil {
+		stored = &fakeEnvelope{}
+	}
+	for _, step := range stored.steps {
+		if !bytes.Equal(step.Request.RequestId, request.RequestId) {
+			continue
+		}
+		if !bytes.Equal(step.Request.Fingerprint, request.Fingerprint) {
+			return nil, problem.Errorf(problem.IdempotencyKeyReused, "the key belongs to another request")
+		}
+		return step, nil
+	}
+	if err := stored.state.CheckRequest(request); err != nil {
+		return nil, err
+	}
+	for index, info := range request.GetFileInfos(key.GetTenant()) {
+		if s.files[info.Key] == nil {
+			return nil, problem.Errorf(problem.FileNotFound, "file %s does not exist", info.Key.GetHash())
+		}
+		request.Files[index].Size = int64(len(s.files[info.Key]))
+	}
+	step := stored.state.BuildStep(key.GetID(), request, ids.SiteA, time.Now().UnixMicro(), s.sealer)
+	stored.steps = append(stored.steps, step)
+	s.envelopes[key] = stored
+	return step, stored.state.ApplyStep(step)
+}
+
+func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
+	for rowIndex := range bulk.RowCount {
+		request := bulk.GetRow(rowIndex)
+		receipt, err := s.ApplyAction(ctx, newFakeKey(tenant, request, rowIndex), request, nil)
+		if err != nil {
+			return err
+		}
+		if err := emit([]service.RowResult{{RowIndex: rowIndex, Receipt: receipt}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (record service.Record, err error) {
+	err = s.runLocked(ctx, func() error {
+		stored := s.envelopes[key]
+		if stored == nil {
+			return problem.Errorf(problem.NotFound, "the envelope does not exist")
+		}
+		if stored.state.GetVersion() < minVersion {
+			return problem.Unavailablef(problem.ReasonVersionUnavailable, "the version is below %d", minVersion)
+		}
+		record.Steps = stored.steps
+		return nil
+	})
+	return record, err
+}
+
+func (s *fakeStore) GetStatus(ctx context.Context) (status service.Status, err error) {
+	err = s.runLocked(ctx, func() error {
+		status = service.Status{Site: "a", Node: "a1", State: service.InSync, Mode: s.mode}
+		return nil
+	})
+	return status, err
+}
+
+func (s *fakeStore) CheckReadiness() error {
+	_, err := s.GetStatus(context.Background())
+	return err
+}
+
+func (s *fakeStore) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+	return s.runLocked(ctx, func() error {
+		s.mode = mode
+		return nil
+	})
+}
+
+func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) ([]service.LostStep, error) {
+	return nil, s.runLocked(ctx, func() error { return nil })
+}
