@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -69,7 +70,7 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 	buffer = buffer[:min(int64(len(buffer)), r.size-r.offset)]
 	byteCount, err := r.content.ReadAt(buffer, r.offset)
 	r.offset += int64(byteCount)
-	if err == io.EOF && r.offset < r.size {
+	if errors.Is(err, io.EOF) && r.offset < r.size {
 		err = fmt.Errorf("content ends after %d of %d bytes", r.offset, r.size)
 	}
 	return byteCount, err
@@ -121,7 +122,7 @@ func (c *Client) GetFileSize(ctx context.Context, fileHash Hash) (int64, error) 
 		return nil
 	}})
 	// A response to HEAD has no body to carry the code.
-	if problem, ok := err.(*Problem); ok && problem.Status == http.StatusNotFound { //nolint:errorlint // send does not wrap permanent problems.
+	if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusNotFound {
 		problem.Code = CodeNotFound
 	}
 	return size, err

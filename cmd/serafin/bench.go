@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 	"serafin.example/store/internal/bench"
 )
+
+// benchGCPercent trades the generator's small heap for fewer collections, which show up as lag.
+const benchGCPercent = 400
 
 // benchOutput holds the flags that select where a report goes.
 type benchOutput struct {
@@ -124,6 +128,9 @@ func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultCo
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(benchGCPercent)
+		}
 		if *profilePath != "" {
 			profile, err := os.Create(*profilePath)
 			if err != nil {

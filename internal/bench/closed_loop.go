@@ -73,24 +73,23 @@ func RunFiles(ctx context.Context, options Options, fileCount int) (*Result, err
 	}
 	defer g.closeConnections()
 	hashes := make([]client.Hash, fileCount) // zero if the upload failed
-	upload := func(index int) error {
-		file := g.files.newFile("")
-		if g.measureNow(classUpload, index%len(g.clients), func(api *client.Client) outcome { return uploadFile(ctx, api, file) }).err == nil {
-			hashes[index] = file.SHA256
-		}
-		return nil
-	}
-	download := func(index int) error {
-		if hash := hashes[index]; hash != (client.Hash{}) {
-			g.measureNow(classDownload, index%len(g.clients), func(api *client.Client) outcome { return downloadFile(ctx, api, hash) })
-		}
-		return nil
-	}
 	return g.measureClosedLoop(ctx, "files", func() error {
-		if err := runWorkers(ctx, fileCount, options.Concurrency, upload); err != nil {
+		err := runWorkers(ctx, fileCount, options.Concurrency, func(index int) error {
+			file := g.files.newFile("")
+			if g.measureNow(classUpload, index%len(g.clients), func(api *client.Client) outcome { return uploadFile(ctx, api, file) }).err == nil {
+				hashes[index] = file.SHA256
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
-		return runWorkers(ctx, fileCount, options.Concurrency, download)
+		return runWorkers(ctx, fileCount, options.Concurrency, func(index int) error {
+			if hash := hashes[index]; hash != (client.Hash{}) {
+				g.measureNow(classDownload, index%len(g.clients), func(api *client.Client) outcome { return downloadFile(ctx, api, hash) })
+			}
+			return nil
+		})
 	})
 }
 

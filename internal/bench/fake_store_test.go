@@ -87,7 +87,9 @@ func (s *fakeStore) start(t *testing.T) Options {
 		cluster.Nodes = append(cluster.Nodes, clusterfile.Node{Name: site + "1", Site: site, URL: server.URL, PID: os.Getpid()})
 	}
 	path := filepath.Join(t.TempDir(), clusterfile.Name)
-	require.NoError(t, cluster.Write(path))
+	data, err := json.Marshal(cluster)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, data, 0o600))
 	return Options{ClusterPath: path, FileSize: 1000, Concurrency: 64}
 }
 
@@ -217,7 +219,11 @@ func computeStatuses(steps []object) (parties []object, status string) {
 
 func (s *fakeStore) getRecord(writer http.ResponseWriter, request *http.Request) {
 	id := request.PathValue("id")
-	value, _ := s.envelopes.Load(id)
+	value, isFound := s.envelopes.Load(id)
+	if !isFound {
+		writeProblem(writer, http.StatusNotFound, client.CodeNotFound)
+		return
+	}
 	envelope := value.(*fakeEnvelope)
 	envelope.mutex.Lock()
 	steps := slices.Clip(envelope.steps)

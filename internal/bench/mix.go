@@ -218,7 +218,7 @@ func (r *mixRun) runEnvelope(ctx context.Context, arrivalTime time.Time) {
 }
 
 // startFollowUps starts the reads and downloads of an action at its acknowledgement, when a stale
-// answer is most likely. A view favours a download and other actions favour a read. An envelope's
+// answer is most likely. A view favors a download and other actions favor a read. An envelope's
 // last action is always followed by a read, so that every receipt is compared with a record.
 func (r *mixRun) startFollowUps(ctx context.Context, model *envelopeModel, request write, documents []client.File, startTime time.Time, isLast bool) {
 	hasRead, hasDownload := sampleBool(r.mix.ReadsPerAction), sampleBool(r.mix.ReadsPerAction-1)

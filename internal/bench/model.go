@@ -153,11 +153,15 @@ func (m *envelopeModel) checkRecord(versionFloor int, record *client.Record, key
 			return err
 		}
 	}
-	if record.Seal != "" {
-		if m.seal != "" && m.seal != record.Seal {
-			return fmt.Errorf("%w: %s after %s", errChangedSeal, record.Seal, m.seal)
-		}
-		m.seal = record.Seal
+	return m.observeSeal(record.Seal)
+}
+
+func (m *envelopeModel) observeSeal(seal string) error {
+	if m.seal == "" {
+		m.seal = seal
+	}
+	if seal != "" && seal != m.seal {
+		return fmt.Errorf("%w: %s after %s", errChangedSeal, seal, m.seal)
 	}
 	return nil
 }

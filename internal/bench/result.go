@@ -12,7 +12,7 @@ const resultFormatVersion = 1
 // The names of the totals, and of their row over all sites.
 const (
 	totalWithFile   = "create_sign"
-	totalOrdinary = "create_view_sign"
+	totalOrdinary   = "create_view_sign"
 	totalAllActions = "all_actions"
 	allSites        = "all"
 )

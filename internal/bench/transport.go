@@ -19,11 +19,13 @@ const (
 	connectionBufferSize = 8 << 10
 	// maxIdleTime is below a server's idle timeout, because nothing watches an idle connection.
 	maxIdleTime = 15 * time.Second
+	// refusalTimeout limits the read of a response that arrived before a write failed.
+	refusalTimeout = 200 * time.Millisecond
 )
 
 // directTransport is an HTTP/1.1 transport that does its I/O on the caller's goroutine.
-// http.Transport passes each request to a writer and a reader goroutine, and those wake-ups cost
-// more than the request (journal/load-generator.md). It never repeats a request by itself.
+// http.Transport passes each request to a writer and a reader goroutine, which costs the
+// generator about a quarter more CPU (journal/load-generator.md). It never repeats a request by itself.
 type directTransport struct {
 	tlsConfig *tls.Config
 	pools     sync.Map // from host to *connectionPool
@@ -52,13 +54,13 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 			return nil, err
 		}
 	}
-	stopWatching := context.AfterFunc(ctx, func() { conn.socket.Close() })
+	stopWatching := context.AfterFunc(ctx, func() { _ = conn.socket.SetDeadline(time.Now()) })
 	writeError := request.Write(conn.writer)
 	if writeError == nil {
 		writeError = conn.writer.Flush()
-	} else {
+	} else if ctx.Err() == nil {
 		// A server may refuse a request before it has read the body; its response is then already here.
-		_ = conn.socket.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+		_ = conn.socket.SetReadDeadline(time.Now().Add(refusalTimeout))
 	}
 	response, err := http.ReadResponse(conn.reader, request)
 	if err != nil {

@@ -1,0 +1,120 @@
+// Package siteadmin implements the operator's procedures on a whole site.
+package siteadmin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"serafin.example/store/client"
+)
+
+const statusPollInterval = 250 * time.Millisecond
+
+// Operator runs procedures through the API and prints their progress.
+type Operator struct {
+	// Client has an operator's token.
+	Client *client.Client
+	Output io.Writer
+}
+
+// GetPeerSite returns the name of the other site.
+func GetPeerSite(site string) (string, error) {
+	switch site {
+	case "a":
+		return "b", nil
+	case "b":
+		return "a", nil
+	default:
+		return "", fmt.Errorf("site is %q, expected a or b", site)
+	}
+}
+
+// DrainSite moves the site's homes to the other site and returns once the site is safe to stop.
+func (o Operator) DrainSite(ctx context.Context, site string) error {
+	if err := o.setMode(ctx, site, client.ModeDraining); err != nil {
+		return err
+	}
+	if err := o.waitUntilDrained(ctx, site); err != nil {
+		return fmt.Errorf("site %s is not safe to stop; it stays in mode draining until 'serafin site resume %s': %w", site, site, err)
+	}
+	fmt.Fprintf(o.Output, "Site %s is drained and safe to stop.\n", site)
+	return nil
+}
+
+func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
+	for previousProgress := ""; ; {
+		status, err := o.Client.GetStatus(ctx, site)
+		if err != nil {
+			return err
+		}
+		progress := fmt.Sprintf("mode %s, state %s, %d of %d shards handed off, %d taken over",
+			status.Mode, status.State, status.ShardsHandedOff, status.ShardsTotal, status.ShardsTakenOver)
+		if progress != previousProgress {
+			fmt.Fprintln(o.Output, progress)
+			previousProgress = progress
+		}
+		if isDrained(status) {
+			return nil
+		}
+		select {
+		case <-time.After(statusPollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func isDrained(status client.SiteStatus) bool {
+	return status.Mode == client.ModeDraining && status.State == client.StateInSync &&
+		status.ShardsTotal > 0 && status.ShardsHandedOff == status.ShardsTotal && status.ShardsTakenOver == 0
+}
+
+// ResumeSite returns a draining or fenced site to normal operation.
+func (o Operator) ResumeSite(ctx context.Context, site string) error {
+	return o.setMode(ctx, site, client.ModeActive)
+}
+
+// FenceSite makes a site refuse requests and go silent towards the other site and the witness.
+func (o Operator) FenceSite(ctx context.Context, site string) error {
+	return o.setMode(ctx, site, client.ModeFenced)
+}
+
+func (o Operator) setMode(ctx context.Context, site string, mode client.SiteMode) error {
+	if err := o.Client.SetSiteMode(ctx, site, mode); err != nil {
+		return fmt.Errorf("set mode %s at site %s: %w", mode, site, err)
+	}
+	fmt.Fprintf(o.Output, "Site %s is in mode %s.\n", site, mode)
+	return nil
+}
+
+// DeclareSiteDestroyed tells the other site to give up on destroyedSite, and prints each lost step.
+func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string) error {
+	survivingSite, err := GetPeerSite(destroyedSite)
+	if err != nil {
+		return err
+	}
+	lostSteps, err := o.Client.DeclarePeerDestroyed(ctx, survivingSite)
+	if err != nil {
+		return fmt.Errorf("declare site %s destroyed at site %s: %w", destroyedSite, survivingSite, err)
+	}
+	for _, step := range lostSteps {
+		fmt.Fprintf(o.Output, "lost step: tenant=%s envelope_id=%s version=%d idempotency_key=%q\n", step.Tenant, step.EnvelopeID, step.Version, step.IdempotencyKey)
+	}
+	fmt.Fprintf(o.Output, "Site %s has declared site %s destroyed. Lost steps reported: %d.\n", survivingSite, destroyedSite, len(lostSteps))
+	return nil
+}
+
+// CheckSiteIdentity returns an error if the nodes configured for site belong to the other one. It
+// prevents a mistyped URL from applying a procedure to the wrong site.
+func (o Operator) CheckSiteIdentity(ctx context.Context, site string) error {
+	status, err := o.Client.GetStatus(ctx, site)
+	if err != nil {
+		return fmt.Errorf("get the status of site %s: %w", site, err)
+	}
+	if status.Site != site {
+		return fmt.Errorf("node %s belongs to site %s, but this request must go to site %s", status.Node, status.Site, site)
+	}
+	return nil
+}
