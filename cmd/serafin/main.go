@@ -33,7 +33,11 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
 	root.AddCommand(
-		// Subcommands, one per line.
+		newDemoCommand(),
+		newInitCommand(),
+		newTokenCommand(),
+		newDevCommand(),
+		newFaultCommand(),
 		newBenchCommand(),
 		newSiteCommand(),
 		newNodeCommand(),

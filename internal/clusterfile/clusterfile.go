@@ -58,8 +58,8 @@ func Read(path string) (*File, error) {
 	return &file, nil
 }
 
-// Write atomically replaces the file at path.
-func (f *File) Write(path string) error { return atomicfile.WriteJSON(path, f) }
+// Write atomically replaces the file at path. It does not fsync, which on a loaded disk would delay a fault.
+func (f *File) Write(path string) error { return atomicfile.WriteJSON(path, f, atomicfile.NoSync) }
 
 // GetURLs returns the base URLs of the nodes of site "a" or "b".
 func (f *File) GetURLs(site string) []string {

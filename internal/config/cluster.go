@@ -91,6 +91,16 @@ func (c *Cluster) GetNodeIDs(site ids.Site) []ids.NodeID {
 	return nodeIDs
 }
 
+// FindNode returns the storage node with the given id, and whether there is one.
+func (c *Cluster) FindNode(id ids.NodeID) (Node, bool) {
+	for _, node := range c.Nodes {
+		if node.ID == id {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
 // GetRacks returns the rack of every node of site. A node without a rack has the empty string.
 func (c *Cluster) GetRacks(site ids.Site) map[ids.NodeID]string {
 	racks := map[ids.NodeID]string{}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/go-jose/go-jose/v4"
 
@@ -78,7 +77,7 @@ func (p *Process) loadSettings(directory string) error {
 	}
 	addresses := map[string]string{"peer_listen_address": p.PeerListenAddress}
 	if p.Self != ids.Witness {
-		if !slices.Contains(p.GetNodeIDs(p.Self.GetSite()), p.Self) {
+		if _, isListed := p.FindNode(p.Self); !isListed {
 			return fmt.Errorf("node %s of %s is not listed in %s", p.Self, SettingsFileName, TopologyFileName)
 		}
 		addresses["api_listen_address"] = p.APIListenAddress

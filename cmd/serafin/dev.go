@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/provision"
+)
+
+func newDevCommand() *cobra.Command {
+	var options devcluster.Options
+	command := &cobra.Command{
+		Use:   "dev --dir DIR",
+		Short: "Run both sites and the witness on this machine",
+		Long: `Run each node and the witness as a process on this machine, with a simulated network between the sites.
+DIR/cluster.json lists the URLs and tokens once both sites are in sync. SIGTERM or Ctrl-C stops everything,
+and a second start on DIR resumes with the same data.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := normalizeDevOptions(command, &options); err != nil {
+				return err
+			}
+			ctx := command.Context()
+			cluster, err := devcluster.Start(ctx, options)
+			if err != nil {
+				if ctx.Err() != nil {
+					return nil // A signal during start-up is a normal shutdown.
+				}
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Both sites are in sync. URLs and tokens are in %s\n", cluster.GetFilePath())
+			<-ctx.Done()
+			return cluster.Stop()
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "directory for configuration, data and logs (required)")
+	flags.IntVar(&options.NodesPerSite, "nodes-per-site", config.MinNodesPerSite, "nodes at each site; fixed by the first start")
+	flags.IntVar(&options.ShardCount, "shards", 0, "shard count; fixed by the first start (default 12, rising to 256 at 40 nodes per site)")
+	flags.DurationVar(&options.RTT, "rtt", 30*time.Millisecond, "round-trip time between sites and to the witness")
+	flags.IntVar(&options.WANBandwidthMbit, "wan-bandwidth-mbit", 0, "bandwidth cap of each direction in Mbit/s; 0 is no cap")
+	flags.IntVar(&options.BasePort, "base-port", provision.DefaultAPIPort, "API ports start at this port plus 1; 0 picks free ports")
+	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval)
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+// normalizeDevOptions adapts flags to devcluster.Options, in which 0 selects a default.
+func normalizeDevOptions(command *cobra.Command, options *devcluster.Options) error {
+	switch {
+	case options.NodesPerSite == 0:
+		return fmt.Errorf("--nodes-per-site 0 is less than %d", config.MinNodesPerSite)
+	case options.GCInterval == 0:
+		return errors.New("--gc-interval 0 is not positive")
+	}
+	if !command.Flags().Changed("nodes-per-site") {
+		options.NodesPerSite = 0
+	}
+	options.FileGracePeriod = cmp.Or(options.FileGracePeriod, time.Nanosecond)
+	return nil
+}

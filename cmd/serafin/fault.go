@@ -1,0 +1,39 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/devcluster"
+)
+
+func newFaultCommand() *cobra.Command {
+	var directory string
+	var isOneWay bool
+	command := &cobra.Command{
+		Use:   "fault --dir DIR ACTION ...",
+		Short: "Inject a fault into a local cluster",
+		Long: `Inject a fault into the cluster that "serafin dev" runs in DIR, and return once it is in force.
+TARGET is a node's name, a, b or witness.
+
+  kill TARGET          SIGKILL; across the proxy the target is silent
+  start TARGET         start what is not running
+  pause TARGET         SIGSTOP
+  resume TARGET        SIGCONT
+  wipe TARGET          kill the target and empty its data directory
+  cut X Y [--one-way]  silently stop the traffic between two of a, b and witness
+  hold bulk            stall only the file transfers between the sites
+  heal                 end every cut and the hold`,
+		Args:      cobra.MinimumNArgs(1),
+		ValidArgs: []string{"kill", "start", "pause", "resume", "wipe", "cut", "hold", "heal"},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if isOneWay {
+				arguments = append(arguments, devcluster.OneWayFlag)
+			}
+			return devcluster.ApplyFault(command.Context(), directory, arguments...)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "directory of the local cluster (required)")
+	command.Flags().BoolVar(&isOneWay, "one-way", false, "cut only the traffic from X to Y")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/provision"
+)
+
+func newInitCommand() *cobra.Command {
+	var options provision.Options
+	var machinesPath, outputDirectory string
+	command := &cobra.Command{
+		Use:   "init --machines FILE --dir DIR",
+		Short: "Generate the configuration, certificates, keys and first tokens of a cluster",
+		Long: `Write one configuration directory per process, and an operator directory, to the new directory DIR.
+FILE has one line per machine: at least three for site a, three for site b, and one for the witness.
+
+  a 10.0.1.1 rack=r1
+  b 10.0.2.1 api-port=7100 peer-port=7200 api-host=b1.example.com remote-host=192.0.2.1
+  witness 10.0.3.1`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			source, err := os.Open(machinesPath)
+			if err != nil {
+				return fmt.Errorf("read --machines: %w", err)
+			}
+			defer source.Close()
+			if options.Machines, err = provision.ParseMachines(source); err != nil {
+				return fmt.Errorf("%s: %w", machinesPath, err)
+			}
+			layout, err := provision.CreateCluster(outputDirectory, options)
+			if err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			for index, settings := range layout.Processes {
+				fmt.Fprintf(output, "Copy %s to %s\n", filepath.Join(outputDirectory, settings.Self.String()), options.Machines[index].Host)
+			}
+			fmt.Fprintf(output, "Keep %s private. It holds the CA key, the token key, and the first tokens in %s\n",
+				filepath.Join(outputDirectory, provision.OperatorDirectoryName), clusterfile.Name)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&machinesPath, "machines", "", "file that lists the machines (required)")
+	flags.StringVar(&outputDirectory, "dir", "", "output directory, which must not exist (required)")
+	flags.IntVar(&options.ShardCount, "shards", provision.DefaultShardCount, "shard count, which cannot be changed later")
+	flags.StringSliceVar(&options.TenantNames, "tenant", []string{"demo"}, "tenants that get a first token")
+	flags.DurationVar(&options.TokenLifetime, "token-lifetime", defaultTokenLifetime, "time until the first tokens expire")
+	flags.BoolVar(&options.IsBehindTLSProxy, "behind-tls-proxy", false, "serve plain HTTP, because a reverse proxy terminates TLS")
+	flags.StringVar(&options.APICertificatePath, "api-certificate", "", "PEM certificate chain for the API ports (default: issued by the cluster's CA)")
+	flags.StringVar(&options.APIKeyPath, "api-key", "", "PEM private key of --api-certificate")
+	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval)
+	command.MarkFlagsRequiredTogether("api-certificate", "api-key")
+	cobra.CheckErr(command.MarkFlagRequired("machines"))
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+func addGCFlags(command *cobra.Command, gracePeriod, interval *time.Duration) {
+	command.Flags().DurationVar(gracePeriod, "file-grace-period", config.DefaultFileGracePeriod, "time for which an unreferenced file is kept")
+	command.Flags().DurationVar(interval, "gc-interval", config.DefaultGCInterval, "time between rounds of file garbage collection")
+}

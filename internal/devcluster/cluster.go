@@ -1,0 +1,222 @@
+// Package devcluster runs a whole cluster on one Linux machine: it supervises one process per node and
+// the witness, routes the traffic between sites through a simulated network, and injects faults.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/devcluster/linkproxy"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/provision"
+)
+
+// shutdownTimeout is the time between SIGTERM and SIGKILL.
+const shutdownTimeout = 3 * time.Second
+
+// Cluster is a running local cluster.
+type Cluster struct {
+	options Options
+	lock    *os.File
+	ports   portReservations
+	proxy   *linkproxy.Proxy
+	// members holds the nodes of site a, those of site b, and the witness.
+	members []*member
+	// credentials holds the tokens that were issued at the first start.
+	credentials *clusterfile.File
+	control     *controlServer
+	// failStartup has no effect once Start has returned.
+	failStartup context.CancelCauseFunc
+
+	// mutex serializes faults, the handling of exits, and Stop.
+	mutex                sync.Mutex
+	isPublished, isEnded bool
+}
+
+// Start returns once both sites are in sync and cluster.json is written. ctx bounds only the start-up.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.resolvePaths(); err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(ctx, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c := &Cluster{options: options, lock: lock, failStartup: cancel}
+	for _, step := range []func(context.Context) error{c.configureMembers, c.launchMembers, c.waitUntilInSync, c.publishCluster} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, c.Stop())
+		}
+	}
+	return c, nil
+}
+
+// GetFilePath returns the path of cluster.json.
+func (c *Cluster) GetFilePath() string { return filepath.Join(c.options.Directory, clusterfile.Name) }
+
+// configureMembers starts the proxy, and writes this run's addresses to the configuration directories.
+func (c *Cluster) configureMembers(context.Context) error {
+	if err := removeIfPresent(c.GetFilePath()); err != nil {
+		return err
+	}
+	layout, err := prepareLayout(&c.options, &c.ports)
+	if err != nil {
+		return err
+	}
+	c.credentials, err = clusterfile.Read(filepath.Join(c.options.getConfigDirectory(provision.OperatorDirectoryName), clusterfile.Name))
+	if err != nil {
+		return err
+	}
+	targets := map[ids.NodeID]netip.AddrPort{}
+	for _, settings := range layout.Processes {
+		targets[settings.Self] = netip.MustParseAddrPort(settings.PeerListenAddress)
+	}
+	c.proxy, err = linkproxy.Start(linkproxy.Options{RTT: c.options.RTT, BandwidthMbit: c.options.WANBandwidthMbit, Targets: targets})
+	if err != nil {
+		return err
+	}
+	for _, settings := range layout.Processes {
+		settings.GatewayAddress = c.proxy.GetGatewayAddress(settings.Self)
+		added := newMember(&c.options, settings)
+		if err := config.WriteProcess(added.configDirectory, &layout.Cluster, settings); err != nil {
+			return err
+		}
+		c.members = append(c.members, added)
+	}
+	return nil
+}
+
+func (c *Cluster) launchMembers(context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.startMembers(c.members)
+}
+
+func (c *Cluster) publishCluster(ctx context.Context) (err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	if c.control, err = startControlServer(c.options.Directory, c.applyFault); err != nil {
+		return err
+	}
+	c.isPublished = true
+	return c.writeClusterFile()
+}
+
+// writeClusterFile requires c.mutex.
+func (c *Cluster) writeClusterFile() error {
+	file := clusterfile.File{Tokens: c.credentials.Tokens, OperatorToken: c.credentials.OperatorToken, ProxyPID: os.Getpid()}
+	for _, m := range c.members {
+		if m.Self == ids.Witness {
+			file.Witness = clusterfile.Witness{PID: m.getPID(), DataDirectory: m.dataDirectory}
+			continue
+		}
+		file.Nodes = append(file.Nodes, clusterfile.Node{
+			Name: m.Self.String(), Site: m.Self.GetSite().String(), URL: m.getURL(), PID: m.getPID(), DataDirectory: m.dataDirectory,
+		})
+	}
+	return file.Write(c.GetFilePath())
+}
+
+// startMembers starts those of members that are down. It requires c.mutex.
+func (c *Cluster) startMembers(members []*member) error {
+	environment := getChildEnvironment(2 * c.options.NodesPerSite)
+	for _, m := range members {
+		if m.process != nil && m.process.hasExited() {
+			c.recordExit(m, m.process)
+		}
+		if m.process != nil {
+			continue
+		}
+		c.proxy.SetDown(false, m.Self)
+		child, err := m.startProcess(c.options.Executable, environment, c.lock)
+		if err != nil {
+			c.proxy.SetDown(true, m.Self)
+			return fmt.Errorf("start %s: %w", m.Self, err)
+		}
+		m.process = child
+		go func() {
+			<-child.exited
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.recordExit(m, child)
+		}()
+	}
+	return nil
+}
+
+// recordExit handles an exit that the supervisor did not cause. It requires c.mutex.
+func (c *Cluster) recordExit(m *member, child *process) {
+	if m.process != child {
+		return
+	}
+	m.process = nil
+	c.proxy.SetDown(true, m.Self)
+	if !c.isPublished {
+		c.failStartup(fmt.Errorf("a process exited during start-up: %s", m.describeExit(child)))
+		return
+	}
+	slog.Warn("process exited and stays down", "name", m.Self, "status", child.command.ProcessState.String(), "log", m.logPath)
+	if err := c.writeClusterFile(); err != nil {
+		slog.Error("cannot update the cluster file", "error", err)
+	}
+}
+
+// reapMembers waits for members to exit. It requires c.mutex.
+func reapMembers(members []*member) {
+	for _, m := range members {
+		if m.process != nil {
+			<-m.process.exited
+			m.process = nil
+		}
+	}
+}
+
+// Stop ends all processes, also paused ones, and removes cluster.json. Further calls have no effect.
+func (c *Cluster) Stop() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEnded {
+		return nil
+	}
+	c.isEnded = true
+	err := removeIfPresent(c.GetFilePath())
+	if c.control != nil {
+		err = errors.Join(err, c.control.stopServer())
+	}
+	signalMembers(c.members, syscall.SIGTERM)
+	signalMembers(c.members, syscall.SIGCONT)
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if waitForProcesses(ctx, c.members, (*process).hasExited) != nil {
+		signalMembers(c.members, syscall.SIGKILL)
+	}
+	reapMembers(c.members)
+	if c.proxy != nil {
+		c.proxy.Close()
+	}
+	c.ports.releasePorts()
+	return errors.Join(err, c.lock.Close())
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	// OneWayFlag restricts a cut to one direction.
+	OneWayFlag = "--one-way"
+	// pauseTimeout allows for a thread that is inside a long fsync, which a signal does not interrupt.
+	pauseTimeout = 30 * time.Second
+	// listenTimeout bounds the wait for a started process to open its port.
+	listenTimeout      = time.Second
+	listenPollInterval = 5 * time.Millisecond
+	faultUsage         = "kill|start|pause|resume|wipe TARGET, cut X Y [--one-way], hold bulk, or heal"
+)
+
+// applyFault parses the arguments of `serafin fault`, and returns once the fault is in force.
+func (c *Cluster) applyFault(arguments []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEnded {
+		return errors.New("the cluster has stopped")
+	}
+	words := slices.DeleteFunc(slices.Clone(arguments), func(word string) bool { return word == OneWayFlag })
+	isOneWay := len(words) < len(arguments)
+	processActions := map[string]func([]*member) error{
+		"kill": c.killMembers, "start": c.restartMembers, "pause": pauseMembers, "resume": resumeMembers, "wipe": c.wipeMembers,
+	}
+	switch {
+	case len(words) == 3 && words[0] == "cut":
+		return c.cutSites(words[1], words[2], isOneWay)
+	case slices.Equal(arguments, []string{"heal"}):
+		c.proxy.Heal()
+		return nil
+	case slices.Equal(arguments, []string{"hold", "bulk"}):
+		c.proxy.HoldBulk()
+		return nil
+	case len(words) == 2 && !isOneWay && processActions[words[0]] != nil:
+		members, err := c.findMembers(words[1])
+		if err != nil {
+			return err
+		}
+		return errors.Join(processActions[words[0]](members), c.writeClusterFile())
+	}
+	return fmt.Errorf("fault %q is not one of: %s", strings.Join(arguments, " "), faultUsage)
+}
+
+func (c *Cluster) findMembers(target string) ([]*member, error) {
+	var members []*member
+	for _, m := range c.members {
+		if m.Self.String() == target || m.Self.GetSite().String() == target {
+			members = append(members, m)
+		}
+	}
+	if members == nil {
+		return nil, fmt.Errorf("target %q is not a, b, witness, or a node from a1 to a%[2]d or b1 to b%[2]d", target, c.options.NodesPerSite)
+	}
+	return members, nil
+}
+
+func (c *Cluster) cutSites(fromName, toName string, isOneWay bool) error {
+	sites := map[string]ids.Site{}
+	for _, site := range []ids.Site{ids.SiteA, ids.SiteB, ids.SiteWitness} {
+		sites[site.String()] = site
+	}
+	from, isFromValid := sites[fromName]
+	to, isToValid := sites[toName]
+	if !isFromValid || !isToValid || from == to {
+		return fmt.Errorf("cut needs two different names out of a, b and witness, not %q and %q", fromName, toName)
+	}
+	c.proxy.Cut(from, to, isOneWay)
+	return nil
+}
+
+// killMembers silences the members first, so that the closing of their sockets does not cross the proxy.
+func (c *Cluster) killMembers(members []*member) error {
+	var nodeIDs []ids.NodeID
+	for _, m := range members {
+		nodeIDs = append(nodeIDs, m.Self)
+	}
+	c.proxy.SetDown(true, nodeIDs...)
+	signalMembers(members, syscall.SIGKILL)
+	reapMembers(members)
+	return nil
+}
+
+func (c *Cluster) wipeMembers(members []*member) error {
+	err := c.killMembers(members)
+	for _, m := range members {
+		err = errors.Join(err, emptyDirectory(m.dataDirectory))
+	}
+	return err
+}
+
+// restartMembers waits briefly for the members to listen, so that a request that follows is not refused.
+// A member that is slower, or that exits, is no error: that is the behavior under test.
+func (c *Cluster) restartMembers(members []*member) error {
+	if err := c.startMembers(members); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), listenTimeout)
+	defer cancel()
+	for _, m := range members {
+		_ = waitUntil(ctx, listenPollInterval, func() bool {
+			return m.process.hasExited() || isListening(ctx, cmp.Or(m.APIListenAddress, m.PeerListenAddress))
+		})
+	}
+	return nil
+}
+
+func isListening(ctx context.Context, address string) bool {
+	probe, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return err == nil && probe.Close() == nil
+}
+
+func pauseMembers(members []*member) error {
+	signalMembers(members, syscall.SIGSTOP)
+	ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
+	defer cancel()
+	return waitForProcesses(ctx, members, (*process).isStopped)
+}
+
+func resumeMembers(members []*member) error {
+	signalMembers(members, syscall.SIGCONT)
+	return nil
+}

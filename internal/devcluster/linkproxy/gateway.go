@@ -1,0 +1,119 @@
+package linkproxy
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	bulkProtocolPrefix = "serafin/1/bulk"
+	acceptRetryDelay   = 100 * time.Millisecond
+)
+
+var errHelloParsed = errors.New("ClientHello was parsed")
+
+// route describes an accepted connection.
+type route struct {
+	source, target ids.NodeID
+	targetAddress  netip.AddrPort
+	isBulk         bool
+	// hello holds the bytes that were read to determine the route.
+	hello []byte
+}
+
+func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listener net.Listener) {
+	for {
+		accepted, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("proxy cannot accept a connection", "source", source, "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		p.acceptors.Go(func() {
+			defer accepted.Close()
+			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
+			if err := p.routeConnection(source, accepted.(*net.TCPConn)); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
+				slog.Warn("proxy cannot route a connection", "source", source, "error", err)
+			}
+		})
+	}
+}
+
+// routeConnection passes a duplicate of the socket to an event loop.
+func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error {
+	hello, helloBytes, err := readClientHello(accepted)
+	if err != nil {
+		return err
+	}
+	target, err := ids.ParseNodeID(strings.TrimSuffix(hello.ServerName, ids.CertificateNameSuffix))
+	address, isKnown := p.options.Targets[target]
+	if err != nil || !isKnown {
+		return fmt.Errorf("TLS server name %q names no process of the cluster", hello.ServerName)
+	}
+	isBulk := slices.ContainsFunc(hello.SupportedProtos, func(name string) bool { return strings.HasPrefix(name, bulkProtocolPrefix) })
+	descriptor, err := duplicateDescriptor(accepted)
+	if err != nil {
+		return err
+	}
+	loops := p.messageLoops
+	if isBulk {
+		loops = p.bulkLoops
+	}
+	loop := loops[p.connectionCount.Add(1)%uint32(len(loops))]
+	loop.postTask(func() { loop.addConnection(descriptor, route{source, target, address, isBulk, helloBytes}) })
+	return nil
+}
+
+// recordingConn keeps the bytes that are read, and discards those that are written.
+type recordingConn struct {
+	net.Conn
+	received bytes.Buffer
+}
+
+func (c *recordingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.received.Write(buffer[:count])
+	return count, err
+}
+
+func (c *recordingConn) Write(buffer []byte) (int, error) { return len(buffer), nil }
+
+// readClientHello runs a TLS server handshake up to the ClientHello, and also returns the bytes that it read.
+func readClientHello(accepted net.Conn) (hello *tls.ClientHelloInfo, received []byte, err error) {
+	recorder := &recordingConn{Conn: accepted}
+	err = tls.Server(recorder, &tls.Config{GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
+		hello = info
+		return nil, errHelloParsed
+	}}).Handshake()
+	if hello == nil {
+		return nil, nil, fmt.Errorf("read TLS ClientHello: %w", err)
+	}
+	return hello, recorder.received.Bytes(), nil
+}
+
+// duplicateDescriptor returns a non-blocking descriptor that is not registered with the Go runtime.
+func duplicateDescriptor(socket *net.TCPConn) (descriptor int, err error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return descriptor, errors.Join(controlErr, err)
+}

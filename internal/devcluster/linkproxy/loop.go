@@ -1,0 +1,173 @@
+package linkproxy
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	// timerResolution is the multiple to which deadlines are rounded up, so that close ones share a wake-up.
+	timerResolution = 50 * time.Microsecond
+	maxEventCount   = 256
+	// maxReadsPerIteration bounds the time between two deliveries.
+	maxReadsPerIteration = 8
+	// wakeEventID marks the events of the timer and of the task queue. Socket ids count from 1.
+	wakeEventID = 0
+)
+
+// eventLoop forwards a set of connections. Except for postTask and stop, only its own goroutine uses it.
+type eventLoop struct {
+	epollDescriptor, timerDescriptor, taskDescriptor int
+
+	startTime     time.Time
+	timerDeadline time.Duration
+	links         [2]*link
+	isCapped      bool
+	faults        faults
+	connections   map[*connection]struct{}
+	sockets       map[int32]*socket
+	lastSocketID  int32
+	// bufferedByteCount is the sum of the queue lengths of all streams.
+	bufferedByteCount int
+	isStopping        bool
+	stopped           chan struct{}
+
+	taskMutex sync.Mutex
+	tasks     []func()
+}
+
+func startEventLoop(options Options) (*eventLoop, error) {
+	l := &eventLoop{
+		startTime:   time.Now(),
+		links:       [2]*link{newLink(options), newLink(options)},
+		isCapped:    options.BandwidthMbit > 0,
+		faults:      faults{isDown: map[ids.NodeID]bool{}},
+		connections: map[*connection]struct{}{},
+		sockets:     map[int32]*socket{},
+		stopped:     make(chan struct{}),
+	}
+	var epollErr, timerErr, taskErr error
+	l.epollDescriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	l.timerDescriptor, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	l.taskDescriptor, taskErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	err := errors.Join(epollErr, timerErr, taskErr,
+		l.watchDescriptor(l.timerDescriptor, wakeEventID, unix.EPOLLIN), l.watchDescriptor(l.taskDescriptor, wakeEventID, unix.EPOLLIN))
+	if err != nil {
+		l.closeDescriptors()
+		return nil, err
+	}
+	go l.run()
+	return l, nil
+}
+
+// watchDescriptor is edge-triggered, so the timer and the task counter signal again without being read.
+func (l *eventLoop) watchDescriptor(descriptor int, id int32, events uint32) error {
+	return unix.EpollCtl(l.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: id})
+}
+
+func (l *eventLoop) closeDescriptors() {
+	for _, descriptor := range []int{l.epollDescriptor, l.timerDescriptor, l.taskDescriptor} {
+		_ = unix.Close(descriptor)
+	}
+}
+
+// postTask makes the loop's goroutine run task.
+func (l *eventLoop) postTask(task func()) {
+	l.taskMutex.Lock()
+	defer l.taskMutex.Unlock()
+	l.tasks = append(l.tasks, task)
+	_, _ = unix.Write(l.taskDescriptor, binary.NativeEndian.AppendUint64(nil, 1)) // Fails only if the 64-bit counter overflows.
+}
+
+func (l *eventLoop) stop() {
+	l.postTask(func() { l.isStopping = true })
+	<-l.stopped
+}
+
+func (l *eventLoop) getTime() time.Duration { return time.Since(l.startTime) }
+
+func (l *eventLoop) run() {
+	events := make([]unix.EpollEvent, maxEventCount)
+	for !l.isStopping {
+		count, err := unix.EpollWait(l.epollDescriptor, events, l.armTimer())
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil {
+			panic(fmt.Errorf("epoll_wait on descriptor %d: %w", l.epollDescriptor, err))
+		}
+		for _, event := range events[:count] {
+			if event.Fd == wakeEventID {
+				l.runTasks()
+			} else if ready := l.sockets[event.Fd]; ready != nil {
+				ready.recordEvents(event.Events)
+				ready.connection.advanceStreams()
+			}
+		}
+		for _, current := range l.links {
+			l.advanceLink(current)
+		}
+	}
+	for open := range l.connections {
+		open.closeSockets()
+	}
+	l.closeDescriptors()
+	close(l.stopped)
+}
+
+func (l *eventLoop) runTasks() {
+	l.taskMutex.Lock()
+	tasks := l.tasks
+	l.tasks = nil
+	l.taskMutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+}
+
+// advanceLink reads before it writes, because the time of a read determines the arrival time.
+func (l *eventLoop) advanceLink(current *link) {
+	for range current.sparse.getLength() + maxReadsPerIteration {
+		sender := current.takeSender(l.getTime())
+		if sender == nil {
+			break
+		}
+		sender.readSegment()
+	}
+	now := l.getTime()
+	for arrived, ok := current.takeArrival(now); ok; arrived, ok = current.takeArrival(now) {
+		arrived.stream.receiveSegment(arrived.size)
+	}
+}
+
+// armTimer sets the timer to the next deadline, and returns the timeout for epoll_wait.
+func (l *eventLoop) armTimer() int {
+	const noWait, noTimeout = 0, -1
+	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline()), l.getTime()
+	if deadline <= now {
+		return noWait
+	}
+	if deadline == noDeadline {
+		return noTimeout
+	}
+	if deadline = deadline.Truncate(timerResolution) + timerResolution; deadline != l.timerDeadline {
+		l.timerDeadline = deadline
+		if err := unix.TimerfdSettime(l.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}, nil); err != nil {
+			panic(fmt.Errorf("timerfd_settime on descriptor %d: %w", l.timerDescriptor, err))
+		}
+	}
+	return noTimeout
+}
+
+func (l *eventLoop) applyFaults() {
+	for open := range l.connections {
+		open.applyFaults()
+	}
+}

@@ -1,0 +1,165 @@
+// Package linkproxy simulates the wide-area network of a local cluster: delay, a bandwidth cap and faults.
+//
+// Each process dials its own gateway port, which identifies the source of a connection. The server name
+// in the TLS ClientHello identifies the target. TLS is not terminated. Half-closed connections are not
+// supported: the end of one direction ends the connection.
+//
+// Bytes are forwarded by a few epoll loops with a timerfd each, because an idle Go runtime rounds timers
+// up to a millisecond. See journal/dev-link-proxy.md.
+package linkproxy
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+const (
+	coresPerLoop     = 8
+	maxLoopsPerClass = 4
+)
+
+// Options configures a Proxy.
+type Options struct {
+	// RTT is the round-trip time between any two sites.
+	RTT time.Duration
+	// BandwidthMbit caps each direction in Mbit/s. 0 is no cap.
+	BandwidthMbit int
+	// Targets holds the IPv4 address on which each process listens.
+	Targets map[ids.NodeID]netip.AddrPort
+}
+
+// Proxy forwards connections between processes. Its methods are safe for concurrent use, and those that
+// change a fault return once it is in force.
+type Proxy struct {
+	options  Options
+	gateways map[ids.NodeID]net.Listener
+	loops    []*eventLoop
+	// Bulk connections have their own loops, so that copying their bytes does not delay small messages.
+	messageLoops, bulkLoops []*eventLoop
+	connectionCount         atomic.Uint32
+	stopAccepting           context.CancelFunc
+	acceptors               sync.WaitGroup
+	// mutex orders fault changes and Close.
+	mutex sync.Mutex
+}
+
+// Start opens a gateway on a free loopback port for each of options.Targets.
+func Start(options Options) (*Proxy, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &Proxy{options: options, gateways: map[ids.NodeID]net.Listener{}, stopAccepting: cancel}
+	if err := p.startLoops(); err != nil {
+		p.Close()
+		return nil, fmt.Errorf("start proxy event loop: %w", err)
+	}
+	for source := range options.Targets {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			p.Close()
+			return nil, fmt.Errorf("open proxy gateway for %s: %w", source, err)
+		}
+		p.gateways[source] = listener
+		p.acceptors.Go(func() { p.acceptConnections(ctx, source, listener) })
+	}
+	return p, nil
+}
+
+func (p *Proxy) startLoops() error {
+	loopsPerClass := min(1+runtime.GOMAXPROCS(0)/coresPerLoop, maxLoopsPerClass)
+	loopCount := 2 * loopsPerClass
+	if p.options.BandwidthMbit > 0 {
+		// All connections share the router queues, which belong to one loop.
+		loopsPerClass, loopCount = 1, 1
+	}
+	for range loopCount {
+		loop, err := startEventLoop(p.options)
+		if err != nil {
+			return err
+		}
+		p.loops = append(p.loops, loop)
+	}
+	p.messageLoops, p.bulkLoops = p.loops[:loopsPerClass], p.loops[loopCount-loopsPerClass:]
+	return nil
+}
+
+// GetGatewayAddress returns the address that source dials to reach any process outside its site.
+func (p *Proxy) GetGatewayAddress(source ids.NodeID) string {
+	return p.gateways[source].Addr().String()
+}
+
+// SetDown makes processes silent, like machines without power, or ends that state. When it ends, the
+// connections that the processes had are reset.
+func (p *Proxy) SetDown(isDown bool, processes ...ids.NodeID) {
+	p.changeFaults(func(state *faults) {
+		for _, id := range processes {
+			state.isDown[id] = isDown
+		}
+	})
+}
+
+// Cut stalls all bytes that one site sends to another.
+func (p *Proxy) Cut(from, to ids.Site, isOneWay bool) {
+	p.changeFaults(func(state *faults) {
+		state.isCut[from][to] = true
+		state.isCut[to][from] = state.isCut[to][from] || !isOneWay
+	})
+}
+
+// HoldBulk stalls both directions of the connections that carry files.
+func (p *Proxy) HoldBulk() {
+	p.changeFaults(func(state *faults) { state.isBulkHeld = true })
+}
+
+// Heal ends all cuts and the hold. Stalled connections resume.
+func (p *Proxy) Heal() {
+	p.changeFaults(func(state *faults) { *state = faults{isDown: state.isDown} })
+}
+
+func (p *Proxy) changeFaults(change func(*faults)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var applied sync.WaitGroup
+	for _, loop := range p.loops {
+		applied.Add(1)
+		loop.postTask(func() {
+			change(&loop.faults)
+			loop.applyFaults()
+			applied.Done()
+		})
+	}
+	applied.Wait()
+}
+
+// Close closes the gateways and all connections.
+func (p *Proxy) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.stopAccepting()
+	for _, listener := range p.gateways {
+		_ = listener.Close()
+	}
+	p.acceptors.Wait()
+	for _, loop := range p.loops {
+		loop.stop()
+	}
+	p.loops = nil
+}
+
+// faults is the set of faults in force. Each loop has its own copy.
+type faults struct {
+	// isCut is indexed by the sending site, then the receiving site.
+	isCut      [ids.SiteWitness + 1][ids.SiteWitness + 1]bool
+	isBulkHeld bool
+	isDown     map[ids.NodeID]bool
+}
+
+func (f *faults) isStalled(from, to ids.NodeID, isBulk bool) bool {
+	return f.isCut[from.GetSite()][to.GetSite()] || isBulk && f.isBulkHeld
+}

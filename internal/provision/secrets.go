@@ -1,0 +1,125 @@
+package provision
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/pki"
+)
+
+// secrets holds the keys of a cluster, and determines which directory gets which.
+type secrets struct {
+	authority         tls.Certificate
+	tokenKey, sealKey jose.JSONWebKey
+	// apiCertificate is nil unless the operator supplied one.
+	apiCertificate *tls.Certificate
+}
+
+func generateSecrets(options Options) (*secrets, error) {
+	authority, authorityErr := pki.NewAuthority()
+	tokenKey, tokenErr := auth.NewSigningKey()
+	sealKey, sealErr := auth.NewSigningKey()
+	keys := &secrets{authority: authority, tokenKey: tokenKey, sealKey: sealKey}
+	if options.APICertificatePath != "" || options.APIKeyPath != "" {
+		certificate, err := tls.LoadX509KeyPair(options.APICertificatePath, options.APIKeyPath)
+		if err != nil {
+			return nil, fmt.Errorf("load API certificate %q with key %q: %w", options.APICertificatePath, options.APIKeyPath, err)
+		}
+		keys.apiCertificate = &certificate
+	}
+	return keys, errors.Join(authorityErr, tokenErr, sealErr)
+}
+
+// getAPITrustAnchor returns, as PEM, a certificate with which a client can verify every API port.
+func (s *secrets) getAPITrustAnchor() string {
+	chain := s.authority.Certificate
+	if s.apiCertificate != nil {
+		chain = s.apiCertificate.Certificate
+	}
+	return string(encodeChain(chain[len(chain)-1:]))
+}
+
+func (s *secrets) writeOperatorDirectory(directory string, clientFile *clusterfile.File) error {
+	if err := os.Mkdir(directory, directoryMode); err != nil {
+		return err
+	}
+	return errors.Join(
+		writeKeyPair(directory, config.AuthorityFileName, authorityKeyFileName, s.authority),
+		writeJSON(directory, tokenKeyFileName, s.tokenKey),
+		writeJSON(directory, clusterfile.Name, clientFile))
+}
+
+func (s *secrets) writeProcessDirectory(directory string, cluster *config.Cluster, settings config.Settings) error {
+	certificate, err := pki.IssueCertificate(s.authority, settings.Self.GetCertificateName())
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, directoryMode); err != nil {
+		return err
+	}
+	err = errors.Join(
+		config.WriteProcess(directory, cluster, settings),
+		writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)),
+		writeKeyPair(directory, config.CertificateFileName, config.KeyFileName, certificate))
+	node, isNode := cluster.FindNode(settings.Self)
+	if err != nil || !isNode {
+		return err
+	}
+	if settings.NeedsAPITLS() {
+		err = s.writeAPICertificate(directory, node)
+	}
+	return errors.Join(err,
+		writeJSON(directory, config.TokenKeysFileName, newPublicKeySet(s.tokenKey)),
+		writeJSON(directory, config.SealKeysFileName, newPublicKeySet(s.sealKey)),
+		writeJSON(directory, config.SealKeyFileName, s.sealKey))
+}
+
+func (s *secrets) writeAPICertificate(directory string, node config.Node) error {
+	certificate := s.apiCertificate
+	if certificate == nil {
+		host, _, _ := net.SplitHostPort(node.APIAddress)
+		issued, err := pki.IssueCertificate(s.authority, host)
+		if err != nil {
+			return err
+		}
+		certificate = &issued
+	}
+	return writeKeyPair(directory, config.APICertificateFileName, config.APIKeyFileName, *certificate)
+}
+
+func newPublicKeySet(key jose.JSONWebKey) jose.JSONWebKeySet {
+	return jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key.Public()}}
+}
+
+func writeKeyPair(directory, certificateName, keyName string, certificate tls.Certificate) error {
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", keyName, err)
+	}
+	return errors.Join(
+		writePEM(directory, certificateName, encodeChain(certificate.Certificate)),
+		writePEM(directory, keyName, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+}
+
+func encodeChain(chain [][]byte) (encoded []byte) {
+	for _, certificate := range chain {
+		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return encoded
+}
+
+func writePEM(directory, name string, encoded []byte) error {
+	return atomicfile.Write(filepath.Join(directory, name), encoded, atomicfile.NoSync)
+}
