@@ -1,6 +1,6 @@
 # The load generator and the client under it
 
-All figures are from one 32-vCPU AMD EPYC VM that other builds were using at the same time (load average 3 to 31, given
+All figures are from one 32-vCPU AMD EPYC VM that other builds were using at the same time (the load average is given
 where it matters). CPU figures repeat to about 10%; lag figures mostly show the other builds.
 
 ## Problem
@@ -54,7 +54,9 @@ A site's death may cost a client 3 s at most, and a paused node accepts connecti
 timeout of 1 s would meet that, but would cancel for ever an upload that needs 2 s to reach the other site, and would add
 retries to an overloaded cluster. The client instead probes after 400 ms without a byte and gives up only on a node that
 also ignores the probe for 600 ms. It probes the whole site at once; otherwise a paused site costs 1 s per node tried.
-This was reasoned and then tested (five paused nodes cost one attempt), not compared by measurement.
+This was reasoned and then tested (five paused nodes cost one attempt), not compared by measurement. In one
+run on the local cluster (1,000 actions/s, load average about 40), pausing site a for 3 s failed no action, and the
+longest wait was 1.23 s.
 
 ## What the checks found first
 
