@@ -40,6 +40,9 @@ type logWriter struct {
 	outbox       outbox
 	keyBuffer    []byte
 
+	appendMutex sync.Mutex
+	appends     outbox
+
 	mutex     sync.Mutex
 	queue     []*logWrite
 	isClosing bool
@@ -54,6 +57,19 @@ func (w *logWriter) submit(write *logWrite) {
 	w.queue = append(w.queue, write)
 	w.mutex.Unlock()
 	notify(w.notification)
+}
+
+func (w *logWriter) queueAppend(routed routedMessage) {
+	w.appendMutex.Lock()
+	w.appends.add(routed)
+	w.appendMutex.Unlock()
+	notify(w.notification)
+}
+
+func (w *logWriter) sendAppends() {
+	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
+	w.appends.sendFrames(w.host)
 }
 
 // waitForWrites returns once all submitted writes are durable.
@@ -87,6 +103,7 @@ func (w *logWriter) run() {
 		w.mutex.Lock()
 		writes, w.queue, isClosing = w.queue, writes, w.isClosing
 		w.mutex.Unlock()
+		w.sendAppends()
 		if isClosing || slices.ContainsFunc(writes, (*logWrite).hasData) {
 			nextSyncTime = readClock() + w.host.options.MinSyncInterval
 			if err := w.commitWrites(writes); err != nil {

@@ -73,9 +73,7 @@ func (m *mailbox) postMessage(routed routedMessage) {
 	m.post(true, func(e *events) {
 		if len(e.messages) < maxMailboxMessages && e.messageBytes < maxMailboxBytes {
 			e.messages = append(e.messages, routed)
-			for _, entry := range routed.message.Entries {
-				e.messageBytes += len(entry.Data)
-			}
+			e.messageBytes += routed.message.countEntryBytes()
 		}
 	})
 }

@@ -144,6 +144,7 @@ func (g *Group) handleTick() {
 
 func (g *Group) tickLeader() {
 	g.quiescence.idleTickCount++
+	g.host.writer.sendAppends() // In case the writer is blocked by a stalled disk.
 	for _, member := range g.listOtherMembers() {
 		follower := g.getFollower(member)
 		if follower.silentTickCount++; follower.silentTickCount == electionTicks/2 {

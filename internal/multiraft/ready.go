@@ -5,22 +5,30 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"serafin.example/store/internal/ids"
 )
 
 // processReady carries out one raft.Ready. Messages leave before the entries apply, and a leader's
 // appends leave in parallel with its own write.
 func (g *Group) processReady() {
-	g.submitProposals()
+	if !xProp || g.pendingWriteCount == 0 {
+		g.submitProposals()
+	}
 	var apply *raftpb.Message
+	wasIdle := g.pendingWriteCount == 0
 	if g.node.HasReady() {
 		apply = g.dispatchReady(g.node.Ready())
 	}
 	g.hasProbe = false
-	for _, node := range g.outbox.sendFrames(g.host) {
-		g.reportUnreachable(node)
+	if g.xHas {
+		g.xHas = false
+		g.host.writer.mutex.Lock()
+		n := len(g.host.writer.queue)
+		g.host.writer.mutex.Unlock()
+		if xN && wasIdle || xQ && n < 8 {
+			g.host.writer.sendAppends()
+		}
 	}
+	g.outbox.sendFrames(g.host)
 	if apply != nil {
 		g.applyEntries(apply.Entries)
 		g.stepMessages(apply.Responses)
@@ -68,6 +76,12 @@ func (g *Group) queueMessage(message *raftpb.Message) {
 	}
 	routed := g.encodeMessage(message)
 	switch wire := routed.message; message.GetType() {
+	case raftpb.MsgApp:
+		if xHold {
+			g.host.writer.queueAppend(routed)
+			g.xHas = true
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		if g.isIdleLeader() && wire.Commit == g.log.lastIndex {
 			wire.QuiescenceIndex = wire.Commit
@@ -77,15 +91,6 @@ func (g *Group) queueMessage(message *raftpb.Message) {
 	default:
 	}
 	g.outbox.add(routed)
-}
-
-// reportUnreachable makes a leader stop streaming appends to node until it answers a heartbeat.
-func (g *Group) reportUnreachable(node ids.NodeID) {
-	for _, member := range g.listOtherMembers() {
-		if getNode(member) == node {
-			g.node.ReportUnreachable(member)
-		}
-	}
 }
 
 // submitWrite handles a MsgStorageAppend. hardState is nil if it has not changed.

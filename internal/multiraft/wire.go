@@ -2,8 +2,6 @@ package multiraft
 
 import (
 	"log/slog"
-	"slices"
-	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -99,50 +97,9 @@ func (h *Host) handleFrame(request *transport.Request) {
 	}
 }
 
-var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// outbox collects messages and sends one frame per node. The transport in turn combines the frames of
-// all groups that are queued for a node into one write.
-type outbox struct {
-	messages []routedMessage
-	frame    WireFrame
-}
-
-func (o *outbox) add(message routedMessage) { o.messages = append(o.messages, message) }
-
-// sendFrames returns the nodes whose frame was certainly not sent.
-func (o *outbox) sendFrames(host *Host) (failedNodes []ids.NodeID) {
-	for len(o.messages) > 0 {
-		node := o.messages[0].node
-		o.messages = slices.DeleteFunc(o.messages, func(routed routedMessage) bool {
-			if routed.node == node {
-				o.frame.Messages = append(o.frame.Messages, routed.message)
-			}
-			return routed.node == node
-		})
-		if o.sendFrame(host, node) != nil {
-			failedNodes = append(failedNodes, node)
-		}
-		o.frame.Messages = clearSlice(o.frame.Messages)
+func (m *WireMessage) countEntryBytes() (byteCount int) {
+	for _, entry := range m.Entries {
+		byteCount += len(entry.Data)
 	}
-	return failedNodes
-}
-
-func (o *outbox) sendFrame(host *Host, node ids.NodeID) error {
-	disk := host.GetDiskState()
-	o.frame.StoreId, o.frame.DiskCounter = disk.StoreID, disk.Counter
-	buffer := frameBuffers.Get().(*[]byte)
-	defer frameBuffers.Put(buffer)
-	size := o.frame.SizeVT()
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	if _, err := o.frame.MarshalToSizedBufferVT(*buffer); err != nil {
-		return err
-	}
-	return host.options.Transport.Send(node, transport.ChannelRaft, methodFrame, *buffer)
-}
-
-// clearSlice returns elements with length 0 and its capacity, and releases what it referenced.
-func clearSlice[T any](elements []T) []T {
-	clear(elements)
-	return elements[:0]
+	return byteCount
 }
