@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
@@ -30,13 +31,13 @@ type rowBatch struct {
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
-	missingHash, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
+	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
 		return err
 	}
-	for batch := range c.batchRows(tenant, bulk, 0, 1, missingHash) {
+	for batch := range c.batchRows(tenant, bulk, 0, 1, pins) {
 		first := c.submitBatch(ctx, batch)
-		if first[0].Err != nil {
+		if first[0].Err != nil && !problem.HasCode(first[0].Err, problem.Purged) {
 			return first[0].Err
 		}
 		if err := emit(first); err != nil {
@@ -45,7 +46,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for results := range c.submitBatches(ctx, c.batchRows(tenant, bulk, 1, bulk.RowCount, missingHash)) {
+	for results := range c.submitBatches(ctx, c.batchRows(tenant, bulk, 1, bulk.RowCount, pins)) {
 		progress.Report(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -60,7 +61,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 }
 
 // batchRows groups the rows in [start, end) by shard. It holds at most one unfinished batch per shard.
-func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, start, end int, missingHash []byte) iter.Seq[*rowBatch] {
+func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, start, end int, pins pinResult) iter.Seq[*rowBatch] {
 	return func(yield func(*rowBatch) bool) {
 		batches := map[ids.Shard]*rowBatch{}
 		for rowIndex := start; rowIndex < end; rowIndex++ {
@@ -71,7 +72,7 @@ func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, start,
 				batches[id] = &rowBatch{shard: id}
 			}
 			batch := batches[id]
-			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newWriteOperation(key, request, missingHash))
+			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newWriteOperation(key, request, pins))
 			if batch.size += request.SizeVT(); len(batch.operations) == maxBatchRows || batch.size >= maxBatchSize {
 				delete(batches, id)
 				if !yield(batch) {

@@ -33,11 +33,11 @@ func (c *Coordinator) CreateEnvelope(ctx context.Context, tenant ids.Tenant, req
 
 // ApplyAction implements service.Store.
 func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
-	missingHash, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
+	pins, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
 	if err != nil {
 		return service.Receipt{}, err
 	}
-	operation := newWriteOperation(key, request, missingHash)
+	operation := newWriteOperation(key, request, pins)
 	for _, file := range staged {
 		operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
 	}
@@ -48,8 +48,10 @@ func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, requ
 	return decodeReceipt(key, result)
 }
 
-func newWriteOperation(key ids.EnvelopeKey, request *envelope.Request, missingHash []byte) *shard.Operation {
-	return &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: request, MissingFileHash: missingHash}
+func newWriteOperation(key ids.EnvelopeKey, request *envelope.Request, pins pinResult) *shard.Operation {
+	return &shard.Operation{
+		Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: request, MissingFileHash: pins.missingHash, PinEpoch: pins.epoch,
+	}
 }
 
 func decodeReceipt(key ids.EnvelopeKey, result *shard.Result) (service.Receipt, error) {
@@ -70,36 +72,52 @@ func decodeReceipt(key ids.EnvelopeKey, result *shard.Result) (service.Receipt, 
 	return receipt, nil
 }
 
-// pinFiles makes sure that this site holds files, and sets their sizes. It returns the hash of a file
-// that neither site has, if there is one; the shard still has to look for a repeat before it rejects.
-func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*envelope.File, staged []service.StagedFile) (missingHash []byte, err error) {
-	if err := c.checkNotFenced(); err != nil {
-		return nil, err
-	}
+type pinResult struct {
+	// epoch is at or below the cleanup epoch of every pin.
+	epoch uint64
+	// missingHash names a file that neither site has. The shard still looks for a repeat before it rejects.
+	missingHash []byte
+}
+
+// pinFiles makes sure that this site holds files, and sets their sizes.
+func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*envelope.File, staged []service.StagedFile) (pinResult, error) {
+	result := pinResult{epoch: c.options.SiteMap.GetMap().GetEpoch()}
 	var referenced []*envelope.File
 	var keys []ids.FileKey
 	for _, file := range files {
 		key := ids.NewFileKey(tenant, ids.Hash(file.Sha256))
 		if index := slices.IndexFunc(staged, func(candidate service.StagedFile) bool { return candidate.Key == key }); index >= 0 {
-			file.Size = staged[index].Size
+			file.Size, result.epoch = staged[index].Size, min(result.epoch, staged[index].PinEpoch)
 		} else {
 			referenced, keys = append(referenced, file), append(keys, key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil, nil
+	if err := c.checkNotFenced(); err != nil || len(keys) == 0 {
+		return result, err
 	}
 	sizes, err := c.options.Files.Resolve(ctx, keys)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	for index, file := range referenced {
 		if sizes[index] < 0 {
-			return file.Sha256, nil
+			return pinResult{missingHash: file.Sha256}, nil
 		}
 		file.Size = sizes[index]
 	}
-	return nil, nil
+	return result, nil
+}
+
+// PurgeEnvelope implements service.Store.
+func (c *Coordinator) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error {
+	if err := c.checkNotFenced(); err != nil {
+		return err
+	}
+	_, err := c.submitOperation(ctx, c.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_PURGE, EnvelopeKey: key[:]})
+	if problem.HasCode(err, problem.Purged) {
+		return nil
+	}
+	return err
 }
 
 // GetEnvelope implements service.Store.

@@ -48,6 +48,7 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, expectedHa
 
 // StageFile implements service.Store.
 func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
+	epoch := c.options.SiteMap.GetMap().GetEpoch()
 	upload, err := c.uploadFile(ctx, tenant, &expectedHash, body)
 	if err != nil {
 		return service.StagedFile{}, err
@@ -57,7 +58,7 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, expected
 			return service.StagedFile{}, err
 		}
 	}
-	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew}, nil
+	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch}, nil
 }
 
 // OpenFile implements service.Store.

@@ -17,6 +17,7 @@ const (
 	NotFound             Code = "not_found"
 	VersionConflict      Code = "version_conflict"
 	InvalidTransition    Code = "invalid_transition"
+	Purged               Code = "purged"
 	TooLarge             Code = "too_large"
 	FileNotFound         Code = "file_not_found"
 	IdempotencyKeyReused Code = "idempotency_key_reused"

@@ -63,6 +63,8 @@ type StagedFile struct {
 	ids.FileInfo
 	// IsNew is false if the site already held the file.
 	IsNew bool
+	// PinEpoch is the cleanup epoch at or after which the file was pinned.
+	PinEpoch uint64
 }
 
 // Receipt is the result of a create or an action.

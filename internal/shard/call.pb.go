@@ -34,6 +34,8 @@ const (
 	OperationKind_OPERATION_KIND_FIND_CREATE OperationKind = 3
 	// Records that staged_files are at this site only.
 	OperationKind_OPERATION_KIND_RECORD_UPLOAD OperationKind = 4
+	// Succeeds with a problem of code `purged`, like every other operation on a purged envelope.
+	OperationKind_OPERATION_KIND_PURGE OperationKind = 5
 )
 
 // Enum value maps for OperationKind.
@@ -44,6 +46,7 @@ var (
 		2: "OPERATION_KIND_WRITE",
 		3: "OPERATION_KIND_FIND_CREATE",
 		4: "OPERATION_KIND_RECORD_UPLOAD",
+		5: "OPERATION_KIND_PURGE",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":   0,
@@ -51,6 +54,7 @@ var (
 		"OPERATION_KIND_WRITE":         2,
 		"OPERATION_KIND_FIND_CREATE":   3,
 		"OPERATION_KIND_RECORD_UPLOAD": 4,
+		"OPERATION_KIND_PURGE":         5,
 	}
 )
 
@@ -93,8 +97,10 @@ type Call struct {
 	IsProbe         bool             `protobuf:"varint,5,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	SeedRequest     *SeedRequest     `protobuf:"bytes,6,opt,name=seed_request,json=seedRequest,proto3" json:"seed_request,omitempty"`
 	SeedPageRequest *SeedPageRequest `protobuf:"bytes,7,opt,name=seed_page_request,json=seedPageRequest,proto3" json:"seed_page_request,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only from the shard's own site.
+	CleanupRequest *CleanupRequest `protobuf:"bytes,8,opt,name=cleanup_request,json=cleanupRequest,proto3" json:"cleanup_request,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -176,6 +182,13 @@ func (x *Call) GetSeedPageRequest() *SeedPageRequest {
 	return nil
 }
 
+func (x *Call) GetCleanupRequest() *CleanupRequest {
+	if x != nil {
+		return x.CleanupRequest
+	}
+	return nil
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set for the peer if the group is seeded.
@@ -191,8 +204,9 @@ type Reply struct {
 	// For a probe: a lease was issued under report.detach_number.
 	HasLease bool `protobuf:"varint,6,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
 	// For a seed request: the state in which the caller starts.
-	SeedHeader    *Header   `protobuf:"bytes,7,opt,name=seed_header,json=seedHeader,proto3" json:"seed_header,omitempty"`
-	SeedPage      *SeedPage `protobuf:"bytes,8,opt,name=seed_page,json=seedPage,proto3" json:"seed_page,omitempty"`
+	SeedHeader    *Header       `protobuf:"bytes,7,opt,name=seed_header,json=seedHeader,proto3" json:"seed_header,omitempty"`
+	SeedPage      *SeedPage     `protobuf:"bytes,8,opt,name=seed_page,json=seedPage,proto3" json:"seed_page,omitempty"`
+	CleanupReply  *CleanupReply `protobuf:"bytes,9,opt,name=cleanup_reply,json=cleanupReply,proto3" json:"cleanup_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +297,192 @@ func (x *Reply) GetSeedPage() *SeedPage {
 	return nil
 }
 
+func (x *Reply) GetCleanupReply() *CleanupReply {
+	if x != nil {
+		return x.CleanupReply
+	}
+	return nil
+}
+
+// CleanupRequest is refused unless the shard is in sync with its peer. Before the reply, the shard commits
+// epoch, after which it accepts no new reference to a file that was pinned at an earlier epoch.
+type CleanupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// At most MaxCleanupKeys ids.FileKey values to look up.
+	FileKeys [][]byte `protobuf:"bytes,2,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	// Released records to delete, because each of their files was deleted or found referenced.
+	SettledReleasedSequences []uint64 `protobuf:"varint,3,rep,packed,name=settled_released_sequences,json=settledReleasedSequences,proto3" json:"settled_released_sequences,omitempty"`
+	// Asks for a page of the released records after this sequence number.
+	ReleasedAfter *uint64 `protobuf:"varint,4,opt,name=released_after,json=releasedAfter,proto3,oneof" json:"released_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CleanupRequest) Reset() {
+	*x = CleanupRequest{}
+	mi := &file_internal_shard_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CleanupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CleanupRequest) ProtoMessage() {}
+
+func (x *CleanupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CleanupRequest.ProtoReflect.Descriptor instead.
+func (*CleanupRequest) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CleanupRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CleanupRequest) GetFileKeys() [][]byte {
+	if x != nil {
+		return x.FileKeys
+	}
+	return nil
+}
+
+func (x *CleanupRequest) GetSettledReleasedSequences() []uint64 {
+	if x != nil {
+		return x.SettledReleasedSequences
+	}
+	return nil
+}
+
+func (x *CleanupRequest) GetReleasedAfter() uint64 {
+	if x != nil && x.ReleasedAfter != nil {
+		return *x.ReleasedAfter
+	}
+	return 0
+}
+
+type CleanupReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per file key.
+	IsReferenced []bool `protobuf:"varint,1,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
+	// Ascending. Empty at the end of the list.
+	Released      []*ReleasedFiles `protobuf:"bytes,2,rep,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CleanupReply) Reset() {
+	*x = CleanupReply{}
+	mi := &file_internal_shard_call_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CleanupReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CleanupReply) ProtoMessage() {}
+
+func (x *CleanupReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CleanupReply.ProtoReflect.Descriptor instead.
+func (*CleanupReply) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CleanupReply) GetIsReferenced() []bool {
+	if x != nil {
+		return x.IsReferenced
+	}
+	return nil
+}
+
+func (x *CleanupReply) GetReleased() []*ReleasedFiles {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+type ReleasedFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	FileKeys      [][]byte               `protobuf:"bytes,2,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasedFiles) Reset() {
+	*x = ReleasedFiles{}
+	mi := &file_internal_shard_call_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedFiles) ProtoMessage() {}
+
+func (x *ReleasedFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedFiles.ProtoReflect.Descriptor instead.
+func (*ReleasedFiles) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReleasedFiles) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ReleasedFiles) GetFileKeys() [][]byte {
+	if x != nil {
+		return x.FileKeys
+	}
+	return nil
+}
+
 // Report describes the sender's side of the shard.
 type Report struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
@@ -299,7 +499,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_shard_call_proto_msgTypes[2]
+	mi := &file_internal_shard_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +511,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[2]
+	mi := &file_internal_shard_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +524,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{2}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetConfirmation() *crosssite.Confirmation {
@@ -387,7 +587,7 @@ type Operations struct {
 
 func (x *Operations) Reset() {
 	*x = Operations{}
-	mi := &file_internal_shard_call_proto_msgTypes[3]
+	mi := &file_internal_shard_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +599,7 @@ func (x *Operations) String() string {
 func (*Operations) ProtoMessage() {}
 
 func (x *Operations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[3]
+	mi := &file_internal_shard_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +612,7 @@ func (x *Operations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operations.ProtoReflect.Descriptor instead.
 func (*Operations) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{3}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Operations) GetOperations() []*Operation {
@@ -440,14 +640,16 @@ type Operation struct {
 	// The hash of a referenced file that neither site has. Only a repeat can then succeed.
 	MissingFileHash []byte `protobuf:"bytes,5,opt,name=missing_file_hash,json=missingFileHash,proto3" json:"missing_file_hash,omitempty"`
 	// An earlier attempt may still take effect.
-	IsAmbiguous   bool `protobuf:"varint,6,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	IsAmbiguous bool `protobuf:"varint,6,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	// The request's files are at this site, pinned at this cleanup epoch or later. 0 if they may not be.
+	PinEpoch      uint64 `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_shard_call_proto_msgTypes[4]
+	mi := &file_internal_shard_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +661,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[4]
+	mi := &file_internal_shard_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +674,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{4}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -517,6 +719,13 @@ func (x *Operation) GetIsAmbiguous() bool {
 	return false
 }
 
+func (x *Operation) GetPinEpoch() uint64 {
+	if x != nil {
+		return x.PinEpoch
+	}
+	return 0
+}
+
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -532,7 +741,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_shard_call_proto_msgTypes[5]
+	mi := &file_internal_shard_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +753,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[5]
+	mi := &file_internal_shard_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +766,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{5}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetReceipt() *Receipt {
@@ -609,7 +818,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_call_proto_msgTypes[6]
+	mi := &file_internal_shard_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +830,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[6]
+	mi := &file_internal_shard_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +843,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{6}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetOrigin() uint32 {
@@ -683,7 +892,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_shard_call_proto_msgTypes[7]
+	mi := &file_internal_shard_call_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +904,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[7]
+	mi := &file_internal_shard_call_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +917,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetHomeSite() uint32 {
@@ -736,7 +945,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_shard_call_proto_msgTypes[8]
+	mi := &file_internal_shard_call_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +957,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[8]
+	mi := &file_internal_shard_call_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +970,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Problem) GetCode() string {
@@ -796,7 +1005,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_internal_shard_call_proto_msgTypes[9]
+	mi := &file_internal_shard_call_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1017,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[9]
+	mi := &file_internal_shard_call_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1030,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shipment) GetPreviousPosition() uint64 {
@@ -849,7 +1058,7 @@ type Express struct {
 
 func (x *Express) Reset() {
 	*x = Express{}
-	mi := &file_internal_shard_call_proto_msgTypes[10]
+	mi := &file_internal_shard_call_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1070,7 @@ func (x *Express) String() string {
 func (*Express) ProtoMessage() {}
 
 func (x *Express) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[10]
+	mi := &file_internal_shard_call_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1083,7 @@ func (x *Express) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Express.ProtoReflect.Descriptor instead.
 func (*Express) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Express) GetFiles() []*FileReference {
@@ -902,7 +1111,7 @@ type SeedRequest struct {
 
 func (x *SeedRequest) Reset() {
 	*x = SeedRequest{}
-	mi := &file_internal_shard_call_proto_msgTypes[11]
+	mi := &file_internal_shard_call_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1123,7 @@ func (x *SeedRequest) String() string {
 func (*SeedRequest) ProtoMessage() {}
 
 func (x *SeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[11]
+	mi := &file_internal_shard_call_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1136,7 @@ func (x *SeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
 func (*SeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SeedRequest) GetSeedId() uint64 {
@@ -954,7 +1163,7 @@ type SeedPageRequest struct {
 
 func (x *SeedPageRequest) Reset() {
 	*x = SeedPageRequest{}
-	mi := &file_internal_shard_call_proto_msgTypes[12]
+	mi := &file_internal_shard_call_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1175,7 @@ func (x *SeedPageRequest) String() string {
 func (*SeedPageRequest) ProtoMessage() {}
 
 func (x *SeedPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[12]
+	mi := &file_internal_shard_call_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1188,7 @@ func (x *SeedPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedPageRequest.ProtoReflect.Descriptor instead.
 func (*SeedPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SeedPageRequest) GetSeedId() uint64 {
@@ -1008,7 +1217,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_shard_call_proto_msgTypes[13]
+	mi := &file_internal_shard_call_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1229,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[13]
+	mi := &file_internal_shard_call_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1242,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Summary) GetShard() uint32 {
@@ -1054,7 +1263,7 @@ var File_internal_shard_call_proto protoreflect.FileDescriptor
 
 const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/shard/call.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/state.proto\"\x8f\x03\n" +
+	"\x19internal/shard/call.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/state.proto\"\xda\x03\n" +
 	"\x04Call\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12<\n" +
 	"\n" +
@@ -1064,7 +1273,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\aexpress\x18\x04 \x01(\v2\x19.serafin.shard.v1.ExpressR\aexpress\x12\x19\n" +
 	"\bis_probe\x18\x05 \x01(\bR\aisProbe\x12@\n" +
 	"\fseed_request\x18\x06 \x01(\v2\x1d.serafin.shard.v1.SeedRequestR\vseedRequest\x12M\n" +
-	"\x11seed_page_request\x18\a \x01(\v2!.serafin.shard.v1.SeedPageRequestR\x0fseedPageRequest\"\xe5\x02\n" +
+	"\x11seed_page_request\x18\a \x01(\v2!.serafin.shard.v1.SeedPageRequestR\x0fseedPageRequest\x12I\n" +
+	"\x0fcleanup_request\x18\b \x01(\v2 .serafin.shard.v1.CleanupRequestR\x0ecleanupRequest\"\xaa\x03\n" +
 	"\x05Reply\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12\x19\n" +
 	"\bis_empty\x18\x02 \x01(\bR\aisEmpty\x12\x1d\n" +
@@ -1075,7 +1285,20 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\thas_lease\x18\x06 \x01(\bR\bhasLease\x129\n" +
 	"\vseed_header\x18\a \x01(\v2\x18.serafin.shard.v1.HeaderR\n" +
 	"seedHeader\x127\n" +
-	"\tseed_page\x18\b \x01(\v2\x1a.serafin.shard.v1.SeedPageR\bseedPage\"\x8f\x02\n" +
+	"\tseed_page\x18\b \x01(\v2\x1a.serafin.shard.v1.SeedPageR\bseedPage\x12C\n" +
+	"\rcleanup_reply\x18\t \x01(\v2\x1e.serafin.shard.v1.CleanupReplyR\fcleanupReply\"\xc0\x01\n" +
+	"\x0eCleanupRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\x12<\n" +
+	"\x1asettled_released_sequences\x18\x03 \x03(\x04R\x18settledReleasedSequences\x12*\n" +
+	"\x0ereleased_after\x18\x04 \x01(\x04H\x00R\rreleasedAfter\x88\x01\x01B\x11\n" +
+	"\x0f_released_after\"p\n" +
+	"\fCleanupReply\x12#\n" +
+	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12;\n" +
+	"\breleased\x18\x02 \x03(\v2\x1f.serafin.shard.v1.ReleasedFilesR\breleased\"H\n" +
+	"\rReleasedFiles\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\"\x8f\x02\n" +
 	"\x06Report\x12F\n" +
 	"\fconfirmation\x18\x01 \x01(\v2\".serafin.crosssite.v1.ConfirmationR\fconfirmation\x12\x1f\n" +
 	"\vmirror_hash\x18\x02 \x01(\x06R\n" +
@@ -1093,14 +1316,15 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1b.serafin.shard.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\xae\x02\n" +
+	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\xcb\x02\n" +
 	"\tOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.OperationKindR\x04kind\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12B\n" +
 	"\fstaged_files\x18\x04 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\vstagedFiles\x12*\n" +
 	"\x11missing_file_hash\x18\x05 \x01(\fR\x0fmissingFileHash\x12!\n" +
-	"\fis_ambiguous\x18\x06 \x01(\bR\visAmbiguous\"\xe8\x01\n" +
+	"\fis_ambiguous\x18\x06 \x01(\bR\visAmbiguous\x12\x1b\n" +
+	"\tpin_epoch\x18\a \x01(\x04R\bpinEpoch\"\xe8\x01\n" +
 	"\x06Result\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x19.serafin.shard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.serafin.shard.v1.RecordR\x06record\x123\n" +
@@ -1136,13 +1360,14 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"Q\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
-	"\x06header\x18\x02 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header*\xa4\x01\n" +
+	"\x06header\x18\x02 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header*\xbe\x01\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OPERATION_KIND_READ\x10\x01\x12\x18\n" +
 	"\x14OPERATION_KIND_WRITE\x10\x02\x12\x1e\n" +
 	"\x1aOPERATION_KIND_FIND_CREATE\x10\x03\x12 \n" +
-	"\x1cOPERATION_KIND_RECORD_UPLOAD\x10\x04B&Z$serafin.example/store/internal/shardb\x06proto3"
+	"\x1cOPERATION_KIND_RECORD_UPLOAD\x10\x04\x12\x18\n" +
+	"\x14OPERATION_KIND_PURGE\x10\x05B&Z$serafin.example/store/internal/shardb\x06proto3"
 
 var (
 	file_internal_shard_call_proto_rawDescOnce sync.Once
@@ -1157,59 +1382,65 @@ func file_internal_shard_call_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_shard_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_shard_call_proto_goTypes = []any{
 	(OperationKind)(0),             // 0: serafin.shard.v1.OperationKind
 	(*Call)(nil),                   // 1: serafin.shard.v1.Call
 	(*Reply)(nil),                  // 2: serafin.shard.v1.Reply
-	(*Report)(nil),                 // 3: serafin.shard.v1.Report
-	(*Operations)(nil),             // 4: serafin.shard.v1.Operations
-	(*Operation)(nil),              // 5: serafin.shard.v1.Operation
-	(*Result)(nil),                 // 6: serafin.shard.v1.Result
-	(*Receipt)(nil),                // 7: serafin.shard.v1.Receipt
-	(*Record)(nil),                 // 8: serafin.shard.v1.Record
-	(*Problem)(nil),                // 9: serafin.shard.v1.Problem
-	(*Shipment)(nil),               // 10: serafin.shard.v1.Shipment
-	(*Express)(nil),                // 11: serafin.shard.v1.Express
-	(*SeedRequest)(nil),            // 12: serafin.shard.v1.SeedRequest
-	(*SeedPageRequest)(nil),        // 13: serafin.shard.v1.SeedPageRequest
-	(*Summary)(nil),                // 14: serafin.shard.v1.Summary
-	(*Header)(nil),                 // 15: serafin.shard.v1.Header
-	(*SeedPage)(nil),               // 16: serafin.shard.v1.SeedPage
-	(*crosssite.Confirmation)(nil), // 17: serafin.crosssite.v1.Confirmation
-	(*envelope.Request)(nil),       // 18: serafin.envelope.v1.Request
-	(*FileReference)(nil),          // 19: serafin.shard.v1.FileReference
-	(envelope.Status)(0),           // 20: serafin.envelope.v1.Status
-	(*ExpressCopy)(nil),            // 21: serafin.shard.v1.ExpressCopy
+	(*CleanupRequest)(nil),         // 3: serafin.shard.v1.CleanupRequest
+	(*CleanupReply)(nil),           // 4: serafin.shard.v1.CleanupReply
+	(*ReleasedFiles)(nil),          // 5: serafin.shard.v1.ReleasedFiles
+	(*Report)(nil),                 // 6: serafin.shard.v1.Report
+	(*Operations)(nil),             // 7: serafin.shard.v1.Operations
+	(*Operation)(nil),              // 8: serafin.shard.v1.Operation
+	(*Result)(nil),                 // 9: serafin.shard.v1.Result
+	(*Receipt)(nil),                // 10: serafin.shard.v1.Receipt
+	(*Record)(nil),                 // 11: serafin.shard.v1.Record
+	(*Problem)(nil),                // 12: serafin.shard.v1.Problem
+	(*Shipment)(nil),               // 13: serafin.shard.v1.Shipment
+	(*Express)(nil),                // 14: serafin.shard.v1.Express
+	(*SeedRequest)(nil),            // 15: serafin.shard.v1.SeedRequest
+	(*SeedPageRequest)(nil),        // 16: serafin.shard.v1.SeedPageRequest
+	(*Summary)(nil),                // 17: serafin.shard.v1.Summary
+	(*Header)(nil),                 // 18: serafin.shard.v1.Header
+	(*SeedPage)(nil),               // 19: serafin.shard.v1.SeedPage
+	(*crosssite.Confirmation)(nil), // 20: serafin.crosssite.v1.Confirmation
+	(*envelope.Request)(nil),       // 21: serafin.envelope.v1.Request
+	(*FileReference)(nil),          // 22: serafin.shard.v1.FileReference
+	(envelope.Status)(0),           // 23: serafin.envelope.v1.Status
+	(*ExpressCopy)(nil),            // 24: serafin.shard.v1.ExpressCopy
 }
 var file_internal_shard_call_proto_depIdxs = []int32{
-	3,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
-	4,  // 1: serafin.shard.v1.Call.operations:type_name -> serafin.shard.v1.Operations
-	10, // 2: serafin.shard.v1.Call.shipment:type_name -> serafin.shard.v1.Shipment
-	11, // 3: serafin.shard.v1.Call.express:type_name -> serafin.shard.v1.Express
-	12, // 4: serafin.shard.v1.Call.seed_request:type_name -> serafin.shard.v1.SeedRequest
-	13, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
-	3,  // 6: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
-	6,  // 7: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
-	15, // 8: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
-	16, // 9: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
-	17, // 10: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
-	5,  // 11: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
-	0,  // 12: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
-	18, // 13: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
-	19, // 14: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
-	7,  // 15: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
-	8,  // 16: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
-	9,  // 17: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
-	20, // 18: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
-	19, // 19: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
-	21, // 20: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
-	15, // 21: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
+	7,  // 1: serafin.shard.v1.Call.operations:type_name -> serafin.shard.v1.Operations
+	13, // 2: serafin.shard.v1.Call.shipment:type_name -> serafin.shard.v1.Shipment
+	14, // 3: serafin.shard.v1.Call.express:type_name -> serafin.shard.v1.Express
+	15, // 4: serafin.shard.v1.Call.seed_request:type_name -> serafin.shard.v1.SeedRequest
+	16, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
+	3,  // 6: serafin.shard.v1.Call.cleanup_request:type_name -> serafin.shard.v1.CleanupRequest
+	6,  // 7: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
+	9,  // 8: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
+	18, // 9: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
+	19, // 10: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
+	4,  // 11: serafin.shard.v1.Reply.cleanup_reply:type_name -> serafin.shard.v1.CleanupReply
+	5,  // 12: serafin.shard.v1.CleanupReply.released:type_name -> serafin.shard.v1.ReleasedFiles
+	20, // 13: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
+	8,  // 14: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
+	0,  // 15: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
+	21, // 16: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
+	22, // 17: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
+	10, // 18: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
+	11, // 19: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
+	12, // 20: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
+	23, // 21: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
+	22, // 22: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
+	24, // 23: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
+	18, // 24: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_call_proto_init() }
@@ -1218,14 +1449,15 @@ func file_internal_shard_call_proto_init() {
 		return
 	}
 	file_internal_shard_state_proto_init()
-	file_internal_shard_call_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_shard_call_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_shard_call_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_call_proto_rawDesc), len(file_internal_shard_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

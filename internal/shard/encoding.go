@@ -15,17 +15,26 @@ const formatVersion = 1
 
 // The first byte of each key.
 const (
+	// prefixReleased and a sequence number map to a ReleasedRecord.
+	prefixReleased = 'c'
 	// prefixStep, the envelope key and the version map to a StoredStep.
 	prefixStep = 'e'
+	// prefixReference, the start of a file's hash and an envelope key exist while the envelope references the file.
+	prefixReference = 'f'
 	// prefixHeader alone maps to the Header.
 	prefixHeader = 'h'
 	// prefixLog and a position map to a record of this site's log that the peer has not confirmed.
 	prefixLog = 'l'
 	// prefixOwed and the complement of a sequence number map to an OwedRecord, so the newest is first.
 	prefixOwed = 'o'
+	// prefixPurge, a position in this site's log and an envelope key exist until that purge is confirmed.
+	prefixPurge = 'p'
 	// prefixExpress and a position in the peer's log map to an ExpressCopy.
 	prefixExpress = 'x'
 )
+
+// seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
+var seededPrefixes = []byte{prefixStep, prefixReference}
 
 var headerKey = []byte{prefixHeader}
 

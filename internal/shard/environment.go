@@ -53,7 +53,9 @@ type Consensus interface {
 
 // Files is the file store of this site.
 type Files interface {
-	// EnsureFiles makes files durable at this site. isExpected means that they are probably in flight.
+	// GetPinEpoch returns the cleanup epoch, from 1, at or after which later calls pin files.
+	GetPinEpoch() uint64
+	// EnsureFiles makes files durable and pinned at this site. isExpected means that they are probably in flight.
 	EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error))
 	// PushFiles makes files of this site durable at the peer.
 	PushFiles(files []ids.FileInfo, done func(error))

@@ -17,12 +17,12 @@ type watchKey struct {
 }
 
 func (o *operation) getWatchKey() watchKey {
-	return watchKey{o.key, newRequestDigest(o.Request.RequestId)}
+	return watchKey{o.key, newRequestDigest(o.Request.GetRequestId())}
 }
 
 // mayWriteAtPeer is false for a create, which is forwarded only to look up its key.
 func (o *operation) mayWriteAtPeer() bool {
-	return o.Kind == OperationKind_OPERATION_KIND_WRITE && !isCreate(o.Request)
+	return o.changesEnvelope() && !isCreate(o.Request)
 }
 
 // forwardOperation sends an operation to the peer, unless it came from there.
@@ -90,6 +90,7 @@ func (l *leader) sendForwardBatch(waiters []suspension) {
 		o := waiter.operation
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(l.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
+		forwarded.PinEpoch = 0
 		if isCreate(o.Request) {
 			forwarded.Kind = OperationKind_OPERATION_KIND_FIND_CREATE
 		}
@@ -113,7 +114,7 @@ func (l *leader) handleForwardResult(o *operation, result *Result) {
 	o.isAtPeer = false
 	switch {
 	case result.NeedsRetry:
-		o.isAmbiguous = o.isAmbiguous || result.IsAmbiguous
+		o.isAmbiguous = o.isAmbiguous || result.IsAmbiguous && o.mayWriteAtPeer()
 		l.parkOperation(o)
 	case result.Receipt == nil && result.Record == nil && result.Problem == nil:
 		o.isKeyFreeAtPeer = true

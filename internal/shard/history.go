@@ -35,6 +35,10 @@ type history struct {
 	key   ids.EnvelopeKey
 	steps []historyStep
 	state envelope.State
+	// purge locates a purge of this site that follows the last step and has not been carried out.
+	purge *crosssite.StepLocation
+	// isPurged means that only the fingerprint of the create remains, in the single step.
+	isPurged bool
 	// size estimates the memory that the history occupies.
 	size int
 }
@@ -46,6 +50,8 @@ const (
 )
 
 func (h *history) exists() bool { return len(h.steps) > 0 }
+
+func (h *history) isPurgeOrdered() bool { return h.isPurged || h.purge != nil }
 
 func (h *history) getVersion() uint32 { return uint32(len(h.steps)) }
 
@@ -74,7 +80,17 @@ func (h *history) findRequest(requestID []byte) uint32 {
 // appendStep fails if the step does not follow the last one. The history retains encoded.
 func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 	step := stored.GetStep()
-	if step.GetRequest() == nil || len(step.Hash) != len(ids.Hash{}) {
+	location := crosssite.StepLocation{Site: ids.Site(step.GetSite()), Position: stored.Position, IsBacklog: stored.IsBacklog}
+	switch {
+	case h.isPurgeOrdered():
+		return fmt.Errorf("step %d of envelope %s follows a purge", step.GetVersion(), h.key.GetID())
+	case stored.IsPurge && !h.exists() && step.GetVersion() == 1:
+		h.isPurged, h.steps = true, []historyStep{{location: location, fingerprint: newRequestDigest(step.GetRequest().GetFingerprint())}}
+		return nil
+	case stored.IsPurge && h.state.IsTerminal() && step.GetVersion() == h.getVersion()+1:
+		h.purge = &location
+		return nil
+	case step.GetRequest() == nil || len(step.Hash) != len(ids.Hash{}):
 		return fmt.Errorf("step %d of envelope %s has no request or no hash", step.GetVersion(), h.key.GetID())
 	}
 	if err := h.state.ApplyStep(step); err != nil {
@@ -83,7 +99,7 @@ func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 	h.size += len(encoded) + historyStepOverhead
 	h.steps = append(h.steps, historyStep{
 		encoded:     encoded,
-		location:    crosssite.StepLocation{Site: ids.Site(step.Site), Position: stored.Position, IsBacklog: stored.IsBacklog},
+		location:    location,
 		requestID:   newRequestDigest(step.Request.RequestId),
 		fingerprint: newRequestDigest(step.Request.Fingerprint),
 		hash:        ids.Hash(step.Hash),
@@ -99,7 +115,7 @@ func (h *history) mustAppendEncoded(encoded []byte) {
 	}
 }
 
-// truncateSteps keeps the steps up to version.
+// truncateSteps keeps the steps up to version, and no purge.
 func (h *history) truncateSteps(version uint32) {
 	kept := h.steps[:version]
 	*h = history{key: h.key, size: historyOverhead}

@@ -32,6 +32,9 @@ type leader struct {
 	// scheduledTime the one that the environment was given.
 	now, wakeTime, scheduledTime time.Time
 	lastTrimTime                 time.Time
+	// cleanupEpoch is the highest epoch committed or proposed. No later command may add a reference to a
+	// file that was pinned at an earlier one.
+	cleanupEpoch uint64
 
 	peer       peerView
 	lease      leaseState
@@ -47,6 +50,7 @@ type leader struct {
 func newLeader(environment Environment, state *machine, proposer *proposer) *leader {
 	now := environment.GetTime()
 	l := &leader{environment: environment, machine: state, proposer: proposer, protocol: state.header.Protocol, now: now}
+	l.cleanupEpoch = max(state.header.CleanupEpoch, 1)
 	l.peer = peerView{confirmedPosition: l.protocol.ConfirmedPosition, firstReportDeadline: now.Add(firstReportTimeout)}
 	// An earlier leader may have issued a lease until now.
 	l.lease.recordIssue(now)
@@ -75,6 +79,10 @@ func (l *leader) observeOutcome(result *outcome) {
 
 func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	l.now = l.environment.GetTime()
+	if !isFromPeer && call.CleanupRequest != nil {
+		l.handleCleanup(call.CleanupRequest, reply)
+		return
+	}
 	if !isFromPeer {
 		l.startOperations(call.Operations, false, reply)
 		return

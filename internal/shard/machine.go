@@ -95,6 +95,8 @@ func (m *machine) applyParts(command *Command) {
 		m.applyReseed(command.Reseed)
 	case command.CutBack != nil:
 		m.applyCutBack(command.CutBack)
+	case command.Cleanup != nil:
+		m.applyCleanup(command.Cleanup)
 	}
 }
 
@@ -103,6 +105,7 @@ func (m *machine) applyConfirmation(position uint64) {
 	if protocol := m.header.Protocol; position > protocol.ConfirmedPosition {
 		m.batch.DeleteRange(makeLogKey(protocol.ConfirmedPosition+1), makeLogKey(position+1))
 		protocol.ConfirmedPosition = position
+		m.completeConfirmedPurges()
 	}
 }
 
@@ -150,20 +153,39 @@ func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte)
 		return err
 	}
 	m.histories.currentSize += target.size - previousSize
-	m.batch.Set(makeStepKey(target.key, target.getVersion()), encoded)
+	m.batch.Set(makeStepKey(target.key, stored.Step.Version), encoded)
+	for _, file := range stored.Step.Request.GetFiles() {
+		m.batch.Set(makeReferenceKey(file.Sha256, target.key), nil)
+	}
 	return nil
 }
 
-// removeSteps deletes the steps of an envelope after version, and with them their idempotency keys.
+// mustWriteStep is for a step that was just built from target.
+func (m *machine) mustWriteStep(target *history, stored *StoredStep, encoded []byte) {
+	if err := m.writeStep(target, stored, encoded); err != nil {
+		panic(fmt.Errorf("a new step does not follow its own envelope: %w", err))
+	}
+}
+
+// removeSteps undoes the steps of an envelope after version, and its purge if that is not final.
 func (m *machine) removeSteps(target *history, version uint32) {
-	if version >= target.getVersion() {
-		return
+	if !target.isPurged && (version < target.getVersion() || target.purge != nil) {
+		m.deleteSteps(target, version)
+		m.outcome.hasRemovedSteps = true
 	}
-	for removed := version + 1; removed <= target.getVersion(); removed++ {
-		m.batch.Delete(makeStepKey(target.key, removed))
+}
+
+// deleteSteps deletes the steps after version, and with them their idempotency keys and file references.
+func (m *machine) deleteSteps(target *history, version uint32) {
+	lastVersion := target.getVersion()
+	if target.purge != nil {
+		lastVersion++
 	}
+	for deleted := version + 1; deleted <= lastVersion; deleted++ {
+		m.batch.Delete(makeStepKey(target.key, deleted))
+	}
+	m.releaseFiles(target, version)
 	target.truncateSteps(version)
-	m.outcome.hasRemovedSteps = true
 }
 
 func (m *machine) haltShard(reason string) {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"serafin.example/store/internal/envelope"
@@ -18,6 +17,8 @@ const (
 	// verdictRepeat means that a step has the request's id.
 	verdictRepeat
 	verdictReject
+	// verdictPurged means that the envelope has a purge, which may be tentative.
+	verdictPurged
 	verdictNotHome
 	verdictNeedsGrant
 	// verdictNeedsFiles means that this site may still owe files of earlier steps.
@@ -43,7 +44,9 @@ func isCreate(request *envelope.Request) bool {
 func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, checkedVersion uint32) writeDecision {
 	if isCreate(request) {
 		for _, origin := range [...]ids.Site{m.options.Site, m.getPeerSite()} {
-			if found := m.histories.findHistory(key.WithOrigin(origin)); found != nil {
+			if found := m.histories.findHistory(key.WithOrigin(origin)); found != nil && found.isPurgeOrdered() {
+				return writeDecision{verdict: verdictPurged, history: found}
+			} else if found != nil {
 				return writeDecision{verdict: verdictRepeat, history: found, repeatedVersion: 1}
 			}
 		}
@@ -52,6 +55,8 @@ func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, ch
 	protocol, target := m.header.Protocol, m.histories.getHistory(key)
 	decision := writeDecision{history: target, repeatedVersion: target.findRequest(request.RequestId)}
 	switch {
+	case target.isPurgeOrdered():
+		decision.verdict = verdictPurged
 	case decision.repeatedVersion != 0:
 		decision.verdict = verdictRepeat
 	case !target.exists():
@@ -95,6 +100,9 @@ func (m *machine) findUngatedSteps(steps []historyStep) []historyStep {
 
 func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppended bool) {
 	protocol := m.header.Protocol
+	if requested.IsPurge {
+		return m.appendPurge(ids.EnvelopeKey(requested.EnvelopeKey), timeUnixMicro)
+	}
 	if requested.Request == nil {
 		// Only an entry after a Detach is safe from being skipped.
 		if protocol.IsDetached {
@@ -119,9 +127,7 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 		IsBacklog: entry.IsBacklog,
 	}
 	entry.Step = mustEncode(stored)
-	if err := m.writeStep(target, stored, entry.Step); err != nil {
-		panic(fmt.Errorf("a new step does not follow its own envelope: %w", err))
-	}
+	m.mustWriteStep(target, stored, entry.Step)
 	m.writeEntry(entry)
 	return true
 }

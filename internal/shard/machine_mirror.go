@@ -62,7 +62,12 @@ func (m *machine) ingestEntry(entry *Entry) error {
 	}
 	requestID := newRequestDigest(stored.GetStep().GetRequest().GetRequestId())
 	m.outcome.mirroredActions = append(m.outcome.mirroredActions, watchKey{key, requestID})
-	return m.writeStep(m.histories.getHistory(key), stored, entry.Step)
+	target := m.histories.getHistory(key)
+	err := m.writeStep(target, stored, entry.Step)
+	if err == nil && target.purge != nil {
+		m.completePurge(target)
+	}
+	return err
 }
 
 // voidSteps removes the steps of this site's log after position, up to the next Detach. The peer has
@@ -85,6 +90,8 @@ func (m *machine) voidSteps(position uint64) {
 		})
 		if index >= 0 {
 			m.removeSteps(target, uint32(index))
+		} else if target.purge != nil && target.purge.Position == stored.Position {
+			m.removeSteps(target, target.getVersion())
 		}
 	}
 }

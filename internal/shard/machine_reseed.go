@@ -61,6 +61,9 @@ func (m *machine) applyCutBack(cutBack *CutBack) {
 			continue
 		}
 		target := m.histories.getHistory(ids.EnvelopeKey(record.EnvelopeKey))
+		if target.isPurged {
+			continue
+		}
 		firstLost := slices.IndexFunc(target.steps, func(step historyStep) bool {
 			files := step.decodeRequest().GetFileInfos(target.key.GetTenant())
 			return slices.ContainsFunc(files, func(file ids.FileInfo) bool { return isLost[file.Key] })
@@ -88,7 +91,7 @@ func (m *machine) reportLostSteps(target *history, firstIndex int) {
 // applySeed is the only command that an empty group applies. seed may be nil.
 func (m *machine) applySeed(seed *Seed) {
 	if seed.GetIsStart() {
-		for _, prefix := range []byte{prefixStep, prefixOwed} {
+		for _, prefix := range append([]byte{prefixOwed, prefixPurge}, seededPrefixes...) {
 			m.batch.DeleteRange(getPrefixRange(prefix))
 		}
 		m.header = &Header{FormatVersion: formatVersion, SeedId: seed.SeedId}
@@ -97,11 +100,11 @@ func (m *machine) applySeed(seed *Seed) {
 	if seed == nil || seed.SeedId != m.header.SeedId {
 		return
 	}
-	for _, step := range seed.Page.GetSteps() {
-		m.batch.Set(step.Key, step.Value)
-		key := ids.EnvelopeKey(step.Key[1:])
-		files := mustDecode[StoredStep](step.Value).Step.Request.GetFileInfos(key.GetTenant())
-		m.addOwedRecord(&OwedRecord{EnvelopeKey: key[:], Files: newFileReferences(files, false)})
+	for _, row := range seed.Page.GetRows() {
+		m.batch.Set(row.Key, row.Value)
+		if row.Key[0] == prefixStep {
+			m.noteSeededStep(ids.EnvelopeKey(row.Key[1:]), mustDecode[StoredStep](row.Value))
+		}
 	}
 	for files := range slices.Chunk(seed.Page.GetFiles(), filesPerOwedRecord) {
 		m.addOwedRecord(&OwedRecord{Files: files})
@@ -109,7 +112,18 @@ func (m *machine) applySeed(seed *Seed) {
 	if seed.Header != nil {
 		// The command may be the leader's own message, which must not change.
 		seeded := cloneMessage(seed.Header)
-		seeded.Owed, m.header = m.header.Owed, seeded
+		seeded.Owed, seeded.PendingPurgeCount = m.header.Owed, m.header.PendingPurgeCount
+		m.header = seeded
+	}
+}
+
+func (m *machine) noteSeededStep(key ids.EnvelopeKey, stored *StoredStep) {
+	switch {
+	case !stored.IsPurge:
+		m.addOwedRecord(&OwedRecord{EnvelopeKey: key[:], Files: newFileReferences(stored.Step.Request.GetFileInfos(key.GetTenant()), false)})
+	case stored.Step.Version > 1:
+		// The peer's purge is final here, and is carried out with the next confirmation.
+		m.addPendingPurge(key, 0)
 	}
 }
 

@@ -11,8 +11,12 @@ import (
 func (o *Operation) NewAttempt(isAmbiguous bool) *Operation {
 	return &Operation{
 		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, MissingFileHash: o.MissingFileHash,
-		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.Kind == OperationKind_OPERATION_KIND_WRITE,
+		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.changesEnvelope(), PinEpoch: o.PinEpoch,
 	}
+}
+
+func (o *Operation) changesEnvelope() bool {
+	return o.Kind == OperationKind_OPERATION_KIND_WRITE || o.Kind == OperationKind_OPERATION_KIND_PURGE
 }
 
 // GetError returns the result's problem as a *problem.Error, or nil.

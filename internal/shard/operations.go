@@ -40,7 +40,7 @@ type operation struct {
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
 	probeResult      *crosssite.Confirmation
 	isKeyFreeAtPeer  bool
-	hasRequestFiles  bool
+	pinEpoch         uint64
 	hasPushedFiles   bool
 	checkedVersion   uint32
 	isMirrorWatching bool
@@ -68,7 +68,16 @@ type finalityWaiter struct {
 	suspension
 	birth    crosssite.Birth
 	location crosssite.StepLocation
+	isPurge  bool
 	onFinal  func()
+}
+
+// isFinal needs both sites for a purge: otherwise the peer could still serve the terminal envelope.
+func (w *finalityWaiter) isFinal(protocol *crosssite.State, evidence crosssite.Evidence) bool {
+	if w.isPurge {
+		return protocol.IsAtBothSites(w.location, evidence)
+	}
+	return protocol.IsFinal(w.birth, w.location, evidence)
 }
 
 // finalityInputs holds everything on which the finality of an existing step depends.
@@ -107,7 +116,7 @@ func (l *leader) startOperations(requested *Operations, isForwarded bool, reply 
 	for index, message := range requested.Operations {
 		started := &operation{
 			Operation: message, isForwarded: isForwarded, deadline: deadline, call: call, index: index,
-			isAmbiguous: message.IsAmbiguous, hasRequestFiles: !isForwarded,
+			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch,
 		}
 		copy(started.key[:], message.EnvelopeKey)
 		table.activeCount++
@@ -123,7 +132,7 @@ func (l *leader) startOperations(requested *Operations, isForwarded bool, reply 
 func isMalformed(message *Operation) bool {
 	hasEnvelope := len(message.EnvelopeKey) == ids.EnvelopeKeyLength
 	switch message.Kind {
-	case OperationKind_OPERATION_KIND_READ:
+	case OperationKind_OPERATION_KIND_READ, OperationKind_OPERATION_KIND_PURGE:
 		return !hasEnvelope
 	case OperationKind_OPERATION_KIND_WRITE, OperationKind_OPERATION_KIND_FIND_CREATE:
 		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles)
@@ -145,6 +154,8 @@ func (l *leader) evaluateOperation(o *operation) {
 		l.evaluateRead(o)
 	case OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 		l.evaluateUpload(o)
+	case OperationKind_OPERATION_KIND_PURGE:
+		l.evaluatePurge(o)
 	default:
 		l.evaluateWrite(o)
 	}
@@ -209,12 +220,15 @@ func (l *leader) awaitFinality(o *operation, target *history, version uint32, on
 		onFinal()
 		return
 	}
-	waiter := finalityWaiter{o.suspend(), target.getBirth(), target.steps[version-1].location, onFinal}
-	if l.protocol.IsFinal(waiter.birth, waiter.location, l.getEvidence()) {
-		onFinal()
-		return
+	l.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), birth: target.getBirth(), location: target.steps[version-1].location, onFinal: onFinal})
+}
+
+func (l *leader) addFinalityWaiter(waiter finalityWaiter) {
+	if waiter.isFinal(l.protocol, l.getEvidence()) {
+		waiter.onFinal()
+	} else {
+		l.operations.finalityWaiters = append(l.operations.finalityWaiters, waiter)
 	}
-	l.operations.finalityWaiters = append(l.operations.finalityWaiters, waiter)
 }
 
 func (l *leader) finishOperation(o *operation, result *Result) {
@@ -242,7 +256,7 @@ func (l *leader) failOperation(o *operation, failure *problem.Error) {
 func (l *leader) abortOperations() {
 	for _, o := range l.operations.all {
 		if !o.isFinished {
-			l.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.Kind == OperationKind_OPERATION_KIND_WRITE})
+			l.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: true})
 		}
 	}
 }
@@ -291,7 +305,7 @@ func (l *leader) releaseFinalWaiters() {
 	table.finalityInputs = inputs
 	var released []finalityWaiter
 	table.finalityWaiters = slices.DeleteFunc(table.finalityWaiters, func(waiter finalityWaiter) bool {
-		isFinal := l.protocol.IsFinal(waiter.birth, waiter.location, inputs.evidence)
+		isFinal := waiter.isFinal(l.protocol, inputs.evidence)
 		if isFinal {
 			released = append(released, waiter)
 		}

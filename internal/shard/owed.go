@@ -65,6 +65,11 @@ func (l *leader) drainOwedFiles() {
 	if !l.machine.owesFiles() || l.peer.isGone() || l.protocol.IsMirrorOpen && !l.peer.isEmpty() {
 		return
 	}
+	if l.environment.GetPinEpoch() < l.cleanupEpoch {
+		// A round that missed the owed references may still be deleting, and an older pin would not stop it.
+		l.isDue(l.now.Add(retryDelay))
+		return
+	}
 	if state.isPassFinished && state.pageCount == 0 {
 		if state.includesClosed {
 			state.nextPassTime = l.now.Add(owedRetryInterval)
@@ -84,7 +89,11 @@ func (l *leader) drainOwedFiles() {
 
 // isOpenEnvelope bypasses the cache, so that the backlog does not evict the envelopes in use.
 func (l *leader) isOpenEnvelope(key []byte) bool {
-	return len(key) != 0 && !readHistory(l.machine.storage, ids.EnvelopeKey(key)).state.IsTerminal()
+	if len(key) == 0 {
+		return false
+	}
+	found := readHistory(l.machine.storage, ids.EnvelopeKey(key))
+	return !found.isPurged && !found.state.IsTerminal()
 }
 
 func (l *leader) drainPage(items []owedItem) {

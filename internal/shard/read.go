@@ -4,6 +4,10 @@ import "serafin.example/store/internal/problem"
 
 func (l *leader) evaluateRead(o *operation) {
 	target := l.machine.histories.getHistory(o.key)
+	if target.isPurgeOrdered() {
+		l.answerPurged(o, target)
+		return
+	}
 	if !target.exists() {
 		l.rejectOperation(o, target, newNotFoundError(o.key))
 		return
@@ -36,11 +40,11 @@ func (l *leader) ensureLeadership(o *operation) bool {
 // ensureFreshness reports whether target includes every step that was final at either site when the
 // operation arrived. If not, it has suspended, forwarded or finished the operation.
 func (l *leader) ensureFreshness(o *operation, target *history) bool {
-	if target.state.IsTerminal() {
-		return true
-	}
 	if !l.ensureLeadership(o) {
 		return false
+	}
+	if target.state.IsTerminal() {
+		return true
 	}
 	birth := target.getBirth()
 	isHome := l.protocol.GetHome(birth) == l.machine.options.Site

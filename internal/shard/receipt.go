@@ -33,9 +33,12 @@ func (l *leader) answerFromStep(o *operation, target *history, version uint32) {
 			l.issueReceipt(o, key, steps)
 			return
 		}
-		l.failOperation(o, problem.Permanentf(problem.IdempotencyKeyReused,
-			"Idempotency-Key %q was already used for a different request", o.Request.IdempotencyKey))
+		l.failOperation(o, newKeyReusedError(o))
 	})
+}
+
+func newKeyReusedError(o *operation) *problem.Error {
+	return problem.Permanentf(problem.IdempotencyKeyReused, "Idempotency-Key %q was already used for a different request", o.Request.IdempotencyKey)
 }
 
 // issueReceipt answers with the receipt of the last of steps, which is final. two_site means that the
@@ -97,10 +100,10 @@ func (l *leader) handleExpress(request *Express, reply func(*Reply)) {
 		reply(&Reply{IsRefused: true})
 		return
 	}
-	mirrorFloor := l.protocol.MirrorFloor
+	mirrorFloor, epoch := l.protocol.MirrorFloor, l.environment.GetPinEpoch()
 	l.environment.EnsureFiles(getDistinctFiles(request.Files), true, func(err error) {
 		switch {
-		case err != nil || l.isStopped || mirrorFloor != l.protocol.MirrorFloor:
+		case err != nil || l.isStopped || mirrorFloor != l.protocol.MirrorFloor || epoch < l.cleanupEpoch:
 			reply(&Reply{IsRefused: true})
 		case request.Copy == nil:
 			reply(&Reply{})
@@ -133,4 +136,5 @@ func (s *expressState) refuseCopies() {
 	for _, pending := range s.received {
 		pending.reply(&Reply{IsRefused: true})
 	}
+	s.received = nil
 }

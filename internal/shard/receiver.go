@@ -28,12 +28,13 @@ type receiver struct {
 }
 
 type queuedShipment struct {
-	records [][]byte
-	size    int
-	// missingFiles is empty once the shipment has passed the gate.
-	missingFiles []ids.FileInfo
-	isChecking   bool
-	retryTime    time.Time
+	records    [][]byte
+	size       int
+	gatedFiles []ids.FileInfo
+	// pinEpoch is the cleanup epoch at which gatedFiles were found at this site, or 0.
+	pinEpoch   uint64
+	isChecking bool
+	retryTime  time.Time
 }
 
 type shipmentWaiter struct {
@@ -79,7 +80,7 @@ func (l *leader) queueRecords(records [][]byte) error {
 		}
 		queued.size += len(record)
 	}
-	queued.missingFiles = gated.files
+	queued.gatedFiles = gated.files
 	r := &l.receiver
 	r.queue, r.queuedSize = append(r.queue, queued), r.queuedSize+queued.size
 	r.acceptedPosition += uint64(len(records))
@@ -89,17 +90,22 @@ func (l *leader) queueRecords(records [][]byte) error {
 	return nil
 }
 
+func (l *leader) hasPassedGate(queued *queuedShipment) bool {
+	return len(queued.gatedFiles) == 0 || queued.pinEpoch >= l.cleanupEpoch
+}
+
 // checkGate has no timeout: an entry let through without its file would leave a record that this site
 // cannot serve if the peer is lost.
 func (l *leader) checkGate(queued *queuedShipment) {
-	if len(queued.missingFiles) == 0 || queued.isChecking || !l.isDue(queued.retryTime) {
+	if l.hasPassedGate(queued) || queued.isChecking || !l.isDue(queued.retryTime) {
 		return
 	}
 	queued.isChecking = true
-	l.environment.EnsureFiles(queued.missingFiles, true, func(err error) {
+	epoch := l.environment.GetPinEpoch()
+	l.environment.EnsureFiles(queued.gatedFiles, true, func(err error) {
 		queued.isChecking, queued.retryTime = false, l.environment.GetTime().Add(retryDelay)
 		if err == nil {
-			queued.missingFiles = nil
+			queued.pinEpoch = epoch
 		}
 	})
 }
@@ -110,7 +116,7 @@ func (l *leader) addIngest(command *Command) func(*outcome) {
 	ingest, size := &Ingest{PreviousPosition: r.proposedPosition, IsGated: true}, 0
 	for ; len(r.queue) > 0 && size < maxCommandSize; r.queue = r.queue[1:] {
 		queued := r.queue[0]
-		if len(queued.missingFiles) > 0 {
+		if !l.hasPassedGate(queued) {
 			if !l.protocol.IsSkipping {
 				l.retryGates()
 				break

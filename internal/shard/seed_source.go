@@ -12,8 +12,8 @@ const (
 	maxSeedPageSize = 256 << 10
 	// seedIdleTimeout releases the snapshot of a peer that stopped asking for pages.
 	seedIdleTimeout = 30 * time.Second
-	// cursorFiles starts the cursor of a page of files. The cursor of a page of steps is a storage key.
-	cursorFiles = 'f'
+	// cursorFiles starts the cursor of a page of files. The cursor of a page of rows is a storage key.
+	cursorFiles = 0xff
 )
 
 // seedSource serves this group's state to the empty group that replaces the peer's.
@@ -71,7 +71,7 @@ func (l *leader) handleSeedRequest(request *SeedRequest, reply func(*Reply)) {
 	})
 }
 
-// handleSeedPageRequest serves all steps of the snapshot, and then this shard's share of the site's
+// handleSeedPageRequest serves the rows of the snapshot, and then this shard's share of the site's
 // files, which includes uploads that no step references.
 func (l *leader) handleSeedPageRequest(request *SeedPageRequest, reply func(*Reply)) {
 	if l.source.snapshot == nil || request.SeedId != l.source.seedID {
@@ -89,18 +89,30 @@ func (l *leader) handleSeedPageRequest(request *SeedPageRequest, reply func(*Rep
 		})
 		return
 	}
-	start, end := getPrefixRange(prefixStep)
-	if bytes.HasPrefix(request.Cursor, start) {
-		start = request.Cursor
-	}
-	page, size := &SeedPage{NextCursor: []byte{cursorFiles}}, 0
-	l.source.snapshot.Scan(start, end, func(key, value []byte) bool {
-		if size >= maxSeedPageSize {
-			page.NextCursor = bytes.Clone(key)
-			return false
+	reply(&Reply{SeedPage: readSeedPage(l.source.snapshot, request.Cursor)})
+}
+
+func readSeedPage(snapshot Reader, cursor []byte) *SeedPage {
+	page, size := &SeedPage{}, 0
+	for _, prefix := range seededPrefixes {
+		start, end := getPrefixRange(prefix)
+		if bytes.Compare(cursor, start) > 0 {
+			start = cursor
 		}
-		page.Steps, size = append(page.Steps, &KeyValue{Key: bytes.Clone(key), Value: bytes.Clone(value)}), size+len(key)+len(value)
-		return true
-	})
-	reply(&Reply{SeedPage: page})
+		if page.NextCursor != nil || bytes.Compare(start, end) >= 0 {
+			continue
+		}
+		snapshot.Scan(start, end, func(key, value []byte) bool {
+			if size >= maxSeedPageSize {
+				page.NextCursor = bytes.Clone(key)
+				return false
+			}
+			page.Rows, size = append(page.Rows, &KeyValue{Key: bytes.Clone(key), Value: bytes.Clone(value)}), size+len(key)+len(value)
+			return true
+		})
+	}
+	if page.NextCursor == nil {
+		page.NextCursor = []byte{cursorFiles}
+	}
+	return page
 }

@@ -123,7 +123,8 @@ func (s *seeder) requestSeed(expectedClosed uint64) {
 			return
 		}
 		slog.Info("seeding the shard from the peer site", "shard", s.machine.options.Shard)
-		s.attempt.header = reply.SeedHeader
+		s.attempt.header = cloneMessage(reply.SeedHeader)
+		s.attempt.header.CleanupEpoch = s.environment.GetPinEpoch()
 		s.requestPage(nil)
 	})
 }

@@ -42,10 +42,16 @@ type Header struct {
 	// Non-empty if the shard has stopped because the two sites' histories differ.
 	HaltReason string `protobuf:"bytes,9,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The difference between the peer's log_totals and mirror_totals is what has yet to arrive here.
-	LogTotals     *LogTotals `protobuf:"bytes,10,opt,name=log_totals,json=logTotals,proto3" json:"log_totals,omitempty"`
-	MirrorTotals  *LogTotals `protobuf:"bytes,11,opt,name=mirror_totals,json=mirrorTotals,proto3" json:"mirror_totals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogTotals    *LogTotals `protobuf:"bytes,10,opt,name=log_totals,json=logTotals,proto3" json:"log_totals,omitempty"`
+	MirrorTotals *LogTotals `protobuf:"bytes,11,opt,name=mirror_totals,json=mirrorTotals,proto3" json:"mirror_totals,omitempty"`
+	// The latest cleanup round that has asked this shard for references.
+	CleanupEpoch uint64 `protobuf:"varint,12,opt,name=cleanup_epoch,json=cleanupEpoch,proto3" json:"cleanup_epoch,omitempty"`
+	// The sequence number of the latest ReleasedRecord.
+	ReleasedSequence uint64 `protobuf:"varint,13,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
+	// The number of purges that await the peer's confirmation.
+	PendingPurgeCount int64 `protobuf:"varint,14,opt,name=pending_purge_count,json=pendingPurgeCount,proto3" json:"pending_purge_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -153,6 +159,27 @@ func (x *Header) GetMirrorTotals() *LogTotals {
 		return x.MirrorTotals
 	}
 	return nil
+}
+
+func (x *Header) GetCleanupEpoch() uint64 {
+	if x != nil {
+		return x.CleanupEpoch
+	}
+	return 0
+}
+
+func (x *Header) GetReleasedSequence() uint64 {
+	if x != nil {
+		return x.ReleasedSequence
+	}
+	return 0
+}
+
+func (x *Header) GetPendingPurgeCount() int64 {
+	if x != nil {
+		return x.PendingPurgeCount
+	}
+	return 0
 }
 
 type LogTotals struct {
@@ -349,10 +376,13 @@ func (x *FileReference) GetIsNew() bool {
 
 // StoredStep is a step and its location in the log of the site that ordered it.
 type StoredStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          *envelope.Step         `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	IsBacklog     bool                   `protobuf:"varint,3,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Step      *envelope.Step         `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Position  uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	IsBacklog bool                   `protobuf:"varint,3,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
+	// A purge follows the envelope's last step. Once it is final, it replaces the whole envelope as
+	// version 1, with the position and the fingerprint of the create.
+	IsPurge       bool `protobuf:"varint,4,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +434,13 @@ func (x *StoredStep) GetPosition() uint64 {
 func (x *StoredStep) GetIsBacklog() bool {
 	if x != nil {
 		return x.IsBacklog
+	}
+	return false
+}
+
+func (x *StoredStep) GetIsPurge() bool {
+	if x != nil {
+		return x.IsPurge
 	}
 	return false
 }
@@ -543,6 +580,52 @@ func (x *OwedRecord) GetFiles() []*FileReference {
 	return nil
 }
 
+// ReleasedRecord lists files that an envelope has stopped referencing. They are candidates for cleanup.
+type ReleasedRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ids.FileKey values.
+	FileKeys      [][]byte `protobuf:"bytes,1,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasedRecord) Reset() {
+	*x = ReleasedRecord{}
+	mi := &file_internal_shard_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedRecord) ProtoMessage() {}
+
+func (x *ReleasedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedRecord.ProtoReflect.Descriptor instead.
+func (*ReleasedRecord) Descriptor() ([]byte, []int) {
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReleasedRecord) GetFileKeys() [][]byte {
+	if x != nil {
+		return x.FileKeys
+	}
+	return nil
+}
+
 // ExpressCopy is a run of an envelope's final steps, sent ahead of the log.
 type ExpressCopy struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -557,7 +640,7 @@ type ExpressCopy struct {
 
 func (x *ExpressCopy) Reset() {
 	*x = ExpressCopy{}
-	mi := &file_internal_shard_state_proto_msgTypes[7]
+	mi := &file_internal_shard_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +652,7 @@ func (x *ExpressCopy) String() string {
 func (*ExpressCopy) ProtoMessage() {}
 
 func (x *ExpressCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[7]
+	mi := &file_internal_shard_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +665,7 @@ func (x *ExpressCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpressCopy.ProtoReflect.Descriptor instead.
 func (*ExpressCopy) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpressCopy) GetEnvelopeKey() []byte {
@@ -622,13 +705,14 @@ type Command struct {
 	Reseed        *Reseed     `protobuf:"bytes,9,opt,name=reseed,proto3" json:"reseed,omitempty"`
 	CutBack       *CutBack    `protobuf:"bytes,10,opt,name=cut_back,json=cutBack,proto3" json:"cut_back,omitempty"`
 	Seed          *Seed       `protobuf:"bytes,11,opt,name=seed,proto3" json:"seed,omitempty"`
+	Cleanup       *Cleanup    `protobuf:"bytes,12,opt,name=cleanup,proto3" json:"cleanup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_shard_state_proto_msgTypes[8]
+	mi := &file_internal_shard_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +724,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[8]
+	mi := &file_internal_shard_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +737,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetConfirmedPosition() uint64 {
@@ -733,6 +817,65 @@ func (x *Command) GetSeed() *Seed {
 	return nil
 }
 
+func (x *Command) GetCleanup() *Cleanup {
+	if x != nil {
+		return x.Cleanup
+	}
+	return nil
+}
+
+type Cleanup struct {
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch                    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	SettledReleasedSequences []uint64               `protobuf:"varint,2,rep,packed,name=settled_released_sequences,json=settledReleasedSequences,proto3" json:"settled_released_sequences,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *Cleanup) Reset() {
+	*x = Cleanup{}
+	mi := &file_internal_shard_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cleanup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cleanup) ProtoMessage() {}
+
+func (x *Cleanup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
+func (*Cleanup) Descriptor() ([]byte, []int) {
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Cleanup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Cleanup) GetSettledReleasedSequences() []uint64 {
+	if x != nil {
+		return x.SettledReleasedSequences
+	}
+	return nil
+}
+
 type Ingest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	PreviousPosition uint64                 `protobuf:"varint,1,opt,name=previous_position,json=previousPosition,proto3" json:"previous_position,omitempty"`
@@ -745,7 +888,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_shard_state_proto_msgTypes[9]
+	mi := &file_internal_shard_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +900,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[9]
+	mi := &file_internal_shard_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +913,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ingest) GetPreviousPosition() uint64 {
@@ -794,7 +937,7 @@ func (x *Ingest) GetIsGated() bool {
 	return false
 }
 
-// Append asks for a step, or with no request for an upload entry.
+// Append asks for a step, for a purge, or with neither for an upload entry.
 type Append struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	EnvelopeKey []byte                 `protobuf:"bytes,1,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
@@ -803,13 +946,14 @@ type Append struct {
 	StagedFiles []*FileReference `protobuf:"bytes,3,rep,name=staged_files,json=stagedFiles,proto3" json:"staged_files,omitempty"`
 	// The leader found the files of all steps up to this version at this site.
 	CheckedVersion uint32 `protobuf:"varint,4,opt,name=checked_version,json=checkedVersion,proto3" json:"checked_version,omitempty"`
+	IsPurge        bool   `protobuf:"varint,5,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_shard_state_proto_msgTypes[10]
+	mi := &file_internal_shard_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +965,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[10]
+	mi := &file_internal_shard_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +978,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Append) GetEnvelopeKey() []byte {
@@ -865,6 +1009,13 @@ func (x *Append) GetCheckedVersion() uint32 {
 	return 0
 }
 
+func (x *Append) GetIsPurge() bool {
+	if x != nil {
+		return x.IsPurge
+	}
+	return false
+}
+
 // Transition commits a grant, if grant_detach_number is not 0, and then appends a marker, if it can.
 type Transition struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +1029,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_shard_state_proto_msgTypes[11]
+	mi := &file_internal_shard_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1041,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[11]
+	mi := &file_internal_shard_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1054,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Transition) GetGrantDetachNumber() uint64 {
@@ -945,7 +1096,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_internal_shard_state_proto_msgTypes[12]
+	mi := &file_internal_shard_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1108,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[12]
+	mi := &file_internal_shard_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1121,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Halt) GetReason() string {
@@ -997,7 +1148,7 @@ type Reseed struct {
 
 func (x *Reseed) Reset() {
 	*x = Reseed{}
-	mi := &file_internal_shard_state_proto_msgTypes[13]
+	mi := &file_internal_shard_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1160,7 @@ func (x *Reseed) String() string {
 func (*Reseed) ProtoMessage() {}
 
 func (x *Reseed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[13]
+	mi := &file_internal_shard_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1173,7 @@ func (x *Reseed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseed.ProtoReflect.Descriptor instead.
 func (*Reseed) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reseed) GetExpectedClosed() uint64 {
@@ -1043,7 +1194,7 @@ type CutBack struct {
 
 func (x *CutBack) Reset() {
 	*x = CutBack{}
-	mi := &file_internal_shard_state_proto_msgTypes[14]
+	mi := &file_internal_shard_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1206,7 @@ func (x *CutBack) String() string {
 func (*CutBack) ProtoMessage() {}
 
 func (x *CutBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[14]
+	mi := &file_internal_shard_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1219,7 @@ func (x *CutBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBack.ProtoReflect.Descriptor instead.
 func (*CutBack) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CutBack) GetOwedSequences() []uint64 {
@@ -1100,7 +1251,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_shard_state_proto_msgTypes[15]
+	mi := &file_internal_shard_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1263,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[15]
+	mi := &file_internal_shard_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1276,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seed) GetSeedId() uint64 {
@@ -1158,7 +1309,7 @@ func (x *Seed) GetHeader() *Header {
 
 type SeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Steps []*KeyValue            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Rows  []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	Files []*FileReference       `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// Empty on the last page.
 	NextCursor    []byte `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
@@ -1168,7 +1319,7 @@ type SeedPage struct {
 
 func (x *SeedPage) Reset() {
 	*x = SeedPage{}
-	mi := &file_internal_shard_state_proto_msgTypes[16]
+	mi := &file_internal_shard_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1331,7 @@ func (x *SeedPage) String() string {
 func (*SeedPage) ProtoMessage() {}
 
 func (x *SeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[16]
+	mi := &file_internal_shard_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,12 +1344,12 @@ func (x *SeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedPage.ProtoReflect.Descriptor instead.
 func (*SeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *SeedPage) GetSteps() []*KeyValue {
+func (x *SeedPage) GetRows() []*KeyValue {
 	if x != nil {
-		return x.Steps
+		return x.Rows
 	}
 	return nil
 }
@@ -1227,7 +1378,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_internal_shard_state_proto_msgTypes[17]
+	mi := &file_internal_shard_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1390,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[17]
+	mi := &file_internal_shard_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1403,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1273,7 +1424,7 @@ var File_internal_shard_state_proto protoreflect.FileDescriptor
 
 const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\"\xe2\x03\n" +
+	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\"\xe4\x04\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bprotocol\x18\x02 \x01(\v2\x1b.serafin.crosssite.v1.StateR\bprotocol\x12\x19\n" +
@@ -1289,7 +1440,10 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
 	"log_totals\x18\n" +
 	" \x01(\v2\x1b.serafin.shard.v1.LogTotalsR\tlogTotals\x12@\n" +
-	"\rmirror_totals\x18\v \x01(\v2\x1b.serafin.shard.v1.LogTotalsR\fmirrorTotals\"h\n" +
+	"\rmirror_totals\x18\v \x01(\v2\x1b.serafin.shard.v1.LogTotalsR\fmirrorTotals\x12#\n" +
+	"\rcleanup_epoch\x18\f \x01(\x04R\fcleanupEpoch\x12+\n" +
+	"\x11released_sequence\x18\r \x01(\x04R\x10releasedSequence\x12.\n" +
+	"\x13pending_purge_count\x18\x0e \x01(\x03R\x11pendingPurgeCount\"h\n" +
 	"\tLogTotals\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x03R\tstepCount\x12\x1d\n" +
@@ -1308,13 +1462,14 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\rFileReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x15\n" +
-	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"v\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\x91\x01\n" +
 	"\n" +
 	"StoredStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.serafin.envelope.v1.StepR\x04step\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"is_backlog\x18\x03 \x01(\bR\tisBacklog\"\xca\x01\n" +
+	"is_backlog\x18\x03 \x01(\bR\tisBacklog\x12\x19\n" +
+	"\bis_purge\x18\x04 \x01(\bR\aisPurge\"\xca\x01\n" +
 	"\x05Entry\x124\n" +
 	"\x06marker\x18\x01 \x01(\v2\x1c.serafin.crosssite.v1.MarkerR\x06marker\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x12\x12\n" +
@@ -1325,11 +1480,13 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
 	"OwedRecord\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x125\n" +
-	"\x05files\x18\x02 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\"b\n" +
+	"\x05files\x18\x02 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\"-\n" +
+	"\x0eReleasedRecord\x12\x1b\n" +
+	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"b\n" +
 	"\vExpressCopy\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc0\x04\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xf5\x04\n" +
 	"\aCommand\x12-\n" +
 	"\x12confirmed_position\x18\x01 \x01(\x04R\x11confirmedPosition\x120\n" +
 	"\x06ingest\x18\x02 \x01(\v2\x18.serafin.shard.v1.IngestR\x06ingest\x122\n" +
@@ -1344,16 +1501,21 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x06reseed\x18\t \x01(\v2\x18.serafin.shard.v1.ReseedR\x06reseed\x124\n" +
 	"\bcut_back\x18\n" +
 	" \x01(\v2\x19.serafin.shard.v1.CutBackR\acutBack\x12*\n" +
-	"\x04seed\x18\v \x01(\v2\x16.serafin.shard.v1.SeedR\x04seed\"j\n" +
+	"\x04seed\x18\v \x01(\v2\x16.serafin.shard.v1.SeedR\x04seed\x123\n" +
+	"\acleanup\x18\f \x01(\v2\x19.serafin.shard.v1.CleanupR\acleanup\"]\n" +
+	"\aCleanup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12<\n" +
+	"\x1asettled_released_sequences\x18\x02 \x03(\x04R\x18settledReleasedSequences\"j\n" +
 	"\x06Ingest\x12+\n" +
 	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x19\n" +
-	"\bis_gated\x18\x03 \x01(\bR\aisGated\"\xd0\x01\n" +
+	"\bis_gated\x18\x03 \x01(\bR\aisGated\"\xeb\x01\n" +
 	"\x06Append\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12B\n" +
 	"\fstaged_files\x18\x03 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\vstagedFiles\x12'\n" +
-	"\x0fchecked_version\x18\x04 \x01(\rR\x0echeckedVersion\"\xdc\x01\n" +
+	"\x0fchecked_version\x18\x04 \x01(\rR\x0echeckedVersion\x12\x19\n" +
+	"\bis_purge\x18\x05 \x01(\bR\aisPurge\"\xdc\x01\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
@@ -1373,9 +1535,9 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\aseed_id\x18\x01 \x01(\x06R\x06seedId\x12\x19\n" +
 	"\bis_start\x18\x02 \x01(\bR\aisStart\x12.\n" +
 	"\x04page\x18\x03 \x01(\v2\x1a.serafin.shard.v1.SeedPageR\x04page\x120\n" +
-	"\x06header\x18\x04 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header\"\x94\x01\n" +
-	"\bSeedPage\x120\n" +
-	"\x05steps\x18\x01 \x03(\v2\x1a.serafin.shard.v1.KeyValueR\x05steps\x125\n" +
+	"\x06header\x18\x04 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header\"\x92\x01\n" +
+	"\bSeedPage\x12.\n" +
+	"\x04rows\x18\x01 \x03(\v2\x1a.serafin.shard.v1.KeyValueR\x04rows\x125\n" +
 	"\x05files\x18\x02 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
 	"nextCursor\"2\n" +
@@ -1395,7 +1557,7 @@ func file_internal_shard_state_proto_rawDescGZIP() []byte {
 	return file_internal_shard_state_proto_rawDescData
 }
 
-var file_internal_shard_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_shard_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_shard_state_proto_goTypes = []any{
 	(*Header)(nil),            // 0: serafin.shard.v1.Header
 	(*LogTotals)(nil),         // 1: serafin.shard.v1.LogTotals
@@ -1404,52 +1566,55 @@ var file_internal_shard_state_proto_goTypes = []any{
 	(*StoredStep)(nil),        // 4: serafin.shard.v1.StoredStep
 	(*Entry)(nil),             // 5: serafin.shard.v1.Entry
 	(*OwedRecord)(nil),        // 6: serafin.shard.v1.OwedRecord
-	(*ExpressCopy)(nil),       // 7: serafin.shard.v1.ExpressCopy
-	(*Command)(nil),           // 8: serafin.shard.v1.Command
-	(*Ingest)(nil),            // 9: serafin.shard.v1.Ingest
-	(*Append)(nil),            // 10: serafin.shard.v1.Append
-	(*Transition)(nil),        // 11: serafin.shard.v1.Transition
-	(*Halt)(nil),              // 12: serafin.shard.v1.Halt
-	(*Reseed)(nil),            // 13: serafin.shard.v1.Reseed
-	(*CutBack)(nil),           // 14: serafin.shard.v1.CutBack
-	(*Seed)(nil),              // 15: serafin.shard.v1.Seed
-	(*SeedPage)(nil),          // 16: serafin.shard.v1.SeedPage
-	(*KeyValue)(nil),          // 17: serafin.shard.v1.KeyValue
-	(*crosssite.State)(nil),   // 18: serafin.crosssite.v1.State
-	(*envelope.Step)(nil),     // 19: serafin.envelope.v1.Step
-	(*crosssite.Marker)(nil),  // 20: serafin.crosssite.v1.Marker
-	(*envelope.Request)(nil),  // 21: serafin.envelope.v1.Request
-	(crosssite.MarkerKind)(0), // 22: serafin.crosssite.v1.MarkerKind
+	(*ReleasedRecord)(nil),    // 7: serafin.shard.v1.ReleasedRecord
+	(*ExpressCopy)(nil),       // 8: serafin.shard.v1.ExpressCopy
+	(*Command)(nil),           // 9: serafin.shard.v1.Command
+	(*Cleanup)(nil),           // 10: serafin.shard.v1.Cleanup
+	(*Ingest)(nil),            // 11: serafin.shard.v1.Ingest
+	(*Append)(nil),            // 12: serafin.shard.v1.Append
+	(*Transition)(nil),        // 13: serafin.shard.v1.Transition
+	(*Halt)(nil),              // 14: serafin.shard.v1.Halt
+	(*Reseed)(nil),            // 15: serafin.shard.v1.Reseed
+	(*CutBack)(nil),           // 16: serafin.shard.v1.CutBack
+	(*Seed)(nil),              // 17: serafin.shard.v1.Seed
+	(*SeedPage)(nil),          // 18: serafin.shard.v1.SeedPage
+	(*KeyValue)(nil),          // 19: serafin.shard.v1.KeyValue
+	(*crosssite.State)(nil),   // 20: serafin.crosssite.v1.State
+	(*envelope.Step)(nil),     // 21: serafin.envelope.v1.Step
+	(*crosssite.Marker)(nil),  // 22: serafin.crosssite.v1.Marker
+	(*envelope.Request)(nil),  // 23: serafin.envelope.v1.Request
+	(crosssite.MarkerKind)(0), // 24: serafin.crosssite.v1.MarkerKind
 }
 var file_internal_shard_state_proto_depIdxs = []int32{
-	18, // 0: serafin.shard.v1.Header.protocol:type_name -> serafin.crosssite.v1.State
+	20, // 0: serafin.shard.v1.Header.protocol:type_name -> serafin.crosssite.v1.State
 	2,  // 1: serafin.shard.v1.Header.owed:type_name -> serafin.shard.v1.OwedTotals
 	1,  // 2: serafin.shard.v1.Header.log_totals:type_name -> serafin.shard.v1.LogTotals
 	1,  // 3: serafin.shard.v1.Header.mirror_totals:type_name -> serafin.shard.v1.LogTotals
-	19, // 4: serafin.shard.v1.StoredStep.step:type_name -> serafin.envelope.v1.Step
-	20, // 5: serafin.shard.v1.Entry.marker:type_name -> serafin.crosssite.v1.Marker
+	21, // 4: serafin.shard.v1.StoredStep.step:type_name -> serafin.envelope.v1.Step
+	22, // 5: serafin.shard.v1.Entry.marker:type_name -> serafin.crosssite.v1.Marker
 	3,  // 6: serafin.shard.v1.Entry.files:type_name -> serafin.shard.v1.FileReference
 	3,  // 7: serafin.shard.v1.OwedRecord.files:type_name -> serafin.shard.v1.FileReference
-	9,  // 8: serafin.shard.v1.Command.ingest:type_name -> serafin.shard.v1.Ingest
-	10, // 9: serafin.shard.v1.Command.appends:type_name -> serafin.shard.v1.Append
-	7,  // 10: serafin.shard.v1.Command.express_copies:type_name -> serafin.shard.v1.ExpressCopy
-	11, // 11: serafin.shard.v1.Command.transition:type_name -> serafin.shard.v1.Transition
-	12, // 12: serafin.shard.v1.Command.halt:type_name -> serafin.shard.v1.Halt
-	13, // 13: serafin.shard.v1.Command.reseed:type_name -> serafin.shard.v1.Reseed
-	14, // 14: serafin.shard.v1.Command.cut_back:type_name -> serafin.shard.v1.CutBack
-	15, // 15: serafin.shard.v1.Command.seed:type_name -> serafin.shard.v1.Seed
-	21, // 16: serafin.shard.v1.Append.request:type_name -> serafin.envelope.v1.Request
-	3,  // 17: serafin.shard.v1.Append.staged_files:type_name -> serafin.shard.v1.FileReference
-	22, // 18: serafin.shard.v1.Transition.marker_kind:type_name -> serafin.crosssite.v1.MarkerKind
-	16, // 19: serafin.shard.v1.Seed.page:type_name -> serafin.shard.v1.SeedPage
-	0,  // 20: serafin.shard.v1.Seed.header:type_name -> serafin.shard.v1.Header
-	17, // 21: serafin.shard.v1.SeedPage.steps:type_name -> serafin.shard.v1.KeyValue
-	3,  // 22: serafin.shard.v1.SeedPage.files:type_name -> serafin.shard.v1.FileReference
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 8: serafin.shard.v1.Command.ingest:type_name -> serafin.shard.v1.Ingest
+	12, // 9: serafin.shard.v1.Command.appends:type_name -> serafin.shard.v1.Append
+	8,  // 10: serafin.shard.v1.Command.express_copies:type_name -> serafin.shard.v1.ExpressCopy
+	13, // 11: serafin.shard.v1.Command.transition:type_name -> serafin.shard.v1.Transition
+	14, // 12: serafin.shard.v1.Command.halt:type_name -> serafin.shard.v1.Halt
+	15, // 13: serafin.shard.v1.Command.reseed:type_name -> serafin.shard.v1.Reseed
+	16, // 14: serafin.shard.v1.Command.cut_back:type_name -> serafin.shard.v1.CutBack
+	17, // 15: serafin.shard.v1.Command.seed:type_name -> serafin.shard.v1.Seed
+	10, // 16: serafin.shard.v1.Command.cleanup:type_name -> serafin.shard.v1.Cleanup
+	23, // 17: serafin.shard.v1.Append.request:type_name -> serafin.envelope.v1.Request
+	3,  // 18: serafin.shard.v1.Append.staged_files:type_name -> serafin.shard.v1.FileReference
+	24, // 19: serafin.shard.v1.Transition.marker_kind:type_name -> serafin.crosssite.v1.MarkerKind
+	18, // 20: serafin.shard.v1.Seed.page:type_name -> serafin.shard.v1.SeedPage
+	0,  // 21: serafin.shard.v1.Seed.header:type_name -> serafin.shard.v1.Header
+	19, // 22: serafin.shard.v1.SeedPage.rows:type_name -> serafin.shard.v1.KeyValue
+	3,  // 23: serafin.shard.v1.SeedPage.files:type_name -> serafin.shard.v1.FileReference
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_state_proto_init() }
@@ -1463,7 +1628,7 @@ func file_internal_shard_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_state_proto_rawDesc), len(file_internal_shard_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ func (l *leader) evaluateWrite(o *operation) {
 		l.answerFromStep(o, decision.history, decision.repeatedVersion)
 	case verdictReject:
 		l.rejectOperation(o, decision.history, decision.rejection)
+	case verdictPurged:
+		l.answerPurged(o, decision.history)
 	case verdictNotHome:
 		l.forwardOperation(o)
 	case verdictNeedsGrant:
@@ -81,11 +83,18 @@ func (l *leader) appendRequest(o *operation, target *history) {
 	switch {
 	case isBlocked:
 		l.parkOperation(o)
-	case !o.hasRequestFiles && len(o.Request.Files) > 0:
-		l.environment.EnsureFiles(o.Request.GetFileInfos(o.key.GetTenant()), true, l.awaitSuccess(o, func() { o.hasRequestFiles = true }))
+	case l.needsPin(o) && l.environment.GetPinEpoch() < l.cleanupEpoch:
+		l.parkOperation(o)
+	case l.needsPin(o):
+		epoch := l.environment.GetPinEpoch()
+		l.environment.EnsureFiles(o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
 	case l.pushOwedFiles(o, target):
 		l.queueAppend(o)
 	}
+}
+
+func (l *leader) needsPin(o *operation) bool {
+	return len(o.Request.GetFiles()) > 0 && o.pinEpoch < l.cleanupEpoch
 }
 
 // pushOwedFiles sends the files that the peer's gate will need and that the peer may still owe. It
@@ -152,7 +161,17 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 		if o.isFinished {
 			continue
 		}
-		added := &Append{EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, CheckedVersion: o.checkedVersion}
+		if l.needsPin(o) {
+			// A cleanup round began while the operation was queued.
+			o.isProposed = false
+			l.parkOperation(o)
+			l.isDue(table.unparkTime)
+			continue
+		}
+		added := &Append{
+			EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, CheckedVersion: o.checkedVersion,
+			IsPurge: o.Kind == OperationKind_OPERATION_KIND_PURGE,
+		}
 		command.Appends, proposed = append(command.Appends, added), append(proposed, o)
 		size += added.SizeVT()
 	}

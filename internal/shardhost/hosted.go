@@ -111,6 +111,8 @@ func (r *hostedReplica) IsDraining() bool {
 	return r.host.options.GetMap().GetSiteMode() == service.ModeDraining
 }
 
+func (r *hostedReplica) GetPinEpoch() uint64 { return r.host.options.GetMap().GetEpoch() }
+
 func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
 	r.host.options.Files.Ensure(files, isExpected, func(err error) { r.runTask(func() { done(err) }) })
 }
