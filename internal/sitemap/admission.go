@@ -31,8 +31,11 @@ type admission struct {
 // waitForAdmission returns once the cached map lists this node's disk and the disk is not behind.
 func (m *Manager) waitForAdmission(ctx context.Context) error {
 	attempt := &admission{Manager: m, startTime: time.Now()}
-	// The store id must be final before a ballot can record it.
+	// An unregistered disk is empty or obsolete. It gets its new store id before a ballot can record the old one.
 	if !m.cache.getRecord().isRegistered(m.self, m.host.GetDiskState().StoreID) {
+		if groupCount := len(m.host.ListGroups()); groupCount > 0 {
+			m.logger.Warn("the cached site map lists another disk; rejoining as an empty disk", "deleted_group_count", groupCount)
+		}
 		if err := attempt.resetDisk(); err != nil {
 			return err
 		}

@@ -77,7 +77,7 @@ func (m *Manager) finishBallot(ctx context.Context) time.Duration {
 	if err == nil {
 		err = m.registerOrRecover(ctx, replies)
 	}
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		m.logger.Warn("ballot is unfinished", "error", err)
 	}
 	return max(m.getSurveyInterval(), m.getRetryDelay())

@@ -38,7 +38,7 @@ func TestPromiseFencesOlderBallots(t *testing.T) {
 	db, identity := openTestDB(t), &Identity{Node: 1, ShardCount: testShardCount}
 	opened, err := openCache(db, identity, func() {})
 	require.NoError(t, err)
-	first := newTestMap(3)
+	first := newTestMap()
 	second := first.newSuccessor()
 	require.NoError(t, opened.installMap(second))
 	require.NoError(t, opened.installMap(first))
@@ -57,7 +57,7 @@ func TestPromiseFencesOlderBallots(t *testing.T) {
 }
 
 func FuzzParseMapRecord(f *testing.F) {
-	f.Add(encodeMessage(newTestMap(3)))
+	f.Add(encodeMessage(newTestMap()))
 	f.Add(encodeMessage(&MapRecord{FormatVersion: formatVersion, Shards: make([]*GroupRecord, testShardCount)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := parseMapRecord(data, testShardCount); err == nil {

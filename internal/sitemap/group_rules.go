@@ -73,7 +73,6 @@ func choosePreferredLeader(group *GroupRecord, status multiraft.GroupStatus, exc
 // isFullyReplicated reports whether the group is stable and all its replicas are current voters.
 // status must be the leader's.
 func isFullyReplicated(group *GroupRecord, status multiraft.GroupStatus) bool {
-	target := convertToMembers(group.Replicas)
-	return group.State == GroupState_GROUP_STATE_STABLE &&
-		countCommon(target, status.Voters) == len(target) && countCommon(target, status.Current) == len(target)
+	return group.State == GroupState_GROUP_STATE_STABLE && group.isTarget(status.Voters) &&
+		countCommon(status.Voters, status.Current) == len(status.Voters)
 }

@@ -31,7 +31,7 @@ type groupMaintainer struct {
 }
 
 type ledGroup struct {
-	// verifiedVersion is the map version for which the configuration required no change.
+	// verifiedVersion is the map version whose target the configuration has matched.
 	verifiedVersion uint64
 	preferredLeader ids.NodeID
 	preferredSince  time.Time
@@ -111,7 +111,9 @@ func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Gr
 		}
 		change := planConfigurationChange(target, group.GetSelf(), status)
 		if change.kind == changeNone || g.isHandingOver.Load() {
-			state.verifiedVersion = record.Version
+			if target.isTarget(status.Voters) {
+				state.verifiedVersion = record.Version
+			}
 			g.transferLeadership(group, choosePreferredLeader(target, status, g.getExcludedLeader()), state)
 			return nil
 		}

@@ -163,6 +163,16 @@ func (g *GroupRecord) getListedMembers() []multiraft.Member {
 // getNodes returns the nodes of getListedMembers.
 func (g *GroupRecord) getNodes() []ids.NodeID { return getMemberNodes(g.getListedMembers()) }
 
+// getTargetNodes returns the nodes of the target replicas.
+func (g *GroupRecord) getTargetNodes() []ids.NodeID {
+	return getMemberNodes(convertToMembers(g.Replicas))
+}
+
+// isTarget reports whether voters are exactly the target replicas.
+func (g *GroupRecord) isTarget(voters []multiraft.Member) bool {
+	return len(voters) == len(g.Replicas) && countCommon(voters, convertToMembers(g.Replicas)) == len(voters)
+}
+
 // findHostedMember returns the replica that node must host, if any.
 func (g *GroupRecord) findHostedMember(node ids.NodeID) (multiraft.Member, bool) {
 	for _, member := range g.getListedMembers() {

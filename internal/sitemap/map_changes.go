@@ -96,7 +96,7 @@ func newGroup(generation uint64, nodes []ids.NodeID) *GroupRecord {
 
 // newGeneration returns a new, empty group on the nodes of the target replicas.
 func (g *GroupRecord) newGeneration(generation uint64) *GroupRecord {
-	return newGroup(generation, getMemberNodes(convertToMembers(g.Replicas)))
+	return newGroup(generation, g.getTargetNodes())
 }
 
 func (g *GroupRecord) allocateReplica(node ids.NodeID) *ReplicaRecord {

@@ -40,14 +40,13 @@ func isMajorityLost(group *GroupRecord, states replicaStates) bool {
 // isReconfigured reports whether a majority of the target replicas have applied the target
 // configuration. The leader's word is not enough: the others must be able to elect without it.
 func isReconfigured(group *GroupRecord, states replicaStates) bool {
-	target, count := convertToMembers(group.Replicas), 0
-	for _, member := range target {
-		voters := convertToMembers(states[member.Node].GetVoters())
-		if len(voters) == len(target) && countCommon(voters, target) == len(target) {
+	count := 0
+	for _, node := range group.getTargetNodes() {
+		if group.isTarget(convertToMembers(states[node].GetVoters())) {
 			count++
 		}
 	}
-	return isMajority(count, len(target))
+	return isMajority(count, len(group.Replicas))
 }
 
 // isDeleted reports whether every node of the group has confirmed that it has no replica.
@@ -99,7 +98,7 @@ func moveExpiredReplicas(record *MapRecord, upNodes, expiredNodes []ids.NodeID) 
 	isDown := func(node ids.NodeID) bool { return !slices.Contains(upNodes, node) }
 	racks, replicaCounts, moveCount := record.getRacks(), map[ids.NodeID]int{}, 0
 	for _, group := range record.iterateGroups() {
-		targetNodes := getMemberNodes(convertToMembers(group.Replicas))
+		targetNodes := group.getTargetNodes()
 		for _, node := range targetNodes {
 			replicaCounts[node]++
 		}
@@ -109,7 +108,7 @@ func moveExpiredReplicas(record *MapRecord, upNodes, expiredNodes []ids.NodeID) 
 		}
 	}
 	for _, group := range record.iterateGroups() {
-		targetNodes := getMemberNodes(convertToMembers(group.Replicas))
+		targetNodes := group.getTargetNodes()
 		index := slices.IndexFunc(targetNodes, func(node ids.NodeID) bool { return slices.Contains(expiredNodes, node) })
 		liveCount := len(slices.DeleteFunc(slices.Clone(targetNodes), isDown))
 		if index < 0 || moveCount >= maxConcurrentMoves || group.State == GroupState_GROUP_STATE_LOST || !isMajority(liveCount, len(targetNodes)) {

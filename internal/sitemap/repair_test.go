@@ -28,12 +28,12 @@ func TestEachNodeCanBeWipedInTurn(t *testing.T) {
 
 func TestNodeIsWipedAgainDuringItsRepair(t *testing.T) {
 	site := startHealthySite(t, 3)
-	for _, delay := range []time.Duration{0, 5, 10, 20, 40, 80} {
+	for _, delayMilliseconds := range []int{0, 5, 10, 20, 40, 80, 120, 160} {
 		site.wipeNodes(1)
 		site.writeValue() // Nodes 2 and 3 suffice at every stage of the interrupted repair.
 		site.startNodes(1)
 		site.waitUntilAdmitted(1)
-		time.Sleep(delay * time.Millisecond)
+		time.Sleep(time.Duration(delayMilliseconds) * time.Millisecond)
 	}
 	site.waitUntilHealthy()
 	site.requireValues()

@@ -12,9 +12,9 @@ import (
 
 const testBootstrapID = 7
 
-// newTestMap returns the first map of a site in which node n has store id n.
-func newTestMap(nodeCount int) *MapRecord {
-	racks, storeIDs := newTestRacks(nodeCount), map[ids.NodeID]uint64{}
+// newTestMap returns the first map of a 3-node site in which node n has store id n.
+func newTestMap() *MapRecord {
+	racks, storeIDs := newTestRacks(3), map[ids.NodeID]uint64{}
 	for node := range racks {
 		storeIDs[node] = uint64(node)
 	}
@@ -51,7 +51,7 @@ func TestDecideAdmission(t *testing.T) {
 		}
 		require.Equal(t, test.expected, decideAdmission(admissionInput{
 			self: 1, disk: multiraft.DiskState{StoreID: test.storeID, Counter: 10}, isDiskNew: test.isDiskNew,
-			newest: newTestMap(3), survey: replies, hasWaitExpired: test.hasWaitExpired,
+			newest: newTestMap(), survey: replies, hasWaitExpired: test.hasWaitExpired,
 		}), name)
 	}
 }
@@ -131,7 +131,7 @@ func TestChoosePreferredLeader(t *testing.T) {
 }
 
 func TestIsMajorityLost(t *testing.T) {
-	record := newTestMap(3)
+	record := newTestMap()
 	group := record.MapGroup
 	initial := &ReplicaState{Voters: slices.Clone(group.Replicas), AppliedIndex: 5}
 	record.replaceStores(map[ids.NodeID]uint64{3: 13})
@@ -146,7 +146,7 @@ func TestIsMajorityLost(t *testing.T) {
 }
 
 func TestPlanRepairAdvancesGroups(t *testing.T) {
-	record := newTestMap(3)
+	record := newTestMap()
 	input := repairInput{current: record, upNodes: []ids.NodeID{1, 2, 3}, states: map[multiraft.GroupID]replicaStates{}}
 	require.Nil(t, planRepair(input))
 
@@ -178,7 +178,7 @@ func TestPlanRepairMovesFewReplicasAtATime(t *testing.T) {
 		}
 		return count
 	}
-	input := repairInput{current: newTestMap(3), upNodes: []ids.NodeID{2, 3}, expiredNodes: []ids.NodeID{1}}
+	input := repairInput{current: newTestMap(), upNodes: []ids.NodeID{2, 3}, expiredNodes: []ids.NodeID{1}}
 	require.Nil(t, planRepair(input), "no spare node")
 
 	input.current, input.upNodes = newInitialMap(newTestRacks(4), 40, nil, testBootstrapID, 1), []ids.NodeID{4}

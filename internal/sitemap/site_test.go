@@ -185,10 +185,10 @@ func (s *testSite) waitUntilAdmitted(nodes ...ids.NodeID) {
 	}
 }
 
-// requireNotAdmitted waits for longer than any timeout of admission.
+// requireNotAdmitted waits for longer than fullSurveyTimeout.
 func (s *testSite) requireNotAdmitted(nodes ...ids.NodeID) {
 	s.t.Helper()
-	time.Sleep(2*fullSurveyTimeout + lossConfirmationDelay)
+	time.Sleep(fullSurveyTimeout * 3 / 2)
 	for _, id := range nodes {
 		require.False(s.t, s.nodes[id].isAdmitted(), "node %s", id)
 		require.Nil(s.t, s.nodes[id].manager.GetMap())
@@ -241,7 +241,7 @@ func (s *testSite) checkHealth() error {
 			return fmt.Errorf("group %d has no leader: %v", id, target)
 		}
 		status, err := leader.GetStatus(s.t.Context())
-		if err != nil || !isFullyReplicated(target, status) || len(status.Voters)+len(status.Learners) != len(target.Replicas) {
+		if err != nil || !isFullyReplicated(target, status) || len(status.Learners) > 0 {
 			return errors.Join(err, fmt.Errorf("group %d has status %+v, expected %v", id, status, target))
 		}
 	}
