@@ -152,7 +152,9 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 		err = startServices()
 	}
 	n.cleanups = append(n.cleanups, n.raft.Close, n.siteMap.Close)
-	n.liveness.SetReady()
+	if err == nil {
+		n.liveness.SetReady()
+	}
 	return err
 }
 
