@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -41,7 +42,7 @@ func FuzzMultipart(f *testing.F) {
 	handler := newHandler(fixture.options, fixture.limits)
 	f.Fuzz(func(t *testing.T, body string) {
 		clear(fixture.store.envelopes)
-		request := httptest.NewRequest("POST", "/v1/envelopes", strings.NewReader(body))
+		request := httptest.NewRequest(http.MethodPost, "/v1/envelopes", strings.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+fixture.tenantToken)
 		request.Header.Set("Content-Type", multipartHeaders["Content-Type"])
 		recorder := httptest.NewRecorder()

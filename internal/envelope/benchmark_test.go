@@ -17,16 +17,16 @@ func BenchmarkBuildStep(b *testing.B) {
 		})
 	}
 	runCase("create", State{}, e.steps[0].Request)
-	runCase("sign", e.State, newBenchmarkAction(typeSign, "p1"))
-	e.appendStep(b, newBenchmarkAction(typeSign, "p1"))
-	runCase("seal", e.State, newBenchmarkAction(typeSign, "p2"))
+	runCase("sign", e.State, newSignAction("p1"))
+	e.appendStep(b, newSignAction("p1"))
+	runCase("seal", e.State, newSignAction("p2"))
 }
 
 func BenchmarkAppendRecordJSON(b *testing.B) {
 	e := newBenchmarkEnvelope(b)
 	for _, partyID := range []string{"p1", "p2"} {
 		e.appendStep(b, newAction(typeView, partyID))
-		e.appendStep(b, newBenchmarkAction(typeSign, partyID))
+		e.appendStep(b, newSignAction(partyID))
 	}
 	var buffer []byte
 	b.ReportAllocs()

@@ -94,7 +94,7 @@ func TestRecordMatchesGoldenFile(t *testing.T) {
 	e.appendStep(t, newAction(typeView, "p3"))
 	declined, voided := *e, *e
 	e.appendStep(t, newAction(typeApprove, "p2"))
-	e.appendStep(t, newBenchmarkAction(typeSign, "p1"))
+	e.appendStep(t, newSignAction("p1"))
 	verifyRecord(t, e.getRecordJSON())
 	declined.steps, voided.steps = slices.Clone(declined.steps), slices.Clone(voided.steps)
 	declined.appendStep(t, newAction(typeDecline, "p2"))

@@ -43,13 +43,12 @@ func newTestEnvelope(t require.TestingT, create *Request) *testEnvelope {
 	return e
 }
 
-func (e *testEnvelope) appendStep(t require.TestingT, request *Request) *Step {
+func (e *testEnvelope) appendStep(t require.TestingT, request *Request) {
 	require.Nil(t, request.Validate())
 	require.Nil(t, e.CheckRequest(request))
 	step := e.BuildStep(testID, request, ids.Site(len(e.steps)%2), testTimeMicro+int64(len(e.steps))*1_500_000, e.sealer)
 	require.NoError(t, e.ApplyStep(step))
 	e.steps = append(e.steps, step)
-	return step
 }
 
 func (e *testEnvelope) getRecordJSON() []byte {
@@ -79,9 +78,9 @@ func newBenchmarkEnvelope(b *testing.B) *testEnvelope {
 	return newTestEnvelope(b, newCreate(newParty("p1", Role_ROLE_SIGNER, 1), newParty("p2", Role_ROLE_SIGNER, 2)))
 }
 
-func newBenchmarkAction(stepType StepType, partyID string) *Request {
+func newSignAction(partyID string) *Request {
 	return &Request{
-		Type: stepType, PartyId: partyID, Files: newFiles(1), IdempotencyKey: "6f1c1d0e-5b1a-4f0e-9d3c-0a1b2c3d4e5f",
+		Type: typeSign, PartyId: partyID, Files: newFiles(1), IdempotencyKey: "6f1c1d0e-5b1a-4f0e-9d3c-0a1b2c3d4e5f",
 		Metadata: []*MetadataEntry{{Key: "ip", Value: "192.0.2.1"}},
 	}
 }
