@@ -206,7 +206,8 @@ func TestCrashRemovesUncommittedStreamedPack(t *testing.T) {
 
 func TestStartReplaysOnlyTheTail(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	s := openTestStore(t, fs, testDirectory, smallLimits)
+	var linkMutex sync.Mutex
+	s := openTestStore(t, linkLockingFS{fs, &linkMutex}, testDirectory, smallLimits)
 	var files []testFile
 	for seed := range 200 {
 		files = append(files, storeNewFiles(t, s, seed, 16<<10)...)
@@ -215,7 +216,10 @@ func TestStartReplaysOnlyTheTail(t *testing.T) {
 
 	var counter faultInjector
 	counter.setFault(logDirectory, nil, errorfs.OpOpen)
-	s = openTestStore(t, errorfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}), &counter), testDirectory, smallLimits)
+	linkMutex.Lock()
+	clone := fs.CrashClone(vfs.CrashCloneCfg{})
+	linkMutex.Unlock()
+	s = openTestStore(t, errorfs.Wrap(clone, &counter), testDirectory, smallLimits)
 	require.LessOrEqual(t, counter.getMatchCount(), 5)
 	requireFiles(t, s, files...)
 }

@@ -74,6 +74,14 @@ func (f *diskFile) startWriteback(length int64) error {
 	return f.disk.checkSync(f.path, err)
 }
 
+// completeWriteback is startWriteback, and waits for it. vfs.File can wait only by starting again.
+func (f *diskFile) completeWriteback(length int64) error {
+	if err := f.startWriteback(length); err != nil {
+		return err
+	}
+	return f.startWriteback(length)
+}
+
 // makeDurable returns nil if the file's first length bytes survive a crash under its path.
 func (f *diskFile) makeDurable(length int64) error {
 	if err := f.disk.checkSync(f.path, f.SyncData()); err != nil {

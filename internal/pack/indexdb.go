@@ -179,6 +179,7 @@ func (x *indexDB) writeTable(path string, c *checkpoint) (err error) {
 	if err != nil {
 		return err
 	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackLength})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.db.TableFormat()))
 	defer func() { err = errors.Join(err, table.Close()) }()
 	if err := table.Set([]byte{checkpointPrefix}, appendLocation([]byte{formatVersion}, c.logEnd)); err != nil {

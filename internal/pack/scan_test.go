@@ -85,14 +85,11 @@ func FuzzScanRecords(f *testing.F) {
 	embedded, _ := buildPack([]byte("embedded"), nil)
 	f.Add([]byte("payload"), []byte{1}, uint16(0))
 	f.Add(embedded, []byte{0xff, 0xff}, uint16(58))
-	f.Add([]byte{}, embedded, uint16(7))
+	f.Add([]byte{}, embedded[:20], uint16(7))
 	f.Fuzz(func(t *testing.T, payload, damage []byte, damageOffset uint16) {
 		original, offsets := buildPack(payload, nil, payload, payload)
 		content := slices.Clone(original)
 		copy(content[int(damageOffset)%len(content):], damage)
-		if damageOffset == 0 && bytes.HasPrefix(damage, original[:8]) {
-			t.Skip("the damage may be a valid pack")
-		}
 		var expected []int
 		for index := range 4 {
 			if bytes.Equal(content[offsets[index]:offsets[index+1]], original[offsets[index]:offsets[index+1]]) {

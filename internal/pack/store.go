@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,14 +79,15 @@ var defaultLimits = limits{
 
 // Store is one node's file store. Its methods are safe for concurrent use.
 type Store struct {
-	limits        limits
-	disk          *disk
-	index         *index
-	files         *fileCache
-	queue         *writeQueue
-	writerSlots   *semaphore.Weighted
-	recentChecks  *lru.Cache[packID, recentCheck]
-	runningChecks singleflight.Group
+	limits         limits
+	disk           *disk
+	index          *index
+	files          *fileCache
+	queue          *writeQueue
+	writerSlots    *semaphore.Weighted
+	writebackSlots chan struct{}
+	recentChecks   *lru.Cache[packID, recentCheck]
+	runningChecks  singleflight.Group
 
 	floorMutex sync.Mutex
 	epochFloor uint64
@@ -98,7 +100,11 @@ type Store struct {
 // Open opens or creates the store in options.Directory. It replays the log since the last index
 // checkpoint, or all packs if the index is lost or damaged.
 func Open(options Options) (*Store, error) {
-	s, err := openStore(options, defaultLimits)
+	// Replicas receive the same files. Jitter keeps those on one disk from checkpointing at once.
+	limits, percent := defaultLimits, 60+rand.Int64N(40)
+	limits.checkpointBytes = limits.checkpointBytes * percent / 100
+	limits.checkpointChanges = limits.checkpointChanges * percent / 100
+	s, err := openStore(options, limits)
 	if err != nil {
 		return nil, fmt.Errorf("open pack store %s: %w", options.Directory, err)
 	}
@@ -110,7 +116,13 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		options.FS = vfs.Default
 	}
 	d := &disk{fs: options.FS, directory: options.Directory, onFatal: options.OnFatal}
-	s := &Store{limits: limits, disk: d, queue: newWriteQueue(limits.queueBytes), writerSlots: semaphore.NewWeighted(limits.writerCount)}
+	s := &Store{
+		limits:         limits,
+		disk:           d,
+		queue:          newWriteQueue(limits.queueBytes),
+		writerSlots:    semaphore.NewWeighted(limits.writerCount),
+		writebackSlots: make(chan struct{}, writebackCount),
+	}
 	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {
 		return nil, err
 	}

@@ -3,10 +3,19 @@ package pack
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
+)
+
+// A store has at most writebackCount writes of writebackLength bytes from streamed files in the
+// disk's queue, where every sync of the log waits behind them. See journal/pack-streamed-files.md.
+const (
+	writebackLength = 256 << 10
+	writebackCount  = 2
 )
 
 var errWriterFinished = errors.New("the writer is already committed or aborted")
@@ -80,13 +89,24 @@ func (w *Writer) writeChunk(chunk []byte) error {
 	if err := w.file.writeBytes(prefix, prefixOffset); err != nil {
 		return err
 	}
-	if err := w.file.writeBytes(chunk, chunkOffset); err != nil {
-		return err
+	for slice := range slices.Chunk(chunk, writebackLength) {
+		if err := w.writeSlice(slice, chunkOffset); err != nil {
+			return err
+		}
+		chunkOffset += int64(len(slice))
 	}
 	w.size += int64(len(chunk))
 	w.chunkCount++
-	// Writeback per chunk keeps the disk's queue short for the syncs of small files.
-	return w.file.startWriteback(chunkOffset + int64(len(chunk)))
+	return nil
+}
+
+func (w *Writer) writeSlice(slice []byte, offset int64) error {
+	if err := w.file.writeBytes(slice, offset); err != nil {
+		return err
+	}
+	w.store.writebackSlots <- struct{}{}
+	defer func() { <-w.store.writebackSlots }()
+	return w.file.completeWriteback(offset + int64(len(slice)))
 }
 
 // createPack first creates the pending file, by which the next start finds an uncommitted pack.
@@ -157,10 +177,15 @@ func (s *Store) removeStreamedPack(key ids.FileKey, id packID) (isRemoved bool) 
 	if !id.isStreamed() || id.marker == 0 {
 		return false
 	}
-	err := s.disk.removeFile(s.disk.getPackPath(id, key))
-	if err != nil {
-		slog.Warn("cannot remove a streamed pack", "error", err)
+	defer s.files.evictFile(id)
+	path := s.disk.getPackPath(id, key)
+	err := s.disk.fs.Remove(path)
+	if err == nil {
+		err = s.disk.syncDirectory(s.disk.fs.PathDir(path))
 	}
-	s.files.evictFile(id)
-	return err == nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("cannot remove a streamed pack", "error", err)
+		return false
+	}
+	return true
 }
