@@ -16,9 +16,23 @@ const (
 	auditTicks = 100
 )
 
+// timing holds the intervals for one size of site. A peer site is voted gone after up to
+// peer.heartbeatTicks for the first lost heartbeat, the ticks until the sweep and peer.silenceTicks.
+type timing struct{ site, peer proberConfig }
+
+// maxSmallSiteSize separates the two timings. An idle node's cost is its wake-ups, so the nodes of a large
+// site sleep for 300 ms at a time. Their callers' reports find a silent node sooner than the heartbeats do.
+const maxSmallSiteSize = 8
+
 var (
-	siteConfig = proberConfig{heartbeatTicks: 1, sweepTicks: 2, timeoutTicks: 3, retryTicks: 5}
-	peerConfig = proberConfig{heartbeatTicks: 2, sweepTicks: 2, timeoutTicks: 2, retryTicks: 4, isRemote: true}
+	smallSiteTiming = timing{
+		site: proberConfig{heartbeatTicks: 1, sweepTicks: 2, timeoutTicks: 3, silenceTicks: 3, retryTicks: 5},
+		peer: proberConfig{heartbeatTicks: 2, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 6, retryTicks: 4, isRemote: true},
+	}
+	largeSiteTiming = timing{
+		site: proberConfig{heartbeatTicks: 3, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 2, retryTicks: 20},
+		peer: proberConfig{heartbeatTicks: 3, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 5, retryTicks: 20, isRemote: true},
+	}
 )
 
 // effects is the I/O that a detector asks for.
@@ -41,6 +55,8 @@ type detector struct {
 
 	isReady, isVoting   bool
 	remainingGraceTicks int
+	// lastClockTick and plannedClockTick are the previous and the next tick, numbered by the wall clock.
+	lastClockTick, plannedClockTick int
 	// isClaimed holds the unreachable nodes that this node has announced as down. It announces each
 	// outage once, so a refuted claim stays refuted while only this node's route is lost.
 	isClaimed map[ids.NodeID]bool
@@ -54,12 +70,18 @@ func newDetector(self ids.NodeID, siteNodes, peerNodes []ids.NodeID, firstVersio
 	for index, node := range siteNodes {
 		d.table, d.indexes[node] = append(d.table, tableEntry{node: node}), index
 	}
-	selfIndex := d.indexes[self]
-	d.site = newProber(siteConfig, slices.Delete(siteNodes, selfIndex, selfIndex+1), selfIndex, &d.output)
-	d.peer = newProber(peerConfig, slices.Sorted(slices.Values(peerNodes)), selfIndex, &d.output)
-	d.peer.tickCount = selfIndex // Spreads the retries of the site's nodes over the retry interval.
+	selfIndex, intervals := d.indexes[self], smallSiteTiming
+	if len(siteNodes) > maxSmallSiteSize {
+		intervals = largeSiteTiming
+	}
+	d.site = newProber(intervals.site, slices.Delete(siteNodes, selfIndex, selfIndex+1), selfIndex, &d.output)
+	d.peer = newProber(intervals.peer, slices.Sorted(slices.Values(peerNodes)), selfIndex, &d.output)
+	d.peer.tickCount = selfIndex * intervals.peer.heartbeatTicks // Spreads the retries of the site's nodes over the retry interval.
 	d.table[selfIndex].record = record(firstVersion) * versionUnit
 	d.publishOwnRecord()
+	if partner := d.site.getPartner(); partner != nil {
+		d.site.sendProbe(partner) // The reply brings the site's table.
+	}
 	return d
 }
 
@@ -117,15 +139,33 @@ func (d *detector) publishOwnRecord() {
 	d.output.needsBroadcast = true
 }
 
-// advanceTick takes the number of the interval on the wall clock. It only aligns heartbeats.
-func (d *detector) advanceTick(phase int) {
-	d.site.advanceTick(phase)
+// planNextTick returns the number on the wall clock of the next tick that this node must not sleep through.
+// The caller asks after every event.
+func (d *detector) planNextTick(clockTick int) int {
+	next := max(clockTick, d.lastClockTick) + 1
+	if stride := d.site.config.heartbeatTicks; !d.site.needsEveryTick() && !d.peer.needsEveryTick() {
+		next += (stride - next%stride) % stride
+	}
+	if d.plannedClockTick == 0 || next < d.plannedClockTick {
+		d.plannedClockTick = next
+	}
+	return d.plannedClockTick
+}
+
+// advanceTick counts a tick that is not on time as one, however long the process was paused.
+func (d *detector) advanceTick(clockTick int) {
+	elapsedTicks := 1
+	if clockTick == d.plannedClockTick && d.lastClockTick != 0 {
+		elapsedTicks = min(clockTick-d.lastClockTick, d.site.config.heartbeatTicks)
+	}
+	d.lastClockTick, d.plannedClockTick = clockTick, 0
+	d.site.advanceTicks(clockTick, elapsedTicks)
 	d.claimUnreachableNodes()
 	if !d.isReady {
 		return
 	}
-	d.remainingGraceTicks = max(d.remainingGraceTicks-1, 0)
-	d.peer.advanceTick(phase)
+	d.remainingGraceTicks = max(d.remainingGraceTicks-elapsedTicks, 0)
+	d.peer.advanceTicks(clockTick, elapsedTicks)
 	d.updateVote()
 	if !d.isVoting && d.peer.tickCount-d.peer.lastSweepTick >= auditTicks && d.peer.countUnreachable() > 0 {
 		d.peer.startSweep()
@@ -169,9 +209,9 @@ func (d *detector) reportFailure(node ids.NodeID) {
 // recordMessage takes a heartbeat or broadcast that another node originated.
 func (d *detector) recordMessage(from ids.NodeID) { d.getProber(from).recordHint(from) }
 
-func (d *detector) recordReply(sent probe) {
+func (d *detector) recordReply(sent probe, delay time.Duration) {
 	p := d.getProber(sent.node)
-	p.recordReply(sent)
+	p.recordReply(sent, int(delay/tickInterval))
 	delete(d.isClaimed, sent.node)
 	if p == d.peer {
 		d.remainingGraceTicks = 0

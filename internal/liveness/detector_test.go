@@ -16,13 +16,26 @@ const siteA, siteB = ids.SiteA, ids.SiteB
 // runSeeds runs a scenario for several site sizes and seeds. The subtest's name replays a failure.
 func runSeeds(t *testing.T, create func(*testing.T, uint64, int, int) *simulation, scenario func(*simulation)) {
 	t.Parallel()
-	for _, shape := range []struct{ sizeA, sizeB, seedCount int }{{3, 3, 12}, {4, 4, 4}, {7, 5, 4}, {12, 12, 1}} {
+	for _, shape := range []struct{ sizeA, sizeB, seedCount int }{{3, 3, 12}, {4, 4, 4}, {7, 5, 4}, {12, 12, 2}} {
 		for seed := range shape.seedCount {
 			t.Run(fmt.Sprintf("%d+%d/seed=%d", shape.sizeA, shape.sizeB, seed), func(t *testing.T) {
 				scenario(create(t, uint64(seed), shape.sizeA, shape.sizeB))
 			})
 		}
 	}
+}
+
+// getHeartbeatLag returns how much later than in a small site the first heartbeat of a kind may leave.
+func getHeartbeatLag(used *prober, small proberConfig) time.Duration {
+	return time.Duration(used.config.heartbeatTicks-small.heartbeatTicks) * tickInterval
+}
+
+func (s *simulation) getSiteLag() time.Duration {
+	return getHeartbeatLag(s.nodes[s.sites[siteA][0]].site, smallSiteTiming.site)
+}
+
+func (s *simulation) getPeerLag() time.Duration {
+	return getHeartbeatLag(s.nodes[s.sites[siteA][0]].peer, smallSiteTiming.peer)
 }
 
 func isCrossSite(r route) bool { return r.from.GetSite() != r.to.GetSite() }
@@ -43,7 +56,7 @@ func TestPausedNodeIsDownEverywhereAndUpAfterResume(t *testing.T) {
 	runSeeds(t, startSimulation, func(s *simulation) {
 		paused := s.drawNodes(siteA, 1)
 		s.setPaused(true, paused...)
-		s.requireWithin(420*ms, siteA, findsDown(paused...))
+		s.requireWithin(420*ms+s.getSiteLag(), siteA, findsDown(paused...))
 		s.requireThroughout(s.drawDuration(6*time.Second), siteA, findsDown(paused...))
 		s.setPaused(false, paused...)
 		s.runFor(2 * simulationStep)
@@ -51,17 +64,28 @@ func TestPausedNodeIsDownEverywhereAndUpAfterResume(t *testing.T) {
 	})
 }
 
+func TestReportOfOneCallerFindsSilentNodeForAll(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		nodes := s.drawNodes(siteA, 2)
+		s.setPaused(true, nodes[0])
+		s.runFor(150 * ms)
+		caller := s.nodes[nodes[1]]
+		s.applyEvent(caller, func() { caller.reportFailure(nodes[0]) })
+		s.requireWithin(320*ms, siteA, findsDown(nodes[0]))
+	})
+}
+
 func TestAdjacentSilentNodesAreFoundTogether(t *testing.T) {
 	s := startSimulation(t, 0, 40, 3)
 	s.setPaused(true, s.sites[siteA][5:15]...)
-	s.requireWithin(650*ms, siteA, findsDown(s.sites[siteA][5:15]...))
+	s.requireWithin(650*ms+s.getSiteLag(), siteA, findsDown(s.sites[siteA][5:15]...))
 }
 
 func TestLostRouteOfWatcherIsRefuted(t *testing.T) {
 	runSeeds(t, startSimulation, func(s *simulation) {
 		watcher, watched := s.sites[siteA][0], s.sites[siteA][1]
 		s.isCut = func(r route) bool { return r == route{watcher, watched} || r == route{watched, watcher} }
-		s.runFor(700 * ms)
+		s.runFor(700*ms + 2*s.getSiteLag())
 		s.requireThroughout(8*time.Second, siteA, func(node *simulatedNode) bool {
 			return node.self == watched || node.isUp(watched) == (node.self != watcher)
 		})
@@ -118,7 +142,7 @@ func TestVerdictFollowsOutageOfPeerSite(t *testing.T) {
 				for range 2 {
 					outage.begin(s)
 					s.requireThroughout(750*ms, siteA, hasNoVerdict)
-					s.requireWithin(280*ms, siteA, hasVerdict)
+					s.requireWithin(280*ms+s.getPeerLag(), siteA, hasVerdict)
 					s.requireThroughout(s.drawDuration(6*time.Second), siteA, hasVerdict)
 					outage.end(s)
 					// The simulated network never completes a dial that began during the outage.
@@ -134,14 +158,14 @@ func TestVerdictAtFortyNodes(t *testing.T) {
 	t.Parallel()
 	s := startSimulation(t, 0, 40, 40)
 	s.probeCount = 0
-	s.runFor(time.Second)
-	require.Equal(t, 80*(10+5), s.probeCount, "idle heartbeats per second")
+	s.runFor(3 * time.Second)
+	require.Equal(t, 80*(10+10), s.probeCount, "idle heartbeats in 3 s")
 	s.killNodes(s.sites[siteB]...)
-	s.requireWithin(1030*ms, siteA, hasVerdict)
+	s.requireWithin(1030*ms+s.getPeerLag(), siteA, hasVerdict)
 	s.runFor(5 * time.Second)
 	s.probeCount = 0
-	s.runFor(2 * time.Second)
-	require.Equal(t, 40*(20+5), s.probeCount, "heartbeats in 2 s alone")
+	s.runFor(6 * time.Second)
+	require.Equal(t, 40*(20+3), s.probeCount, "heartbeats in 6 s alone")
 	s.startNodes(s.sites[siteB]...)
 	s.requireWithin(300*ms, siteA, hasNoVerdict)
 }
@@ -244,6 +268,27 @@ func TestVoteOfDeadNodeExpires(t *testing.T) {
 	s.isCut = func(r route) bool { return isCrossSite(r) && r.from == second }
 	s.requireThroughout(3*time.Second, siteA, hasNoVerdict)
 	require.True(t, s.nodes[second].isVoting)
+}
+
+func TestLateTicksStillSendHeartbeats(t *testing.T) {
+	s := newSimulation(t, 0, 12, 12)
+	d := newDetector(s.sites[siteA][0], s.sites[siteA], s.sites[siteB], 0)
+	for clockTick := 1; clockTick < 100; {
+		for _, sent := range d.takeEffects().probes {
+			d.recordReply(sent, 0)
+		}
+		clockTick = d.planNextTick(clockTick) + 1
+		d.advanceTick(clockTick)
+		require.Len(t, d.output.probes, 1)
+	}
+}
+
+func TestCutGivesVerdictAtBothSites(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		s.isCut = isCrossSite
+		s.requireWithin(1030*ms+s.getPeerLag(), siteB, hasVerdict)
+		s.requireWithin(280*ms+s.getPeerLag(), siteA, hasVerdict)
+	})
 }
 
 func TestFlappingLinkSettles(t *testing.T) {

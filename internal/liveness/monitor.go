@@ -8,7 +8,6 @@ package liveness
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -18,7 +17,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/liveness/ticker"
 	"serafin.example/store/internal/transport"
 )
 
@@ -30,8 +28,11 @@ const (
 	methodTable
 )
 
-// probeTimeout ends a probe that a fenced node has dropped on a working connection.
-const probeTimeout = 3 * time.Second
+const (
+	// probeTimeout ends a probe that a fenced node has dropped on a working connection.
+	probeTimeout = 3 * time.Second
+	maxTickDelay = 4 * tickInterval
+)
 
 var errNotReady = errors.New("node is not ready")
 
@@ -51,22 +52,23 @@ type nodeState struct {
 // Monitor runs the failure detector of one node. Its methods are safe for concurrent use and do not block.
 type Monitor struct {
 	options        Options
-	stop           context.CancelFunc
 	states         map[ids.NodeID]*nodeState
 	isPeerSiteGone atomic.Bool
 
 	mutex       sync.Mutex
 	detector    *detector
 	subscribers []func()
-	isClosed    bool
+	// timer fires at scheduledTick, and has fired if that is 0.
+	timer         *time.Timer
+	scheduledTick int
+	isClosed      bool
 }
 
 // New starts a Monitor and registers it as the failure observer of the transport.
 func New(options Options) *Monitor {
-	ctx, stop := context.WithCancel(context.Background())
 	self := options.Transport.GetSelf()
 	m := &Monitor{
-		options: options, stop: stop, states: map[ids.NodeID]*nodeState{self: {}},
+		options: options, states: map[ids.NodeID]*nodeState{self: {}},
 		detector: newDetector(self, options.SiteNodes, options.PeerNodes, uint64(time.Now().UnixMicro())),
 	}
 	for _, node := range slices.Concat(options.SiteNodes, options.PeerNodes) {
@@ -76,16 +78,15 @@ func New(options Options) *Monitor {
 	options.Transport.Handle(methodTable, transport.ScopeSite, m.handleTable)
 	options.Transport.SetFailureObserver(m.probeNode)
 	m.updateDetector(func(*detector) {})
-	go ticker.Run(ctx, tickInterval, m.advanceTick)
 	return m
 }
 
 // Close stops the Monitor. Other nodes then find this node down.
 func (m *Monitor) Close() {
-	m.stop()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isClosed = true
+	m.timer.Stop()
 }
 
 // SetReady ends the start-up. Until then the node counts as down in its own site, also for itself, and
@@ -126,8 +127,30 @@ func (m *Monitor) advanceTick() {
 	for _, state := range m.states {
 		state.isReported.Store(false)
 	}
-	phase := int(time.Now().Round(tickInterval).UnixNano() / int64(tickInterval))
-	m.updateDetector(func(d *detector) { d.advanceTick(phase) })
+	m.updateDetector(func(d *detector) {
+		m.scheduledTick = 0
+		d.advanceTick(getClockTick(time.Now().Round(tickInterval)))
+	})
+}
+
+func getClockTick(now time.Time) int { return int(now.UnixNano() / int64(tickInterval)) }
+
+// scheduleTick uses multiples of tickInterval on the wall clock, so that the timers of one process, and
+// the messages that they cause, share thread wake-ups.
+func (m *Monitor) scheduleTick() {
+	now := time.Now()
+	planned := m.detector.planNextTick(getClockTick(now))
+	if planned == m.scheduledTick {
+		return
+	}
+	// The limit matters only if the wall clock has been set back.
+	delay := min(time.Unix(0, int64(planned)*int64(tickInterval)).Sub(now), maxTickDelay)
+	if m.timer == nil {
+		m.timer = time.AfterFunc(delay, m.advanceTick)
+	} else if m.scheduledTick == 0 || m.timer.Stop() {
+		m.timer.Reset(delay)
+	}
+	m.scheduledTick = planned
 }
 
 func (m *Monitor) isInSite(node ids.NodeID) bool {
@@ -165,7 +188,7 @@ func (m *Monitor) handleTable(request *transport.Request) {
 	})
 }
 
-func (m *Monitor) handleProbeResult(sent probe, payload []byte, err error) {
+func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []byte, err error) {
 	var received table
 	if err == nil && m.isInSite(sent.node) {
 		received, err = decodeTable(payload)
@@ -175,7 +198,7 @@ func (m *Monitor) handleProbeResult(sent probe, payload []byte, err error) {
 			d.recordError(sent)
 			return
 		}
-		d.recordReply(sent)
+		d.recordReply(sent, delay)
 		d.mergeTable(received)
 	})
 }
@@ -188,6 +211,7 @@ func (m *Monitor) updateDetector(applyEvent func(*detector)) {
 		return
 	}
 	applyEvent(m.detector)
+	m.scheduleTick()
 	output := m.detector.takeEffects()
 	var subscribers []func()
 	if m.publishState() {
@@ -236,12 +260,13 @@ func (m *Monitor) runEffects(output effects, snapshot table) {
 			}
 		}
 	}
+	sendTime := time.Now()
 	for _, sent := range output.probes {
 		var payload []byte
 		if m.isInSite(sent.node) {
 			payload = encodeDigest(snapshot)
 		}
 		network.StartCall(sent.node, transport.ChannelControl, methodHeartbeat, probeTimeout,
-			func(reply []byte, err error) { m.handleProbeResult(sent, reply, err) }, payload)
+			func(reply []byte, err error) { m.handleProbeResult(sent, time.Since(sendTime), reply, err) }, payload)
 	}
 }

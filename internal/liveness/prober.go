@@ -7,27 +7,23 @@ const (
 	maxRoundTripTicks = 5
 	// coldRoundTripCount is the cost of a probe without a connection: TCP, TLS and the call.
 	coldRoundTripCount = 3
-	// silenceTicks is the time, beyond the round trip, after which a node counts as not answering.
-	// The heartbeat interval and the peer's timeoutTicks come before it, which gives 0.8 to 1.0 s.
-	silenceTicks = 6
 	// hintRetryTicks covers the transport's redial delay and the reset of a stale connection.
 	hintRetryTicks = 4
 )
 
 // probe is one heartbeat call. The caller passes it back with the result.
 type probe struct {
-	node     ids.NodeID
-	sentTick int
-	// isTimed is true if the probe left at a tick on a working connection, so its delay is a round trip sample.
+	node ids.NodeID
+	// isTimed is true if the probe left on a working connection, so its delay is a round trip sample.
 	isTimed bool
 }
 
 // proberConfig holds the timing of a prober, in ticks.
 type proberConfig struct {
 	heartbeatTicks int
-	// sweepTicks and timeoutTicks are the times beyond the round trip after which the partner's missing
-	// reply causes a sweep, and any node's missing reply makes it unreachable.
-	sweepTicks, timeoutTicks int
+	// These are the times beyond the round trip after which the partner's missing reply causes a sweep,
+	// and any node's missing reply makes it unreachable and then silent. Only a silent node counts for a vote.
+	sweepTicks, timeoutTicks, silenceTicks int
 	// retryTicks is the interval at which one of the unreachable nodes is probed again.
 	retryTicks int
 	// isRemote enables the round trip estimate and the reset of stale connections.
@@ -38,11 +34,13 @@ type target struct {
 	node         ids.NodeID
 	pendingCount int
 	// isAwaited is true while a probe is unanswered. awaitedTicks counts the whole ticks of that time
-	// since the last reply.
+	// since the last reply, and is -1 until the first of them begins.
 	isAwaited     bool
 	awaitedTicks  int
 	isConnected   bool
 	isUnreachable bool
+	// isSuspected is true if a probe other than a regular heartbeat is unanswered.
+	isSuspected bool
 	// remainingRetryTicks is the number of ticks at which an unreachable node is still probed.
 	remainingRetryTicks int
 }
@@ -56,6 +54,7 @@ type prober struct {
 	byNode  map[ids.NodeID]*target
 
 	tickCount, lastSweepTick int
+	lastHeartbeatPeriod      int
 	isInTick                 bool
 	roundTripTicks           int
 	retryIndex               int
@@ -91,7 +90,7 @@ func (p *prober) getOverdueTicks(t *target) int {
 	return t.awaitedTicks - coldRoundTripCount*p.roundTripTicks
 }
 
-func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= silenceTicks }
+func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= p.config.silenceTicks }
 
 func (p *prober) countTargets(matches func(*target) bool) (count int) {
 	for _, t := range p.targets {
@@ -106,25 +105,37 @@ func (p *prober) countUnreachable() int {
 	return p.countTargets(func(t *target) bool { return t.isUnreachable })
 }
 
-// advanceTick sends a heartbeat if phase is a multiple of heartbeatTicks.
-func (p *prober) advanceTick(phase int) {
-	p.tickCount++
+// needsEveryTick reports whether a timeout or a retry may be due before the next heartbeat.
+func (p *prober) needsEveryTick() bool {
+	return p.countTargets(func(t *target) bool {
+		return t.remainingRetryTicks > 0 || t.isAwaited && (t.isSuspected || t.awaitedTicks != 0) && !p.isSilent(t)
+	}) > 0
+}
+
+// advanceTicks sends a heartbeat at the first tick of each period of heartbeatTicks on the wall clock.
+func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
+	p.tickCount += elapsedTicks
 	p.isInTick = true
 	partner, needsSweep := p.getPartner(), false
 	for _, t := range p.targets {
 		if t.isAwaited {
-			t.awaitedTicks++
+			if t.awaitedTicks < 0 {
+				t.awaitedTicks = 0
+			} else {
+				t.awaitedTicks += elapsedTicks
+			}
 			needsSweep = needsSweep || t == partner && p.getOverdueTicks(t) >= p.config.sweepTicks
 			t.isUnreachable = t.isUnreachable || p.getOverdueTicks(t) >= p.config.timeoutTicks
 		}
 	}
-	if partner = p.getPartner(); partner != nil && phase%p.config.heartbeatTicks == 0 {
-		p.sendProbe(partner)
+	if partner = p.getPartner(); partner != nil && clockTick/p.config.heartbeatTicks != p.lastHeartbeatPeriod {
+		p.lastHeartbeatPeriod = clockTick / p.config.heartbeatTicks
+		p.sendHeartbeat(partner)
 	}
 	if needsSweep {
 		p.startSweep()
 	}
-	if p.tickCount%p.config.retryTicks == 0 {
+	if p.tickCount%p.config.retryTicks < elapsedTicks {
 		p.scheduleNextRetry()
 	}
 	for _, t := range p.targets {
@@ -134,12 +145,17 @@ func (p *prober) advanceTick(phase int) {
 }
 
 func (p *prober) sendProbe(t *target) {
+	t.isSuspected = true
+	p.sendHeartbeat(t)
+}
+
+func (p *prober) sendHeartbeat(t *target) {
 	if !t.isAwaited && !p.isInTick {
-		t.awaitedTicks = -1 // The next tick ends only a part of an interval.
+		t.awaitedTicks = -1
 	}
 	t.isAwaited = true
 	t.pendingCount++
-	p.output.probes = append(p.output.probes, probe{t.node, p.tickCount, p.isInTick && t.isConnected})
+	p.output.probes = append(p.output.probes, probe{t.node, t.isConnected})
 }
 
 // startSweep probes every node that has no probe in flight.
@@ -177,6 +193,8 @@ func (p *prober) retryTarget(t *target) {
 		t.isConnected = false
 		p.output.staleControlNodes = append(p.output.staleControlNodes, t.node)
 		return // The next tick dials again.
+	case t.remainingRetryTicks == 1:
+		return // The last retry waits for the end of a dial that began too early.
 	}
 	t.remainingRetryTicks--
 }
@@ -207,18 +225,19 @@ func (p *prober) recordHintForAll() {
 	}
 }
 
-func (p *prober) recordReply(sent probe) {
+func (p *prober) recordReply(sent probe, delayTicks int) {
 	t := p.byNode[sent.node]
 	hasReturned := t.isUnreachable
-	if p.config.isRemote && t.awaitedTicks >= silenceTicks+p.roundTripTicks && hasReturned {
+	switch hadOutage := t.awaitedTicks > p.config.silenceTicks+p.roundTripTicks; {
+	case !p.config.isRemote:
+	case hadOutage && hasReturned:
 		p.output.staleDataNodes = append(p.output.staleDataNodes, t.node)
-	}
-	if p.config.isRemote && sent.isTimed && t.awaitedTicks <= silenceTicks+p.roundTripTicks {
-		p.roundTripTicks = min(p.tickCount-sent.sentTick, maxRoundTripTicks)
+	case sent.isTimed:
+		p.roundTripTicks = min(delayTicks, maxRoundTripTicks)
 	}
 	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true}
 	if t.pendingCount > 0 {
-		t.isAwaited, t.awaitedTicks = true, -1
+		t.isAwaited, t.isSuspected, t.awaitedTicks = true, true, -1
 	}
 	if hasReturned {
 		p.recordHintForAll()

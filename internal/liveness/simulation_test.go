@@ -27,7 +27,7 @@ type simulatedConnection struct {
 
 type simulatedNode struct {
 	*detector
-	tickOffset       time.Duration
+	clockOffset      time.Duration
 	isDead, isPaused bool
 	deferred         []func()
 	connections      map[ids.NodeID]*simulatedConnection
@@ -91,8 +91,8 @@ func (s *simulation) drawMinority(site ids.Site) []ids.NodeID {
 func (s *simulation) startNodes(nodes ...ids.NodeID) {
 	for _, id := range nodes {
 		node := &simulatedNode{
-			detector:   newDetector(id, s.sites[id.GetSite()], s.sites[id.GetSite().GetPeer()], 0),
-			tickOffset: s.drawDuration(tickInterval - simulationStep), connections: map[ids.NodeID]*simulatedConnection{},
+			detector:    newDetector(id, s.sites[id.GetSite()], s.sites[id.GetSite().GetPeer()], 0),
+			clockOffset: time.Hour + s.drawDuration(time.Second), connections: map[ids.NodeID]*simulatedConnection{},
 		}
 		s.nodes[id] = node
 		s.schedule(simulationStep, node, node.setReady)
@@ -142,6 +142,7 @@ func (s *simulation) applyEvent(node *simulatedNode, event func()) {
 		return
 	}
 	event()
+	node.planNextTick(s.getClockTick(node))
 	output := node.takeEffects()
 	for _, id := range output.staleControlNodes {
 		if connection := node.connections[id]; connection != nil && connection.establishTime <= s.now {
@@ -210,7 +211,7 @@ func (s *simulation) sendMessage(node *simulatedNode, to ids.NodeID, sent *probe
 
 func (s *simulation) sendProbe(node *simulatedNode, sent probe) {
 	s.probeCount++
-	digest := node.table.getDigest()
+	digest, sendTime := node.table.getDigest(), s.now
 	var connection *simulatedConnection
 	connection = s.sendMessage(node, sent.node, &sent, func(target *simulatedNode) {
 		backward := route{sent.node, node.self}
@@ -224,7 +225,7 @@ func (s *simulation) sendProbe(node *simulatedNode, sent probe) {
 		s.schedule(s.getDelay(backward), node, func() {
 			if index := slices.Index(connection.pending, &sent); index >= 0 {
 				connection.pending = slices.Delete(connection.pending, index, index+1)
-				node.recordReply(sent)
+				node.recordReply(sent, s.now-sendTime)
 				node.mergeTable(received)
 			}
 		})
@@ -236,14 +237,18 @@ func (s *simulation) sendProbe(node *simulatedNode, sent probe) {
 	})
 }
 
+func (s *simulation) getClockTick(node *simulatedNode) int {
+	return int((s.now + node.clockOffset) / tickInterval)
+}
+
 // advanceStep gives a resumed node its tick before the messages that waited, which is the worse order.
 func (s *simulation) advanceStep() {
 	s.now += simulationStep
 	for site := range ids.Site(2) {
 		for _, node := range s.listRunning(site) {
 			deferred := node.deferred
-			if node.deferred = nil; s.now%tickInterval == node.tickOffset || len(deferred) > 0 {
-				s.applyEvent(node, func() { node.advanceTick(int(s.now / tickInterval)) })
+			if node.deferred = nil; s.getClockTick(node) >= node.plannedClockTick {
+				s.applyEvent(node, func() { node.advanceTick(s.getClockTick(node)) })
 			}
 			for _, event := range deferred {
 				s.applyEvent(node, event)

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/liveness/ticker"
 	"serafin.example/store/internal/transport"
 )
 
@@ -73,9 +72,9 @@ func NewClient(options ClientOptions) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{options: options, stop: stop, savedCounter: counter, seenCounter: counter, reports: map[ids.Shard]Report{}}
 	c.flushQueue()
-	c.loops.Go(func() { ticker.Run(ctx, heartbeatInterval, c.sendHeartbeat) })
+	c.loops.Go(func() { runTicker(ctx, heartbeatInterval, c.sendHeartbeat) })
 	c.loops.Go(func() {
-		ticker.Run(ctx, saveInterval, c.saveCounter)
+		runTicker(ctx, saveInterval, c.saveCounter)
 		c.saveCounter()
 	})
 	return c, nil

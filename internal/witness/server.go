@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/liveness/ticker"
 	"serafin.example/store/internal/transport"
 )
 
@@ -66,7 +65,7 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	defer cancel()
 	defer s.stopServing()
 	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, s.handleHeartbeat)
-	go ticker.Run(ctx, tickInterval, s.advanceTick)
+	go runTicker(ctx, tickInterval, s.advanceTick)
 	for {
 		if err := s.flushReplies(disk); err != nil {
 			return fmt.Errorf("save witness state in %q: %w", options.Directory, err)
