@@ -34,7 +34,7 @@ type stream struct {
 	arrivedByteCount int
 	// isStalled is true during a cut or hold. The stream then neither reads nor writes.
 	isStalled bool
-	// isScheduled is true while the stream waits in the link. isBacklogged is true if its last read filled the buffer.
+	// isScheduled is true while the stream waits in the link. isBacklogged is true if its socket held a whole quantum.
 	isScheduled, isBacklogged bool
 	// isTruncated is true once the stream has dropped bytes, after which it must deliver no others.
 	isTruncated bool
@@ -125,9 +125,11 @@ func (s *stream) readSegment() {
 		return
 	}
 	capacity, count, err := s.queue.appendFrom(s.link.quantumSize, s.from.readBytes)
-	s.isBacklogged = count == capacity
+	isFull := count == capacity
+	// Filling only the remainder of a block is no evidence of a backlog.
+	s.isBacklogged = isFull && (s.isBacklogged || count == min(s.link.quantumSize, blockSize))
 	// A short read empties the socket, and later bytes raise a new event. A past hang-up does not.
-	s.from.isReadable = s.isBacklogged || s.from.hasHungUp
+	s.from.isReadable = isFull || s.from.hasHungUp
 	if count > 0 {
 		s.sendBytes(count)
 	} else if !errors.Is(err, unix.EAGAIN) {
