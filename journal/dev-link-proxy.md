@@ -4,7 +4,7 @@ Every local benchmark includes the proxy's timing error and CPU time. The goals 
 100,000 small writes per second, 1 GB/s, thousands of connections, and no cost when idle.
 
 Unless noted, figures come from `BenchmarkForward` on a 32-core AMD EPYC virtual machine that was shared with other builds. The load
-average was 25 to 52, so the tails say more about the machine than about the proxy.
+average was 25 to 52.
 
 ## Event loops instead of goroutines
 
@@ -38,6 +38,9 @@ a machine of this size. Connections for files have four of their own, so that a 
 The table is in docs/local-cluster.md. Without the proxy, the same messages took a p50 of 0.14 ms at 100/s, 0.08 ms at
 2,000/s and 0.11 to 0.15 ms at 20,000/s, with a p99 of 0.6 to 2.7 ms. The proxy's own share of the median is thus about 0.2 ms
 at 2,000/s, and 0.3 to 0.45 ms at 100/s. At 100,000/s it keeps up, but misses the precision goal: p50 0.8 to 2.7 ms and p99 over 40 ms.
+
+I expected a lower load to improve these figures. One later run at a load average of 6 to 9 was worse: a p50 of 0.68 ms at 100/s,
+0.41 ms at 2,000/s, 0.86 ms at 20,000/s and 1.7 ms at 100,000/s. The cause is not known. Waking an idle virtual CPU is a candidate.
 
 A message costs about 120 µs of CPU at 2,000/s, 50 to 70 µs at 20,000/s and 28 µs at 100,000/s. So each 1,000 idle heartbeat
 messages per second between the sites cost a tenth of a core in the proxy alone.
