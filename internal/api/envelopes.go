@@ -64,6 +64,18 @@ func (c *call) getEnvelope() error {
 	return nil
 }
 
+func (c *call) purgeEnvelope() error {
+	key, err := c.getEnvelopeKey()
+	if err != nil {
+		return err
+	}
+	if err := c.Store.PurgeEnvelope(c.ctx, key); err != nil {
+		return err
+	}
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 // getEnvelopeKey treats a malformed id as an unknown one, because ids are opaque to clients.
 func (c *call) getEnvelopeKey() (ids.EnvelopeKey, error) {
 	text := c.request.PathValue("id")

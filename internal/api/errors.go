@@ -30,6 +30,7 @@ var statusByCode = map[problem.Code]int{
 	codeMethodNotAllowed:         http.StatusMethodNotAllowed,
 	problem.VersionConflict:      http.StatusConflict,
 	problem.InvalidTransition:    http.StatusConflict,
+	problem.Purged:               http.StatusGone,
 	problem.TooLarge:             http.StatusRequestEntityTooLarge,
 	codeRangeNotSatisfiable:      http.StatusRequestedRangeNotSatisfiable,
 	problem.FileNotFound:         http.StatusUnprocessableEntity,

@@ -167,6 +167,15 @@ func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVer
 	return record, err
 }
 
+func (s *fakeStore) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error {
+	return s.runLocked(ctx, func() error {
+		if stored := s.envelopes[key]; stored != nil && !stored.state.IsTerminal() {
+			return problem.Errorf(problem.InvalidTransition, "the envelope is not terminal")
+		}
+		return nil
+	})
+}
+
 func (s *fakeStore) GetStatus(ctx context.Context) (status service.Status, err error) {
 	err = s.runLocked(ctx, func() error {
 		status = service.Status{Site: "a", Node: "a1", State: service.InSync, Mode: s.mode}

@@ -32,7 +32,7 @@ func TestDocumentListsTheRoutes(t *testing.T) {
 	var served, documented []string
 	for _, route := range documentedRoutes {
 		for method := range route.operations {
-			served = append(served, fmt.Sprint(method, route.pattern, route.access == accessPublic))
+			served = append(served, fmt.Sprint(method, route.pattern, route.access == AccessPublic))
 		}
 	}
 	for path, item := range loadDocument(t).Paths.Map() {
@@ -141,11 +141,12 @@ func TestServerMatchesDocument(t *testing.T) {
 	create := testRequest{"POST", "/v1/envelopes", fullCreateJSON, asJSON}.withHeaders(headers{"Idempotency-Key": "create"})
 	action := testRequest{"POST", envelopePath + "/actions", `{"type":"view","party_id":"p1","metadata":null}`, asJSON}
 	read := testRequest{method: "GET", path: envelopePath + "?min_version=1"}
+	purge := testRequest{method: "DELETE", path: envelopePath}
 	bulk := testRequest{"POST", "/v1/bulk-sends", fullBulkJSON, asJSON}
 	status, readiness := testRequest{method: "GET", path: "/v1/status"}, testRequest{method: "GET", path: "/readyz"}
 	mode := testRequest{"PUT", "/v1/admin/site/mode", `{"mode":"active"}`, asJSON}.withHeaders(withToken(c.operatorToken))
 	declare := testRequest{"POST", "/v1/admin/site/declare-peer-destroyed", "", withToken(c.operatorToken)}
-	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, bulk}, []testRequest{mode, declare}
+	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, purge, bulk}, []testRequest{mode, declare}
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -156,11 +157,12 @@ func TestServerMatchesDocument(t *testing.T) {
 			"--%[1]s\r\nContent-Disposition: form-data; name=request\r\nContent-Type: application/json\r\n\r\n%s\r\n--%[1]s--\r\n", testBoundary, r.body))
 	}
 
+	checkAll(409, purge)
 	checkAll(201, put, post, create, asMultipart(create))
 	checkAll(200, put, post, get, head, action, asMultipart(action), read, bulk, status, readiness, declare,
 		action.withBody(strings.Replace(fullActionJSON, ":0,", ":3,", 1)).withHeaders(headers{"Idempotency-Key": "sign"}), read,
 		get.withPath("/healthz"), get.withPath("/v1/keys"), get.withPath("/openapi.json"))
-	checkAll(204, mode)
+	checkAll(204, mode, purge)
 	for _, download := range []testRequest{get, head} {
 		checkAll(206, download.withHeaders(headers{"Range": "bytes=1-2"}))
 		checkAll(304, download.withHeaders(headers{"If-None-Match": `"` + documentHash + `"`}))
@@ -169,7 +171,7 @@ func TestServerMatchesDocument(t *testing.T) {
 		checkAll(416, download.withHeaders(headers{"Range": "bytes=100-"}))
 	}
 	checkAll(400, put.withBody("other"), create.withBody("{"), action.withBody("{"), bulk.withBody("{"), mode.withBody("{}"), read.withPath(read.path+"x"))
-	checkAll(404, read.withPath("/v1/envelopes/unknown"), action.withPath("/v1/envelopes/unknown/actions"))
+	checkAll(404, purge.withPath("/v1/envelopes/unknown"), read.withPath("/v1/envelopes/unknown"), action.withPath("/v1/envelopes/unknown/actions"))
 	checkAll(409, action)
 	tooLong := strings.Repeat(" ", maxJSONLength+1)
 	checkAll(413, create.withBody(tooLong), action.withBody(tooLong), mode.withBody(tooLong), bulk.withBody(`{`+newMetadataJSON("k", 51)+`}`))
@@ -186,6 +188,7 @@ func TestServerMatchesDocument(t *testing.T) {
 	for code, requests := range map[problem.Code][]testRequest{
 		problem.InvalidRequest:    {post},
 		problem.InvalidTransition: {declare},
+		problem.Purged:            {create, action, read},
 		problem.TooLarge:          {put, post},
 		problem.Overloaded:        append([]testRequest{status}, tenantRequests...),
 		problem.Unavailable:       slices.Concat(tenantRequests, operatorRequests, []testRequest{status, readiness}),

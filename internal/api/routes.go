@@ -9,13 +9,14 @@ import (
 	"serafin.example/store/internal/problem"
 )
 
-// access is the set of token kinds that a route accepts. The empty set means that it needs no token.
-type access uint8
+// Access is the set of token kinds that a route accepts. The empty set means that it needs no token.
+type Access uint8
 
+// The kinds of token.
 const (
-	accessTenant access = 1 << iota
-	accessOperator
-	accessPublic access = 0
+	AccessTenant Access = 1 << iota
+	AccessOperator
+	AccessPublic Access = 0
 )
 
 // operations maps HTTP methods to handlers. GET also serves HEAD.
@@ -23,30 +24,30 @@ type operations map[string]func(*call) error
 
 type route struct {
 	pattern    string
-	access     access
+	access     Access
 	operations operations
 }
 
 // documentedRoutes lists the same operations as openapi.json.
 var documentedRoutes = []route{
-	{"/v1/files", accessTenant, operations{http.MethodPost: (*call).postFile}},
-	{"/v1/files/{sha256}", accessTenant, operations{
+	{"/v1/files", AccessTenant, operations{http.MethodPost: (*call).postFile}},
+	{"/v1/files/{sha256}", AccessTenant, operations{
 		http.MethodPut: (*call).putFile, http.MethodGet: (*call).getFile, http.MethodHead: (*call).getFile,
 	}},
-	{"/v1/envelopes", accessTenant, operations{http.MethodPost: (*call).createEnvelope}},
-	{"/v1/envelopes/{id}", accessTenant, operations{http.MethodGet: (*call).getEnvelope}},
-	{"/v1/envelopes/{id}/actions", accessTenant, operations{http.MethodPost: (*call).applyAction}},
-	{"/v1/bulk-sends", accessTenant, operations{http.MethodPost: (*call).sendBulk}},
-	{"/v1/status", accessTenant | accessOperator, operations{http.MethodGet: (*call).getStatus}},
-	{"/v1/admin/site/mode", accessOperator, operations{http.MethodPut: (*call).setSiteMode}},
-	{"/v1/admin/site/declare-peer-destroyed", accessOperator, operations{http.MethodPost: (*call).declarePeerDestroyed}},
-	{"/v1/keys", accessPublic, operations{http.MethodGet: (*call).getKeys}},
-	{"/healthz", accessPublic, operations{http.MethodGet: (*call).getHealth}},
-	{"/readyz", accessPublic, operations{http.MethodGet: (*call).getReadiness}},
-	{"/openapi.json", accessPublic, operations{http.MethodGet: (*call).getOpenAPIDocument}},
+	{"/v1/envelopes", AccessTenant, operations{http.MethodPost: (*call).createEnvelope}},
+	{"/v1/envelopes/{id}", AccessTenant, operations{http.MethodGet: (*call).getEnvelope, http.MethodDelete: (*call).purgeEnvelope}},
+	{"/v1/envelopes/{id}/actions", AccessTenant, operations{http.MethodPost: (*call).applyAction}},
+	{"/v1/bulk-sends", AccessTenant, operations{http.MethodPost: (*call).sendBulk}},
+	{"/v1/status", AccessTenant | AccessOperator, operations{http.MethodGet: (*call).getStatus}},
+	{"/v1/admin/site/mode", AccessOperator, operations{http.MethodPut: (*call).setSiteMode}},
+	{"/v1/admin/site/declare-peer-destroyed", AccessOperator, operations{http.MethodPost: (*call).declarePeerDestroyed}},
+	{"/v1/keys", AccessPublic, operations{http.MethodGet: (*call).getKeys}},
+	{"/healthz", AccessPublic, operations{http.MethodGet: (*call).getHealth}},
+	{"/readyz", AccessPublic, operations{http.MethodGet: (*call).getReadiness}},
+	{"/openapi.json", AccessPublic, operations{http.MethodGet: (*call).getOpenAPIDocument}},
 }
 
-var profileRoute = route{"/debug/pprof/{name...}", accessOperator, operations{http.MethodGet: (*call).getProfile}}
+var profileRoute = route{"/debug/pprof/{name...}", AccessOperator, operations{http.MethodGet: (*call).getProfile}}
 
 func newHandler(options Options, limits limits) http.Handler {
 	s := &server{Options: options, limits: limits, admission: newAdmission(limits)}
@@ -54,6 +55,9 @@ func newHandler(options Options, limits limits) http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range append([]route{profileRoute}, documentedRoutes...) {
 		mux.Handle(route.pattern, s.wrapHandler(route.dispatchCall))
+	}
+	for _, extra := range options.Routes {
+		mux.Handle(extra.Pattern, s.wrapHandler(extra.toInternalRoute().dispatchCall))
 	}
 	mux.Handle("/", s.wrapHandler(func(c *call) error {
 		return problem.Errorf(problem.NotFound, "path %.200q matches no route", c.request.URL.Path)
@@ -71,13 +75,13 @@ func (r route) dispatchCall(c *call) error {
 		c.writer.Header().Set("Allow", allowed)
 		return problem.Errorf(codeMethodNotAllowed, "method %.20q is not allowed for %s; expected %s", c.request.Method, r.pattern, allowed)
 	}
-	if r.access != accessPublic {
+	if r.access != AccessPublic {
 		if err := c.authorizeToken(r.access); err != nil {
 			return err
 		}
 	}
 	// Probes and operators must get through to a node that tenants have overloaded.
-	if r.access != accessPublic && !c.identity.IsOperator {
+	if r.access != AccessPublic && !c.identity.IsOperator {
 		if err := c.reservations.reserveAmount(&c.admission.requestCount, 1); err != nil {
 			return err
 		}
@@ -86,7 +90,7 @@ func (r route) dispatchCall(c *call) error {
 }
 
 // authorizeToken sets c.identity from the bearer token.
-func (c *call) authorizeToken(accepted access) (err error) {
+func (c *call) authorizeToken(accepted Access) (err error) {
 	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return problem.Errorf(problem.Unauthenticated, `header Authorization must have the form "Bearer TOKEN"`)
@@ -95,9 +99,9 @@ func (c *call) authorizeToken(accepted access) (err error) {
 	switch {
 	case err != nil:
 		return problem.Errorf(problem.Unauthenticated, "header Authorization: %v", err)
-	case c.identity.IsOperator && accepted&accessOperator == 0:
+	case c.identity.IsOperator && accepted&AccessOperator == 0:
 		return problem.Errorf(codeForbidden, "this operation requires a tenant's token, not an operator's")
-	case !c.identity.IsOperator && accepted&accessTenant == 0:
+	case !c.identity.IsOperator && accepted&AccessTenant == 0:
 		return problem.Errorf(codeForbidden, "this operation requires an operator's token, not a tenant's")
 	}
 	return nil

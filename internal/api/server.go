@@ -28,6 +28,10 @@ type Options struct {
 	Verifier *auth.Verifier
 	// SealKeys is published at /v1/keys, without any private part.
 	SealKeys jose.JSONWebKeySet
+	// Routes are served in addition to the built-in ones.
+	Routes []Route
+	// ObserveRequest may be nil.
+	ObserveRequest RequestObserver
 }
 
 // NewServer returns the API server. The caller runs Serve or ServeTLS, and Shutdown.
@@ -59,6 +63,7 @@ type call struct {
 	identity       auth.Identity
 	body           bodyReader
 	reservations   reservations
+	recorder       statusRecorder
 	hasLoggedError bool
 }
 
@@ -67,6 +72,11 @@ type call struct {
 func (s *server) wrapHandler(handle func(*call) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		c := &call{server: s, writer: writer, controller: http.NewResponseController(writer), request: request}
+		if s.ObserveRequest != nil {
+			c.recorder = statusRecorder{writer, http.StatusOK}
+			c.writer = &c.recorder
+			defer c.reportRequest(time.Now())
+		}
 		c.openBody()
 		c.runHandler(handle)
 		c.drainBody()

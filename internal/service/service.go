@@ -29,6 +29,8 @@ type Store interface {
 	SendBulk(ctx context.Context, tenant ids.Tenant, bulk BulkSend, emit func([]RowResult) error) error
 	// GetEnvelope returns a fresh record with at least minVersion whose files this site can serve.
 	GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (Record, error)
+	// PurgeEnvelope deletes a terminal envelope at both sites. It also succeeds for a purged one.
+	PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error
 
 	// GetStatus describes this node's site.
 	GetStatus(ctx context.Context) (Status, error)
