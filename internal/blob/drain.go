@@ -55,6 +55,48 @@ func (l *failureList) addFiles(files ...ids.FileInfo) {
 	l.files = append(l.files, files...)
 }
 
+// claimTable keeps concurrent calls of Drain from pulling one file twice, as when a bulk send has
+// made many shards owe it.
+type claimTable struct {
+	mutex sync.Mutex
+	// claims maps each file that is being pulled to a channel that is closed when its batch ends.
+	claims map[ids.FileKey]chan struct{}
+}
+
+// runClaimed passes the files that no other batch is pulling to pull. It returns the others, after
+// their batches or ctx have ended.
+func (t *claimTable) runClaimed(ctx context.Context, files []ids.FileInfo, pull func([]ids.FileInfo)) (others []ids.FileInfo) {
+	var claimed []ids.FileInfo
+	var awaited []chan struct{}
+	finished := make(chan struct{})
+	t.mutex.Lock()
+	if t.claims == nil {
+		t.claims = map[ids.FileKey]chan struct{}{}
+	}
+	for _, file := range files {
+		if claim := t.claims[file.Key]; claim != nil {
+			others, awaited = append(others, file), append(awaited, claim)
+		} else {
+			claimed, t.claims[file.Key] = append(claimed, file), finished
+		}
+	}
+	t.mutex.Unlock()
+	pull(claimed)
+	t.mutex.Lock()
+	for _, file := range claimed {
+		delete(t.claims, file.Key)
+	}
+	t.mutex.Unlock()
+	close(finished)
+	for _, claim := range awaited {
+		select {
+		case <-claim:
+		case <-ctx.Done():
+		}
+	}
+	return others
+}
+
 // Drain makes owed files durable and pinned at this site at backlog priority, roughly in the given
 // order, and returns those that it could not get. Concurrent calls share one pacer. A call takes at
 // least two round trips, so a node needs some thousand files in its calls to fill a fast link.
@@ -73,10 +115,7 @@ func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids
 					failures.addFiles(batch...)
 					continue
 				}
-				running.Go(func() {
-					defer s.drainBatches.Release(1)
-					failures.addFiles(s.copyBatchToSite(ctx, batch, source)...)
-				})
+				running.Go(func() { failures.addFiles(s.drainBatch(ctx, batch, source)...) })
 			}
 		}
 		startBatches(func(found *location) bool { return found.holderCount == 0 }, s.pullFromPeer)
@@ -84,6 +123,24 @@ func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids
 	}
 	running.Wait()
 	return failures.files
+}
+
+// drainBatch releases one unit of drainBatches, and returns the failed files.
+func (s *Service) drainBatch(ctx context.Context, batch []ids.FileInfo, source batchSource) (failed []ids.FileInfo) {
+	others := s.drainClaims.runClaimed(ctx, batch, func(claimed []ids.FileInfo) {
+		defer s.drainBatches.Release(1)
+		// The wait for drainBatches may have outlasted another batch with the same files.
+		epoch := s.options.GetEpoch()
+		claimed = slices.DeleteFunc(slices.Clone(claimed), func(file ids.FileInfo) bool {
+			_, isFound := s.sitePins.getSize(file.Key, epoch)
+			return isFound
+		})
+		if len(claimed) > 0 {
+			failed = s.copyBatchToSite(ctx, claimed, source)
+		}
+	})
+	unpinned, _ := s.findUnpinned(ctx, others)
+	return append(failed, unpinned...)
 }
 
 // batchSource is a chunkSource for several reads.

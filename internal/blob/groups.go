@@ -195,14 +195,6 @@ func (t *groupTable) addHint(group ids.FileGroup, node ids.NodeID) {
 	t.hints[node][group]++
 }
 
-func (t *groupTable) hintOmittedReplicas(group ids.FileGroup, targets []ids.NodeID) {
-	for _, node := range getReplicas(t.getFileNodes(group)) {
-		if !slices.Contains(targets, node) {
-			t.addHint(group, node)
-		}
-	}
-}
-
 // getHints returns a copy of the hints, each with the number of times that it was added. It drops
 // those for nodes that are no longer replicas.
 func (t *groupTable) getHints() map[ids.NodeID]map[ids.FileGroup]uint64 {

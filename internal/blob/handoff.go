@@ -82,18 +82,18 @@ func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if len(missing) == 0 {
 		state.files, state.confirmationTime = confirmed, time.Now()
 	}
-	readLocal := func(_ context.Context, reads []*chunkRead) error {
-		r.readLocal(reads)
-		return nil
-	}
 	for _, batch := range splitBatches(missing) {
 		// The next round finds the files that failed.
 		err = runThrottled(ctx, func() error {
-			r.copyBatchToSite(ctx, batch, readLocal)
+			r.copyBatchToSite(ctx, batch, r.pullFromSelf)
 			return nil
 		})
 	}
 	return err
+}
+
+func (s *Service) pullFromSelf(ctx context.Context, reads []*chunkRead) error {
+	return s.readFromNode(ctx, s.self, transport.ChannelBulkBacklog, reads)
 }
 
 // pinOnReplicas splits files into those that all replicas hold, and the others.

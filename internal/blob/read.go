@@ -7,13 +7,49 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
-// siteReadTimeout is the wait for a node that answers probes but whose disk does not deliver.
-const siteReadTimeout = 2 * time.Second
+const (
+	// siteReadTimeout is the wait for a node that answers probes but whose disk does not deliver.
+	siteReadTimeout = 2 * time.Second
+	// maxReadsPerConnection keeps replies of up to one chunk below the transport's queue limit, at
+	// which the sender would close the connection.
+	maxReadsPerConnection = 24
+)
+
+type connectionKey struct {
+	node    ids.NodeID
+	channel transport.Channel
+}
+
+// acquireReadSlot waits until another read may be sent to node on channel.
+func (s *Service) acquireReadSlot(ctx context.Context, node ids.NodeID, channel transport.Channel) (release func(), err error) {
+	if s.isPeer(node) && channel == transport.ChannelBulk {
+		// These are fetches of first chunks, which fetchBudget limits by their size.
+		return func() {}, nil
+	}
+	key := connectionKey{node, channel}
+	found, ok := s.readSlots.Load(key)
+	if !ok {
+		found, _ = s.readSlots.LoadOrStore(key, semaphore.NewWeighted(maxReadsPerConnection))
+	}
+	slots := found.(*semaphore.Weighted)
+	if !slots.TryAcquire(1) {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		if s.links.IsSuspect(node) {
+			slots.Release(1)
+			return nil, transfer.ErrUnresponsive
+		}
+	}
+	return func() { slots.Release(1) }, nil
+}
 
 // readFromNode sets the results of reads from one node's disk, or from its site if that is the peer site.
 func (s *Service) readFromNode(ctx context.Context, node ids.NodeID, channel transport.Channel, reads []*chunkRead) error {
@@ -24,6 +60,11 @@ func (s *Service) readFromNode(ctx context.Context, node ids.NodeID, channel tra
 		s.readLocal(reads)
 		return nil
 	}
+	release, err := s.acquireReadSlot(ctx, node, channel)
+	if err != nil {
+		return err
+	}
+	defer release()
 	message := transfer.Message{Node: node, Channel: channel, Method: methodRead, Timeout: siteReadTimeout}
 	if s.isPeer(node) {
 		message.Timeout = peerCallTimeout

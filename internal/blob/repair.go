@@ -92,11 +92,6 @@ func (r *repairer) runRound(ctx context.Context) bool {
 
 func (r *repairer) deliverHints(ctx context.Context) (hasHints bool) {
 	hints := r.groups.getHints()
-	if len(hints) == 0 {
-		return false
-	}
-	// A hint can be older than the write that it stands for, which must be on the other nodes first.
-	_ = transfer.Sleep(ctx, resampleDelay)
 	var running sync.WaitGroup
 	for node, counts := range hints {
 		if r.links.IsSuspect(node) {
@@ -110,7 +105,7 @@ func (r *repairer) deliverHints(ctx context.Context) (hasHints bool) {
 		})
 	}
 	running.Wait()
-	return true
+	return len(hints) > 0
 }
 
 func (r *repairer) planComparisons() (comparisons []*comparison, hasWork bool) {

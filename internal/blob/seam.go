@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,25 +19,38 @@ import (
 
 const (
 	// minArrivalWait is the least wait for an expected file before it is fetched: five round trips.
-	minArrivalWait = 150 * time.Millisecond
-	maxArrivalWait = 2 * time.Second
+	minArrivalWait      = 150 * time.Millisecond
+	maxArrivalWait      = 2 * time.Second
+	arrivalPeakLifetime = 2 * time.Second
 	// ensureTimeout is the time without progress after which Ensure fails.
 	ensureTimeout    = 3 * time.Second
 	ensureRetryDelay = 100 * time.Millisecond
 )
 
-// arrivalEstimator tracks how long expected files take. On a saturated link they all come late, and
-// a fixed wait would fetch each of them a second time.
-type arrivalEstimator struct{ averageWait atomic.Int64 }
-
-func (e *arrivalEstimator) getTimeout() time.Duration {
-	return min(max(3*time.Duration(e.averageWait.Load()), minArrivalWait), maxArrivalWait)
+// arrivalEstimator holds the longest recent wait for an expected file that arrived by itself. On a
+// saturated link all files come late, and a fixed wait would fetch each of them a second time.
+type arrivalEstimator struct {
+	mutex    sync.Mutex
+	peakWait time.Duration
+	peakTime time.Time
 }
 
-// recordWait may lose a concurrent sample, which an average tolerates.
-func (e *arrivalEstimator) recordWait(wait time.Duration) {
-	average := e.averageWait.Load()
-	e.averageWait.Store(average + (int64(wait)-average)/16)
+func (e *arrivalEstimator) getTimeout(now time.Time) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if now.Sub(e.peakTime) > arrivalPeakLifetime {
+		return minArrivalWait
+	}
+	return min(max(2*e.peakWait, minArrivalWait), maxArrivalWait)
+}
+
+func (e *arrivalEstimator) recordWait(now time.Time, wait time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	// The bar for a new peak sinks with the old one's age, so a steady wait renews it before it expires.
+	if age := min(now.Sub(e.peakTime), arrivalPeakLifetime); wait.Seconds() >= e.peakWait.Seconds()*(1-age.Seconds()/arrivalPeakLifetime.Seconds()) {
+		e.peakWait, e.peakTime = wait, now
+	}
 }
 
 func getKeys(files []ids.FileInfo) []ids.FileKey {
@@ -60,7 +73,7 @@ func selectFiles(files []ids.FileInfo, locations []location, isSelected func(*lo
 
 func lacksQuorum(found *location) bool { return !found.isDurable() }
 
-// findUnpinned pins files and returns those that are not on a write quorum.
+// findUnpinned pins files and returns those that are not on a write quorum, or all with an error.
 func (s *Service) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
 	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
 	if err != nil {
@@ -76,21 +89,19 @@ func (s *Service) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids
 func (s *Service) Ensure(files []ids.FileInfo, isExpected bool, done func(error)) {
 	options, startTime := queryOptions{mode: modePin, keys: getKeys(files)}, time.Now()
 	if isExpected {
-		options.arrivalWait = s.arrivalWaits.getTimeout()
-	}
-	finish := func(err error) {
-		if isExpected && err == nil {
-			s.arrivalWaits.recordWait(time.Since(startTime))
-		}
-		done(err)
+		options.arrivalWait = s.arrivalWaits.getTimeout(startTime)
 	}
 	s.startQuery(options, func(locations []location) {
-		missing := selectFiles(files, locations, lacksQuorum)
-		if len(missing) == 0 {
-			finish(nil)
-		} else if err := s.startTask(func(ctx context.Context) { finish(s.fetchUntilPinned(ctx, missing)) }); err != nil {
-			finish(err)
+		if missing := selectFiles(files, locations, lacksQuorum); len(missing) > 0 {
+			if err := s.startTask(func(ctx context.Context) { done(s.fetchUntilPinned(ctx, missing)) }); err != nil {
+				done(err)
+			}
+			return
 		}
+		if now := time.Now(); isExpected {
+			s.arrivalWaits.recordWait(now, now.Sub(startTime))
+		}
+		done(nil)
 	})
 }
 

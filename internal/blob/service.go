@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -66,6 +67,10 @@ type Service struct {
 	arrivals arrivalTable
 	fetches  flightTable
 	pushes   flightTable
+
+	drainClaims claimTable
+	// readSlots maps a connectionKey to its *semaphore.Weighted.
+	readSlots sync.Map
 
 	arrivalWaits arrivalEstimator
 	// localPins, sitePins and peerPins hold the files that were recently confirmed as durable and

@@ -65,27 +65,34 @@ func (w *siteStream) Commit(ctx context.Context) ([]byte, error) {
 // commitToQuorum returns once a quorum has committed, or all nodes have answered or failed.
 func (w *siteStream) commitToQuorum(ctx context.Context) (isNew bool, err error) {
 	type result struct {
+		node  ids.NodeID
 		isNew bool
 		err   error
 	}
 	group, results := w.file.Key.GetGroup(), make(chan result, len(w.streams))
-	var targets []ids.NodeID
+	omittedNodes := slices.Clone(w.service.options.GetFileNodes(group))
 	for _, stream := range w.streams {
-		targets = append(targets, stream.GetNode())
+		omittedNodes = slices.DeleteFunc(omittedNodes, func(node ids.NodeID) bool { return node == stream.GetNode() })
 		stream.StartCommit(func(reply []byte, err error) {
 			isNew, err := decodeWriteResult(reply, err)
 			if err != nil {
 				w.service.groups.addHint(group, stream.GetNode())
 			}
-			results <- result{isNew, err}
+			results <- result{stream.GetNode(), isNew, err}
 		})
 	}
-	// A hint that arrives before the file is committed would find nothing to repair.
-	defer w.service.groups.hintOmittedReplicas(group, targets)
+	// Only a hint that follows the commit of the other nodes is sure to find the file there.
+	defer func() {
+		for _, node := range omittedNodes {
+			w.service.groups.addHint(group, node)
+		}
+	}()
 	for range w.streams {
 		select {
 		case received := <-results:
-			w.outcome.addResult(received.isNew, received.err)
+			if w.outcome.addResult(received.isNew, received.err); received.err != nil {
+				omittedNodes = append(omittedNodes, received.node)
+			}
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}

@@ -20,6 +20,16 @@ const (
 	substituteInterval = 50 * time.Millisecond
 )
 
+// targetState is the progress of a write on one node.
+type targetState uint8
+
+const (
+	targetUnused targetState = iota
+	targetPending
+	targetStored
+	targetFailed
+)
+
 // siteWrite writes a small file to three nodes and succeeds with the second acknowledgement.
 type siteWrite struct {
 	service *Service
@@ -32,11 +42,11 @@ type siteWrite struct {
 	release func()
 
 	mutex sync.Mutex
-	// isSent and isPending are parallel to order.nodes.
-	isSent, isPending [maxListLength]bool
-	outcome           writeOutcome
-	isFinished        bool
-	timer             *time.Timer
+	// states is parallel to order.nodes.
+	states     [maxListLength]targetState
+	outcome    writeOutcome
+	isFinished bool
+	timer      *time.Timer
 	// referenceCount counts the users of data: the undecided write, each running send, and the local put.
 	referenceCount int
 }
@@ -78,7 +88,6 @@ func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, dat
 		order: s.orderNodes(key.GetGroup()), done: done, release: release, referenceCount: 1,
 	}
 	targetCount := w.order.getWriteTargetCount()
-	s.groups.hintOmittedReplicas(key.GetGroup(), w.order.nodes[:targetCount])
 	w.mutex.Lock()
 	if targetCount < w.order.upCount {
 		w.timer = time.AfterFunc(substituteInterval, w.replaceStalledNodes)
@@ -110,7 +119,7 @@ func (s *Service) writeToSite(ctx context.Context, channel transport.Channel, ke
 func (w *siteWrite) sendAndUnlock(start, end int) {
 	w.referenceCount++
 	for index := start; index < end; index++ {
-		w.isSent[index], w.isPending[index] = true, true
+		w.states[index] = targetPending
 		if w.order.nodes[index] == w.service.self {
 			w.referenceCount++
 		}
@@ -149,23 +158,25 @@ func (w *siteWrite) dropReference() {
 }
 
 func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
-	if err != nil {
-		w.service.groups.addHint(w.key.GetGroup(), w.order.nodes[index])
-	}
 	w.mutex.Lock()
 	if w.isFinished {
 		w.mutex.Unlock()
+		if err != nil {
+			w.service.groups.addHint(w.key.GetGroup(), w.order.nodes[index])
+		}
 		return
 	}
-	w.isPending[index] = false
+	if w.states[index] = targetStored; err != nil {
+		w.states[index] = targetFailed
+	}
 	w.outcome.addResult(isNew, err)
-	spareIndex := slices.Index(w.isSent[:w.order.upCount], false)
+	spareIndex := slices.Index(w.states[:w.order.upCount], targetUnused)
 	switch {
 	case w.outcome.storedCount >= getWriteQuorum(w.order.length):
 		w.finishAndUnlock()
 	case err != nil && spareIndex >= 0:
 		w.sendAndUnlock(spareIndex, spareIndex+1)
-	case !slices.Contains(w.isPending[:], true):
+	case !slices.Contains(w.states[:], targetPending):
 		w.finishAndUnlock()
 	default:
 		w.mutex.Unlock()
@@ -178,6 +189,12 @@ func (w *siteWrite) finishAndUnlock() {
 		w.timer.Stop()
 	}
 	w.mutex.Unlock()
+	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
+	for index, node := range w.order.nodes[:w.order.length] {
+		if w.states[index] == targetUnused || w.states[index] == targetFailed {
+			w.service.groups.addHint(w.key.GetGroup(), node)
+		}
+	}
 	err := w.outcome.getError(w.order.length)
 	if err == nil {
 		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.epoch)
@@ -195,9 +212,9 @@ func (w *siteWrite) replaceStalledNodes() {
 	for index, node := range w.order.nodes[:w.order.upCount] {
 		switch {
 		case w.service.links.IsWriteStalled(node):
-		case w.isPending[index]:
+		case w.states[index] == targetPending:
 			expectedCount++
-		case !w.isSent[index] && spareIndex < 0:
+		case w.states[index] == targetUnused && spareIndex < 0:
 			spareIndex = index
 		}
 	}

@@ -1,10 +1,13 @@
 package transfer
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// targetDelay is the standing queueing delay above which the window shrinks.
-	targetDelay = 4 * time.Millisecond
+	targetDelay = 3 * time.Millisecond
 	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
 	minWindow     = 2 << 10
 	initialWindow = 16 << 10
@@ -14,12 +17,17 @@ const (
 	minFragmentSize    = 1 << 10
 	maxFragmentSize    = 128 << 10
 	// growthStep is added to the relative growth of the window in each round without queueing.
-	growthStep = 0.01
+	growthStep = 0.005
 	maxGrowth  = 0.25
+	// fairnessGain times the square root of the window is added too, so that small windows catch up.
+	fairnessGain = 6
+	// roundLength is in base delays. A longer round overlooks more bursts, and reacts later.
+	roundLength = 2
 	// drainFactor shrinks the window below the estimated bandwidth-delay product. The queue then
 	// empties, and every node can measure the base delay, also one that started later.
-	drainFactor  = 0.97
-	minReduction = 0.5
+	drainFactor = 0.97
+	// minReduction limits the loss from a burst of live traffic that lasts for a whole round.
+	minReduction = 0.85
 	// pacingGain makes the window, not the spacing of fragments, limit the rate.
 	pacingGain = 1.2
 	// maxBurst is the sending time that can be made up after a timer fires late.
@@ -33,7 +41,7 @@ const (
 // pacer decides when to request the next fragment of the backlog. It has no clock and does no I/O:
 // times are offsets from any fixed origin.
 //
-// A round lasts one base delay. The least round-trip time of a round, less the base delay, is the
+// The least round-trip time of a round, less the base delay, is the
 // standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
 type pacer struct {
 	window        float64
@@ -99,7 +107,7 @@ func (p *pacer) finishFragment(now, sendTime time.Duration, size int, isReceived
 		p.roundDelay, p.roundStartTime = delay, now
 	}
 	p.roundDelay = min(p.roundDelay, delay)
-	if now-p.roundStartTime >= p.getBaseDelay() {
+	if now-p.roundStartTime >= roundLength*p.getBaseDelay() {
 		p.finishRound(now)
 	}
 }
@@ -112,13 +120,17 @@ func (p *pacer) updateBaseDelay(now, delay time.Duration) {
 }
 
 func (p *pacer) finishRound(now time.Duration) {
-	switch baseDelay := p.getBaseDelay(); {
-	case p.roundDelay-baseDelay > targetDelay:
-		p.window *= max(drainFactor*float64(baseDelay)/float64(p.roundDelay), minReduction)
+	switch queueDelay := p.roundDelay - p.getBaseDelay(); {
+	case queueDelay > targetDelay:
+		p.window *= max(drainFactor*float64(p.getBaseDelay())/float64(p.roundDelay), minReduction)
 		p.growth, p.reductionTime = 0, now
 	case p.isLimited:
+		if queueDelay > targetDelay/2 {
+			p.growth = 0
+		}
 		p.growth = min(p.growth+growthStep, maxGrowth)
-		p.window *= 1 + p.growth
+		headroom := 1 - float64(queueDelay)/float64(targetDelay)
+		p.window += headroom * (p.window*p.growth + fairnessGain*math.Sqrt(p.window))
 	}
 	p.window = min(max(p.window, minWindow), maxWindow)
 	p.roundDelay, p.isLimited = 0, false

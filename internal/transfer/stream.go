@@ -104,7 +104,8 @@ func (s *Stream) WriteChunk(ctx context.Context, chunk []byte, policy AbandonPol
 		select {
 		case window <- struct{}{}:
 			message := s.message
-			message.IsWrite = true
+			// Between sites a chunk's latency is that of the window, and must not hold back small writes.
+			message.IsWrite = node.GetSite() == s.links.self.GetSite()
 			s.links.StartCall(message, func(_ []byte, err error) {
 				s.recordFailure(nil, err)
 				<-window

@@ -1,0 +1,90 @@
+package blob
+
+import (
+	"bytes"
+	"math/bits"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/transport"
+)
+
+// TestAbsenceExcludesEveryWriteQuorum enumerates all negative answers. A node that acknowledged the
+// file cannot answer answerAbsent, and answers answerMissing only if it lost its copy.
+func TestAbsenceExcludesEveryWriteQuorum(t *testing.T) {
+	negativeAnswers := []answer{answerAbsent, answerMissing, answerUnknown}
+	for listLength, caseCount := 1, len(negativeAnswers); listLength <= maxListLength; listLength, caseCount = listLength+1, caseCount*len(negativeAnswers) {
+		for caseIndex := range caseCount {
+			result, answers := tally{listLength: listLength}, map[answer]uint{}
+			for index, digits := 0, caseIndex; index < listLength; index, digits = index+1, digits/len(negativeAnswers) {
+				value := negativeAnswers[digits%len(negativeAnswers)]
+				result.addAnswer(ids.NodeID(index+1), value)
+				answers[value] |= 1 << index
+			}
+			mayHaveSurvivingCopy := false
+			for quorum := range uint(1) << listLength {
+				if bits.OnesCount(quorum) == getWriteQuorum(listLength) && quorum&answers[answerAbsent] == 0 && quorum&answers[answerUnknown] != 0 {
+					mayHaveSurvivingCopy = true
+				}
+			}
+			require.Equal(t, !mayHaveSurvivingCopy, result.isAbsent(), "list length %d, answers %v", listLength, answers)
+		}
+	}
+	require.False(t, new(tally).isAbsent())
+	require.False(t, new(tally).isDurable())
+}
+
+func TestOnlyDifferingBucketsAreListed(t *testing.T) {
+	const group = 7
+	local, remote := make([]*SetSummary, pack.BucketCount), make([]*SetSummary, pack.BucketCount)
+	for index := range local {
+		local[index], remote[index] = &SetSummary{FileCount: 1}, &SetSummary{FileCount: 1}
+	}
+	require.Empty(t, findDifferingRanges(group, local, remote))
+	remote[2].DigestLow, remote[3].FileCount, remote[4].FileCount, remote[9].DigestHigh, remote[20].FileCount = 1, 0, 2, 1, 0
+	require.Equal(t, []keyRange{getBucketRange(group, 2, 4), getBucketRange(group, 9, 9)}, findDifferingRanges(group, local, remote))
+}
+
+func TestRevocationVoidsRunningComparison(t *testing.T) {
+	list := []ids.NodeID{1, 2, 3}
+	table := newGroupTable(1, func(ids.FileGroup) []ids.NodeID { return list }, func(ids.NodeID) bool { return true })
+	before := table.getState(0)
+	require.Equal(t, answerMissing, table.getNegativeAnswer(0))
+	table.revokeAuthority(0)
+	table.recordComparison(0, &before, before.unverified)
+	require.Equal(t, answerMissing, table.getNegativeAnswer(0))
+	before = table.getState(0)
+	table.recordComparison(0, &before, before.unverified)
+	require.Equal(t, answerAbsent, table.getNegativeAnswer(0))
+	table.beginRead(0)
+	require.Equal(t, answerMissing, table.getNegativeAnswer(0))
+	table.endRead(0)
+	list = []ids.NodeID{1, 4, 5}
+	require.Equal(t, answerUnknown, table.getNegativeAnswer(0))
+}
+
+// FuzzDecoders checks that whatever a decoder accepts is encoded to the same bytes.
+func FuzzDecoders(f *testing.F) {
+	file := newTestFile(1, 10)
+	f.Add(append(appendWriteHeader(nil, file.Key, 1), file.data...))
+	f.Add(encodeLookup(lookup{mode: modePin, epoch: 2, waitMilliseconds: 3, keys: []ids.FileKey{file.Key}}))
+	f.Add(encodeReads(transport.ChannelBulk, []*chunkRead{newChunkRead(file.Key, 4)}))
+	f.Add(append(encodeAnswers(answerAbsent, answer(file.Size)), file.data...))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if key, epoch, data, err := decodeWrite(payload); err == nil {
+			require.Equal(t, payload, append(appendWriteHeader(nil, key, epoch), data...))
+		}
+		if request, err := decodeLookup(payload); err == nil {
+			require.Equal(t, payload, encodeLookup(request))
+		}
+		if channel, reads, err := decodeReads(payload); err == nil {
+			require.Equal(t, payload, encodeReads(channel, reads))
+		}
+		if reads := []*chunkRead{newChunkRead(file.Key, 1), newChunkRead(file.Key, 0)}; decodeChunks(payload, reads) == nil {
+			require.True(t, bytes.HasPrefix(payload, bytes.Join(encodeChunks(reads), nil)))
+		}
+	})
+}

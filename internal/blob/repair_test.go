@@ -1,0 +1,154 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+)
+
+// waitForStats checks site a.
+func waitForStats(c *testCluster, fileCount int, isUnderReplicated bool) {
+	c.tb.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		stats := c.getSiteStats(ids.SiteA)
+		assert.EqualValues(t, fileCount, stats.FilesStored)
+		assert.Equal(t, isUnderReplicated, stats.UnderReplicatedGroups > 0)
+	})
+}
+
+// requireCompleteReplicas checks, without waiting, that all replicas hold files.
+func requireCompleteReplicas(c *testCluster, site ids.Site, files []testFile) {
+	c.tb.Helper()
+	for _, file := range files {
+		require.Subset(c.tb, c.getHolders(site, file), getReplicas(c.getList(site, file)))
+	}
+}
+
+func TestReturnedAndWipedNodesAreRepaired(t *testing.T) {
+	runAtBothSizes(t, func(_ *testing.T, c *testCluster) {
+		node, victim, files := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 2), c.newFiles(100)
+		c.uploadToOneSite(node, files[:50]...)
+		waitForStats(c, 50, false)
+		c.killNode(victim)
+		c.uploadToOneSite(node, files[50:]...)
+		waitForStats(c, len(files), true)
+
+		c.startNode(victim)
+		waitForStats(c, len(files), false)
+		requireCompleteReplicas(c, ids.SiteA, files)
+		c.wipeNode(victim)
+		waitForStats(c, len(files), false)
+		requireCompleteReplicas(c, ids.SiteA, files)
+		c.waitForReplicas(ids.SiteA, files...)
+		c.waitForAuthority()
+	})
+}
+
+// TestSkippedNodeIsRepairedWithoutRestart covers a node that does not know that it was considered down.
+func TestSkippedNodeIsRepairedWithoutRestart(t *testing.T) {
+	runAtBothSizes(t, func(_ *testing.T, c *testCluster) {
+		victim, files := ids.NewNodeID(ids.SiteA, 2), c.newFiles(30)
+		c.downNodes.Store(victim, true)
+		for _, file := range files {
+			c.uploadFile(c.getNode(ids.SiteA, 1), file)
+		}
+		c.downNodes.Delete(victim)
+		c.waitForReplicas(ids.SiteA, files...)
+		waitForStats(c, len(files), false)
+	})
+}
+
+func TestAuditFindsUnannouncedDifferences(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	var files []testFile
+	for len(files) < replicaCount {
+		// Each node gets another file of one group, so that the counts are equal.
+		if file := c.newFile(8); file.Key.GetGroup() == 0 {
+			c.putCopies(file, c.siteNodes[ids.SiteA][len(files)])
+			files = append(files, file)
+		}
+	}
+	c.waitForReplicas(ids.SiteA, files...)
+}
+
+// TestRepairFollowsPlacement replaces one node, and then all nodes at once.
+func TestRepairFollowsPlacement(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	nodes, files := c.siteNodes[ids.SiteA], c.newFiles(30)
+	c.setPlacement(nodes[:3])
+	c.waitForAuthority()
+	c.uploadToOneSite(c.getNode(ids.SiteA, 1), files...)
+	for _, members := range [][]ids.NodeID{nodes[1:4], {nodes[4], nodes[5], nodes[0]}} {
+		c.setPlacement(members)
+		for _, file := range files {
+			if _, err := c.downloadFile(c.getNode(ids.SiteA, 6), file.Key); err != nil {
+				requireCode(t, problem.Unavailable, err)
+			}
+		}
+		c.waitForReplicas(ids.SiteA, files...)
+		c.waitForAuthority()
+		waitForStats(c, len(files), false)
+	}
+}
+
+// startLoad uploads small files to node until stop, which returns them.
+func startLoad(c *testCluster, node *testNode) (stop func() []testFile) {
+	const writerCount, writeInterval = 4, 10 * time.Millisecond
+	ctx, cancel := context.WithCancel(c.ctx)
+	var writers errgroup.Group
+	var uploaded [writerCount][]testFile
+	for index := range uploaded {
+		writers.Go(func() error {
+			for ctx.Err() == nil {
+				file := c.newFile(64)
+				if _, err := node.Upload(c.ctx, testTenant, nil, bytes.NewReader(file.data)); err != nil {
+					return err
+				}
+				uploaded[index] = append(uploaded[index], file)
+				time.Sleep(writeInterval)
+			}
+			return nil
+		})
+	}
+	return func() []testFile {
+		cancel()
+		require.NoError(c.tb, writers.Wait())
+		return slices.Concat(uploaded[:]...)
+	}
+}
+
+func TestRepairCompletesUnderLoad(t *testing.T) {
+	runAtBothSizes(t, func(_ *testing.T, c *testCluster) {
+		c.isPeerGone.Store(true)
+		stop := startLoad(c, c.getNode(ids.SiteA, 1))
+		time.Sleep(2 * repairInterval)
+		c.wipeNode(ids.NewNodeID(ids.SiteA, 3))
+		c.waitUntil(func(t *assert.CollectT) { assert.Zero(t, c.getSiteStats(ids.SiteA).UnderReplicatedGroups) })
+		files := stop()
+		c.waitForReplicas(ids.SiteA, files...)
+		waitForStats(c, len(files), false)
+	})
+}
+
+// TestWritesInFlightAreNoUnderReplication is not parallel, since a starved node is a real failure.
+func TestWritesInFlightAreNoUnderReplication(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	stop := startLoad(c, c.getNode(ids.SiteA, 1))
+	defer stop()
+	for startTime := time.Now(); time.Since(startTime) < auditInterval+repairInterval; time.Sleep(resampleDelay) {
+		require.Zero(t, c.getSiteStats(ids.SiteA).UnderReplicatedGroups)
+	}
+}
