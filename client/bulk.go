@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/go-json-experiment/json"
 )
@@ -20,12 +21,18 @@ type BulkRequest struct {
 	Documents []File            `json:"documents"`
 	Metadata  map[string]string `json:"metadata,omitempty"`
 	Rows      []BulkRow         `json:"rows"`
+	// ExternalID, ExpiresAt and SealMode are as in CreateRequest, and apply to every row.
+	ExternalID string    `json:"external_id,omitzero"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+	SealMode   SealMode  `json:"seal_mode,omitzero"`
 }
 
-// BulkRow is one envelope of a bulk send. Its metadata overrides the request's.
+// BulkRow is one envelope of a bulk send. Its metadata, ExternalID and ExpiresAt override the request's.
 type BulkRow struct {
-	Parties  []Party           `json:"parties"`
-	Metadata map[string]string `json:"metadata,omitempty"`
+	Parties    []Party           `json:"parties"`
+	Metadata   map[string]string `json:"metadata,omitempty"`
+	ExternalID string            `json:"external_id,omitzero"`
+	ExpiresAt  time.Time         `json:"expires_at,omitzero"`
 }
 
 // BulkResult is the receipt of a row, or its permanent error.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/go-json-experiment/json"
 )
@@ -10,15 +11,19 @@ import (
 // Record is an envelope with its audit trail. Its fields are a read-only view of the JSON from which
 // it was parsed; that JSON is what MarshalJSON returns and what the hashes cover.
 type Record struct {
-	ID        string            `json:"id"`
-	Version   int               `json:"version"`
-	Status    EnvelopeStatus    `json:"status"`
-	HomeSite  string            `json:"home_site"`
-	Title     string            `json:"title"`
-	Parties   []PartyState      `json:"parties"`
-	Documents []StoredFile      `json:"documents"`
-	Metadata  map[string]string `json:"metadata"`
-	Steps     []Step            `json:"steps"`
+	ID         string            `json:"id"`
+	Version    int               `json:"version"`
+	Status     EnvelopeStatus    `json:"status"`
+	HomeSite   string            `json:"home_site"`
+	Title      string            `json:"title"`
+	Parties    []PartyState      `json:"parties"`
+	Documents  []StoredFile      `json:"documents"`
+	Metadata   map[string]string `json:"metadata"`
+	Steps      []Step            `json:"steps"`
+	ExternalID string            `json:"external_id"`
+	ExpiresAt  time.Time         `json:"expires_at"`
+	// SealMode is empty for SealAutomatic.
+	SealMode SealMode `json:"seal_mode"`
 	// Seal is a compact JWS, on completed envelopes only.
 	Seal string `json:"seal"`
 

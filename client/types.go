@@ -73,25 +73,43 @@ const (
 // EnvelopeStatus is the progress of an envelope.
 type EnvelopeStatus string
 
-// The statuses of an envelope. All but StatusSent are terminal.
+// The statuses of an envelope. All but StatusSent and StatusAwaitingSeal are terminal.
 const (
-	StatusSent      EnvelopeStatus = "sent"
-	StatusCompleted EnvelopeStatus = "completed"
-	StatusDeclined  EnvelopeStatus = "declined"
-	StatusVoided    EnvelopeStatus = "voided"
+	StatusSent         EnvelopeStatus = "sent"
+	StatusCompleted    EnvelopeStatus = "completed"
+	StatusDeclined     EnvelopeStatus = "declined"
+	StatusVoided       EnvelopeStatus = "voided"
+	StatusExpired      EnvelopeStatus = "expired"
+	StatusAwaitingSeal EnvelopeStatus = "awaiting_seal"
+)
+
+// SealMode determines which step completes an envelope.
+type SealMode string
+
+const (
+	// SealAutomatic is the default: the last signature or approval completes and seals the envelope.
+	SealAutomatic SealMode = "automatic"
+	// SealManual leads to StatusAwaitingSeal instead. One StepSeal then attaches the final document.
+	SealManual SealMode = "manual"
 )
 
 // StepType is the type of a step or an action.
 type StepType string
 
-// The types of step. All but StepCreate are actions.
+// The types of step. All but StepCreate, StepExpire and StepPurge are actions.
 const (
-	StepCreate  StepType = "create"
-	StepView    StepType = "view"
-	StepSign    StepType = "sign"
-	StepApprove StepType = "approve"
-	StepDecline StepType = "decline"
-	StepVoid    StepType = "void"
+	StepCreate   StepType = "create"
+	StepView     StepType = "view"
+	StepSign     StepType = "sign"
+	StepApprove  StepType = "approve"
+	StepDecline  StepType = "decline"
+	StepVoid     StepType = "void"
+	StepReassign StepType = "reassign"
+	StepSeal     StepType = "seal"
+	// StepExpire is appended by the store.
+	StepExpire StepType = "expire"
+	// StepPurge occurs only in the change feed.
+	StepPurge StepType = "purge"
 )
 
 // Party is a participant of an envelope.
@@ -143,6 +161,11 @@ type CreateRequest struct {
 	Parties        []Party           `json:"parties"`
 	Documents      []File            `json:"documents"`
 	Metadata       map[string]string `json:"metadata,omitempty"`
+	// ExternalID is the caller's own id, by which ListEnvelopes finds the envelope. It need not be unique.
+	ExternalID string `json:"external_id,omitzero"`
+	// ExpiresAt, unless zero, is when the envelope expires if its status is still StatusSent.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	SealMode  SealMode  `json:"seal_mode,omitzero"`
 }
 
 // ActionRequest describes an action on an envelope.
@@ -150,9 +173,13 @@ type ActionRequest struct {
 	// IdempotencyKey is random if empty.
 	IdempotencyKey string   `json:"-"`
 	Type           StepType `json:"type"`
-	// PartyID is empty for StepVoid.
+	// PartyID is empty for StepVoid and StepSeal.
 	PartyID string `json:"party_id,omitzero"`
-	Files   []File `json:"files,omitempty"`
+	// Name and Email replace those of the party. They are for StepReassign, which requires Email.
+	Name  string `json:"name,omitzero"`
+	Email string `json:"email,omitzero"`
+	// Files must not be empty for StepSeal.
+	Files []File `json:"files,omitempty"`
 	// ExpectedVersion, unless 0, makes the action fail with CodeVersionConflict at any other version.
 	ExpectedVersion int               `json:"expected_version,omitzero"`
 	Metadata        map[string]string `json:"metadata,omitempty"`
@@ -165,6 +192,8 @@ type Receipt struct {
 	Status     EnvelopeStatus `json:"status"`
 	StepHash   Hash           `json:"step_hash"`
 	Durability Durability     `json:"durability"`
+	// BulkSendID is set in the receipts of a bulk send, and is the same for all its rows and repeats.
+	BulkSendID string `json:"bulk_send_id,omitzero"`
 }
 
 // Step is an entry of an envelope's audit trail.
@@ -180,7 +209,13 @@ type Step struct {
 	Site         string `json:"site"`
 	PreviousHash Hash   `json:"previous_hash"`
 	Hash         Hash   `json:"hash"`
-	// Title and Parties are set on step 1 only.
-	Title   string  `json:"title"`
-	Parties []Party `json:"parties"`
+	// Name and Email are set on StepReassign only.
+	Name  string `json:"name,omitzero"`
+	Email string `json:"email,omitzero"`
+	// The remaining fields are set on step 1 only.
+	Title      string    `json:"title"`
+	Parties    []Party   `json:"parties"`
+	ExternalID string    `json:"external_id,omitzero"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+	SealMode   SealMode  `json:"seal_mode,omitzero"`
 }

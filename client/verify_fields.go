@@ -3,6 +3,7 @@ package client
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // verifyFields checks that the top-level fields, which no hash covers, follow from the steps.
@@ -17,14 +18,20 @@ func (r *Record) verifyFields() error {
 		return newVerificationError("documents differ from the files of step 1")
 	case !maps.Equal(r.Metadata, create.Metadata):
 		return newVerificationError("metadata differs from step 1")
-	case !slices.EqualFunc(r.Parties, create.Parties, func(state PartyState, party Party) bool { return state.Party == party }):
-		return newVerificationError("parties differ from step 1")
+	case r.ExternalID != create.ExternalID || !r.ExpiresAt.Equal(create.ExpiresAt) || r.SealMode != create.SealMode:
+		return newVerificationError("external_id, expires_at or seal_mode differs from step 1")
 	}
-	replay := envelopeReplay{parties: create.Parties, outcomes: make([]PartyStatus, len(create.Parties)), status: StatusSent}
+	replay := envelopeReplay{
+		parties: slices.Clone(create.Parties), outcomes: make([]PartyStatus, len(create.Parties)), status: StatusSent,
+		expiresAt: create.ExpiresAt, sealMode: create.SealMode,
+	}
 	for index := 1; index < len(r.Steps); index++ {
 		if step := &r.Steps[index]; !replay.applyStep(step) {
 			return newVerificationError("step %d (%s by party %q) is not a valid transition", step.Version, step.Type, step.PartyID)
 		}
+	}
+	if !slices.EqualFunc(r.Parties, replay.parties, func(state PartyState, party Party) bool { return state.Party == party }) {
+		return newVerificationError("parties differ from step 1 and its reassignments")
 	}
 	if r.Status != replay.status {
 		return newVerificationError("status is %q, but the steps lead to %q", r.Status, replay.status)
@@ -41,25 +48,42 @@ func (r *Record) verifyFields() error {
 type envelopeReplay struct {
 	parties []Party
 	// outcomes holds PartySigned, PartyApproved, PartyDeclined or "" for each party.
-	outcomes []PartyStatus
-	status   EnvelopeStatus
+	outcomes  []PartyStatus
+	status    EnvelopeStatus
+	expiresAt time.Time
+	sealMode  SealMode
 }
 
 // applyStep reports whether step is a valid next step.
 func (r *envelopeReplay) applyStep(step *Step) bool {
-	if r.status != StatusSent {
-		return false
-	}
-	if step.Type == StepVoid {
-		r.status = StatusVoided
-		return step.PartyID == ""
-	}
 	index := slices.IndexFunc(r.parties, func(party Party) bool { return party.ID == step.PartyID })
 	switch {
-	case index < 0:
+	case r.status == StatusAwaitingSeal && step.Type == StepSeal:
+		r.status = StatusCompleted
+		return step.PartyID == "" && len(step.Files) > 0
+	case r.status == StatusAwaitingSeal:
+		return step.Type == StepView && index >= 0
+	case r.status != StatusSent:
 		return false
+	case !r.expiresAt.IsZero() && !step.Time.Before(r.expiresAt):
+		r.status = StatusExpired
+		return step.Type == StepExpire && step.PartyID == ""
+	case step.Type == StepVoid:
+		r.status = StatusVoided
+		return step.PartyID == ""
+	default:
+		return index >= 0 && r.applyPartyStep(step, index)
+	}
+}
+
+// applyPartyStep is applyStep for a step that names the party at index, while the status is StatusSent.
+func (r *envelopeReplay) applyPartyStep(step *Step, index int) bool {
+	switch {
 	case step.Type == StepView:
 		return true
+	case step.Type == StepReassign:
+		r.parties[index].Name, r.parties[index].Email = step.Name, step.Email
+		return r.outcomes[index] == ""
 	case !r.hasTurn(index):
 		return false
 	case step.Type == StepDecline:
@@ -78,6 +102,9 @@ func (r *envelopeReplay) applyStep(step *Step) bool {
 		}
 	}
 	r.status = StatusCompleted
+	if r.sealMode == SealManual {
+		r.status = StatusAwaitingSeal
+	}
 	return true
 }
 
@@ -101,7 +128,7 @@ func (r *envelopeReplay) allowsPartyStatus(index int, status PartyStatus) bool {
 	case r.outcomes[index] != "":
 		return status == r.outcomes[index]
 	case r.status != StatusSent:
-		// The API does not define whose turn it is in a declined or voided envelope.
+		// The API does not define whose turn it is in a declined, voided or expired envelope.
 		return status == PartyWaiting || status == PartyPending
 	case r.hasTurn(index):
 		return status == PartyPending

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+const (
+	// CursorNow starts a feed after the steps that exist now. An empty cursor starts at the first step.
+	CursorNow = "now"
+
+	// followWait is below the 30 s after which many proxies close a silent connection.
+	followWait      = 25 * time.Second
+	followPageLimit = 1000
+)
+
+// Event is a final step of one of the tenant's envelopes, or its purge.
+type Event struct {
+	// ID is the same at both sites and in every delivery.
+	ID         string `json:"id"`
+	EnvelopeID string `json:"envelope_id"`
+	// Version rises by 1 with each event of an envelope, including its purge.
+	Version int      `json:"version"`
+	Type    StepType `json:"type"`
+	// Status is the envelope's status after the step.
+	Status EnvelopeStatus `json:"status"`
+	Time   time.Time      `json:"time"`
+	Site   string         `json:"site"`
+	// PartyID, PendingPartyIDs and ExternalID are empty once the envelope is purged.
+	PartyID string `json:"party_id,omitzero"`
+	// PendingPartyIDs lists the parties that can act after the step.
+	PendingPartyIDs []string `json:"pending_party_ids"`
+	ExternalID      string   `json:"external_id,omitzero"`
+}
+
+// EventQuery selects a page of the change feed.
+type EventQuery struct {
+	// Cursor is empty, CursorNow, or the Cursor of an EventPage from either site.
+	Cursor string
+	// Limit is the maximum size of a page, up to 1,000. The default is 100.
+	Limit int
+	// Wait is how long the server waits for an event if there is none. It is rounded up to whole
+	// seconds, and may be 60 s at most.
+	Wait time.Duration
+}
+
+// EventPage is a page of the change feed. The events of one envelope are in version order.
+type EventPage struct {
+	Events []Event `json:"events"`
+	// Cursor continues after Events. Store it once they are processed.
+	Cursor string `json:"cursor"`
+	// HasMore means that the next page is probably not empty.
+	HasMore bool `json:"has_more"`
+}
+
+// ReadEvents returns one page of the tenant's change feed.
+func (c *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
+	waitSeconds := (query.Wait + time.Second - 1) / time.Second
+	encoded := encodeQuery(map[string]string{
+		"cursor": query.Cursor, "limit": formatOptionalInteger(query.Limit), "wait_seconds": formatOptionalInteger(int(waitSeconds)),
+	})
+	page, err := sendForJSON[EventPage](ctx, c, &call{method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait})
+	if err == nil && page.Cursor == "" {
+		return EventPage{}, newVerificationError("event page has no cursor")
+	}
+	return page, err
+}
+
+// FollowEvents long-polls the change feed from cursor, and calls handlePage for each page that has events
+// or a new cursor. It returns the first error of handlePage or of a request, or the error of ctx.
+func (c *Client) FollowEvents(ctx context.Context, cursor string, handlePage func(EventPage) error) error {
+	for {
+		page, err := c.ReadEvents(ctx, EventQuery{Cursor: cursor, Limit: followPageLimit, Wait: followWait})
+		if err == nil && page.Cursor != cursor {
+			cursor, err = page.Cursor, handlePage(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
