@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"time"
+
+	"serafin.example/store/internal/shard"
+)
+
+// firstReportTimeout is how long, on the fastest clock, a new leader must wait for a first report.
+const firstReportTimeout = 970 * time.Millisecond
+
+// peerEvidence is what the environment has told one leader about its peer. It decides whether a
+// single_site receipt is justified.
+type peerEvidence struct {
+	startTime time.Duration
+	// isGone is the last verdict that the leader has read.
+	isGone bool
+	// Neither of these is set before the first evidence.
+	isAbsent, isPresent bool
+	// forwardedResults came from the peer, which is responsible for them.
+	forwardedResults map[*shard.Result]bool
+}
+
+func (p *process) recordPeerAbsence() {
+	p.peer.isAbsent, p.peer.isPresent, p.site.lastPeerAbsenceTime = true, false, p.now
+}
+
+func (p *process) mayTreatPeerAsAbsent() bool {
+	return p.peer.isAbsent || !p.peer.isPresent && p.now-p.peer.startTime >= firstReportTimeout
+}
+
+func (p *process) observePeerReport(report *shard.Report) {
+	if p.mayTreatPeerAsAbsent() {
+		p.site.lastPeerAbsenceTime = p.now
+	}
+	isCurrent := report != nil && report.Confirmation.LogPosition >= p.view.header.GetProtocol().GetMirrorFloor()
+	if isCurrent && !p.peer.isGone && p.replica.IsSeeded() {
+		p.peer.isAbsent, p.peer.isPresent = false, true
+	}
+}
+
+func (p *process) observePeerReply(reply *shard.Reply) {
+	if reply.IsEmpty {
+		p.recordPeerAbsence()
+	}
+	p.observePeerReport(reply.Report)
+	for _, result := range reply.Results {
+		if p.peer.forwardedResults == nil {
+			p.peer.forwardedResults = map[*shard.Result]bool{}
+		}
+		p.peer.forwardedResults[result] = true
+		p.coverage["forwarded operation"]++
+	}
+}
+
+// checkSingleSiteReceipts accepts evidence from the whole call if it has several operations, because the
+// reply waits for the last of them.
+func (p *process) checkSingleSiteReceipts(reply *shard.Reply, arrivalTime time.Duration) {
+	if len(reply.Results) > 1 && p.site.lastPeerAbsenceTime >= arrivalTime {
+		return
+	}
+	for _, result := range reply.Results {
+		if result.Receipt != nil && !result.Receipt.IsTwoSite && !p.peer.forwardedResults[result] && !p.mayTreatPeerAsAbsent() {
+			p.failCheck("single_site needs an absent peer", "%s answers %v with no evidence that its peer is absent", p, resultDescription{result})
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/service"
+)
+
+// fault acts on target for duration.
+type fault struct {
+	name   string
+	inject func(target *site, duration time.Duration)
+}
+
+var faults = []fault{
+	{"change of leader", func(s *site, duration time.Duration) {
+		if !s.isDown {
+			s.group.startElection(drawElement(s.scheduler, 0, duration))
+		}
+	}},
+	{"crash of a process", crashProcess},
+	{"pause of a process", func(s *site, duration time.Duration) { s.pauseProcess(s.drawProcess(), duration) }},
+	{"loss of quorum", func(s *site, duration time.Duration) {
+		s.group.nextCommitTime = max(s.group.nextCommitTime, s.now+duration)
+	}},
+	{"crash of a site", func(s *site, duration time.Duration) {
+		s.stopSite()
+		s.schedule(duration, s.startSite)
+	}},
+	{"pause of a site", func(s *site, duration time.Duration) {
+		s.pauseEndTime = max(s.pauseEndTime, s.now+duration)
+		for _, p := range s.group.processes {
+			p.pauseEndTime = max(p.pauseEndTime, s.pauseEndTime)
+		}
+	}},
+	{"one-way cut", func(s *site, duration time.Duration) { s.cutEndTime = s.now + duration }},
+	{"link cut", cutLink},
+	{"isolation of a site", func(s *site, duration time.Duration) {
+		cutLink(s, duration)
+		s.witnessCutEndTime = s.now + duration
+	}},
+	{"wrong verdict of a site", func(s *site, duration time.Duration) { s.wrongVerdictEndTime = s.now + duration }},
+	{"wrong verdict of a site and the witness", func(s *site, duration time.Duration) {
+		s.wrongVerdictEndTime, s.witness.wrongVerdictEndTime = s.now+duration, s.now+duration
+	}},
+	{"cut from the witness", func(s *site, duration time.Duration) { s.witnessCutEndTime = s.now + duration }},
+	{"restart of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, false) }},
+	{"wipe of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, true) }},
+	{"held file transfers", func(s *site, duration time.Duration) { s.files.holdEndTime = s.now + duration }},
+	{"drain", func(s *site, duration time.Duration) { s.drainEndTime = s.now + duration }},
+	{"loss of a group", func(s *site, duration time.Duration) { s.loseGroup(drawElement(s.scheduler, 0, duration), false) }},
+	{"loss of a site", func(s *site, duration time.Duration) { s.loseGroup(duration, true) }},
+}
+
+// startFaults injects a random subset of the faults. All of them end with the fault phase.
+func (w *world) startFaults() {
+	share := drawElement(w.scheduler, 0.2, 0.4, 0.8)
+	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.drawBool(share) })
+	enabled = append(enabled, drawElement(w.scheduler, faults...))
+	w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.faultInterval) }, func() {
+		if w.isFaultPhase() {
+			next, target, duration := drawElement(w.scheduler, enabled...), w.drawSite(), w.drawFaultDuration()
+			w.writeTrace("FAULT %s, site %s, for %v", next.name, target.id, duration)
+			next.inject(target, duration)
+		}
+	})
+	w.repeatTask(func() time.Duration { return w.drawInterval(time.Second) }, func() { w.drawSite().declarePeerDestroyed() })
+	if w.profile.cleanupInterval != 0 {
+		w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.cleanupInterval) }, func() {
+			if target := w.drawSite(); w.isFaultPhase() && !target.isSilent() {
+				target.files.runCleanupRound()
+			}
+		})
+	}
+}
+
+func (w *world) drawInterval(mean time.Duration) time.Duration {
+	return time.Duration(w.random.ExpFloat64() * float64(mean))
+}
+
+func (w *world) drawSite() *site { return drawElement(w.scheduler, w.sites[:]...) }
+
+func (w *world) drawFaultDuration() time.Duration {
+	return min(w.drawDuration(w.profile.maxFaultDuration/15, w.profile.maxFaultDuration), w.profile.faultPhaseDuration-w.now)
+}
+
+// drawProcess prefers the leader.
+func (s *site) drawProcess() *process {
+	if s.group.leader != nil && s.drawBool(0.6) {
+		return s.group.leader
+	}
+	return drawElement(s.scheduler, s.group.processes[:]...)
+}
+
+func cutLink(s *site, duration time.Duration) {
+	s.cutEndTime, s.getPeer().cutEndTime = s.now+duration, s.now+duration
+}
+
+func crashProcess(s *site, duration time.Duration) {
+	crashed := s.drawProcess()
+	s.writeTrace("%s crashes", crashed)
+	if crashed.isDead = true; crashed.leader == crashed {
+		crashed.startElection(0)
+	}
+	s.schedule(duration, func() { crashed.restartProcess(crashed.index) })
+}
+
+// pauseProcess usually replaces a paused leader, which goes on for a moment after it resumes.
+func (w *world) pauseProcess(p *process, duration time.Duration) {
+	w.writeTrace("%s pauses for %v", p, duration)
+	p.pauseEndTime = max(p.pauseEndTime, w.now+duration)
+	if p.leader == p && w.drawBool(0.7) {
+		p.startElection(duration + w.drawDuration(time.Millisecond, 200*time.Millisecond))
+	}
+}
+
+// lossState follows a site from the loss of its group until it holds a full copy again.
+type lossState struct {
+	// isUnnoticed lasts until the peer applies a Reseed, which it did at noticeTime.
+	isUnnoticed bool
+	noticeTime  time.Duration
+	// isDestroyed lasts until the site starts again.
+	isDestroyed bool
+	// hasAllFiles is set once the site is seeded and has drained the files of its snapshot.
+	hasAllFiles bool
+	// declarationCount counts the peer's calls of DeclarePeerDestroyed.
+	declarationCount int
+}
+
+// loseGroup does nothing while the peer has no full copy, because no promise covers the loss of both.
+func (s *site) loseGroup(downtime time.Duration, losesFiles bool) {
+	if peer := s.getPeer(); !peer.getView().isSeeded() || losesFiles && !peer.loss.hasAllFiles {
+		return
+	}
+	s.stopSite()
+	s.writeTrace("site %s loses its group; losesFiles %t", s.id, losesFiles)
+	s.oracle.recordLoss(s)
+	s.group, s.loss = newGroup(s), lossState{isUnnoticed: true, isDestroyed: losesFiles}
+	if losesFiles {
+		s.files = newFileStore(s)
+	}
+	s.schedule(downtime, s.startSite)
+}
+
+// needsDeclaration reports whether an operator would declare the peer destroyed: it is still down, or it
+// is empty and this site owes a file that no longer exists.
+func (s *site) needsDeclaration() bool {
+	peer := s.getPeer()
+	return peer.loss.isDestroyed || !peer.getView().isSeeded() && s.getView().isSeeded() &&
+		len(peer.files.findAbsent(s.files.findAbsent(s.getView().listOwedFiles()))) > 0
+}
+
+func (s *site) declarePeerDestroyed() {
+	leader := s.group.findLeader()
+	if leader == nil || !s.needsDeclaration() {
+		return
+	}
+	leader.postTask(func() {
+		if !s.needsDeclaration() {
+			return
+		}
+		s.writeTrace("%s declares its peer destroyed", leader)
+		loss := &s.getPeer().loss
+		loss.declarationCount++
+		previousCount := s.coverage["step cut back"]
+		leader.replica.DeclarePeerDestroyed(func(lostSteps []service.LostStep, err error) {
+			removedCount := s.coverage["step cut back"] - previousCount
+			if err == nil && loss.declarationCount == 1 && len(lostSteps) != removedCount {
+				s.failCheck("reported losses", "%s reports %d lost steps, but removed %d", leader, len(lostSteps), removedCount)
+			}
+		})
+	})
+}

@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/witness"
+)
+
+const (
+	witnessDelay        = 10 * time.Millisecond
+	witnessTickInterval = 200 * time.Millisecond
+	grantTimeout        = 500 * time.Millisecond
+	// witnessSilenceTimeout is how long a site must be silent before the witness calls it gone.
+	witnessSilenceTimeout = 800 * time.Millisecond
+)
+
+// witnessModel runs the real witness.Ledger behind the simulated network.
+type witnessModel struct {
+	*world
+	ledger   *witness.Ledger
+	runCount uint64
+	// The witness is down before upTime.
+	upTime        time.Duration
+	lastHeardTime [2]time.Duration
+	// Before wrongVerdictEndTime, the witness calls both sites gone.
+	wrongVerdictEndTime time.Duration
+}
+
+func newWitnessModel(w *world) *witnessModel {
+	m := &witnessModel{world: w}
+	m.restartWitness(0, true)
+	w.repeatTask(func() time.Duration { return witnessTickInterval }, m.exchangeHeartbeats)
+	return m
+}
+
+func (m *witnessModel) restartWitness(downtime time.Duration, isWiped bool) {
+	var saved *witness.LedgerState
+	if !isWiped {
+		saved = m.ledger.GetState()
+	}
+	m.runCount++
+	m.ledger, m.upTime = witness.NewLedger(1, m.runCount, saved), m.now+downtime
+}
+
+func (m *witnessModel) exchangeMessage(with *site, deliver func()) {
+	if m.now >= with.witnessCutEndTime {
+		m.sendMessage(witnessDelay, true, deliver)
+	}
+}
+
+func (m *witnessModel) exchangeHeartbeats() {
+	for _, sender := range m.sites {
+		if m.now < m.upTime || m.now < sender.witnessCutEndTime || sender.isSilent() {
+			continue
+		}
+		m.lastHeardTime[sender.id] = m.now
+		m.ledger.AllowSingleAnswer(sender.id)
+		if len(m.ledger.ListQueriedShards(sender.id)) > 0 {
+			m.queryShard(sender, m.ledger.GetNonce())
+		}
+	}
+}
+
+func (m *witnessModel) queryShard(queried *site, nonce uint64) {
+	m.exchangeMessage(queried, func() {
+		leader := queried.group.findLeader()
+		if leader == nil {
+			return
+		}
+		leader.postTask(func() {
+			leader.replica.GetWitnessReport(func(report witness.Report) {
+				m.exchangeMessage(queried, func() { m.ledger.RecordReport(queried.id, 0, nonce, report) })
+			})
+		})
+	})
+}
+
+func (m *witnessModel) isRecovering() bool {
+	return m.now < m.upTime || len(m.ledger.ListQueriedShards(ids.SiteA))+len(m.ledger.ListQueriedShards(ids.SiteB)) > 0
+}
+
+func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, done func(witness.Grant)) {
+	isFinished := false
+	finish := func(grant witness.Grant) {
+		if !isFinished {
+			isFinished = true
+			done(grant)
+		}
+	}
+	m.schedule(grantTimeout, func() { finish(witness.Grant{}) })
+	m.exchangeMessage(from, func() {
+		if m.now < m.upTime {
+			return
+		}
+		isPeerGone := m.now < m.wrongVerdictEndTime || m.now-m.lastHeardTime[from.id.GetPeer()] > witnessSilenceTimeout
+		grant := m.ledger.DecideGrant(from.id, request, isPeerGone)
+		m.writeTrace("witness: site %s requests %+v, receives %+v", from.id, request, grant)
+		m.exchangeMessage(from, func() { finish(grant) })
+	})
+}
