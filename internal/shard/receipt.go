@@ -47,6 +47,7 @@ func (l *leader) issueReceipt(o *operation, key ids.EnvelopeKey, steps []history
 	last, version := &steps[len(steps)-1], uint32(len(steps))
 	isTwoSite := l.isReplicated(last.location) || l.express.confirmedVersions[key] >= version
 	switch {
+	case !l.ensureLeadership(o):
 	case o.checkedVersion < version && l.machine.mayOweFiles(last):
 		l.ensureStepFiles(o, key, steps)
 	case isTwoSite || l.peer.isAbsent:

@@ -85,7 +85,12 @@ func (l *leader) handleSeedPageRequest(request *SeedPageRequest, reply func(*Rep
 			if len(nextCursor) != 0 {
 				page.NextCursor = append([]byte{cursorFiles}, nextCursor...)
 			}
-			reply(&Reply{SeedPage: page, IsRefused: err != nil})
+			if err != nil || l.environment.GetPinEpoch() < l.cleanupEpoch {
+				reply(&Reply{IsRefused: true})
+				return
+			}
+			// The pin stops the late deletes of an earlier cleanup round. The peer would owe such a file forever.
+			l.environment.EnsureFiles(files, false, func(err error) { reply(&Reply{SeedPage: page, IsRefused: err != nil}) })
 		})
 		return
 	}

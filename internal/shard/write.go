@@ -178,9 +178,11 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 	if len(proposed) == 0 {
 		return nil
 	}
+	command.SealKeyId = l.machine.options.Sealer.GetKeyID()
 	return func(result *outcome) {
 		for index, o := range proposed {
-			o.isProposed = false
+			// The commit of a command that was proposed after the operation arrived confirms leadership.
+			o.isProposed, o.isLeadershipConfirmed = false, true
 			switch {
 			case o.isFinished:
 			case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD && result.isAppended[index]:
