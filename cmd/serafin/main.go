@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newFaultCommand(),
 		newBenchCommand(),
+		newCheckCommand(),
 		newSiteCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),

@@ -1,0 +1,169 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+)
+
+type operation = history.Operation
+
+// index arranges a history for the checks. Every list of operations is in order of Start.
+type index struct {
+	*history.History
+	envelopes []*envelope
+	// attempts holds the operations of each request, by its ID.
+	attempts map[string][]*operation
+	// createGroups holds the creates that share an idempotency key.
+	createGroups map[createKey][]*operation
+	// envelopesByName also has an entry for each id that was requested as another tenant.
+	envelopesByName map[envelopeName]*envelope
+}
+
+type createKey struct {
+	tenant, key string
+	rowNumber   int
+}
+
+type envelopeName struct{ tenant, id string }
+
+type envelope struct {
+	envelopeName
+	operations []*operation
+	// steps is the longest audit trail that was read.
+	steps []history.Step
+	// states[v] is the state at version v. It is empty if steps is, or if their create request is unknown.
+	states []state
+	// isComplete is true if steps ends in a terminal step or with the final audit.
+	isComplete bool
+	// purgeStart is the start of the first purge that may have applied, or history.Forever.
+	purgeStart time.Duration
+	// lastAudits holds the last read of the audit at each site.
+	lastAudits map[string]*operation
+	// timeline is the result of linearize.
+	timeline []placement
+}
+
+func newIndex(recorded *history.History) *index {
+	sorted := *recorded
+	sorted.Operations = slices.SortedStableFunc(slices.Values(recorded.Operations), func(a, b *operation) int { return cmp.Compare(a.Start, b.Start) })
+	x := &index{History: &sorted, attempts: map[string][]*operation{}, createGroups: map[createKey][]*operation{}, envelopesByName: map[envelopeName]*envelope{}}
+	for _, o := range x.Operations {
+		if o.Request != nil {
+			x.attempts[o.Request.ID] = append(x.attempts[o.Request.ID], o)
+		}
+		if o.Kind == history.Create {
+			key := createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}
+			x.createGroups[key] = append(x.createGroups[key], o)
+		}
+		if o.EnvelopeID != "" {
+			x.addToEnvelope(o)
+		}
+	}
+	for _, e := range x.envelopes {
+		x.loadSteps(e)
+		e.timeline = x.linearize(e)
+	}
+	return x
+}
+
+func (x *index) addToEnvelope(o *operation) {
+	name := envelopeName{o.Tenant, o.EnvelopeID}
+	e := x.envelopesByName[name]
+	if e == nil {
+		e = &envelope{envelopeName: name, purgeStart: history.Forever, lastAudits: map[string]*operation{}}
+		x.envelopesByName[name], x.envelopes = e, append(x.envelopes, e)
+	}
+	e.operations = append(e.operations, o)
+	if o.Kind == history.Purge && o.MayHaveApplied() {
+		e.purgeStart = min(e.purgeStart, o.Start)
+	}
+	if o.Kind == history.Read && o.IsAudit {
+		e.lastAudits[o.Site] = o
+	}
+}
+
+func (x *index) loadSteps(e *envelope) {
+	var longest *operation
+	for _, o := range e.operations {
+		if o.Kind == history.Read && o.Result != nil && (longest == nil || o.Result.Version >= longest.Result.Version) {
+			longest = o
+		}
+	}
+	if longest == nil {
+		return
+	}
+	for _, hash := range x.ListSteps(longest.Result.StepHash) {
+		e.steps = append(e.steps, x.Steps[hash])
+	}
+	if creates := x.attempts[e.steps[0].RequestID]; creates != nil {
+		e.states = replaySteps(creates[0].Request.Parties, e.steps)
+		e.isComplete = longest.IsAudit || longest.Result.Status != client.StatusSent
+	}
+}
+
+// getEarliestEffect returns the start of the first attempt of a request that may have applied, or history.Forever.
+func (x *index) getEarliestEffect(requestID string) time.Duration {
+	for _, attempt := range x.attempts[requestID] {
+		if attempt.MayHaveApplied() {
+			return attempt.Start
+		}
+	}
+	return history.Forever
+}
+
+// forgetLostAnswers returns the history without the answers that the destruction of a site may revoke:
+// those that depend on its single_site writes. Their requests remain, with an unknown outcome.
+func forgetLostAnswers(recorded *history.History) *history.History {
+	for _, fault := range recorded.Faults {
+		if fault.Kind == history.Destroy {
+			recorded = forgetAnswersOfSite(recorded, fault.Target, fault.Start)
+		}
+	}
+	return recorded
+}
+
+func forgetAnswersOfSite(recorded *history.History, site string, lossTime time.Duration) *history.History {
+	survivingSteps, cutEnvelopes := map[client.Hash]bool{}, map[string]bool{}
+	for _, o := range recorded.Operations {
+		if o.Kind == history.Read && o.Result != nil && o.Start > lossTime {
+			for _, hash := range recorded.ListSteps(o.Result.StepHash) {
+				survivingSteps[hash] = true
+			}
+		}
+	}
+	isLost := func(o *operation) bool {
+		if o.Result == nil {
+			return o.Kind == history.Upload && o.Site == site && o.Durability == client.SingleSite
+		}
+		isFromSite := o.Site == site || recorded.Steps[o.Result.StepHash].Site == site
+		return isFromSite && o.Durability != client.TwoSite && !survivingSteps[o.Result.StepHash]
+	}
+	for _, o := range recorded.Operations {
+		if o.Start <= lossTime && o.Result != nil && isLost(o) {
+			cutEnvelopes[o.EnvelopeID] = true
+		}
+	}
+	filtered := *recorded
+	filtered.Operations = slices.Clone(recorded.Operations)
+	for position, o := range filtered.Operations {
+		if o.Start <= lossTime && (isLost(o) || cutEnvelopes[o.EnvelopeID] && isRejection(o)) {
+			forgotten := *o
+			forgotten.Status, forgotten.Code, forgotten.Result, forgotten.Durability = 0, "", nil, ""
+			filtered.Operations[position] = &forgotten
+		}
+	}
+	return &filtered
+}
+
+// listAudits returns the last read of the audit at each site, in order of the sites' names.
+func (e *envelope) listAudits() (reads []*operation) {
+	for _, site := range slices.Sorted(maps.Keys(e.lastAudits)) {
+		reads = append(reads, e.lastAudits[site])
+	}
+	return reads
+}

@@ -1,0 +1,121 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"serafin.example/store/client"
+)
+
+// silenceTimeout abandons a request. It exceeds the 4 s within which a running node must answer.
+const silenceTimeout = 6 * time.Second
+
+// httpRequest is a request without its target.
+type httpRequest struct {
+	method, path string
+	header       map[string]string
+	body         []byte
+}
+
+// timedBody tracks the gaps between the parts of an answer.
+type timedBody struct {
+	io.Reader
+	operation *Operation
+	recorder  *Recorder
+	timeout   *time.Timer
+}
+
+func (b *timedBody) Read(buffer []byte) (int, error) {
+	count, err := b.Reader.Read(buffer)
+	b.recordProgress()
+	return count, err
+}
+
+func (b *timedBody) recordProgress() {
+	now := b.recorder.GetTime()
+	b.operation.Silence, b.operation.End = max(b.operation.Silence, now-b.operation.End), now
+	b.timeout.Reset(silenceTimeout)
+}
+
+// streamAnswer sends request and sets the times and the outcome of operation. It passes the body of a
+// 2xx answer to consume. An error of consume means that the answer is incomplete.
+func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, request httpRequest, consume func(io.Reader) error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body := &timedBody{operation: operation, recorder: r, timeout: time.AfterFunc(silenceTimeout, cancel)}
+	defer body.timeout.Stop()
+	operation.Start = r.GetTime()
+	operation.End = operation.Start
+	response, err := r.sendRequest(ctx, operation.Target, request)
+	body.recordProgress()
+	if err == nil {
+		defer response.Body.Close()
+		body.Reader, operation.Status = response.Body, response.StatusCode
+		if operation.IsSuccess() {
+			err = consume(body)
+		} else {
+			err = readProblem(operation, response.Header, body)
+		}
+	}
+	if err != nil {
+		networkError, isNetworkError := errors.AsType[*net.OpError](err)
+		operation.Status, operation.Detail = 0, err.Error()
+		// The transport repeats a GET on a new connection, but no request that has an effect.
+		operation.IsUnsent = isNetworkError && networkError.Op == "dial"
+	}
+}
+
+// fetchAnswer is streamAnswer for an answer that is needed whole. It reports a complete 2xx answer.
+func (r *Recorder) fetchAnswer(ctx context.Context, operation *Operation, request httpRequest) (body []byte, isSuccess bool) {
+	r.streamAnswer(ctx, operation, request, func(reader io.Reader) (err error) {
+		body, err = io.ReadAll(reader)
+		return err
+	})
+	return body, operation.IsSuccess()
+}
+
+func (r *Recorder) sendRequest(ctx context.Context, target Target, request httpRequest) (*http.Response, error) {
+	outgoing, err := http.NewRequestWithContext(ctx, request.method, r.ListNodes(target.Node)[0].URL+request.path, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, err
+	}
+	// Without GetBody, the transport makes no hidden second attempt of a write.
+	outgoing.GetBody = nil
+	outgoing.Header.Set("Authorization", "Bearer "+r.cluster.Tokens[target.Tenant])
+	for name, value := range request.header {
+		outgoing.Header.Set(name, value)
+	}
+	return r.transport.RoundTrip(outgoing)
+}
+
+func readProblem(operation *Operation, header http.Header, reader io.Reader) error {
+	body, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	var problem client.Problem
+	if json.Unmarshal(body, &problem) != nil || header.Get("Content-Type") != "application/problem+json" {
+		operation.Defect = fmt.Sprintf("the body %.200q is not a problem document", body)
+		return nil
+	}
+	setProblem(operation, problem)
+	if operation.IsRetryable() && header.Get("Retry-After") == "" {
+		operation.Defect = "a retryable answer has no Retry-After header"
+	}
+	return nil
+}
+
+func setProblem(operation *Operation, problem client.Problem) {
+	operation.Code, operation.Detail = problem.Code, strings.TrimSpace(problem.Reason+" "+problem.Detail)
+	if problem.Retryable != operation.IsRetryable() || operation.Status == http.StatusServiceUnavailable && problem.Reason == "" {
+		operation.Defect = fmt.Sprintf("the problem has retryable %t and reason %q", problem.Retryable, problem.Reason)
+	}
+}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// Forever is the End of an interval that has not ended.
+const Forever = time.Duration(math.MaxInt64 / 2)
+
+// Interval is a span of time that includes both ends.
+type Interval struct{ Start, End time.Duration }
+
+// Overlaps reports whether both intervals have an instant in common.
+func (i Interval) Overlaps(other Interval) bool { return i.Start <= other.End && other.Start <= i.End }
+
+// Contains reports whether other lies inside i.
+func (i Interval) Contains(other Interval) bool { return i.Start <= other.Start && other.End <= i.End }
+
+func (i Interval) String() string {
+	if i.End >= Forever {
+		return fmt.Sprintf("[%.3f, end]", i.Start.Seconds())
+	}
+	return fmt.Sprintf("[%.3f, %.3f]", i.Start.Seconds(), i.End.Seconds())
+}
+
+// FaultKind is the type of a fault.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	// Kill, Pause, Wipe and Rollback act on a node, all nodes of a site, or the witness.
+	Kill     FaultKind = "kill"
+	Pause    FaultKind = "pause"
+	Wipe     FaultKind = "wipe"
+	Rollback FaultKind = "rollback"
+	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
+	Cut FaultKind = "cut"
+	// HoldBulk stops the transfer of files between the sites.
+	HoldBulk FaultKind = "hold"
+	// Damage corrupts or removes files on the disk of a node.
+	Damage FaultKind = "damage"
+	// Drain and Fence are modes that an operator sets on a site.
+	Drain FaultKind = "drain"
+	Fence FaultKind = "fence"
+	// Destroy lasts from the loss of all disks of a site until the other site has given up on it.
+	Destroy FaultKind = "destroy"
+	// Stall is a time in which the recording process was not scheduled. That process also runs the
+	// simulated link of a local cluster.
+	Stall FaultKind = "stall"
+)
+
+// Witness is the Target of a fault of the witness.
+const Witness = "witness"
+
+// Fault starts before it is injected, and ends after it has been lifted.
+type Fault struct {
+	Kind FaultKind
+	// Target is a node, a site or Witness.
+	Target   string `json:",omitzero"`
+	Peer     string `json:",omitzero"`
+	IsOneWay bool   `json:",omitzero"`
+	Interval
+	// EffectiveStart and EffectiveEnd bound the time in which a Cut was certainly in force.
+	EffectiveStart, EffectiveEnd time.Duration `json:",omitzero"`
+}
+
+func (f Fault) String() string {
+	text := fmt.Sprintf("%s %s %s", f.Interval, f.Kind, f.Target)
+	if f.Peer != "" {
+		text += " " + f.Peer
+	}
+	if f.IsOneWay {
+		text += " --one-way"
+	}
+	return text
+}
+
+// IsSiteTarget reports whether the fault acts on a whole site.
+func (f Fault) IsSiteTarget() bool { return f.Target == Sites[0] || f.Target == Sites[1] }
+
+// IsCutBetween reports a cut between first and second, in either direction.
+func (f Fault) IsCutBetween(first, second string) bool {
+	return f.Kind == Cut && (f.Target == first && f.Peer == second || f.Target == second && f.Peer == first)
+}
+
+// GetPeerSite returns the name of the other site.
+func GetPeerSite(site string) string {
+	if site == Sites[0] {
+		return Sites[1]
+	}
+	return Sites[0]
+}

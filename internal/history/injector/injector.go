@@ -1,0 +1,130 @@
+// Package injector applies faults to a local cluster and records them in a history.
+package injector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/history"
+)
+
+// Injector is safe for concurrent use. It applies one command at a time.
+type Injector struct {
+	directory string
+	recorder  *history.Recorder
+	mutex     sync.Mutex
+}
+
+// New returns an injector for the local cluster in directory.
+func New(directory string, recorder *history.Recorder) *Injector {
+	return &Injector{directory: directory, recorder: recorder}
+}
+
+// ApplyCommands applies commands in order. A command is the arguments of `serafin fault`, or one of:
+//
+//	snapshot NODE   copies the node's disk while the node is paused
+//	rollback NODE   kills the node and replaces its disk with the snapshot
+func (i *Injector) ApplyCommands(ctx context.Context, commands ...string) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, command := range commands {
+		if err := i.applyCommand(ctx, strings.Fields(command)...); err != nil {
+			return fmt.Errorf("%s: %w", command, err)
+		}
+	}
+	return nil
+}
+
+func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
+	startTime := i.recorder.GetTime()
+	var err error
+	switch {
+	case len(words) == 2 && words[0] == "snapshot":
+		return i.saveSnapshot(ctx, words[1])
+	case len(words) == 2 && words[0] == string(history.Rollback):
+		err = i.restoreSnapshot(ctx, words[1])
+	default:
+		err = devcluster.ApplyFault(ctx, i.directory, words...)
+	}
+	if err == nil {
+		i.recordCommand(words, startTime)
+	}
+	return err
+}
+
+// recordCommand relies on the validation of words by devcluster.
+func (i *Injector) recordCommand(words []string, startTime time.Duration) {
+	endFaults := func(kinds ...history.FaultKind) {
+		i.recorder.EndFaults(startTime, func(fault history.Fault) bool {
+			return slices.Contains(kinds, fault.Kind) && (len(words) == 1 || i.includesTarget(words[1], fault.Target))
+		})
+	}
+	switch words[0] {
+	case "heal":
+		endFaults(history.Cut, history.HoldBulk)
+	case "start":
+		endFaults(history.Kill, history.Wipe, history.Rollback)
+	case "resume":
+		endFaults(history.Pause)
+	default:
+		fault := history.Fault{
+			Kind: history.FaultKind(words[0]), Target: words[1], IsOneWay: slices.Contains(words, devcluster.OneWayFlag),
+			Interval: history.Interval{Start: startTime, End: history.Forever}, EffectiveStart: i.recorder.GetTime(), EffectiveEnd: history.Forever,
+		}
+		switch fault.Kind {
+		case history.Cut:
+			fault.Peer = words[2]
+		case history.Kill, history.Wipe, history.Rollback:
+			endFaults(history.Pause)
+		}
+		i.recorder.AddFault(fault)
+	}
+}
+
+func (i *Injector) includesTarget(outer, inner string) bool {
+	return outer == inner || slices.Contains(history.Sites, outer) && strings.HasPrefix(inner, outer)
+}
+
+func (i *Injector) getPaths(node string) (dataDirectory, snapshotDirectory string, err error) {
+	nodes := i.recorder.ListNodes(node)
+	if len(nodes) != 1 || nodes[0].DataDirectory == "" {
+		return "", "", fmt.Errorf("%q is not a node of a local cluster", node)
+	}
+	return nodes[0].DataDirectory, filepath.Join(i.directory, "snapshot-"+node), nil
+}
+
+func (i *Injector) saveSnapshot(ctx context.Context, node string) error {
+	dataDirectory, snapshotDirectory, err := i.getPaths(node)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(snapshotDirectory), i.applyCommand(ctx, "pause", node)); err != nil {
+		return err
+	}
+	// Unlike os.CopyFS, cp keeps preallocated files sparse.
+	output, err := exec.CommandContext(ctx, "cp", "--archive", dataDirectory, snapshotDirectory).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("copy %s: %w: %s", dataDirectory, err, output)
+	}
+	return errors.Join(err, i.applyCommand(ctx, "resume", node))
+}
+
+func (i *Injector) restoreSnapshot(ctx context.Context, node string) error {
+	dataDirectory, snapshotDirectory, err := i.getPaths(node)
+	if err != nil {
+		return err
+	}
+	if err := devcluster.ApplyFault(ctx, i.directory, "wipe", node); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(dataDirectory), os.Rename(snapshotDirectory, dataDirectory))
+}

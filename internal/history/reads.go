@@ -1,0 +1,102 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"serafin.example/store/client"
+)
+
+// ReadEnvelope makes one attempt to get a record. A minVersion of 0 is not sent.
+func (r *Recorder) ReadEnvelope(ctx context.Context, target Target, envelopeID string, minVersion int) *Operation {
+	operation := &Operation{Kind: Read, Target: target, EnvelopeID: envelopeID, MinVersion: minVersion}
+	path := "/v1/envelopes/" + envelopeID
+	if minVersion != 0 {
+		path += fmt.Sprintf("?min_version=%d", minVersion)
+	}
+	if body, isSuccess := r.fetchAnswer(ctx, operation, httpRequest{method: http.MethodGet, path: path}); isSuccess {
+		var err error
+		if operation.Result, err = r.verifyRecord(body, envelopeID); err != nil {
+			operation.Defect = err.Error()
+		}
+	}
+	return r.addOperation(operation)
+}
+
+// verifyRecord checks the hash chain, the transitions and the seal, and adds the steps to the history.
+func (r *Recorder) verifyRecord(body []byte, envelopeID string) (*Result, error) {
+	record, err := client.ParseRecord(body)
+	if err != nil {
+		return nil, err
+	}
+	if record.ID != envelopeID {
+		return nil, fmt.Errorf("the record has id %q", record.ID)
+	}
+	digest, err := computeDigest(body)
+	if err != nil {
+		return nil, err
+	}
+	if _, isVerified := r.verifiedDigests.Load(digest); !isVerified {
+		if err := record.Verify(r.sealKeys); err != nil {
+			return nil, err
+		}
+		r.addSteps(record.Steps)
+		r.verifiedDigests.Store(digest, nil)
+	}
+	return &Result{
+		Version: record.Version, Status: record.Status, StepHash: record.Steps[len(record.Steps)-1].Hash,
+		HomeSite: record.HomeSite, Seal: record.Seal, Digest: digest,
+	}, nil
+}
+
+func computeDigest(record []byte) (client.Hash, error) {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(record, &members); err != nil {
+		return client.Hash{}, err
+	}
+	delete(members, "home_site")
+	encoded, err := json.Marshal(members)
+	return sha256.Sum256(encoded), err
+}
+
+func (r *Recorder) addSteps(steps []client.Step) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, step := range steps {
+		added := Step{
+			Version: step.Version, Type: step.Type, PartyID: step.PartyID, Key: step.IdempotencyKey,
+			RequestID: step.Metadata[requestIDMetadataName], Site: step.Site, PreviousHash: step.PreviousHash,
+		}
+		for _, file := range step.Files {
+			added.FileHashes = append(added.FileHashes, file.SHA256)
+		}
+		r.history.Steps[step.Hash] = added
+	}
+}
+
+// DownloadFile makes one attempt to get a whole file. listingStart is as in Operation.
+func (r *Recorder) DownloadFile(ctx context.Context, target Target, fileHash client.Hash, listingStart time.Duration) *Operation {
+	operation := &Operation{Kind: Download, Target: target, FileHash: fileHash, ListingStart: listingStart}
+	body, isSuccess := r.fetchAnswer(ctx, operation, httpRequest{method: http.MethodGet, path: "/v1/files/" + fileHash.String()})
+	if actual := client.Hash(sha256.Sum256(body)); isSuccess && actual != fileHash {
+		operation.Defect = fmt.Sprintf("the %d bytes received have the hash %s", len(body), actual)
+	}
+	return r.addOperation(operation)
+}
+
+// DownloadSuffix makes one attempt to get the bytes of file from offset on.
+func (r *Recorder) DownloadSuffix(ctx context.Context, target Target, file File, offset int) *Operation {
+	operation := &Operation{Kind: Download, Target: target, FileHash: file.Hash}
+	body, isSuccess := r.fetchAnswer(ctx, operation, httpRequest{
+		method: http.MethodGet, path: "/v1/files/" + file.Hash.String(), header: map[string]string{"Range": fmt.Sprintf("bytes=%d-", offset)},
+	})
+	if isSuccess && !bytes.Equal(body, file.GetContent()[offset:]) {
+		operation.Defect = fmt.Sprintf("the %d bytes received are not those from offset %d", len(body), offset)
+	}
+	return r.addOperation(operation)
+}

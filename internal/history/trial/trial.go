@@ -1,0 +1,104 @@
+// Package trial runs the workload, the faults and the audit of `serafin check`.
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/history/injector"
+	"serafin.example/store/internal/history/workload"
+)
+
+// Options configures a trial.
+type Options struct {
+	Workload workload.Options
+	Duration time.Duration
+	// RecoveryTimeout bounds each wait for the cluster once the faults have ended.
+	RecoveryTimeout time.Duration
+	FileGracePeriod time.Duration
+}
+
+// RunExternal records the workload and the audit on a cluster whose faults, if any, come from outside.
+func RunExternal(ctx context.Context, cluster *clusterfile.File, options Options) (*history.History, error) {
+	recorder, err := history.NewRecorder(ctx, cluster, options.FileGracePeriod)
+	if err != nil {
+		return nil, err
+	}
+	defer recorder.Close()
+	loadContext, cancel := context.WithTimeout(ctx, options.Duration)
+	defer cancel()
+	workload.Run(loadContext, recorder, options.Workload)
+	AuditTogether(ctx, recorder, options.RecoveryTimeout)
+	recorded := recorder.GetHistory()
+	recorded.HasUnrecordedFaults = true
+	return recorded, ctx.Err()
+}
+
+// RunLocal records the workload under random faults, and the audit, on the running local cluster in directory.
+func RunLocal(ctx context.Context, directory string, options Options) (*history.History, error) {
+	cluster, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
+	if err != nil {
+		return nil, err
+	}
+	recorder, err := history.NewRecorder(ctx, cluster, options.FileGracePeriod)
+	if err != nil {
+		return nil, err
+	}
+	defer recorder.Close()
+	faults := injector.New(directory, recorder)
+	loadContext, cancel := context.WithTimeout(ctx, options.Duration)
+	defer cancel()
+	var group errgroup.Group
+	group.Go(func() error { return faults.InjectRandomFaults(loadContext, options.Workload.Seed) })
+	workload.Run(loadContext, recorder, options.Workload)
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("inject faults: %w", err)
+	}
+	if AuditTogether(ctx, recorder, options.RecoveryTimeout) {
+		err = AuditAlone(ctx, recorder, faults, options.RecoveryTimeout)
+	}
+	return recorder.GetHistory(), errors.Join(err, ctx.Err())
+}
+
+// AuditTogether waits for the cluster to recover, which it reports, and audits both sites.
+func AuditTogether(ctx context.Context, recorder *history.Recorder, timeout time.Duration) bool {
+	if !recorder.WaitForRecovery(ctx, timeout) {
+		workload.Audit(ctx, recorder, 0, history.Sites...)
+		return false
+	}
+	workload.RepeatWrites(ctx, recorder, timeout)
+	workload.Audit(ctx, recorder, timeout, history.Sites...)
+	return true
+}
+
+// AuditAlone audits each site while the other is killed, so that no answer can come from the other site.
+// It also tests that in_sync means that every shard can be handed off.
+func AuditAlone(ctx context.Context, recorder *history.Recorder, faults *injector.Injector, timeout time.Duration) error {
+	for _, site := range history.Sites {
+		if !recorder.WaitForRecovery(ctx, timeout) {
+			return nil
+		}
+		peer := history.GetPeerSite(site)
+		if err := faults.ApplyCommands(ctx, "kill "+peer); err != nil {
+			return err
+		}
+		workload.Audit(ctx, recorder, timeout, site)
+		if err := faults.ApplyCommands(ctx, "start "+peer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewClusterOptions returns a local cluster on which file cleanup races with the workload.
+func NewClusterOptions() devcluster.Options {
+	return devcluster.Options{RTT: 30 * time.Millisecond, FileGracePeriod: 3 * time.Second, GCInterval: time.Second}
+}

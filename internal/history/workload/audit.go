@@ -1,0 +1,131 @@
+package workload
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+)
+
+const (
+	auditConcurrency = 32
+	auditRetryDelay  = 200 * time.Millisecond
+	// One in repeatStride acknowledged writes is repeated in the audit.
+	repeatStride = 8
+)
+
+type auditor struct {
+	recorder *history.Recorder
+	timeout  time.Duration
+	// hasTimedOut ends all retries, so that an unavailable site costs one timeout and not one per envelope.
+	hasTimedOut atomic.Bool
+	// downloadedFiles holds each siteFile that has been requested.
+	downloadedFiles sync.Map
+}
+
+type siteFile struct {
+	site, tenant string
+	hash         client.Hash
+}
+
+// RepeatWrites repeats at both sites every write that has no final answer, and a sample of the others.
+// That reveals the envelopes whose receipts were lost. timeout bounds the retries of one request.
+func RepeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.Duration) {
+	a := &auditor{recorder: recorder, timeout: timeout}
+	lastAttempts := map[string]*history.Operation{}
+	for _, operation := range recorder.GetHistory().Operations {
+		if operation.Request != nil && operation.Request.RowNumber == 0 {
+			lastAttempts[operation.Request.ID] = operation
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(auditConcurrency)
+	successCount := 0
+	for _, last := range lastAttempts {
+		if last.IsSuccess() {
+			successCount++
+		}
+		if !last.IsRetryable() && (!last.IsSuccess() || successCount%repeatStride != 0) {
+			continue
+		}
+		envelopeID := last.EnvelopeID
+		if last.Kind == history.Create {
+			envelopeID = ""
+		}
+		group.Go(func() error {
+			for _, site := range history.Sites {
+				a.retryAttempts(ctx, last.Tenant, site, func(target history.Target) *history.Operation {
+					return recorder.SendWrite(ctx, target, envelopeID, last.Request)
+				})
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Failures are in the history.
+}
+
+// Audit reads every acknowledged envelope, its files and every acknowledged upload at each of sites.
+// timeout bounds the retries of one request.
+func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duration, sites ...string) {
+	a := &auditor{recorder: recorder, timeout: timeout}
+	var group errgroup.Group
+	group.SetLimit(auditConcurrency)
+	isAudited := map[string]bool{}
+	for _, operation := range recorder.GetHistory().Operations {
+		isNewEnvelope := operation.Result != nil && !isAudited[operation.EnvelopeID]
+		if isNewEnvelope {
+			isAudited[operation.EnvelopeID] = true
+		} else if operation.Kind != history.Upload || !operation.IsSuccess() {
+			continue
+		}
+		group.Go(func() error {
+			for _, site := range sites {
+				if isNewEnvelope {
+					a.auditEnvelope(ctx, site, operation.Tenant, operation.EnvelopeID)
+				} else {
+					a.auditFile(ctx, siteFile{site, operation.Tenant, operation.FileHash})
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Failures are in the history.
+}
+
+func (a *auditor) auditEnvelope(ctx context.Context, site, tenant, envelopeID string) {
+	read := a.retryAttempts(ctx, tenant, site, func(target history.Target) *history.Operation {
+		return a.recorder.ReadEnvelope(ctx, target, envelopeID, 0)
+	})
+	if read.Result != nil {
+		for _, hash := range a.recorder.ListFileHashes(read) {
+			a.auditFile(ctx, siteFile{site, tenant, hash})
+		}
+	}
+}
+
+func (a *auditor) auditFile(ctx context.Context, file siteFile) {
+	if _, isDownloaded := a.downloadedFiles.LoadOrStore(file, nil); !isDownloaded {
+		a.retryAttempts(ctx, file.tenant, file.site, func(target history.Target) *history.Operation {
+			return a.recorder.DownloadFile(ctx, target, file.hash, 0)
+		})
+	}
+}
+
+func (a *auditor) retryAttempts(ctx context.Context, tenant, site string, attempt func(history.Target) *history.Operation) *history.Operation {
+	for start := time.Now(); ; {
+		target := a.recorder.PickTarget(tenant, site)
+		target.IsAudit = true
+		operation := attempt(target)
+		if time.Since(start) > a.timeout {
+			a.hasTimedOut.Store(true)
+		}
+		if !operation.IsRetryable() || a.hasTimedOut.Load() || !history.Sleep(ctx, auditRetryDelay) {
+			return operation
+		}
+	}
+}
