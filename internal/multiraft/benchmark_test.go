@@ -160,7 +160,7 @@ func BenchmarkFailover(b *testing.B) {
 	c.createGroup(0, threeNodes...)
 	var latencies []time.Duration
 	for b.Loop() {
-		leader := c.waitForLeader(0, threeNodes...)
+		leader := c.waitForLeader(threeNodes...)
 		c.renewLease(leader)
 		start := time.Now()
 		c.stopNode(leader)

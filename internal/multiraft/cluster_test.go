@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -35,6 +36,10 @@ var threeNodes = []ids.NodeID{node1, node2, node3}
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})))
+	// The tests mostly wait for timers, so the default of one test per core is too few on small machines.
+	if err := flag.Set("test.parallel", "6"); err != nil {
+		panic(err)
+	}
 	os.Exit(m.Run())
 }
 
@@ -57,16 +62,24 @@ type process struct {
 	beforeOperation atomic.Pointer[func(errorfs.Op) error]
 	skipsWALSync    atomic.Bool
 	hasCrashed      atomic.Bool
+	cloneMutex      sync.Mutex
 	crashOnce       sync.Once
 	stopOnce        sync.Once
 	// crashImage is the disk as the crash left it.
 	crashImage *vfs.MemFS
 }
 
-// syncSkippingFS turns the fsync of WAL files into a no-op on demand.
-type syncSkippingFS struct {
+// processFS turns the fsync of WAL files into a no-op on demand.
+type processFS struct {
 	vfs.FS
-	isSkipping *atomic.Bool
+	process *process
+}
+
+// Link excludes CrashClone, with which MemFS.Link deadlocks because it takes a read lock twice.
+func (fs processFS) Link(oldName, newName string) error {
+	fs.process.cloneMutex.Lock()
+	defer fs.process.cloneMutex.Unlock()
+	return fs.FS.Link(oldName, newName)
 }
 
 type syncSkippingFile struct {
@@ -74,12 +87,12 @@ type syncSkippingFile struct {
 	isSkipping *atomic.Bool
 }
 
-func (fs syncSkippingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs processFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".log") {
 		return file, err
 	}
-	return syncSkippingFile{file, fs.isSkipping}, nil
+	return syncSkippingFile{file, &fs.process.skipsWALSync}, nil
 }
 
 func (f syncSkippingFile) SyncData() error { return f.Sync() }
@@ -102,6 +115,8 @@ func (p *process) crash(config vfs.CrashCloneCfg) {
 	p.crashOnce.Do(func() {
 		p.hasCrashed.Store(true)
 		_ = p.transport.Close()
+		p.cloneMutex.Lock()
+		defer p.cloneMutex.Unlock()
 		p.crashImage = p.memory.CrashClone(config)
 	})
 }
@@ -145,6 +160,12 @@ func newCluster(tb testing.TB, retainedLogEntries uint64, nodes ...ids.NodeID) *
 // newRunningCluster returns three nodes with group 0, which node1 leads and has written to.
 func newRunningCluster(t *testing.T, retainedLogEntries uint64) *cluster {
 	t.Parallel()
+	return newSerialRunningCluster(t, retainedLogEntries)
+}
+
+// newSerialRunningCluster is for tests that copy megabytes. Under the race detector those stall the
+// whole process for longer than an election timeout, which would disturb parallel tests.
+func newSerialRunningCluster(t *testing.T, retainedLogEntries uint64) *cluster {
 	c := newCluster(t, retainedLogEntries, threeNodes...)
 	c.createGroup(0, threeNodes...)
 	c.moveLeadership(0, node1)
@@ -193,7 +214,7 @@ func (c *cluster) getGroup(node ids.NodeID, id GroupID) *Group {
 func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 	p := &process{node: node, memory: memory, transport: c.network.StartTransport(node)}
 	p.setOperationHook(func(errorfs.Op) error { return nil })
-	fs := errorfs.Wrap(syncSkippingFS{memory, &p.skipsWALSync}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fs := errorfs.Wrap(processFS{memory, p}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		return (*p.beforeOperation.Load())(operation)
 	}))
 	var err error
@@ -296,12 +317,12 @@ func (c *cluster) hasLease(node ids.NodeID, id GroupID) bool {
 	return inspectMachine(c, node, id, (*listMachine).checkLease)
 }
 
-// waitForLeader returns one of nodes that leads.
-func (c *cluster) waitForLeader(id GroupID, nodes ...ids.NodeID) ids.NodeID {
+// waitForLeader returns one of nodes that leads group 0.
+func (c *cluster) waitForLeader(nodes ...ids.NodeID) ids.NodeID {
 	c.tb.Helper()
 	index := -1
-	waitUntil(c.tb, fmt.Sprintf("one of %v leads group %d", nodes, id), func() bool {
-		index = slices.IndexFunc(nodes, func(node ids.NodeID) bool { return c.isLeader(node, id) })
+	waitUntil(c.tb, fmt.Sprintf("one of %v leads", nodes), func() bool {
+		index = slices.IndexFunc(nodes, func(node ids.NodeID) bool { return c.isLeader(node, 0) })
 		return index >= 0
 	})
 	return nodes[index]

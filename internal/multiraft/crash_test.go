@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -121,7 +122,7 @@ func TestCrashesLoseNoAppliedCommand(t *testing.T) {
 			for _, index := range random.Perm(len(threeNodes))[:1+random.IntN(len(threeNodes))] {
 				victims = append(victims, c.getProcess(threeNodes[index]))
 			}
-			crashAtOperation(random, random.IntN(40), isWALSync, victims...)
+			crashAtOperation(random, random.IntN(40), func(errorfs.Op) bool { return true }, victims...)
 			c.restartAfterCrash(victims...)
 			c.waitForProgress(2)
 		}
@@ -180,6 +181,37 @@ func TestRandomNetworkFaultsKeepContracts(t *testing.T) {
 			time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
 			c.setFilter(nil)
 			c.setDown(node, false)
+		}
+		stopLoad()
+		c.requireRecovery()
+	})
+}
+
+// Each round replaces a replica by an empty one on the same node, and restarts a node in between.
+func TestMembershipChangesSurviveCrashes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		c := newCrashCluster(t)
+		stopLoad := c.startLoad()
+		retryChange := func(change func(*Group, context.Context, Member) error, member Member) {
+			waitUntil(t, "the membership change applies", func() bool {
+				return change(c.getGroup(c.waitForLeader(threeNodes...), 0), t.Context(), member) == nil
+			})
+			if random.IntN(2) == 0 {
+				victim := c.getProcess(threeNodes[random.IntN(len(threeNodes))])
+				victim.crash(newCrashConfig(random))
+				c.restartNode(victim.node)
+			}
+		}
+		for range 3 {
+			node := threeNodes[random.IntN(len(threeNodes))]
+			removed := c.getGroup(node, 0).GetSelf()
+			added := Member{node, removed.Incarnation + 1}
+			retryChange((*Group).AddLearner, added)
+			retryChange((*Group).RemoveMember, removed)
+			c.commitCommands(0, 1) // The remaining voters now know that they no longer need the removed one.
+			require.NoError(t, c.getProcess(node).host.RemoveReplica(0))
+			require.NoError(t, c.getProcess(node).host.CreateReplica(0, testGeneration, added, nil))
+			retryChange((*Group).PromoteLearner, added)
 		}
 		stopLoad()
 		c.requireRecovery()

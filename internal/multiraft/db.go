@@ -35,7 +35,7 @@ func newDBOptions(fs vfs.FS) *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
 		CacheSize:          blockCacheSize,
-		MemTableSize:       xMem,
+		MemTableSize:       memTableSize,
 		// A write stall stops every group of the node, so these limits are far above the defaults of 2
 		// and 12. Installing a snapshot alone adds two entries to the memtable queue.
 		MemTableStopWritesThreshold: 6,

@@ -15,14 +15,14 @@ import (
 func TestFirstMemberLeadsFreshGroup(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, threeNodes...)
-	// Only pre-votes of the fast election are delivered, so the test does not depend on timing.
+	// The others' pre-votes are dropped, so that a slow machine cannot change the winner.
 	c.setFilter(func(from, _ ids.NodeID, message *WireMessage) bool {
 		return from == node2 || message.getRaftType() != raftpb.MsgPreVote
 	})
 	c.createGroup(0, node2, node3, node1)
 	require.True(t, inspectMachine(c, node2, 0, func(m *listMachine) bool { return m.group.election.fastDeadline != 0 || m.group.leader != 0 }))
 	require.Zero(t, inspectMachine(c, node1, 0, func(m *listMachine) time.Duration { return m.group.election.fastDeadline }))
-	c.waitForLeader(0, node2)
+	c.waitForLeader(node2)
 	c.commitCommands(0, 10)
 	c.waitForReplicas(0, threeNodes...)
 	require.Equal(t, node2, c.getGroup(node1, 0).GetLeader())
@@ -41,11 +41,15 @@ func TestSingleVoterCommitsAndHoldsLease(t *testing.T) {
 }
 
 func TestEmptyAndLargeCommandsApply(t *testing.T) {
-	c := newRunningCluster(t, 0)
-	for _, command := range [][]byte{nil, {}, c.newCommand(maxInflightBytes + 1), c.newCommand(1)} {
+	c := newSerialRunningCluster(t, 2)
+	c.stopNode(node3)
+	c.setDown(node3, true)
+	for _, command := range [][]byte{nil, {}, c.newCommand(max(maxMessageBytes, snapshotChunkBytes)), c.newCommand(1)} {
 		c.commitCommand(0, command)
 	}
 	c.restartNode(node2)
+	c.restartNode(node3) // It needs a snapshot of several chunks.
+	c.setDown(node3, false)
 	c.waitForReplicas(0, threeNodes...)
 	require.GreaterOrEqual(t, c.getHistory(0).getCommandCount(), 5)
 }
@@ -56,7 +60,7 @@ func TestLivenessReplacesDeadLeader(t *testing.T) {
 	c.waitForQuiescence()
 	c.stopNode(node1)
 	c.setDown(node1, true)
-	c.waitForLeader(0, node2, node3)
+	c.waitForLeader(node2, node3)
 	c.commitCommands(0, 1)
 	c.waitForQuiescence()
 }
@@ -65,7 +69,7 @@ func TestTimeoutReplacesDeadLeaderWithoutLiveness(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.stopNode(node1)
 	c.getGroup(node2, 0).Wake()
-	c.waitForLeader(0, node2, node3)
+	c.waitForLeader(node2, node3)
 	c.commitCommands(0, 1)
 }
 
@@ -77,7 +81,7 @@ func TestGroupWorksWhileLivenessReportsAllNodesDown(t *testing.T) {
 	}
 	c.createGroup(0, threeNodes...)
 	c.commitCommands(0, 3)
-	c.stopNode(c.waitForLeader(0, threeNodes...))
+	c.stopNode(c.waitForLeader(threeNodes...))
 	c.commitCommands(0, 3)
 }
 
@@ -103,7 +107,7 @@ func TestDeposedLeaderLosesUncommittedProposals(t *testing.T) {
 		results = append(results, c.startProposal(node1, 0, c.newCommand(0)))
 	}
 	c.setDown(node1, true)
-	require.True(t, <-c.startProposal(c.waitForLeader(0, node2, node3), 0, c.newCommand(0)))
+	require.True(t, <-c.startProposal(c.waitForLeader(node2, node3), 0, c.newCommand(0)))
 	c.setFilter(nil)
 	c.setDown(node1, false)
 	for _, result := range results {
@@ -147,7 +151,7 @@ func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 		return nil
 	})
 	result := c.startProposal(node1, 0, c.newCommand(0))
-	c.waitForLeader(0, node2, node3)
+	c.waitForLeader(node2, node3)
 	require.False(t, <-result)
 	c.commitCommands(0, 1)
 }

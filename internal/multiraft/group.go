@@ -55,9 +55,9 @@ type Group struct {
 	// isServing is true between SetLeader(true) and SetLeader(false).
 	isServing bool
 	// proposals are accepted but not yet passed to Raft, so that they share one append.
-	proposals       []*raftpb.Entry
-	needsFlush      bool
-	isTicking, xHas bool
+	proposals  []*raftpb.Entry
+	needsFlush bool
+	isTicking  bool
 	// pendingWriteCount counts the writes whose completion has not been handled.
 	pendingWriteCount int
 	// stalledTickCount counts the ticks since a pending write last completed.
@@ -209,7 +209,7 @@ func (g *Group) run() {
 }
 
 func (g *Group) hasWork() bool {
-	return g.needsFlush || len(g.proposals) > 0 && (!xProp || g.pendingWriteCount == 0) || len(g.outbox.messages) > 0 || g.lease.needsResolution || g.node.HasReady()
+	return g.needsFlush || len(g.proposals) > 0 || len(g.outbox.messages) > 0 || g.lease.needsResolution || g.node.HasReady()
 }
 
 func (g *Group) handleEvents(current *events) {

@@ -22,15 +22,12 @@ func (c *cluster) renewLease(node ids.NodeID) {
 	})
 }
 
-// pollLeaseUntilReplaced lets listMachine check the old leader's lease until a successor has started.
-func (c *cluster) pollLeaseUntilReplaced(oldLeader ids.NodeID, successors ...ids.NodeID) {
+// pollLeaseUntilReplaced lets listMachine check node1's lease until a successor has started.
+func (c *cluster) pollLeaseUntilReplaced() {
 	c.tb.Helper()
 	waitUntil(c.tb, "another replica leads", func() bool {
-		isReplaced := false
-		for _, node := range successors {
-			isReplaced = isReplaced || c.isLeader(node, 0)
-		}
-		return !c.hasLease(oldLeader, 0) && isReplaced
+		isReplaced := c.isLeader(node2, 0) || c.isLeader(node3, 0)
+		return !c.hasLease(node1, 0) && isReplaced
 	})
 }
 
@@ -45,7 +42,7 @@ func TestLeaseEndsBeforeSuccessorStarts(t *testing.T) {
 	c.renewLease(node1)
 	c.isolateNode(node1)
 	c.setDown(node1, true)
-	c.pollLeaseUntilReplaced(node1, node2, node3)
+	c.pollLeaseUntilReplaced()
 	require.False(t, <-c.confirmLeadership(node1))
 }
 
@@ -57,7 +54,7 @@ func TestPromiseBlocksVotes(t *testing.T) {
 	c.renewLease(node1)
 	c.isolateNode(node1)
 	c.setDown(node1, true)
-	c.pollLeaseUntilReplaced(node1, node2, node3)
+	c.pollLeaseUntilReplaced()
 }
 
 func TestPromiseSurvivesRestart(t *testing.T) {
@@ -68,7 +65,7 @@ func TestPromiseSurvivesRestart(t *testing.T) {
 	c.isolateNode(node1)
 	c.restartNode(node2)
 	c.restartNode(node3)
-	c.pollLeaseUntilReplaced(node1, node2, node3)
+	c.pollLeaseUntilReplaced()
 }
 
 // The stalled leader's mailbox holds the responses to a renewal, which must not revive the lease.
@@ -89,7 +86,7 @@ func TestStalledLeaderHasNoLeaseAfterResuming(t *testing.T) {
 	})
 	<-isStalled
 	c.setDown(node1, true)
-	require.True(t, <-c.startProposal(c.waitForLeader(0, node2, node3), 0, c.newCommand(0)))
+	require.True(t, <-c.startProposal(c.waitForLeader(node2, node3), 0, c.newCommand(0)))
 	confirmation := c.confirmLeadership(node1)
 	resumeLeader()
 	require.False(t, c.hasLease(node1, 0))
@@ -102,7 +99,7 @@ func TestTransferRevokesLease(t *testing.T) {
 	c.renewLease(node1)
 	c.setFilter(func(_, to ids.NodeID, _ *WireMessage) bool { return to != node1 })
 	c.getGroup(node1, 0).TransferLeadership(node2)
-	c.pollLeaseUntilReplaced(node1, node2, node3)
+	c.pollLeaseUntilReplaced()
 }
 
 func TestDelayedTimeoutNowCannotBreakLease(t *testing.T) {
@@ -123,7 +120,7 @@ func TestDelayedTimeoutNowCannotBreakLease(t *testing.T) {
 	require.NotNil(t, delayed.Load())
 	c.getGroup(node2, 0).mailbox.postMessage(routedMessage{node1, delayed.Load()})
 	c.setDown(node1, true)
-	c.pollLeaseUntilReplaced(node1, node2, node3)
+	c.pollLeaseUntilReplaced()
 }
 
 func TestMembershipChangeRevokesLease(t *testing.T) {

@@ -40,6 +40,7 @@ type logWriter struct {
 	outbox       outbox
 	keyBuffer    []byte
 
+	// Every MsgApp of the node passes through appends, so that none overtakes another.
 	appendMutex sync.Mutex
 	appends     outbox
 
@@ -59,11 +60,11 @@ func (w *logWriter) submit(write *logWrite) {
 	notify(w.notification)
 }
 
+// queueAppend holds a MsgApp until sendAppends, which precedes every group commit.
 func (w *logWriter) queueAppend(routed routedMessage) {
 	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
 	w.appends.add(routed)
-	w.appendMutex.Unlock()
-	notify(w.notification)
 }
 
 func (w *logWriter) sendAppends() {

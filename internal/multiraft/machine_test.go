@@ -74,7 +74,11 @@ func (m *listMachine) Restore() {
 	m.restoreCount++
 	err := scanRange(m.process.db, m.group.keys.state, func(key, value []byte) (bool, error) {
 		m.updateHistory(func(h *history) {
-			if index := m.commandCount; !bytes.Equal(key, m.getKey(index)) || index >= len(h.commands) || !bytes.Equal(value, h.commands[index]) {
+			index := m.commandCount
+			if index == len(h.commands) { // Applied between the start of a crash and the image of the disk.
+				h.commands = append(h.commands, bytes.Clone(value))
+			}
+			if !bytes.Equal(key, m.getKey(index)) || !bytes.Equal(value, h.commands[index]) {
 				h.addViolationLocked("%s restored key %x as command %d, unlike the history", m.group.self, key, index)
 			}
 		})

@@ -36,9 +36,6 @@ func (c *cluster) addVoter(leader *Group, member Member) {
 
 func TestLeaderMovesToNewNode(t *testing.T) {
 	c := newRunningCluster(t, 0)
-	for range 5 {
-		c.commitCommand(0, c.newCommand(snapshotChunkBytes/2))
-	}
 	c.startNode(node4, vfs.NewCrashableMem())
 	leader, added := c.getGroup(node1, 0), Member{node4, 1}
 	require.ErrorIs(t, c.getGroup(node2, 0).AddLearner(t.Context(), added), ErrNotLeader)
@@ -125,10 +122,17 @@ func TestLogIsTrimmedByBytes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, node1)
 	c.createGroup(0, node1)
-	for range 9 {
-		c.commitCommand(0, c.newCommand(retainedLogBytes/4))
+	const commandSize = 10_000
+	for range 2 { // The first trim only sets the index for the second.
+		c.commitCommands(0, 10)
+		inspectMachine(c, node1, 0, func(m *listMachine) any {
+			m.group.log.applied.BytesAfterNextTrim += retainedLogBytes - commandSize
+			return nil
+		})
+		c.commitCommand(0, c.newCommand(commandSize))
 	}
-	require.LessOrEqual(t, c.countKeys(node1, newGroupKeys(0).log), 5)
+	c.waitForReplicas(0, node1)
+	require.Equal(t, 11, c.countKeys(node1, newGroupKeys(0).log))
 }
 
 func TestRolledBackFollowerIsRepaired(t *testing.T) {

@@ -84,12 +84,15 @@ type Options struct {
 	IsUp func(ids.NodeID) bool
 	// ReportFailure is called with a node whose Raft messages are overdue.
 	ReportFailure func(ids.NodeID)
-	// OnFatal is called with a storage error, after which the node must stop.
+	// OnFatal is called with a storage error, after which the process must end: a group or the log
+	// writer has stopped, and queued tasks may never run.
 	OnFatal func(error)
 	// RetainedLogEntries is the number of applied entries that a replica keeps for followers that lag,
 	// unless they exceed retainedLogBytes. Zero selects defaultRetainedLogEntries.
 	RetainedLogEntries uint64
-	// MinSyncInterval is the least time between the starts of two group commits.
+	// MinSyncInterval is the least time between the starts of two group commits. At 3,000 proposals/s,
+	// 2 ms saves over half of the fsyncs and a tenth of the CPU time, but adds 1.5 ms to the median commit
+	// latency, so the default is 0. Set it for a disk with few IOPS. See journal/multiraft-batching.md.
 	MinSyncInterval time.Duration
 }
 

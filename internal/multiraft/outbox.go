@@ -27,7 +27,7 @@ type outbox struct {
 func (o *outbox) add(routed routedMessage) {
 	for _, previous := range slices.Backward(o.messages) {
 		if previous.node == routed.node && previous.message.Group == routed.message.Group {
-			if xMerge && mergeMessages(previous.message, routed.message) {
+			if mergeMessages(previous.message, routed.message) {
 				return
 			}
 			break

@@ -67,7 +67,7 @@ func TestLeaderRestartsFasterThanLivenessNotices(t *testing.T) {
 			c.waitForQuiescence()
 			c.setFilter(func(_, _ ids.NodeID, message *WireMessage) bool { return deliversWake || !message.IsWake })
 			c.restartNode(node1)
-			c.waitForLeader(0, threeNodes...)
+			c.waitForLeader(threeNodes...)
 			c.waitForQuiescence()
 		})
 	}
@@ -102,7 +102,7 @@ func TestWakeReplacesLeaderCutFromFollowersOnly(t *testing.T) {
 	c.isolateNode(node1)
 	c.getGroup(node1, 0).Wake()
 	c.getGroup(node3, 0).Wake()
-	c.waitForLeader(0, node2, node3)
+	c.waitForLeader(node2, node3)
 	waitUntil(t, "node1 steps down", func() bool { return !c.isLeader(node1, 0) })
 	c.setFilter(nil)
 	c.commitCommands(0, 1)

@@ -10,24 +10,12 @@ import (
 // processReady carries out one raft.Ready. Messages leave before the entries apply, and a leader's
 // appends leave in parallel with its own write.
 func (g *Group) processReady() {
-	if !xProp || g.pendingWriteCount == 0 {
-		g.submitProposals()
-	}
+	g.submitProposals()
 	var apply *raftpb.Message
-	wasIdle := g.pendingWriteCount == 0
 	if g.node.HasReady() {
 		apply = g.dispatchReady(g.node.Ready())
 	}
 	g.hasProbe = false
-	if g.xHas {
-		g.xHas = false
-		g.host.writer.mutex.Lock()
-		n := len(g.host.writer.queue)
-		g.host.writer.mutex.Unlock()
-		if xN && wasIdle || xQ && n < 8 {
-			g.host.writer.sendAppends()
-		}
-	}
 	g.outbox.sendFrames(g.host)
 	if apply != nil {
 		g.applyEntries(apply.Entries)
@@ -52,8 +40,14 @@ func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
 	for _, state := range ready.ReadStates {
 		g.extendLease(state)
 	}
+	hasPendingWrite, hasAppend := g.pendingWriteCount > 0, false
 	for _, message := range ready.Messages {
 		switch message.GetType() {
+		case raftpb.MsgApp:
+			if g.isAppendNeeded(message) {
+				g.host.writer.queueAppend(g.encodeMessage(message))
+				hasAppend = true
+			}
 		case raftpb.MsgStorageAppend:
 			g.submitWrite(message, ready.HardState)
 		case raftpb.MsgStorageApply:
@@ -64,24 +58,26 @@ func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
 			g.queueMessage(message)
 		}
 	}
+	// New entries behind a pending write cannot apply before the next group commit ends, so their appends
+	// wait for its start and leave together (journal/multiraft-batching.md). Others leave at once.
+	if hasAppend && hasPendingWrite {
+		notify(g.host.writer.notification)
+	} else if hasAppend {
+		g.host.writer.sendAppends()
+	}
 	return apply
 }
 
+// isAppendNeeded is false for an append that only announces a commit index, which would double the
+// messages: the next append or heartbeat carries the index anyway. The commit of a membership change is
+// announced at once, because a leader that removes itself sends nothing later.
+func (g *Group) isAppendNeeded(message *raftpb.Message) bool {
+	return len(message.Entries) > 0 || g.hasProbe || g.membership.changeDone != nil
+}
+
 func (g *Group) queueMessage(message *raftpb.Message) {
-	// Raft announces each new commit index in an append without entries, which doubles the messages.
-	// The next append or heartbeat carries it anyway. A membership change is announced at once, because
-	// a leader that removes itself sends nothing later.
-	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !g.hasProbe && g.membership.changeDone == nil {
-		return
-	}
 	routed := g.encodeMessage(message)
 	switch wire := routed.message; message.GetType() {
-	case raftpb.MsgApp:
-		if xHold {
-			g.host.writer.queueAppend(routed)
-			g.xHas = true
-			return
-		}
 	case raftpb.MsgHeartbeat:
 		if g.isIdleLeader() && wire.Commit == g.log.lastIndex {
 			wire.QuiescenceIndex = wire.Commit
