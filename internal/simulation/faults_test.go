@@ -13,6 +13,23 @@ type fault struct {
 	inject func(target *site, duration time.Duration)
 }
 
+func newGroupLoss() fault {
+	return fault{"loss of a group", func(s *site, duration time.Duration) { s.loseGroup(drawElement(s.scheduler, 0, duration), false) }}
+}
+
+func newSiteLoss() fault {
+	return fault{"loss of a site", func(s *site, duration time.Duration) { s.loseGroup(drawElement(s.scheduler, 0, duration), true) }}
+}
+
+func newWrongTakeover() fault {
+	return fault{"wrong verdict of a site and the witness", func(s *site, duration time.Duration) {
+		s.wrongVerdictEndTime, s.witness.wrongVerdictEndTime = s.now+duration, s.now+duration
+		if s.drawBool(0.5) {
+			s.getPeer().cutEndTime = s.now + duration
+		}
+	}}
+}
+
 var faults = []fault{
 	{"change of leader", func(s *site, duration time.Duration) {
 		if !s.isDown {
@@ -41,31 +58,23 @@ var faults = []fault{
 		s.witnessCutEndTime = s.now + duration
 	}},
 	{"wrong verdict of a site", func(s *site, duration time.Duration) { s.wrongVerdictEndTime = s.now + duration }},
-	{"wrong verdict of a site and the witness", func(s *site, duration time.Duration) {
-		s.wrongVerdictEndTime, s.witness.wrongVerdictEndTime = s.now+duration, s.now+duration
-	}},
 	{"cut from the witness", func(s *site, duration time.Duration) { s.witnessCutEndTime = s.now + duration }},
 	{"restart of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, false) }},
 	{"wipe of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, true) }},
 	{"held file transfers", func(s *site, duration time.Duration) { s.files.holdEndTime = s.now + duration }},
 	{"drain", func(s *site, duration time.Duration) { s.drainEndTime = s.now + duration }},
-	{"loss of a group", func(s *site, duration time.Duration) { s.loseGroup(drawElement(s.scheduler, 0, duration), false) }},
-	{"loss of a site", func(s *site, duration time.Duration) { s.loseGroup(duration, true) }},
+	newWrongTakeover(), newGroupLoss(), newSiteLoss(),
 }
 
 // startFaults injects a random subset of the faults. All of them end with the fault phase.
 func (w *world) startFaults() {
 	share := drawElement(w.scheduler, 0.2, 0.4, 0.8)
-	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.drawBool(share) })
-	enabled = append(enabled, drawElement(w.scheduler, faults...))
+	w.enabledFaults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.drawBool(share) })
+	w.enabledFaults = append(w.enabledFaults, drawElement(w.scheduler, faults...))
 	w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.faultInterval) }, func() {
-		if w.isFaultPhase() {
-			next, target, duration := drawElement(w.scheduler, enabled...), w.drawSite(), w.drawFaultDuration()
-			w.writeTrace("FAULT %s, site %s, for %v", next.name, target.id, duration)
-			next.inject(target, duration)
-		}
+		w.injectFault(drawElement(w.scheduler, w.enabledFaults...), w.drawSite())
 	})
-	w.repeatTask(func() time.Duration { return w.drawInterval(time.Second) }, func() { w.drawSite().declarePeerDestroyed() })
+	w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.declarationInterval) }, func() { w.drawSite().declarePeerDestroyed() })
 	if w.profile.cleanupInterval != 0 {
 		w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.cleanupInterval) }, func() {
 			if target := w.drawSite(); w.isFaultPhase() && !target.isSilent() {
@@ -73,6 +82,27 @@ func (w *world) startFaults() {
 			}
 		})
 	}
+}
+
+func (w *world) injectFault(injected fault, target *site) {
+	if w.isFaultPhase() {
+		duration := w.drawFaultDuration()
+		w.writeTrace("FAULT %s, site %s, for %v", injected.name, target.id, duration)
+		injected.inject(target, duration)
+	}
+}
+
+// triggerFault may inject a fault right after a state change that few faults at random times would
+// meet: one of suited at target, or any enabled fault at either site.
+func (w *world) triggerFault(target *site, suited ...fault) {
+	if !w.drawBool(w.profile.triggerRate) || w.now < w.nextTriggerTime {
+		return
+	}
+	w.nextTriggerTime = w.now + w.drawInterval(time.Second)
+	if len(suited) == 0 || w.drawBool(0.3) {
+		target, suited = w.drawSite(), w.enabledFaults
+	}
+	w.schedule(w.drawDuration(100*time.Microsecond, 50*time.Millisecond), func() { w.injectFault(drawElement(w.scheduler, suited...), target) })
 }
 
 func (w *world) drawInterval(mean time.Duration) time.Duration {
@@ -122,6 +152,8 @@ type lossState struct {
 	noticeTime  time.Duration
 	// isDestroyed lasts until the site starts again.
 	isDestroyed bool
+	// hasLostFiles lasts until hasAllFiles.
+	hasLostFiles bool
 	// hasAllFiles is set once the site is seeded and has drained the files of its snapshot.
 	hasAllFiles bool
 	// declarationCount counts the peer's calls of DeclarePeerDestroyed.
@@ -136,28 +168,29 @@ func (s *site) loseGroup(downtime time.Duration, losesFiles bool) {
 	s.stopSite()
 	s.writeTrace("site %s loses its group; losesFiles %t", s.id, losesFiles)
 	s.oracle.recordLoss(s)
-	s.group, s.loss = newGroup(s), lossState{isUnnoticed: true, isDestroyed: losesFiles}
+	s.group, s.loss = newGroup(s), lossState{isUnnoticed: true, isDestroyed: losesFiles, hasLostFiles: losesFiles || s.loss.hasLostFiles}
 	if losesFiles {
 		s.files = newFileStore(s)
 	}
 	s.schedule(downtime, s.startSite)
 }
 
-// needsDeclaration reports whether an operator would declare the peer destroyed: it is still down, or it
-// is empty and this site owes a file that no longer exists.
-func (s *site) needsDeclaration() bool {
+// mayDeclare reports whether an operator may declare the peer destroyed: it has lost its files, and is
+// still down or has started empty. One declaration covers all shards, so it also reaches one that does
+// not need it.
+func (s *site) mayDeclare(leader *process) bool {
 	peer := s.getPeer()
-	return peer.loss.isDestroyed || !peer.getView().isSeeded() && s.getView().isSeeded() &&
-		len(peer.files.findAbsent(s.files.findAbsent(s.getView().listOwedFiles()))) > 0
+	isRestarted := !leader.isPeerGone && !leader.peer.isGone && !peer.getView().isSeeded()
+	return peer.loss.isDestroyed || peer.loss.hasLostFiles && isRestarted
 }
 
 func (s *site) declarePeerDestroyed() {
 	leader := s.group.findLeader()
-	if leader == nil || !s.needsDeclaration() {
+	if leader == nil || !s.mayDeclare(leader) {
 		return
 	}
 	leader.postTask(func() {
-		if !s.needsDeclaration() {
+		if !s.mayDeclare(leader) {
 			return
 		}
 		s.writeTrace("%s declares its peer destroyed", leader)

@@ -120,8 +120,12 @@ func (s *fileStore) uploadFile(file ids.FileInfo, pinEpoch uint64) {
 // runCleanupRound takes every file of the site as a possible candidate. Its deletes arrive late.
 func (s *fileStore) runCleanupRound() {
 	s.epoch++
-	s.site.publishState()
 	epoch, candidates := s.epoch, s.listFiles()
+	for _, p := range s.site.group.processes {
+		// A node learns epochs in order, and may fall behind by many.
+		p.epochArrivalTime = max(p.epochArrivalTime, s.now+s.drawDuration(time.Millisecond, s.profile.maxEpochDelay))
+		s.schedule(p.epochArrivalTime-s.now, func() { p.pinEpoch = epoch })
+	}
 	s.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	candidates = candidates[:min(len(candidates), shard.MaxCleanupKeys)]
 	request := &shard.CleanupRequest{Epoch: epoch, ReleasedAfter: new(uint64)}

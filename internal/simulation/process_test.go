@@ -46,13 +46,14 @@ type process struct {
 	// These are the process's copies of the site's state, which arrive late.
 	isPeerGone, isDraining bool
 	pinEpoch               uint64
+	epochArrivalTime       time.Duration
 
 	peer peerEvidence
 }
 
 func newProcess(g *group, index int, storage *memoryStorage, appliedCount int) *process {
 	p := &process{
-		group: g, index: index, storage: storage, appliedCount: appliedCount,
+		group: g, index: index, storage: storage, appliedCount: appliedCount, pinEpoch: g.site.files.epoch,
 		clockOrigin: time.Unix(1_800_000_000+g.random.Int64N(7200), 0),
 		clockRate:   1 + maxClockRateError*drawElement(g.scheduler, -1, 1, 2*g.random.Float64()-1),
 	}
@@ -74,7 +75,6 @@ func (p *process) isCurrentLeader() bool { return !p.isDead && p.term == p.group
 func (p *process) copySiteState() {
 	needsFlush := p.isPeerGone != p.site.isPeerGone || p.isDraining != p.site.isDraining
 	p.isPeerGone, p.isDraining = p.site.isPeerGone, p.site.isDraining
-	p.pinEpoch = p.site.files.epoch
 	if needsFlush && p.replica != nil {
 		p.postTask(func() {})
 	}

@@ -111,12 +111,13 @@ func (v *view) observeCommand(command *shard.Command, batch memoryBatch) {
 	}
 	for _, expressCopy := range command.ExpressCopies {
 		v.coverage["express copy"]++
+		v.triggerFault(v.site.getPeer(), newGroupLoss(), newSiteLoss())
 		if key := ids.EnvelopeKey(expressCopy.EnvelopeKey); expressCopy.Position > v.header.Protocol.MirrorPosition {
 			v.checkFilesPresent(key, v.oracle.chains[ids.Hash(decodeMessage[shard.StoredStep](expressCopy.Steps[len(expressCopy.Steps)-1]).Step.Hash)])
 		}
 	}
 	if v.isSeeded() && v.header.Owed.GetRecordCount() == 0 {
-		v.site.loss.hasAllFiles = true
+		v.site.loss.hasAllFiles, v.site.loss.hasLostFiles = true, false
 	}
 	if command.Seed.GetPage().GetNextCursor() != nil && command.Seed.Page.NextCursor[0] == prefixStep {
 		v.coverage["snapshot of several pages"]++
@@ -137,6 +138,7 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 		}
 		peer.loss.isUnnoticed, peer.loss.noticeTime = false, v.now
 	}
+	hasTransition := current.MirrorFloor != previous.MirrorFloor
 	for path, isReached := range map[string]bool{
 		"takeover":      current.TakeoverPosition > previous.TakeoverPosition,
 		"solo grant":    current.HasSoloGrant && !previous.HasSoloGrant,
@@ -146,7 +148,14 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 	} {
 		if isReached {
 			v.coverage[path]++
+			hasTransition = true
 		}
+	}
+	if hasTransition {
+		v.triggerFault(v.site)
+	}
+	if current.IsMirrorOpen && current.MirrorPosition > previous.MirrorPosition {
+		v.triggerFault(peer, newSiteLoss())
 	}
 }
 
@@ -173,6 +182,9 @@ func (v *view) observeEnvelope(key ids.EnvelopeKey, command *shard.Command) {
 	if keptCount < len(previous.steps) {
 		v.writeTrace("site %s removes versions %d to %d of %v", v.site.id, keptCount+1, len(previous.steps), keyDescription(key))
 		v.oracle.recordRemoval(v.site, key, previous.steps, keptCount, command.CutBack != nil)
+	}
+	if current.hasPurge && !current.isPurged {
+		v.triggerFault(v.site.getPeer(), newWrongTakeover())
 	}
 	if previous.hasPurge && !current.hasPurge {
 		v.coverage["purge voided"]++

@@ -24,6 +24,9 @@ type profile struct {
 	faultPhaseDuration, faultInterval, maxFaultDuration, requestInterval time.Duration
 	lossRate, delayRate, repeatRate                                      float64
 	slowCommitRate, leaderLeaseMissRate, eventPauseRate                  float64
+	// triggerRate is the probability of a fault right after a rare state change.
+	triggerRate                        float64
+	declarationInterval, maxEpochDelay time.Duration
 	// cleanupInterval is 0 for no cleanup.
 	cleanupInterval, gracePeriod, maxDrainDelay time.Duration
 	leaseIdleTimeout                            time.Duration
@@ -46,13 +49,16 @@ func drawProfile(s *scheduler) profile {
 		slowCommitRate:      drawElement(s, 0, 0.02, 0.2),
 		leaderLeaseMissRate: drawElement(s, 0, 0.1, 0.9),
 		eventPauseRate:      drawElement(s, 0, 0, 0.0005),
+		triggerRate:         drawElement(s, 0, 0.05, 0.5),
+		declarationInterval: drawElement(s, 200*time.Millisecond, 2*time.Second),
+		maxEpochDelay:       drawElement(s, 10*time.Millisecond, maxMessageDelay),
 		cleanupInterval:     drawElement(s, 0, 100*time.Millisecond, time.Second),
 		gracePeriod:         drawElement(s, 0, 500*time.Millisecond, 5*time.Second),
 		maxDrainDelay:       drawElement(s, 10*time.Millisecond, 2*time.Second),
 		leaseIdleTimeout:    drawElement(s, 0, 200*time.Millisecond, 2*time.Second),
 		cacheSize:           drawElement(s, 0, 8<<10, 1<<20),
 		activeEnvelopeCount: drawElement(s, 2, 6, 30),
-		largeStepRate:       drawElement(s, 0, 0, 0, 0, 0, 0, 0, 0.15),
+		largeStepRate:       drawElement(s, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.3),
 	}
 }
 
@@ -65,6 +71,9 @@ type world struct {
 	witness  *witnessModel
 	oracle   *oracle
 	workload *workload
+
+	enabledFaults   []fault
+	nextTriggerTime time.Duration
 	// isPausedInEvent is set while a process is paused inside GetTime.
 	isPausedInEvent bool
 }
@@ -137,7 +146,7 @@ func (s *site) updateVerdict() {
 	}
 }
 
-// publishState tells each process, after its own delay, the verdict, the mode and the cleanup epoch.
+// publishState tells each process, after its own delay, the verdict and the mode.
 func (s *site) publishState() {
 	for _, p := range s.group.processes {
 		s.schedule(s.drawDuration(100*time.Microsecond, heartbeatInterval), p.copySiteState)
