@@ -53,7 +53,7 @@ func BenchmarkHandler(b *testing.B) {
 	f.sendRequest("POST", path+"/actions", `{"type":"view","party_id":"p1"}`, nil).requireStatus(200)
 	f.sendRequest("POST", path+"/actions", `{"type":"sign","party_id":"p1"}`, nil).requireStatus(200)
 	f.options.Store = discardingStore{f.store}
-	handler := newHandler(f.options, f.limits)
+	handler := newHandler(f.options, f.limits, nil)
 	content := make([]byte, 400<<10)
 	rand.Read(content)
 	multipartBody := encodeMultipart(testPart{"request", createJSON}, testPart{documentHash, string(content)})

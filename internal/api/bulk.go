@@ -17,7 +17,7 @@ func (c *call) sendBulk() error {
 	if err != nil {
 		return err
 	}
-	stream := &rowStream{call: c, hasResult: make([]bool, len(bulk.rows))}
+	stream := &rowStream{call: c, idMember: fmt.Sprintf(`,"bulk_send_id":"%x"`, bulk.shared.RequestId), hasResult: make([]bool, len(bulk.rows))}
 	err = c.Store.SendBulk(c.ctx, c.identity.Tenant,
 		service.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}, stream.emitResults)
 	if stream.resultCount == len(bulk.rows) || stream.writeErr != nil {
@@ -58,7 +58,9 @@ func (c *call) readBulkSend() (*bulkSend, error) {
 
 // rowStream writes one line per row. The first line commits the response to status 200.
 type rowStream struct {
-	call        *call
+	call *call
+	// idMember follows the members of each receipt.
+	idMember    string
 	hasResult   []bool
 	resultCount int
 	lines       []byte
@@ -69,7 +71,7 @@ func (s *rowStream) emitResults(results []service.RowResult) error {
 	for _, result := range results {
 		s.startLine(result.RowIndex)
 		if result.Err == nil {
-			s.lines = appendReceiptMembers(s.lines, result.Receipt)
+			s.lines = append(appendReceiptMembers(s.lines, result.Receipt), s.idMember...)
 		} else {
 			s.lines = s.call.newProblemDocument(result.Err).appendJSON(append(s.lines, `"error":`...))
 		}

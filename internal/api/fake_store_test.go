@@ -176,6 +176,31 @@ func (s *fakeStore) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) erro
 	})
 }
 
+// ListEnvelopes ignores the query.
+func (s *fakeStore) ListEnvelopes(ctx context.Context, _ ids.Tenant, _ service.ListQuery) (service.ListPage, error) {
+	page := service.ListPage{NextCursor: "next"}
+	err := s.runLocked(ctx, func() error {
+		for key, stored := range s.envelopes {
+			page.Items = append(page.Items, service.ListItem{EnvelopeID: key.GetID(), Summary: stored.state.BuildSummary(stored.steps[0].Request, nil)})
+		}
+		return nil
+	})
+	return page, err
+}
+
+// ReadFeed returns a constant event, after the wait.
+func (s *fakeStore) ReadFeed(ctx context.Context, _ ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
+	err := s.runLocked(ctx, func() error { return nil })
+	select {
+	case <-time.After(query.Wait):
+	case <-query.StopWaiting:
+	}
+	return service.FeedPage{Cursor: "next", Events: []service.Event{{
+		ID: "event", EnvelopeID: "id", Version: 2, Type: "sign", Status: "sent", Time: exampleTime, Site: "a",
+		PartyID: "p1", PendingPartyIDs: []string{"p2"}, ExternalID: "order-17",
+	}}}, err
+}
+
 func (s *fakeStore) GetStatus(ctx context.Context) (status service.Status, err error) {
 	err = s.runLocked(ctx, func() error {
 		status = service.Status{Site: "a", Node: "a1", State: service.InSync, Mode: s.mode}

@@ -16,6 +16,8 @@ const (
 	digestLength = 16
 	// encodingBufferSize holds a typical request on the stack.
 	encodingBufferSize = 1024
+	// extensionFlag in the type byte announces the members that appendExtension encodes.
+	extensionFlag = 0x80
 
 	requestIDPrefix       = "serafin request id v1\x00"
 	fingerprintPrefix     = "serafin request v1\x00"
@@ -51,7 +53,11 @@ func computeDigest(data []byte) []byte {
 
 // appendRequest appends a prefix-free encoding of everything that the JSON body determines.
 func appendRequest(buffer []byte, request *envelope.Request) []byte {
-	buffer = append(buffer, byte(request.Type))
+	if request.ExternalId == "" && request.ExpiresAtUnixMicro == 0 && request.SealMode == 0 && request.Name == "" && request.Email == "" {
+		buffer = append(buffer, byte(request.Type))
+	} else {
+		buffer = appendExtension(append(buffer, byte(request.Type)|extensionFlag), request)
+	}
 	buffer = appendText(appendText(buffer, request.PartyId), request.Title)
 	if request.ExpectedVersion == nil {
 		buffer = append(buffer, 0)
@@ -72,6 +78,11 @@ func appendRequest(buffer []byte, request *envelope.Request) []byte {
 		buffer = binary.AppendUvarint(append(buffer, byte(party.Role)), uint64(party.Order))
 	}
 	return buffer
+}
+
+func appendExtension(buffer []byte, request *envelope.Request) []byte {
+	buffer = appendText(appendText(appendText(buffer, request.ExternalId), request.Name), request.Email)
+	return binary.AppendVarint(append(buffer, byte(request.SealMode)), request.ExpiresAtUnixMicro)
 }
 
 func appendText(buffer []byte, text string) []byte {

@@ -39,7 +39,7 @@ func FuzzParseJSON(f *testing.F) {
 func FuzzMultipart(f *testing.F) {
 	f.Add(encodeMultipart(testPart{"request", newCreateJSON(computeHash("a"), computeHash("b"))}, testPart{content: "a"}, testPart{content: "b"}))
 	fixture := newFixture(f)
-	handler := newHandler(fixture.options, fixture.limits)
+	handler := newHandler(fixture.options, fixture.limits, nil)
 	f.Fuzz(func(t *testing.T, body string) {
 		clear(fixture.store.envelopes)
 		request := httptest.NewRequest(http.MethodPost, "/v1/envelopes", strings.NewReader(body))

@@ -87,8 +87,7 @@ func newFixture(t testing.TB) *fixture {
 
 func (f *fixture) createServer() {
 	f.server = httptest.NewUnstartedServer(nil)
-	f.server.Config = NewServer(f.options)
-	f.server.Config.Handler = newHandler(f.options, f.limits)
+	f.server.Config = newServerWithLimits(f.options, f.limits)
 	f.t.Cleanup(f.server.Close)
 }
 

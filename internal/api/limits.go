@@ -26,7 +26,7 @@ type limits struct {
 	// writeTimeout closes a connection whose client stops reading.
 	writeTimeout time.Duration
 
-	requestCount, bulkCount int64
+	requestCount, bulkCount, pollCount int64
 	// The byte capacities are separate, so that files and bulk sends cannot starve signing.
 	jsonBytes, bulkBytes, fileBytes int64
 }
@@ -40,6 +40,7 @@ var defaultLimits = limits{
 	// Requests wait about 1.5 s during a failover, and arrive at thousands per second.
 	requestCount: 8192,
 	bulkCount:    32,
+	pollCount:    1024,
 	jsonBytes:    128 << 20,
 	bulkBytes:    4 * maxBulkLength,
 	fileBytes:    1 << 30,
@@ -47,13 +48,14 @@ var defaultLimits = limits{
 
 // admission holds the budgets that bound a node's concurrency and memory.
 type admission struct {
-	requestCount, bulkCount, jsonBytes, bulkBytes, fileBytes budget
+	requestCount, bulkCount, pollCount, jsonBytes, bulkBytes, fileBytes budget
 }
 
 func newAdmission(l limits) *admission {
 	return &admission{
 		requestCount: budget{capacity: l.requestCount, unit: "concurrent requests"},
 		bulkCount:    budget{capacity: l.bulkCount, unit: "concurrent bulk sends"},
+		pollCount:    budget{capacity: l.pollCount, unit: "concurrent long polls"},
 		jsonBytes:    budget{capacity: l.jsonBytes, unit: "bytes of buffered JSON bodies"},
 		bulkBytes:    budget{capacity: l.bulkBytes, unit: "bytes of buffered bulk sends"},
 		fileBytes:    budget{capacity: l.fileBytes, unit: "bytes of file buffers"},
@@ -98,4 +100,5 @@ func (r *reservations) releaseAll() {
 	for _, held := range *r {
 		held.budget.releaseAmount(held.amount)
 	}
+	*r = nil
 }

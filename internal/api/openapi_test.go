@@ -142,11 +142,13 @@ func TestServerMatchesDocument(t *testing.T) {
 	action := testRequest{"POST", envelopePath + "/actions", `{"type":"view","party_id":"p1","metadata":null}`, asJSON}
 	read := testRequest{method: "GET", path: envelopePath + "?min_version=1"}
 	purge := testRequest{method: "DELETE", path: envelopePath}
+	list := testRequest{method: "GET", path: "/v1/envelopes?status=sent&external_id=x&created_from=2030-01-01T00:00:00Z&limit=5&cursor=next"}
+	events := testRequest{method: "GET", path: "/v1/events?cursor=now&limit=5&wait_seconds=0"}
 	bulk := testRequest{"POST", "/v1/bulk-sends", fullBulkJSON, asJSON}
 	status, readiness := testRequest{method: "GET", path: "/v1/status"}, testRequest{method: "GET", path: "/readyz"}
 	mode := testRequest{"PUT", "/v1/admin/site/mode", `{"mode":"active"}`, asJSON}.withHeaders(withToken(c.operatorToken))
 	declare := testRequest{"POST", "/v1/admin/site/declare-peer-destroyed", "", withToken(c.operatorToken)}
-	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, purge, bulk}, []testRequest{mode, declare}
+	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare}
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -162,6 +164,16 @@ func TestServerMatchesDocument(t *testing.T) {
 	checkAll(200, put, post, get, head, action, asMultipart(action), read, bulk, status, readiness, declare,
 		action.withBody(strings.Replace(fullActionJSON, ":0,", ":3,", 1)).withHeaders(headers{"Idempotency-Key": "sign"}), read,
 		get.withPath("/healthz"), get.withPath("/v1/keys"), get.withPath("/openapi.json"))
+	withOptions := func(r testRequest) testRequest {
+		return r.withBody(`{"external_id":"x","expires_at":"9999-01-01T00:00:00+01:00","seal_mode":"manual",` + r.body[1:]).withHeaders(headers{"Idempotency-Key": ""})
+	}
+	manualPath := c.sendBuiltRequest(c.buildRequest(withOptions(create.withBody(createJSON)))).requireStatus(201).header.Get("Location")
+	manualAction := action.withPath(manualPath + "/actions")
+	checkAll(201, withOptions(create))
+	checkAll(200, withOptions(bulk), manualAction.withBody(`{"type":"reassign","party_id":"p1","name":"B","email":"b@example.com"}`),
+		manualAction.withBody(`{"type":"sign","party_id":"p1"}`), list, events,
+		manualAction.withBody(`{"type":"seal","files":[{"sha256":"`+documentHash+`"}]}`), read.withPath(manualPath))
+	checkAll(400, list.withPath("/v1/envelopes?limit=0"), events.withPath("/v1/events?limit=0"))
 	checkAll(204, mode, purge)
 	for _, download := range []testRequest{get, head} {
 		checkAll(206, download.withHeaders(headers{"Range": "bytes=1-2"}))

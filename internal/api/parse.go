@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"serafin.example/store/internal/envelope"
@@ -13,8 +14,13 @@ import (
 	"serafin.example/store/internal/service"
 )
 
-// defaultOrder is the order of a party that specifies none.
-const defaultOrder = 1
+const (
+	// defaultOrder is the order of a party that specifies none.
+	defaultOrder = 1
+	// maxYear is the last year that RFC 3339 can express.
+	maxYear     = 9999
+	exampleTime = "2030-01-31T17:00:00Z"
+)
 
 // parseCreate parses and validates the JSON of POST /v1/envelopes.
 func parseCreate(data []byte) (*envelope.Request, error) {
@@ -23,7 +29,7 @@ func parseCreate(data []byte) (*envelope.Request, error) {
 		if string(name) == "parties" {
 			request.Parties = d.readParties()
 		} else if !d.readSharedMember(request, name) {
-			d.rejectMember("title, parties, documents or metadata")
+			d.rejectMember("title, parties, documents, metadata, external_id, expires_at or seal_mode")
 		}
 	})
 }
@@ -45,8 +51,12 @@ func parseAction(data []byte) (*envelope.Request, error) {
 			}
 		case "metadata":
 			request.Metadata = d.readMetadata()
+		case "name":
+			request.Name = d.readOptionalString()
+		case "email":
+			request.Email = d.readOptionalString()
 		default:
-			d.rejectMember("type, party_id, files, expected_version or metadata")
+			d.rejectMember("type, party_id, files, expected_version, metadata, name or email")
 		}
 	})
 }
@@ -73,19 +83,68 @@ func (d *decoder) readSharedMember(request *envelope.Request, name []byte) bool 
 		request.Title = d.readOptionalString()
 	case "documents":
 		request.Files = d.readFiles()
+	case "seal_mode":
+		if !d.skipNull() {
+			request.SealMode = d.readSealMode()
+		}
+	default:
+		return d.readOverridableMember(request, name)
+	}
+	return true
+}
+
+// readOverridableMember reads a shared member that a row of a bulk send can have too, or returns false.
+// null leaves request unchanged.
+func (d *decoder) readOverridableMember(request *envelope.Request, name []byte) bool {
+	switch string(name) {
 	case "metadata":
 		request.Metadata = d.readMetadata()
+	case "external_id":
+		if !d.skipNull() {
+			request.ExternalId = d.readExternalID()
+		}
+	case "expires_at":
+		if !d.skipNull() {
+			request.ExpiresAtUnixMicro = d.readExpiryTime()
+		}
 	default:
 		return false
 	}
 	return true
 }
 
+func (d *decoder) readSealMode() envelope.SealMode {
+	name := d.readBytes()
+	mode, ok := envelope.ParseSealMode(string(name))
+	if !ok {
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected automatic or manual", name)
+	}
+	return mode
+}
+
+func (d *decoder) readExternalID() string {
+	id := string(d.readBytes())
+	if length := utf8.RuneCountInString(id); length == 0 || length > envelope.MaxExternalIDLength {
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected 1 to %d characters", id, envelope.MaxExternalIDLength)
+	}
+	return id
+}
+
+// readExpiryTime accepts a past time, because the repeat of a create must succeed at any later time.
+func (d *decoder) readExpiryTime() int64 {
+	text := d.readBytes()
+	instant, err := time.Parse(time.RFC3339, string(text))
+	if err != nil || instant.UnixMicro() <= 0 || instant.UTC().Year() > maxYear {
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected an RFC 3339 time from 1970 to %d, such as %s", text, maxYear, exampleTime)
+	}
+	return instant.UnixMicro()
+}
+
 func (d *decoder) readActionType() envelope.StepType {
 	name := d.readBytes()
 	stepType, ok := envelope.ParseActionType(string(name))
 	if !ok {
-		d.rejectValue(problem.InvalidRequest, "is %.80q; expected view, sign, approve, decline or void", name)
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected view, sign, approve, decline, void, reassign or seal", name)
 	}
 	return stepType
 }

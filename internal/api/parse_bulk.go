@@ -33,7 +33,7 @@ func parseBulkSend(data []byte) (*bulkSend, error) {
 			if string(name) == "rows" {
 				rowsHash = bulk.indexRows(d)
 			} else if !d.readSharedMember(bulk.shared, name) {
-				d.rejectMember("title, documents, metadata or rows")
+				d.rejectMember("title, documents, metadata, external_id, expires_at, seal_mode or rows")
 			}
 		})
 	})
@@ -54,6 +54,7 @@ func (b *bulkSend) indexRows(d *decoder) []byte {
 	var row envelope.Request
 	d.readOptionalArray(maxBulkRowCount, func() {
 		previousEnd := d.getOffset()
+		row.Reset()
 		if d.readRow(&row); d.err != nil {
 			return
 		}
@@ -75,17 +76,13 @@ func (b *bulkSend) indexRows(d *decoder) []byte {
 	return hasher.Sum(nil)
 }
 
-// readRow replaces the parties and the metadata of row.
+// readRow sets the members that the row has.
 func (d *decoder) readRow(row *envelope.Request) {
-	row.Parties, row.Metadata = nil, nil
 	d.readObject(func(name []byte) {
-		switch string(name) {
-		case "parties":
+		if string(name) == "parties" {
 			row.Parties = d.readParties()
-		case "metadata":
-			row.Metadata = d.readMetadata()
-		default:
-			d.rejectMember("parties or metadata")
+		} else if !d.readOverridableMember(row, name) {
+			d.rejectMember("parties, metadata, external_id or expires_at")
 		}
 	})
 }
@@ -96,7 +93,7 @@ func (b *bulkSend) validateMergedRows() *problem.Error {
 	if err := envelope.ValidateMetadata(b.shared.Metadata); err != nil {
 		return err
 	}
-	if err := envelope.ValidateDocuments(b.shared.Files); err != nil {
+	if err := envelope.ValidateDocuments(b.shared.Files, b.shared.SealMode); err != nil {
 		return err
 	}
 	if len(b.rows) == 0 {
@@ -123,7 +120,8 @@ func (b *bulkSend) validateMergedRows() *problem.Error {
 func (b *bulkSend) buildRequest(rowIndex int) *envelope.Request {
 	shared, row := b.shared, b.rows[rowIndex]
 	request := &envelope.Request{
-		Type: shared.Type, Title: shared.Title, Files: shared.Files,
+		Type: shared.Type, Title: shared.Title, Files: shared.Files, IsBulk: true,
+		ExternalId: shared.ExternalId, ExpiresAtUnixMicro: shared.ExpiresAtUnixMicro, SealMode: shared.SealMode,
 		IdempotencyKey: shared.IdempotencyKey, RequestId: shared.RequestId, Fingerprint: shared.Fingerprint,
 	}
 	if err := decodeJSON(b.data[row.start:row.end], func(d *decoder) { d.readRow(request) }); err != nil {

@@ -34,9 +34,10 @@ var documentedRoutes = []route{
 	{"/v1/files/{sha256}", AccessTenant, operations{
 		http.MethodPut: (*call).putFile, http.MethodGet: (*call).getFile, http.MethodHead: (*call).getFile,
 	}},
-	{"/v1/envelopes", AccessTenant, operations{http.MethodPost: (*call).createEnvelope}},
+	{"/v1/envelopes", AccessTenant, operations{http.MethodPost: (*call).createEnvelope, http.MethodGet: (*call).listEnvelopes}},
 	{"/v1/envelopes/{id}", AccessTenant, operations{http.MethodGet: (*call).getEnvelope, http.MethodDelete: (*call).purgeEnvelope}},
 	{"/v1/envelopes/{id}/actions", AccessTenant, operations{http.MethodPost: (*call).applyAction}},
+	{"/v1/events", AccessTenant, operations{http.MethodGet: (*call).listEvents}},
 	{"/v1/bulk-sends", AccessTenant, operations{http.MethodPost: (*call).sendBulk}},
 	{"/v1/status", AccessTenant | AccessOperator, operations{http.MethodGet: (*call).getStatus}},
 	{"/v1/admin/site/mode", AccessOperator, operations{http.MethodPut: (*call).setSiteMode}},
@@ -49,8 +50,8 @@ var documentedRoutes = []route{
 
 var profileRoute = route{"/debug/pprof/{name...}", AccessOperator, operations{http.MethodGet: (*call).getProfile}}
 
-func newHandler(options Options, limits limits) http.Handler {
-	s := &server{Options: options, limits: limits, admission: newAdmission(limits)}
+func newHandler(options Options, limits limits, shutdown <-chan struct{}) http.Handler {
+	s := &server{Options: options, limits: limits, admission: newAdmission(limits), shutdown: shutdown}
 	// The patterns name no method, because ServeMux would answer a wrong one in plain text.
 	mux := http.NewServeMux()
 	for _, route := range append([]route{profileRoute}, documentedRoutes...) {

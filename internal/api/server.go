@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -35,14 +36,19 @@ type Options struct {
 }
 
 // NewServer returns the API server. The caller runs Serve or ServeTLS, and Shutdown.
-func NewServer(options Options) *http.Server {
-	return &http.Server{
-		Handler:           newHandler(options, defaultLimits),
+func NewServer(options Options) *http.Server { return newServerWithLimits(options, defaultLimits) }
+
+func newServerWithLimits(options Options, limits limits) *http.Server {
+	shutdown := make(chan struct{})
+	created := &http.Server{
+		Handler:           newHandler(options, limits, shutdown),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderLength,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
+	created.RegisterOnShutdown(sync.OnceFunc(func() { close(shutdown) }))
+	return created
 }
 
 // server is the state that all requests share.
@@ -50,6 +56,8 @@ type server struct {
 	Options
 	limits    limits
 	admission *admission
+	// shutdown is closed when the server starts to shut down, which ends long polls.
+	shutdown <-chan struct{}
 }
 
 // call is the state of one request.

@@ -37,6 +37,7 @@ const (
 
 // Options configures a Coordinator.
 type Options struct {
+	ClusterID  string
 	ShardCount int
 	PeerNodes  []ids.NodeID
 	Transport  *transport.Transport
@@ -52,6 +53,7 @@ type Coordinator struct {
 	options     Options
 	site        ids.Site
 	statusCalls singleflight.Group
+	feedWatches feedWatches
 }
 
 var _ service.Store = (*Coordinator)(nil)

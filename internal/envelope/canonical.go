@@ -26,7 +26,18 @@ func computeStepHash(step *Step) ids.Hash {
 func appendStep(buffer []byte, step *Step, hash []byte) []byte {
 	request := step.Request
 	isCreate := request.Type == StepType_STEP_TYPE_CREATE
-	buffer = appendFiles(append(buffer, `{"files":`...), request.Files)
+	isReassign := request.Type == StepType_STEP_TYPE_REASSIGN
+	buffer = append(buffer, '{')
+	if isReassign {
+		buffer = append(appendString(append(buffer, `"email":`...), request.Email), ',')
+	}
+	if request.ExpiresAtUnixMicro != 0 {
+		buffer = append(appendTime(append(buffer, `"expires_at":`...), request.ExpiresAtUnixMicro), ',')
+	}
+	if request.ExternalId != "" {
+		buffer = append(appendString(append(buffer, `"external_id":`...), request.ExternalId), ',')
+	}
+	buffer = appendFiles(append(buffer, `"files":`...), request.Files)
 	if hash != nil {
 		buffer = appendHex(append(buffer, `,"hash":`...), hash)
 	}
@@ -34,6 +45,9 @@ func appendStep(buffer []byte, step *Step, hash []byte) []byte {
 		buffer = appendString(append(buffer, `,"idempotency_key":`...), request.IdempotencyKey)
 	}
 	buffer = appendMetadata(append(buffer, `,"metadata":`...), request.Metadata)
+	if isReassign {
+		buffer = appendString(append(buffer, `,"name":`...), request.Name)
+	}
 	if isCreate {
 		buffer = append(buffer, `,"parties":[`...)
 		for index, party := range request.Parties {
@@ -45,6 +59,9 @@ func appendStep(buffer []byte, step *Step, hash []byte) []byte {
 		buffer = appendString(append(buffer, `,"party_id":`...), request.PartyId)
 	}
 	buffer = appendHex(append(buffer, `,"previous_hash":`...), step.PreviousHash)
+	if request.SealMode != SealMode_SEAL_MODE_AUTOMATIC {
+		buffer = appendString(append(buffer, `,"seal_mode":`...), request.SealMode.GetName())
+	}
 	buffer = appendString(append(buffer, `,"site":`...), ids.Site(step.Site).String())
 	buffer = appendTime(append(buffer, `,"time":`...), step.TimeUnixMicro)
 	if isCreate {

@@ -31,6 +31,10 @@ const (
 	StepType_STEP_TYPE_APPROVE     StepType = 4
 	StepType_STEP_TYPE_DECLINE     StepType = 5
 	StepType_STEP_TYPE_VOID        StepType = 6
+	StepType_STEP_TYPE_REASSIGN    StepType = 7
+	StepType_STEP_TYPE_SEAL        StepType = 8
+	// Only the store appends this type.
+	StepType_STEP_TYPE_EXPIRE StepType = 9
 )
 
 // Enum value maps for StepType.
@@ -43,6 +47,9 @@ var (
 		4: "STEP_TYPE_APPROVE",
 		5: "STEP_TYPE_DECLINE",
 		6: "STEP_TYPE_VOID",
+		7: "STEP_TYPE_REASSIGN",
+		8: "STEP_TYPE_SEAL",
+		9: "STEP_TYPE_EXPIRE",
 	}
 	StepType_value = map[string]int32{
 		"STEP_TYPE_UNSPECIFIED": 0,
@@ -52,6 +59,9 @@ var (
 		"STEP_TYPE_APPROVE":     4,
 		"STEP_TYPE_DECLINE":     5,
 		"STEP_TYPE_VOID":        6,
+		"STEP_TYPE_REASSIGN":    7,
+		"STEP_TYPE_SEAL":        8,
+		"STEP_TYPE_EXPIRE":      9,
 	}
 )
 
@@ -134,10 +144,12 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 type Status int32
 
 const (
-	Status_STATUS_SENT      Status = 0
-	Status_STATUS_COMPLETED Status = 1
-	Status_STATUS_DECLINED  Status = 2
-	Status_STATUS_VOIDED    Status = 3
+	Status_STATUS_SENT          Status = 0
+	Status_STATUS_COMPLETED     Status = 1
+	Status_STATUS_DECLINED      Status = 2
+	Status_STATUS_VOIDED        Status = 3
+	Status_STATUS_EXPIRED       Status = 4
+	Status_STATUS_AWAITING_SEAL Status = 5
 )
 
 // Enum value maps for Status.
@@ -147,12 +159,16 @@ var (
 		1: "STATUS_COMPLETED",
 		2: "STATUS_DECLINED",
 		3: "STATUS_VOIDED",
+		4: "STATUS_EXPIRED",
+		5: "STATUS_AWAITING_SEAL",
 	}
 	Status_value = map[string]int32{
-		"STATUS_SENT":      0,
-		"STATUS_COMPLETED": 1,
-		"STATUS_DECLINED":  2,
-		"STATUS_VOIDED":    3,
+		"STATUS_SENT":          0,
+		"STATUS_COMPLETED":     1,
+		"STATUS_DECLINED":      2,
+		"STATUS_VOIDED":        3,
+		"STATUS_EXPIRED":       4,
+		"STATUS_AWAITING_SEAL": 5,
 	}
 )
 
@@ -181,6 +197,54 @@ func (x Status) Number() protoreflect.EnumNumber {
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_internal_envelope_envelope_proto_rawDescGZIP(), []int{2}
+}
+
+type SealMode int32
+
+const (
+	// The last signature or approval completes the envelope.
+	SealMode_SEAL_MODE_AUTOMATIC SealMode = 0
+	// It leads to STATUS_AWAITING_SEAL, and a step of type seal completes the envelope.
+	SealMode_SEAL_MODE_MANUAL SealMode = 1
+)
+
+// Enum value maps for SealMode.
+var (
+	SealMode_name = map[int32]string{
+		0: "SEAL_MODE_AUTOMATIC",
+		1: "SEAL_MODE_MANUAL",
+	}
+	SealMode_value = map[string]int32{
+		"SEAL_MODE_AUTOMATIC": 0,
+		"SEAL_MODE_MANUAL":    1,
+	}
+)
+
+func (x SealMode) Enum() *SealMode {
+	p := new(SealMode)
+	*p = x
+	return p
+}
+
+func (x SealMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SealMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_envelope_envelope_proto_enumTypes[3].Descriptor()
+}
+
+func (SealMode) Type() protoreflect.EnumType {
+	return &file_internal_envelope_envelope_proto_enumTypes[3]
+}
+
+func (x SealMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SealMode.Descriptor instead.
+func (SealMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_envelope_envelope_proto_rawDescGZIP(), []int{3}
 }
 
 type File struct {
@@ -388,7 +452,17 @@ type Request struct {
 	// 16 bytes that identify the request across retries: a digest of idempotency_key, or random without one.
 	RequestId []byte `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 16 bytes: a digest of the parsed body, which detects a key that is reused for another request.
-	Fingerprint   []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// For a create.
+	ExternalId string `protobuf:"bytes,11,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// 0 if the envelope does not expire.
+	ExpiresAtUnixMicro int64    `protobuf:"varint,12,opt,name=expires_at_unix_micro,json=expiresAtUnixMicro,proto3" json:"expires_at_unix_micro,omitempty"`
+	SealMode           SealMode `protobuf:"varint,13,opt,name=seal_mode,json=sealMode,proto3,enum=serafin.envelope.v1.SealMode" json:"seal_mode,omitempty"`
+	// The request is a row of a bulk send, whose public id is request_id.
+	IsBulk bool `protobuf:"varint,14,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// For a reassign.
+	Name          string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
+	Email         string `protobuf:"bytes,16,opt,name=email,proto3" json:"email,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +565,48 @@ func (x *Request) GetFingerprint() []byte {
 		return x.Fingerprint
 	}
 	return nil
+}
+
+func (x *Request) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *Request) GetExpiresAtUnixMicro() int64 {
+	if x != nil {
+		return x.ExpiresAtUnixMicro
+	}
+	return 0
+}
+
+func (x *Request) GetSealMode() SealMode {
+	if x != nil {
+		return x.SealMode
+	}
+	return SealMode_SEAL_MODE_AUTOMATIC
+}
+
+func (x *Request) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+func (x *Request) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Request) GetEmail() string {
+	if x != nil {
+		return x.Email
+	}
+	return ""
 }
 
 // Step is a request that the envelope's home has ordered.
@@ -597,6 +713,133 @@ func (x *Step) GetSeal() string {
 	return ""
 }
 
+// Summary is an envelope as a list shows it. It references no files.
+type Summary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Status  Status                 `protobuf:"varint,2,opt,name=status,proto3,enum=serafin.envelope.v1.Status" json:"status,omitempty"`
+	Title   string                 `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
+	// With the names and addresses after all reassignments.
+	Parties []*Party `protobuf:"bytes,4,rep,name=parties,proto3" json:"parties,omitempty"`
+	// One public name per party.
+	PartyStatuses       []string `protobuf:"bytes,5,rep,name=party_statuses,json=partyStatuses,proto3" json:"party_statuses,omitempty"`
+	CreateTimeUnixMicro int64    `protobuf:"varint,6,opt,name=create_time_unix_micro,json=createTimeUnixMicro,proto3" json:"create_time_unix_micro,omitempty"`
+	UpdateTimeUnixMicro int64    `protobuf:"varint,7,opt,name=update_time_unix_micro,json=updateTimeUnixMicro,proto3" json:"update_time_unix_micro,omitempty"`
+	ExternalId          string   `protobuf:"bytes,8,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	ExpiresAtUnixMicro  int64    `protobuf:"varint,9,opt,name=expires_at_unix_micro,json=expiresAtUnixMicro,proto3" json:"expires_at_unix_micro,omitempty"`
+	SealMode            SealMode `protobuf:"varint,10,opt,name=seal_mode,json=sealMode,proto3,enum=serafin.envelope.v1.SealMode" json:"seal_mode,omitempty"`
+	BulkSendId          []byte   `protobuf:"bytes,11,opt,name=bulk_send_id,json=bulkSendId,proto3" json:"bulk_send_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_internal_envelope_envelope_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_envelope_envelope_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_internal_envelope_envelope_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Summary) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Summary) GetStatus() Status {
+	if x != nil {
+		return x.Status
+	}
+	return Status_STATUS_SENT
+}
+
+func (x *Summary) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *Summary) GetParties() []*Party {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+func (x *Summary) GetPartyStatuses() []string {
+	if x != nil {
+		return x.PartyStatuses
+	}
+	return nil
+}
+
+func (x *Summary) GetCreateTimeUnixMicro() int64 {
+	if x != nil {
+		return x.CreateTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *Summary) GetUpdateTimeUnixMicro() int64 {
+	if x != nil {
+		return x.UpdateTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *Summary) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *Summary) GetExpiresAtUnixMicro() int64 {
+	if x != nil {
+		return x.ExpiresAtUnixMicro
+	}
+	return 0
+}
+
+func (x *Summary) GetSealMode() SealMode {
+	if x != nil {
+		return x.SealMode
+	}
+	return SealMode_SEAL_MODE_AUTOMATIC
+}
+
+func (x *Summary) GetBulkSendId() []byte {
+	if x != nil {
+		return x.BulkSendId
+	}
+	return nil
+}
+
 var File_internal_envelope_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_envelope_envelope_proto_rawDesc = "" +
@@ -614,7 +857,7 @@ const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\x05order\x18\x05 \x01(\rR\x05order\"7\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xc3\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x96\x05\n" +
 	"\aRequest\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.serafin.envelope.v1.StepTypeR\x04type\x12\x19\n" +
 	"\bparty_id\x18\x02 \x01(\tR\apartyId\x12/\n" +
@@ -627,7 +870,14 @@ const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\t \x01(\fR\trequestId\x12 \n" +
 	"\vfingerprint\x18\n" +
-	" \x01(\fR\vfingerprintB\x13\n" +
+	" \x01(\fR\vfingerprint\x12\x1f\n" +
+	"\vexternal_id\x18\v \x01(\tR\n" +
+	"externalId\x121\n" +
+	"\x15expires_at_unix_micro\x18\f \x01(\x03R\x12expiresAtUnixMicro\x12:\n" +
+	"\tseal_mode\x18\r \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12\x17\n" +
+	"\ais_bulk\x18\x0e \x01(\bR\x06isBulk\x12\x12\n" +
+	"\x04name\x18\x0f \x01(\tR\x04name\x12\x14\n" +
+	"\x05email\x18\x10 \x01(\tR\x05emailB\x13\n" +
 	"\x11_expected_version\"\x96\x02\n" +
 	"\x04Step\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12\x18\n" +
@@ -637,7 +887,22 @@ const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\rprevious_hash\x18\x05 \x01(\fR\fpreviousHash\x12\x12\n" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x123\n" +
 	"\x06status\x18\a \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x12\x12\n" +
-	"\x04seal\x18\b \x01(\tR\x04seal*\xa5\x01\n" +
+	"\x04seal\x18\b \x01(\tR\x04seal\"\xe7\x03\n" +
+	"\aSummary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x12\x14\n" +
+	"\x05title\x18\x03 \x01(\tR\x05title\x124\n" +
+	"\aparties\x18\x04 \x03(\v2\x1a.serafin.envelope.v1.PartyR\aparties\x12%\n" +
+	"\x0eparty_statuses\x18\x05 \x03(\tR\rpartyStatuses\x123\n" +
+	"\x16create_time_unix_micro\x18\x06 \x01(\x03R\x13createTimeUnixMicro\x123\n" +
+	"\x16update_time_unix_micro\x18\a \x01(\x03R\x13updateTimeUnixMicro\x12\x1f\n" +
+	"\vexternal_id\x18\b \x01(\tR\n" +
+	"externalId\x121\n" +
+	"\x15expires_at_unix_micro\x18\t \x01(\x03R\x12expiresAtUnixMicro\x12:\n" +
+	"\tseal_mode\x18\n" +
+	" \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12 \n" +
+	"\fbulk_send_id\x18\v \x01(\fR\n" +
+	"bulkSendId*\xe7\x01\n" +
 	"\bStepType\x12\x19\n" +
 	"\x15STEP_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_TYPE_CREATE\x10\x01\x12\x12\n" +
@@ -645,16 +910,24 @@ const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\x0eSTEP_TYPE_SIGN\x10\x03\x12\x15\n" +
 	"\x11STEP_TYPE_APPROVE\x10\x04\x12\x15\n" +
 	"\x11STEP_TYPE_DECLINE\x10\x05\x12\x12\n" +
-	"\x0eSTEP_TYPE_VOID\x10\x06*7\n" +
+	"\x0eSTEP_TYPE_VOID\x10\x06\x12\x16\n" +
+	"\x12STEP_TYPE_REASSIGN\x10\a\x12\x12\n" +
+	"\x0eSTEP_TYPE_SEAL\x10\b\x12\x14\n" +
+	"\x10STEP_TYPE_EXPIRE\x10\t*7\n" +
 	"\x04Role\x12\x0f\n" +
 	"\vROLE_SIGNER\x10\x00\x12\x11\n" +
 	"\rROLE_APPROVER\x10\x01\x12\v\n" +
-	"\aROLE_CC\x10\x02*W\n" +
+	"\aROLE_CC\x10\x02*\x85\x01\n" +
 	"\x06Status\x12\x0f\n" +
 	"\vSTATUS_SENT\x10\x00\x12\x14\n" +
 	"\x10STATUS_COMPLETED\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x02\x12\x11\n" +
-	"\rSTATUS_VOIDED\x10\x03B)Z'serafin.example/store/internal/envelopeb\x06proto3"
+	"\rSTATUS_VOIDED\x10\x03\x12\x12\n" +
+	"\x0eSTATUS_EXPIRED\x10\x04\x12\x18\n" +
+	"\x14STATUS_AWAITING_SEAL\x10\x05*9\n" +
+	"\bSealMode\x12\x17\n" +
+	"\x13SEAL_MODE_AUTOMATIC\x10\x00\x12\x14\n" +
+	"\x10SEAL_MODE_MANUAL\x10\x01B)Z'serafin.example/store/internal/envelopeb\x06proto3"
 
 var (
 	file_internal_envelope_envelope_proto_rawDescOnce sync.Once
@@ -668,31 +941,37 @@ func file_internal_envelope_envelope_proto_rawDescGZIP() []byte {
 	return file_internal_envelope_envelope_proto_rawDescData
 }
 
-var file_internal_envelope_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_envelope_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_envelope_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_envelope_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_envelope_envelope_proto_goTypes = []any{
 	(StepType)(0),         // 0: serafin.envelope.v1.StepType
 	(Role)(0),             // 1: serafin.envelope.v1.Role
 	(Status)(0),           // 2: serafin.envelope.v1.Status
-	(*File)(nil),          // 3: serafin.envelope.v1.File
-	(*Party)(nil),         // 4: serafin.envelope.v1.Party
-	(*MetadataEntry)(nil), // 5: serafin.envelope.v1.MetadataEntry
-	(*Request)(nil),       // 6: serafin.envelope.v1.Request
-	(*Step)(nil),          // 7: serafin.envelope.v1.Step
+	(SealMode)(0),         // 3: serafin.envelope.v1.SealMode
+	(*File)(nil),          // 4: serafin.envelope.v1.File
+	(*Party)(nil),         // 5: serafin.envelope.v1.Party
+	(*MetadataEntry)(nil), // 6: serafin.envelope.v1.MetadataEntry
+	(*Request)(nil),       // 7: serafin.envelope.v1.Request
+	(*Step)(nil),          // 8: serafin.envelope.v1.Step
+	(*Summary)(nil),       // 9: serafin.envelope.v1.Summary
 }
 var file_internal_envelope_envelope_proto_depIdxs = []int32{
-	1, // 0: serafin.envelope.v1.Party.role:type_name -> serafin.envelope.v1.Role
-	0, // 1: serafin.envelope.v1.Request.type:type_name -> serafin.envelope.v1.StepType
-	3, // 2: serafin.envelope.v1.Request.files:type_name -> serafin.envelope.v1.File
-	5, // 3: serafin.envelope.v1.Request.metadata:type_name -> serafin.envelope.v1.MetadataEntry
-	4, // 4: serafin.envelope.v1.Request.parties:type_name -> serafin.envelope.v1.Party
-	6, // 5: serafin.envelope.v1.Step.request:type_name -> serafin.envelope.v1.Request
-	2, // 6: serafin.envelope.v1.Step.status:type_name -> serafin.envelope.v1.Status
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: serafin.envelope.v1.Party.role:type_name -> serafin.envelope.v1.Role
+	0,  // 1: serafin.envelope.v1.Request.type:type_name -> serafin.envelope.v1.StepType
+	4,  // 2: serafin.envelope.v1.Request.files:type_name -> serafin.envelope.v1.File
+	6,  // 3: serafin.envelope.v1.Request.metadata:type_name -> serafin.envelope.v1.MetadataEntry
+	5,  // 4: serafin.envelope.v1.Request.parties:type_name -> serafin.envelope.v1.Party
+	3,  // 5: serafin.envelope.v1.Request.seal_mode:type_name -> serafin.envelope.v1.SealMode
+	7,  // 6: serafin.envelope.v1.Step.request:type_name -> serafin.envelope.v1.Request
+	2,  // 7: serafin.envelope.v1.Step.status:type_name -> serafin.envelope.v1.Status
+	2,  // 8: serafin.envelope.v1.Summary.status:type_name -> serafin.envelope.v1.Status
+	5,  // 9: serafin.envelope.v1.Summary.parties:type_name -> serafin.envelope.v1.Party
+	3,  // 10: serafin.envelope.v1.Summary.seal_mode:type_name -> serafin.envelope.v1.SealMode
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_envelope_envelope_proto_init() }
@@ -706,8 +985,8 @@ func file_internal_envelope_envelope_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_envelope_envelope_proto_rawDesc), len(file_internal_envelope_envelope_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   5,
+			NumEnums:      4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,31 +1,24 @@
 package envelope
 
-import (
-	"strconv"
-
-	"serafin.example/store/internal/ids"
-)
+import "serafin.example/store/internal/ids"
 
 // AppendRecordJSON appends the public record of an envelope. steps is its whole chain from version 1.
 func AppendRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps []*Step) []byte {
 	create, last := steps[0].Request, steps[len(steps)-1]
-	routing := newRouting(create.Parties)
+	state := State{routing: newRouting(create.Parties), version: last.Version, status: last.Status}
+	var reassignments []*Request
 	for _, step := range steps[1:] {
-		routing.applyAction(step.Request)
+		state.routing.applyAction(step.Request)
+		if step.Request.Type == StepType_STEP_TYPE_REASSIGN {
+			reassignments = append(reassignments, step.Request)
+		}
 	}
 
-	buffer = appendString(append(buffer, `{"id":`...), id.String())
-	buffer = strconv.AppendUint(append(buffer, `,"version":`...), uint64(last.Version), 10)
-	buffer = appendString(append(buffer, `,"status":`...), last.Status.GetName())
+	summary := state.BuildSummary(create, reassignments)
+	buffer = appendHeadMembers(append(buffer, '{'), id, summary)
 	buffer = appendString(append(buffer, `,"home_site":`...), homeSite.String())
-	buffer = appendString(append(buffer, `,"title":`...), create.Title)
-	buffer = append(buffer, `,"parties":[`...)
-	for index, party := range create.Parties {
-		buffer = appendPartyMembers(append(appendSeparator(buffer, index), '{'), party)
-		buffer = appendString(append(buffer, `,"status":`...), string(routing.getPartyStatus(index, last.Status)))
-		buffer = append(buffer, '}')
-	}
-	buffer = appendFiles(append(buffer, `],"documents":`...), create.Files)
+	buffer = appendDescription(buffer, summary)
+	buffer = appendFiles(append(buffer, `,"documents":`...), create.Files)
 	buffer = appendMetadata(append(buffer, `,"metadata":`...), create.Metadata)
 	buffer = append(buffer, `,"steps":[`...)
 	for index, step := range steps {

@@ -14,8 +14,8 @@ const (
 	// MaxFileCount counts the documents and the files of all actions, with repetitions.
 	MaxFileCount = 500
 	MaxStepCount = 2000
-	// MaxViewVersion is the last version that a view can have. The versions up to MaxStepCount are
-	// reserved, so that every party can still sign.
+	// MaxViewVersion is the last version that a view or a reassign can have. The versions up to
+	// MaxStepCount are reserved, so that every party can still sign.
 	MaxViewVersion = 1800
 	// MaxMetadataEntryCount applies to each step.
 	MaxMetadataEntryCount = 50
@@ -23,6 +23,8 @@ const (
 	MaxMetadataLength = 1024
 	// MaxPartyIDLength is in characters. It bounds the size of a State.
 	MaxPartyIDLength = 255
+	// MaxExternalIDLength is in characters.
+	MaxExternalIDLength = 255
 )
 
 // Validate checks the rules that do not depend on the envelope's state. The detail of each
@@ -36,29 +38,43 @@ func (r *Request) Validate() *problem.Error {
 		if err := ValidateParties(r.Parties); err != nil {
 			return err
 		}
-		return ValidateDocuments(r.Files)
+		return ValidateDocuments(r.Files, r.SealMode)
 	case r.Type == StepType_STEP_TYPE_UNSPECIFIED:
 		return problem.Permanentf(problem.InvalidRequest, "type is required")
-	case r.Type == StepType_STEP_TYPE_VOID && r.PartyId != "":
-		return problem.Permanentf(problem.InvalidRequest, `party_id is %.80q, but type "void" takes no party_id`, r.PartyId)
-	case r.Type != StepType_STEP_TYPE_VOID && r.PartyId == "":
+	case !r.Type.requiresParty() && r.PartyId != "":
+		return problem.Permanentf(problem.InvalidRequest, "party_id is %.80q, but type %q takes no party_id", r.PartyId, r.Type.GetName())
+	case r.Type.requiresParty() && r.PartyId == "":
 		return problem.Permanentf(problem.InvalidRequest, "party_id is required for type %q", r.Type.GetName())
+	case r.Type == StepType_STEP_TYPE_REASSIGN && r.Email == "":
+		return problem.Permanentf(problem.InvalidRequest, `email is required for type "reassign"`)
+	case r.Type != StepType_STEP_TYPE_REASSIGN && (r.Name != "" || r.Email != ""):
+		return problem.Permanentf(problem.InvalidRequest, `name and email belong to type "reassign", not to %q`, r.Type.GetName())
+	case r.Type == StepType_STEP_TYPE_SEAL && len(r.Files) == 0:
+		return problem.Permanentf(problem.InvalidRequest, `files is empty; type "seal" needs the final document`)
 	default:
-		return validateFileCount("files", r.Files)
+		return validateFileCount("files", r.Files, MaxFileCount)
 	}
 }
 
 // ValidateDocuments checks the documents of a new envelope.
-func ValidateDocuments(documents []*File) *problem.Error {
+func ValidateDocuments(documents []*File, sealMode SealMode) *problem.Error {
 	if len(documents) == 0 {
 		return problem.Permanentf(problem.InvalidRequest, "documents is empty; an envelope needs at least one document")
 	}
-	return validateFileCount("documents", documents)
+	return validateFileCount("documents", documents, sealMode.getFileLimit())
 }
 
-func validateFileCount(fieldName string, files []*File) *problem.Error {
-	if len(files) > MaxFileCount {
-		return problem.Permanentf(problem.TooLarge, "%s has %d entries; the limit is %d", fieldName, len(files), MaxFileCount)
+// getFileLimit returns the limit for the steps before the seal. It reserves one file for a step of type seal.
+func (m SealMode) getFileLimit() int {
+	if m == SealMode_SEAL_MODE_MANUAL {
+		return MaxFileCount - 1
+	}
+	return MaxFileCount
+}
+
+func validateFileCount(fieldName string, files []*File, limit int) *problem.Error {
+	if len(files) > limit {
+		return problem.Permanentf(problem.TooLarge, "%s has %d entries; the limit is %d", fieldName, len(files), limit)
 	}
 	return nil
 }
@@ -137,4 +153,10 @@ func (r *Request) GetFileInfos(tenant ids.Tenant) []ids.FileInfo {
 		infos[index] = ids.FileInfo{Key: ids.NewFileKey(tenant, ids.Hash(file.Sha256)), Size: file.Size}
 	}
 	return infos
+}
+
+// NewExpireRequest returns the request of the step that expires an envelope. Its request id is constant,
+// so repeats find the step, and is not the digest of any idempotency key.
+func NewExpireRequest() *Request {
+	return &Request{Type: StepType_STEP_TYPE_EXPIRE, RequestId: []byte("serafin expire 1")}
 }

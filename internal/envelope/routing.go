@@ -20,9 +20,10 @@ const (
 
 // partyRoute is the part of a Party that routing depends on.
 type partyRoute struct {
-	id    string
-	role  Role
-	order uint32
+	id        string
+	role      Role
+	order     uint32
+	emailTerm Term
 }
 
 // partySet is a bit set of party indexes.
@@ -32,7 +33,7 @@ func (s *partySet) addIndex(index int)      { s[index/64] |= 1 << (index % 64) }
 func (s *partySet) hasIndex(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
 
 // routing tracks which parties have acted and whose turn it is. A copy is independent of the
-// original, because parties is immutable.
+// original, because the elements of parties never change.
 type routing struct {
 	parties []partyRoute
 	// finished holds the parties that have signed or approved.
@@ -41,13 +42,14 @@ type routing struct {
 	// their lowest order.
 	unfinishedCount int
 	currentOrder    uint32
+	hasReassignment bool
 }
 
 func newRouting(parties []*Party) routing {
 	r := routing{parties: make([]partyRoute, len(parties))}
 	for index, party := range parties {
 		// The id may point into a larger buffer, which the routing must not retain.
-		r.parties[index] = partyRoute{id: strings.Clone(party.Id), role: party.Role, order: party.Order}
+		r.parties[index] = partyRoute{id: strings.Clone(party.Id), role: party.Role, order: party.Order, emailTerm: getEmailTerm(party.Email)}
 	}
 	r.updateTurn()
 	return r
@@ -60,13 +62,16 @@ func (r *routing) findParty(id string) int {
 
 // applyAction records the effect of an action, and returns false if that requires an unknown party.
 func (r *routing) applyAction(request *Request) bool {
-	if !request.Type.requiresTurn() {
+	if !request.Type.requiresTurn() && request.Type != StepType_STEP_TYPE_REASSIGN {
 		return true
 	}
 	index := r.findParty(request.PartyId)
 	switch {
 	case index < 0:
 		return false
+	case request.Type == StepType_STEP_TYPE_REASSIGN:
+		r.parties, r.hasReassignment = slices.Clone(r.parties), true
+		r.parties[index].emailTerm = getEmailTerm(request.Email)
 	case request.Type == StepType_STEP_TYPE_DECLINE:
 		r.declined.addIndex(index)
 	default:
@@ -103,6 +108,23 @@ func (r *routing) getPartyStatus(index int, envelopeStatus Status) partyStatus {
 	default:
 		return partyWaiting
 	}
+}
+
+func (r *routing) isPending(index int, envelopeStatus Status) bool {
+	return r.getPartyStatus(index, envelopeStatus) == partyPending
+}
+
+func (r *routing) listPartyStatuses(envelopeStatus Status) []string {
+	statuses := make([]string, len(r.parties))
+	for index := range statuses {
+		statuses[index] = string(r.getPartyStatus(index, envelopeStatus))
+	}
+	return statuses
+}
+
+// requiresParty reports whether a step of this type names a party.
+func (t StepType) requiresParty() bool {
+	return t.requiresTurn() || t == StepType_STEP_TYPE_VIEW || t == StepType_STEP_TYPE_REASSIGN
 }
 
 // requiresTurn reports whether only a pending party can take a step of this type.

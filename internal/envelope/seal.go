@@ -25,10 +25,35 @@ type Sealer struct {
 	privateKey ed25519.PrivateKey
 	// encodedHeader is the first segment of the compact JWS, with its trailing period.
 	encodedHeader string
+	keyID         string
+	// byKeyID holds a Sealer for each available key, including this one.
+	byKeyID map[string]*Sealer
 }
 
-// NewSealer returns a Sealer for a private Ed25519 key that has a key id.
-func NewSealer(key jose.JSONWebKey) (*Sealer, error) {
+// NewSealer returns a Sealer that signs with current, and can select any of others, which may include
+// current. All must be private Ed25519 keys that have a key id.
+func NewSealer(current jose.JSONWebKey, others ...jose.JSONWebKey) (*Sealer, error) {
+	byKeyID := map[string]*Sealer{}
+	for _, key := range append([]jose.JSONWebKey{current}, others...) {
+		sealer, err := newKeySealer(key)
+		if err != nil {
+			return nil, err
+		}
+		if known := byKeyID[key.KeyID]; known != nil && !known.privateKey.Equal(sealer.privateKey) {
+			return nil, fmt.Errorf("two different seal keys have kid %q", key.KeyID)
+		}
+		sealer.byKeyID, byKeyID[key.KeyID] = byKeyID, sealer
+	}
+	return byKeyID[current.KeyID], nil
+}
+
+// GetKeyID returns the id of the key with which s signs.
+func (s *Sealer) GetKeyID() string { return s.keyID }
+
+// SelectKey returns the Sealer that signs with the named key, or nil if that key is not available.
+func (s *Sealer) SelectKey(keyID string) *Sealer { return s.byKeyID[keyID] }
+
+func newKeySealer(key jose.JSONWebKey) (*Sealer, error) {
 	privateKey, ok := key.Key.(ed25519.PrivateKey)
 	if !ok || len(privateKey) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("seal key %q of type %T is not a private Ed25519 key", key.KeyID, key.Key)
@@ -37,7 +62,7 @@ func NewSealer(key jose.JSONWebKey) (*Sealer, error) {
 		return nil, errors.New("seal key has no kid")
 	}
 	header := append(appendString([]byte(`{"alg":"EdDSA","kid":`), key.KeyID), '}')
-	return &Sealer{privateKey: privateKey, encodedHeader: base64.RawURLEncoding.EncodeToString(header) + "."}, nil
+	return &Sealer{keyID: key.KeyID, privateKey: privateKey, encodedHeader: base64.RawURLEncoding.EncodeToString(header) + "."}, nil
 }
 
 // signStep returns the compact JWS (RFC 7515) over the envelope's id and the step's hash and version.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -20,6 +21,13 @@ type State struct {
 	version       uint32
 	status        Status
 	fileCount     int
+
+	// The remaining fields come from step 1.
+	createTimeMicro int64
+	expiresAtMicro  int64
+	sealMode        SealMode
+	externalID      string
+	fixedTerms      []Term
 }
 
 // GetVersion returns the version of the last step, or 0 if there is none.
@@ -29,9 +37,48 @@ func (s *State) GetVersion() uint32 { return s.version }
 func (s *State) GetStatus() Status { return s.status }
 
 // IsTerminal reports whether the envelope accepts no further step.
-func (s *State) IsTerminal() bool { return s.status != Status_STATUS_SENT }
+func (s *State) IsTerminal() bool {
+	return s.status != Status_STATUS_SENT && s.status != Status_STATUS_AWAITING_SEAL
+}
 
-// CheckRequest returns nil if request, which has passed Validate, can be the next step.
+// GetCreateTime returns the time of step 1 in Unix microseconds.
+func (s *State) GetCreateTime() int64 { return s.createTimeMicro }
+
+// GetExternalID returns the external id, or "".
+func (s *State) GetExternalID() string { return s.externalID }
+
+// GetExpiryTime returns the time in Unix microseconds at which the envelope expires, or 0 if it never does.
+func (s *State) GetExpiryTime() int64 {
+	if s.status != Status_STATUS_SENT {
+		return 0
+	}
+	return s.expiresAtMicro
+}
+
+// IsExpiryDue reports whether a step at the given time must have type expire.
+func (s *State) IsExpiryDue(timeUnixMicro int64) bool {
+	expiryTime := s.GetExpiryTime()
+	return expiryTime != 0 && max(timeUnixMicro, s.lastTimeMicro) >= expiryTime
+}
+
+// FindParty returns the index of the party with the given id, or -1.
+func (s *State) FindParty(id string) int { return s.routing.findParty(id) }
+
+// GetPartyID returns the id of the party at index.
+func (s *State) GetPartyID(index int) string { return s.routing.parties[index].id }
+
+// AppendPendingIndexes appends the index of each party that can act now.
+func (s *State) AppendPendingIndexes(indexes []uint8) []uint8 {
+	for index := range s.routing.parties {
+		if s.routing.isPending(index, s.status) {
+			indexes = append(indexes, uint8(index))
+		}
+	}
+	return indexes
+}
+
+// CheckRequest returns nil if request, which has passed Validate, can be the next step. It does not
+// consider the time; see IsExpiryDue.
 func (s *State) CheckRequest(request *Request) *problem.Error {
 	isCreate := request.Type == StepType_STEP_TYPE_CREATE
 	switch {
@@ -45,7 +92,7 @@ func (s *State) CheckRequest(request *Request) *problem.Error {
 
 	partyIndex := s.routing.findParty(request.PartyId)
 	// A terminal envelope answers every action with a conflict, even one with an unknown party.
-	if partyIndex < 0 && request.Type != StepType_STEP_TYPE_VOID && !s.IsTerminal() {
+	if partyIndex < 0 && request.Type.requiresParty() && !s.IsTerminal() {
 		return problem.Permanentf(problem.InvalidRequest, "party_id %.80q is not a party of the envelope", request.PartyId)
 	}
 	if expected := request.ExpectedVersion; expected != nil && *expected != uint64(s.version) {
@@ -53,15 +100,33 @@ func (s *State) CheckRequest(request *Request) *problem.Error {
 		err.IsPermanent = *expected < uint64(s.version) || s.IsTerminal()
 		return err
 	}
-	if s.IsTerminal() {
-		return problem.Permanentf(problem.InvalidTransition, "the envelope has the terminal status %q", s.status.GetName())
-	}
-	if request.Type.requiresTurn() {
-		if err := s.checkTurn(request.Type, partyIndex); err != nil {
-			return err
-		}
+	if err := s.checkTransition(request.Type, partyIndex); err != nil {
+		return err
 	}
 	return s.checkLimits(request)
+}
+
+func (s *State) checkTransition(stepType StepType, partyIndex int) *problem.Error {
+	isSeal := stepType == StepType_STEP_TYPE_SEAL
+	switch {
+	case s.IsTerminal():
+		return problem.Permanentf(problem.InvalidTransition, "the envelope has the terminal status %q", s.status.GetName())
+	case s.status == Status_STATUS_AWAITING_SEAL && !isSeal && stepType != StepType_STEP_TYPE_VIEW:
+		return problem.Permanentf(problem.InvalidTransition, `the envelope has status "awaiting_seal" and accepts only seal and view, not %s`, stepType.GetName())
+	case isSeal && s.sealMode != SealMode_SEAL_MODE_MANUAL:
+		return problem.Permanentf(problem.InvalidTransition, `type "seal" requires an envelope that was created with seal_mode "manual"`)
+	case isSeal && s.status == Status_STATUS_SENT:
+		return problem.Errorf(problem.InvalidTransition, "the envelope cannot be sealed while %d of its signers and approvers have not finished", s.routing.unfinishedCount)
+	case stepType == StepType_STEP_TYPE_EXPIRE && s.expiresAtMicro == 0:
+		return problem.Permanentf(problem.InvalidTransition, "the envelope has no expires_at")
+	case stepType == StepType_STEP_TYPE_REASSIGN && s.routing.finished.hasIndex(partyIndex):
+		return problem.Permanentf(problem.InvalidTransition, "party_id %q has already %s and cannot be reassigned",
+			s.GetPartyID(partyIndex), s.routing.getPartyStatus(partyIndex, s.status))
+	case stepType.requiresTurn():
+		return s.checkTurn(stepType, partyIndex)
+	default:
+		return nil
+	}
 }
 
 func (s *State) checkTurn(stepType StepType, partyIndex int) *problem.Error {
@@ -83,23 +148,27 @@ func (s *State) checkTurn(stepType StepType, partyIndex int) *problem.Error {
 
 func (s *State) checkLimits(request *Request) *problem.Error {
 	maxVersion := uint32(MaxStepCount)
-	if request.Type == StepType_STEP_TYPE_VIEW {
+	if request.Type == StepType_STEP_TYPE_VIEW || request.Type == StepType_STEP_TYPE_REASSIGN {
 		maxVersion = MaxViewVersion
 	}
 	if s.version >= maxVersion {
 		return problem.Permanentf(problem.TooLarge,
 			"the envelope has %d steps; the limit for type %q is %d", s.version, request.Type.GetName(), maxVersion)
 	}
-	if s.fileCount+len(request.Files) > MaxFileCount {
+	fileLimit := s.sealMode.getFileLimit()
+	if request.Type == StepType_STEP_TYPE_SEAL {
+		fileLimit = MaxFileCount
+	}
+	if s.fileCount+len(request.Files) > fileLimit {
 		return problem.Permanentf(problem.TooLarge,
-			"files has %d entries and the envelope has %d files; the limit is %d", len(request.Files), s.fileCount, MaxFileCount)
+			"files has %d entries and the envelope has %d files; the limit is %d", len(request.Files), s.fileCount, fileLimit)
 	}
 	return nil
 }
 
 // BuildStep returns the next step for a request that CheckRequest has accepted. The step references
 // request, which must not change afterwards. The result depends only on s and the arguments, and s is
-// not modified. The step's time is never below that of the previous step.
+// not modified. The step's time is never below that of the previous step, nor for an expiry below expires_at.
 func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, timeUnixMicro int64, sealer *Sealer) *Step {
 	// One allocation holds the step and the arrays of both hashes.
 	storage := &struct {
@@ -113,6 +182,9 @@ func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, ti
 	step.Request = request
 	step.Version = s.version + 1
 	step.TimeUnixMicro = max(timeUnixMicro, s.lastTimeMicro)
+	if request.Type == StepType_STEP_TYPE_EXPIRE {
+		step.TimeUnixMicro = max(step.TimeUnixMicro, s.expiresAtMicro)
+	}
 	step.Site = uint32(site)
 	step.Status = s.getStatusAfter(request.Type)
 	step.PreviousHash = storage.previousHash[:]
@@ -125,15 +197,20 @@ func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, ti
 }
 
 func (s *State) getStatusAfter(stepType StepType) Status {
+	isLastTurn := stepType.requiresTurn() && s.routing.unfinishedCount == 1
 	switch {
+	case stepType == StepType_STEP_TYPE_EXPIRE:
+		return Status_STATUS_EXPIRED
 	case stepType == StepType_STEP_TYPE_VOID:
 		return Status_STATUS_VOIDED
 	case stepType == StepType_STEP_TYPE_DECLINE:
 		return Status_STATUS_DECLINED
-	case stepType.requiresTurn() && s.routing.unfinishedCount == 1:
+	case isLastTurn && s.sealMode == SealMode_SEAL_MODE_MANUAL:
+		return Status_STATUS_AWAITING_SEAL
+	case isLastTurn || stepType == StepType_STEP_TYPE_SEAL:
 		return Status_STATUS_COMPLETED
 	default:
-		return Status_STATUS_SENT
+		return s.status
 	}
 }
 
@@ -156,7 +233,9 @@ func (s *State) ApplyStep(step *Step) error {
 		return fmt.Errorf("step %d has %d parties; the limit is %d", step.Version, len(request.Parties), MaxPartyCount)
 	}
 	if s.version == 0 {
-		s.routing = newRouting(request.Parties)
+		s.routing, s.fixedTerms = newRouting(request.Parties), listFixedTerms(request)
+		s.createTimeMicro, s.expiresAtMicro = step.TimeUnixMicro, request.ExpiresAtUnixMicro
+		s.sealMode, s.externalID = request.SealMode, strings.Clone(request.ExternalId)
 	} else if !s.routing.applyAction(request) {
 		return fmt.Errorf("step %d has a party_id that is not a party of the envelope", step.Version)
 	}

@@ -31,6 +31,10 @@ type Store interface {
 	GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (Record, error)
 	// PurgeEnvelope deletes a terminal envelope at both sites. It also succeeds for a purged one.
 	PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error
+	// ListEnvelopes returns a page of the tenant's envelopes.
+	ListEnvelopes(ctx context.Context, tenant ids.Tenant, query ListQuery) (ListPage, error)
+	// ReadFeed returns a page of the tenant's change feed. It calls progress.Report while it waits.
+	ReadFeed(ctx context.Context, tenant ids.Tenant, query FeedQuery) (FeedPage, error)
 
 	// GetStatus describes this node's site.
 	GetStatus(ctx context.Context) (Status, error)

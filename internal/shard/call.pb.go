@@ -36,6 +36,8 @@ const (
 	OperationKind_OPERATION_KIND_RECORD_UPLOAD OperationKind = 4
 	// Succeeds with a problem of code `purged`, like every other operation on a purged envelope.
 	OperationKind_OPERATION_KIND_PURGE OperationKind = 5
+	// Reads a page of list_query. It is never forwarded.
+	OperationKind_OPERATION_KIND_LIST OperationKind = 6
 )
 
 // Enum value maps for OperationKind.
@@ -47,6 +49,7 @@ var (
 		3: "OPERATION_KIND_FIND_CREATE",
 		4: "OPERATION_KIND_RECORD_UPLOAD",
 		5: "OPERATION_KIND_PURGE",
+		6: "OPERATION_KIND_LIST",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":   0,
@@ -55,6 +58,7 @@ var (
 		"OPERATION_KIND_FIND_CREATE":   3,
 		"OPERATION_KIND_RECORD_UPLOAD": 4,
 		"OPERATION_KIND_PURGE":         5,
+		"OPERATION_KIND_LIST":          6,
 	}
 )
 
@@ -85,6 +89,58 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_shard_call_proto_rawDescGZIP(), []int{0}
 }
 
+type FeedMode int32
+
+const (
+	// Answers at once with the final steps after the positions.
+	FeedMode_FEED_MODE_READ FeedMode = 0
+	// Answers with an empty page as soon as a read may find something, and after FeedWatchTimeout at the latest.
+	FeedMode_FEED_MODE_WATCH FeedMode = 1
+	// Answers with the ends of both logs.
+	FeedMode_FEED_MODE_FIND_END FeedMode = 2
+)
+
+// Enum value maps for FeedMode.
+var (
+	FeedMode_name = map[int32]string{
+		0: "FEED_MODE_READ",
+		1: "FEED_MODE_WATCH",
+		2: "FEED_MODE_FIND_END",
+	}
+	FeedMode_value = map[string]int32{
+		"FEED_MODE_READ":     0,
+		"FEED_MODE_WATCH":    1,
+		"FEED_MODE_FIND_END": 2,
+	}
+)
+
+func (x FeedMode) Enum() *FeedMode {
+	p := new(FeedMode)
+	*p = x
+	return p
+}
+
+func (x FeedMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_shard_call_proto_enumTypes[1].Descriptor()
+}
+
+func (FeedMode) Type() protoreflect.EnumType {
+	return &file_internal_shard_call_proto_enumTypes[1]
+}
+
+func (x FeedMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedMode.Descriptor instead.
+func (FeedMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{1}
+}
+
 // Call is a request to a shard's leader. It has one of the fields after report.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -99,6 +155,7 @@ type Call struct {
 	SeedPageRequest *SeedPageRequest `protobuf:"bytes,7,opt,name=seed_page_request,json=seedPageRequest,proto3" json:"seed_page_request,omitempty"`
 	// Only from the shard's own site.
 	CleanupRequest *CleanupRequest `protobuf:"bytes,8,opt,name=cleanup_request,json=cleanupRequest,proto3" json:"cleanup_request,omitempty"`
+	FeedRequest    *FeedRequest    `protobuf:"bytes,20,opt,name=feed_request,json=feedRequest,proto3" json:"feed_request,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -189,6 +246,13 @@ func (x *Call) GetCleanupRequest() *CleanupRequest {
 	return nil
 }
 
+func (x *Call) GetFeedRequest() *FeedRequest {
+	if x != nil {
+		return x.FeedRequest
+	}
+	return nil
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set for the peer if the group is seeded.
@@ -207,6 +271,7 @@ type Reply struct {
 	SeedHeader    *Header       `protobuf:"bytes,7,opt,name=seed_header,json=seedHeader,proto3" json:"seed_header,omitempty"`
 	SeedPage      *SeedPage     `protobuf:"bytes,8,opt,name=seed_page,json=seedPage,proto3" json:"seed_page,omitempty"`
 	CleanupReply  *CleanupReply `protobuf:"bytes,9,opt,name=cleanup_reply,json=cleanupReply,proto3" json:"cleanup_reply,omitempty"`
+	FeedPage      *FeedPage     `protobuf:"bytes,20,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +365,13 @@ func (x *Reply) GetSeedPage() *SeedPage {
 func (x *Reply) GetCleanupReply() *CleanupReply {
 	if x != nil {
 		return x.CleanupReply
+	}
+	return nil
+}
+
+func (x *Reply) GetFeedPage() *FeedPage {
+	if x != nil {
+		return x.FeedPage
 	}
 	return nil
 }
@@ -642,7 +714,8 @@ type Operation struct {
 	// An earlier attempt may still take effect.
 	IsAmbiguous bool `protobuf:"varint,6,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
 	// The request's files are at this site, pinned at this cleanup epoch or later. 0 if they may not be.
-	PinEpoch      uint64 `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	PinEpoch      uint64     `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	ListQuery     *ListQuery `protobuf:"bytes,8,opt,name=list_query,json=listQuery,proto3" json:"list_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +799,13 @@ func (x *Operation) GetPinEpoch() uint64 {
 	return 0
 }
 
+func (x *Operation) GetListQuery() *ListQuery {
+	if x != nil {
+		return x.ListQuery
+	}
+	return nil
+}
+
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -734,7 +814,8 @@ type Result struct {
 	// The caller must submit the operation again.
 	NeedsRetry bool `protobuf:"varint,4,opt,name=needs_retry,json=needsRetry,proto3" json:"needs_retry,omitempty"`
 	// With needs_retry: this attempt may still take effect.
-	IsAmbiguous   bool `protobuf:"varint,5,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	IsAmbiguous   bool      `protobuf:"varint,5,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	ListPage      *ListPage `protobuf:"bytes,6,opt,name=list_page,json=listPage,proto3" json:"list_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +883,13 @@ func (x *Result) GetIsAmbiguous() bool {
 		return x.IsAmbiguous
 	}
 	return false
+}
+
+func (x *Result) GetListPage() *ListPage {
+	if x != nil {
+		return x.ListPage
+	}
+	return nil
 }
 
 type Receipt struct {
@@ -1259,11 +1347,434 @@ func (x *Summary) GetHeader() *Header {
 	return nil
 }
 
+// ListQuery selects envelopes by the positions of their rows in a list. See ListPosition.
+type ListQuery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// An envelope.Term.
+	Term []byte `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Absent for all statuses.
+	Status *envelope.Status `protobuf:"varint,3,opt,name=status,proto3,enum=serafin.envelope.v1.Status,oneof" json:"status,omitempty"`
+	// Both bounds are exclusive.
+	AfterPosition  []byte `protobuf:"bytes,4,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	BeforePosition []byte `protobuf:"bytes,5,opt,name=before_position,json=beforePosition,proto3" json:"before_position,omitempty"`
+	// From 1 to MaxPageLength.
+	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuery) Reset() {
+	*x = ListQuery{}
+	mi := &file_internal_shard_call_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuery) ProtoMessage() {}
+
+func (x *ListQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
+func (*ListQuery) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListQuery) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *ListQuery) GetTerm() []byte {
+	if x != nil {
+		return x.Term
+	}
+	return nil
+}
+
+func (x *ListQuery) GetStatus() envelope.Status {
+	if x != nil && x.Status != nil {
+		return *x.Status
+	}
+	return envelope.Status(0)
+}
+
+func (x *ListQuery) GetAfterPosition() []byte {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return nil
+}
+
+func (x *ListQuery) GetBeforePosition() []byte {
+	if x != nil {
+		return x.BeforePosition
+	}
+	return nil
+}
+
+func (x *ListQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of position.
+	Items []*ListItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The page covers the positions up to this one. Empty if it covers the whole range.
+	LastPosition []byte `protobuf:"bytes,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// Envelopes may be missing. Those in items are fresh.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPage) Reset() {
+	*x = ListPage{}
+	mi := &file_internal_shard_call_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPage) ProtoMessage() {}
+
+func (x *ListPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
+func (*ListPage) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListPage) GetItems() []*ListItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ListPage) GetLastPosition() []byte {
+	if x != nil {
+		return x.LastPosition
+	}
+	return nil
+}
+
+func (x *ListPage) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+type ListItem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      []byte                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Summary       *envelope.Summary      `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListItem) Reset() {
+	*x = ListItem{}
+	mi := &file_internal_shard_call_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListItem) ProtoMessage() {}
+
+func (x *ListItem) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListItem.ProtoReflect.Descriptor instead.
+func (*ListItem) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListItem) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListItem) GetSummary() *envelope.Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+// FeedRequest comes only from the shard's own site.
+type FeedRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Mode   FeedMode               `protobuf:"varint,1,opt,name=mode,proto3,enum=serafin.shard.v1.FeedMode" json:"mode,omitempty"`
+	Tenant []byte                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A position in the log of each site, indexed by ids.Site.
+	AfterPositions []uint64 `protobuf:"varint,3,rep,packed,name=after_positions,json=afterPositions,proto3" json:"after_positions,omitempty"`
+	// From 1 to MaxPageLength.
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_internal_shard_call_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FeedRequest) GetMode() FeedMode {
+	if x != nil {
+		return x.Mode
+	}
+	return FeedMode_FEED_MODE_READ
+}
+
+func (x *FeedRequest) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetAfterPositions() []uint64 {
+	if x != nil {
+		return x.AfterPositions
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type FeedPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every prefix contains, or follows, all earlier steps of its envelopes.
+	Events  []*FeedEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	HasMore bool         `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// For FEED_MODE_FIND_END, indexed by ids.Site.
+	EndPositions  []uint64 `protobuf:"varint,3,rep,packed,name=end_positions,json=endPositions,proto3" json:"end_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPage) Reset() {
+	*x = FeedPage{}
+	mi := &file_internal_shard_call_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPage) ProtoMessage() {}
+
+func (x *FeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
+func (*FeedPage) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FeedPage) GetEvents() []*FeedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *FeedPage) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *FeedPage) GetEndPositions() []uint64 {
+	if x != nil {
+		return x.EndPositions
+	}
+	return nil
+}
+
+type FeedEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   *FeedRow               `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	// The ids.Site whose log holds the step, and the position in that log.
+	Site     uint32 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The remaining fields are empty if the envelope is purged.
+	PartyId         string   `protobuf:"bytes,4,opt,name=party_id,json=partyId,proto3" json:"party_id,omitempty"`
+	PendingPartyIds []string `protobuf:"bytes,5,rep,name=pending_party_ids,json=pendingPartyIds,proto3" json:"pending_party_ids,omitempty"`
+	ExternalId      string   `protobuf:"bytes,6,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FeedEvent) Reset() {
+	*x = FeedEvent{}
+	mi := &file_internal_shard_call_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedEvent) ProtoMessage() {}
+
+func (x *FeedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
+func (*FeedEvent) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FeedEvent) GetRow() *FeedRow {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *FeedEvent) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *FeedEvent) GetPartyId() string {
+	if x != nil {
+		return x.PartyId
+	}
+	return ""
+}
+
+func (x *FeedEvent) GetPendingPartyIds() []string {
+	if x != nil {
+		return x.PendingPartyIds
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
 var File_internal_shard_call_proto protoreflect.FileDescriptor
 
 const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/shard/call.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/state.proto\"\xda\x03\n" +
+	"\x19internal/shard/call.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/state.proto\"\x9c\x04\n" +
 	"\x04Call\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12<\n" +
 	"\n" +
@@ -1274,7 +1785,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\bis_probe\x18\x05 \x01(\bR\aisProbe\x12@\n" +
 	"\fseed_request\x18\x06 \x01(\v2\x1d.serafin.shard.v1.SeedRequestR\vseedRequest\x12M\n" +
 	"\x11seed_page_request\x18\a \x01(\v2!.serafin.shard.v1.SeedPageRequestR\x0fseedPageRequest\x12I\n" +
-	"\x0fcleanup_request\x18\b \x01(\v2 .serafin.shard.v1.CleanupRequestR\x0ecleanupRequest\"\xaa\x03\n" +
+	"\x0fcleanup_request\x18\b \x01(\v2 .serafin.shard.v1.CleanupRequestR\x0ecleanupRequest\x12@\n" +
+	"\ffeed_request\x18\x14 \x01(\v2\x1d.serafin.shard.v1.FeedRequestR\vfeedRequest\"\xe3\x03\n" +
 	"\x05Reply\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12\x19\n" +
 	"\bis_empty\x18\x02 \x01(\bR\aisEmpty\x12\x1d\n" +
@@ -1286,7 +1798,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\vseed_header\x18\a \x01(\v2\x18.serafin.shard.v1.HeaderR\n" +
 	"seedHeader\x127\n" +
 	"\tseed_page\x18\b \x01(\v2\x1a.serafin.shard.v1.SeedPageR\bseedPage\x12C\n" +
-	"\rcleanup_reply\x18\t \x01(\v2\x1e.serafin.shard.v1.CleanupReplyR\fcleanupReply\"\xc0\x01\n" +
+	"\rcleanup_reply\x18\t \x01(\v2\x1e.serafin.shard.v1.CleanupReplyR\fcleanupReply\x127\n" +
+	"\tfeed_page\x18\x14 \x01(\v2\x1a.serafin.shard.v1.FeedPageR\bfeedPage\"\xc0\x01\n" +
 	"\x0eCleanupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\x12<\n" +
@@ -1316,7 +1829,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1b.serafin.shard.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\xcb\x02\n" +
+	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\x87\x03\n" +
 	"\tOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.OperationKindR\x04kind\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x126\n" +
@@ -1324,14 +1837,17 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\fstaged_files\x18\x04 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\vstagedFiles\x12*\n" +
 	"\x11missing_file_hash\x18\x05 \x01(\fR\x0fmissingFileHash\x12!\n" +
 	"\fis_ambiguous\x18\x06 \x01(\bR\visAmbiguous\x12\x1b\n" +
-	"\tpin_epoch\x18\a \x01(\x04R\bpinEpoch\"\xe8\x01\n" +
+	"\tpin_epoch\x18\a \x01(\x04R\bpinEpoch\x12:\n" +
+	"\n" +
+	"list_query\x18\b \x01(\v2\x1b.serafin.shard.v1.ListQueryR\tlistQuery\"\xa1\x02\n" +
 	"\x06Result\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x19.serafin.shard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.serafin.shard.v1.RecordR\x06record\x123\n" +
 	"\aproblem\x18\x03 \x01(\v2\x19.serafin.shard.v1.ProblemR\aproblem\x12\x1f\n" +
 	"\vneeds_retry\x18\x04 \x01(\bR\n" +
 	"needsRetry\x12!\n" +
-	"\fis_ambiguous\x18\x05 \x01(\bR\visAmbiguous\"\xad\x01\n" +
+	"\fis_ambiguous\x18\x05 \x01(\bR\visAmbiguous\x127\n" +
+	"\tlist_page\x18\x06 \x01(\v2\x1a.serafin.shard.v1.ListPageR\blistPage\"\xad\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x123\n" +
@@ -1360,14 +1876,51 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"Q\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
-	"\x06header\x18\x02 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header*\xbe\x01\n" +
+	"\x06header\x18\x02 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header\"\xe2\x01\n" +
+	"\tListQuery\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\fR\x04term\x128\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1b.serafin.envelope.v1.StatusH\x00R\x06status\x88\x01\x01\x12%\n" +
+	"\x0eafter_position\x18\x04 \x01(\fR\rafterPosition\x12'\n" +
+	"\x0fbefore_position\x18\x05 \x01(\fR\x0ebeforePosition\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limitB\t\n" +
+	"\a_status\"\x86\x01\n" +
+	"\bListPage\x120\n" +
+	"\x05items\x18\x01 \x03(\v2\x1a.serafin.shard.v1.ListItemR\x05items\x12#\n" +
+	"\rlast_position\x18\x02 \x01(\fR\flastPosition\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"^\n" +
+	"\bListItem\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\fR\bposition\x126\n" +
+	"\asummary\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.SummaryR\asummary\"\x94\x01\n" +
+	"\vFeedRequest\x12.\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x1a.serafin.shard.v1.FeedModeR\x04mode\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x12'\n" +
+	"\x0fafter_positions\x18\x03 \x03(\x04R\x0eafterPositions\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x7f\n" +
+	"\bFeedPage\x123\n" +
+	"\x06events\x18\x01 \x03(\v2\x1b.serafin.shard.v1.FeedEventR\x06events\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12#\n" +
+	"\rend_positions\x18\x03 \x03(\x04R\fendPositions\"\xd0\x01\n" +
+	"\tFeedEvent\x12+\n" +
+	"\x03row\x18\x01 \x01(\v2\x19.serafin.shard.v1.FeedRowR\x03row\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
+	"\bparty_id\x18\x04 \x01(\tR\apartyId\x12*\n" +
+	"\x11pending_party_ids\x18\x05 \x03(\tR\x0fpendingPartyIds\x12\x1f\n" +
+	"\vexternal_id\x18\x06 \x01(\tR\n" +
+	"externalId*\xd7\x01\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OPERATION_KIND_READ\x10\x01\x12\x18\n" +
 	"\x14OPERATION_KIND_WRITE\x10\x02\x12\x1e\n" +
 	"\x1aOPERATION_KIND_FIND_CREATE\x10\x03\x12 \n" +
 	"\x1cOPERATION_KIND_RECORD_UPLOAD\x10\x04\x12\x18\n" +
-	"\x14OPERATION_KIND_PURGE\x10\x05B&Z$serafin.example/store/internal/shardb\x06proto3"
+	"\x14OPERATION_KIND_PURGE\x10\x05\x12\x17\n" +
+	"\x13OPERATION_KIND_LIST\x10\x06*K\n" +
+	"\bFeedMode\x12\x12\n" +
+	"\x0eFEED_MODE_READ\x10\x00\x12\x13\n" +
+	"\x0fFEED_MODE_WATCH\x10\x01\x12\x16\n" +
+	"\x12FEED_MODE_FIND_END\x10\x02B&Z$serafin.example/store/internal/shardb\x06proto3"
 
 var (
 	file_internal_shard_call_proto_rawDescOnce sync.Once
@@ -1381,66 +1934,85 @@ func file_internal_shard_call_proto_rawDescGZIP() []byte {
 	return file_internal_shard_call_proto_rawDescData
 }
 
-var file_internal_shard_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_shard_call_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_shard_call_proto_goTypes = []any{
 	(OperationKind)(0),             // 0: serafin.shard.v1.OperationKind
-	(*Call)(nil),                   // 1: serafin.shard.v1.Call
-	(*Reply)(nil),                  // 2: serafin.shard.v1.Reply
-	(*CleanupRequest)(nil),         // 3: serafin.shard.v1.CleanupRequest
-	(*CleanupReply)(nil),           // 4: serafin.shard.v1.CleanupReply
-	(*ReleasedFiles)(nil),          // 5: serafin.shard.v1.ReleasedFiles
-	(*Report)(nil),                 // 6: serafin.shard.v1.Report
-	(*Operations)(nil),             // 7: serafin.shard.v1.Operations
-	(*Operation)(nil),              // 8: serafin.shard.v1.Operation
-	(*Result)(nil),                 // 9: serafin.shard.v1.Result
-	(*Receipt)(nil),                // 10: serafin.shard.v1.Receipt
-	(*Record)(nil),                 // 11: serafin.shard.v1.Record
-	(*Problem)(nil),                // 12: serafin.shard.v1.Problem
-	(*Shipment)(nil),               // 13: serafin.shard.v1.Shipment
-	(*Express)(nil),                // 14: serafin.shard.v1.Express
-	(*SeedRequest)(nil),            // 15: serafin.shard.v1.SeedRequest
-	(*SeedPageRequest)(nil),        // 16: serafin.shard.v1.SeedPageRequest
-	(*Summary)(nil),                // 17: serafin.shard.v1.Summary
-	(*Header)(nil),                 // 18: serafin.shard.v1.Header
-	(*SeedPage)(nil),               // 19: serafin.shard.v1.SeedPage
-	(*crosssite.Confirmation)(nil), // 20: serafin.crosssite.v1.Confirmation
-	(*envelope.Request)(nil),       // 21: serafin.envelope.v1.Request
-	(*FileReference)(nil),          // 22: serafin.shard.v1.FileReference
-	(envelope.Status)(0),           // 23: serafin.envelope.v1.Status
-	(*ExpressCopy)(nil),            // 24: serafin.shard.v1.ExpressCopy
+	(FeedMode)(0),                  // 1: serafin.shard.v1.FeedMode
+	(*Call)(nil),                   // 2: serafin.shard.v1.Call
+	(*Reply)(nil),                  // 3: serafin.shard.v1.Reply
+	(*CleanupRequest)(nil),         // 4: serafin.shard.v1.CleanupRequest
+	(*CleanupReply)(nil),           // 5: serafin.shard.v1.CleanupReply
+	(*ReleasedFiles)(nil),          // 6: serafin.shard.v1.ReleasedFiles
+	(*Report)(nil),                 // 7: serafin.shard.v1.Report
+	(*Operations)(nil),             // 8: serafin.shard.v1.Operations
+	(*Operation)(nil),              // 9: serafin.shard.v1.Operation
+	(*Result)(nil),                 // 10: serafin.shard.v1.Result
+	(*Receipt)(nil),                // 11: serafin.shard.v1.Receipt
+	(*Record)(nil),                 // 12: serafin.shard.v1.Record
+	(*Problem)(nil),                // 13: serafin.shard.v1.Problem
+	(*Shipment)(nil),               // 14: serafin.shard.v1.Shipment
+	(*Express)(nil),                // 15: serafin.shard.v1.Express
+	(*SeedRequest)(nil),            // 16: serafin.shard.v1.SeedRequest
+	(*SeedPageRequest)(nil),        // 17: serafin.shard.v1.SeedPageRequest
+	(*Summary)(nil),                // 18: serafin.shard.v1.Summary
+	(*ListQuery)(nil),              // 19: serafin.shard.v1.ListQuery
+	(*ListPage)(nil),               // 20: serafin.shard.v1.ListPage
+	(*ListItem)(nil),               // 21: serafin.shard.v1.ListItem
+	(*FeedRequest)(nil),            // 22: serafin.shard.v1.FeedRequest
+	(*FeedPage)(nil),               // 23: serafin.shard.v1.FeedPage
+	(*FeedEvent)(nil),              // 24: serafin.shard.v1.FeedEvent
+	(*Header)(nil),                 // 25: serafin.shard.v1.Header
+	(*SeedPage)(nil),               // 26: serafin.shard.v1.SeedPage
+	(*crosssite.Confirmation)(nil), // 27: serafin.crosssite.v1.Confirmation
+	(*envelope.Request)(nil),       // 28: serafin.envelope.v1.Request
+	(*FileReference)(nil),          // 29: serafin.shard.v1.FileReference
+	(envelope.Status)(0),           // 30: serafin.envelope.v1.Status
+	(*ExpressCopy)(nil),            // 31: serafin.shard.v1.ExpressCopy
+	(*envelope.Summary)(nil),       // 32: serafin.envelope.v1.Summary
+	(*FeedRow)(nil),                // 33: serafin.shard.v1.FeedRow
 }
 var file_internal_shard_call_proto_depIdxs = []int32{
-	6,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
-	7,  // 1: serafin.shard.v1.Call.operations:type_name -> serafin.shard.v1.Operations
-	13, // 2: serafin.shard.v1.Call.shipment:type_name -> serafin.shard.v1.Shipment
-	14, // 3: serafin.shard.v1.Call.express:type_name -> serafin.shard.v1.Express
-	15, // 4: serafin.shard.v1.Call.seed_request:type_name -> serafin.shard.v1.SeedRequest
-	16, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
-	3,  // 6: serafin.shard.v1.Call.cleanup_request:type_name -> serafin.shard.v1.CleanupRequest
-	6,  // 7: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
-	9,  // 8: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
-	18, // 9: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
-	19, // 10: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
-	4,  // 11: serafin.shard.v1.Reply.cleanup_reply:type_name -> serafin.shard.v1.CleanupReply
-	5,  // 12: serafin.shard.v1.CleanupReply.released:type_name -> serafin.shard.v1.ReleasedFiles
-	20, // 13: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
-	8,  // 14: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
-	0,  // 15: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
-	21, // 16: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
-	22, // 17: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
-	10, // 18: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
-	11, // 19: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
-	12, // 20: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
-	23, // 21: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
-	22, // 22: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
-	24, // 23: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
-	18, // 24: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
+	8,  // 1: serafin.shard.v1.Call.operations:type_name -> serafin.shard.v1.Operations
+	14, // 2: serafin.shard.v1.Call.shipment:type_name -> serafin.shard.v1.Shipment
+	15, // 3: serafin.shard.v1.Call.express:type_name -> serafin.shard.v1.Express
+	16, // 4: serafin.shard.v1.Call.seed_request:type_name -> serafin.shard.v1.SeedRequest
+	17, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
+	4,  // 6: serafin.shard.v1.Call.cleanup_request:type_name -> serafin.shard.v1.CleanupRequest
+	22, // 7: serafin.shard.v1.Call.feed_request:type_name -> serafin.shard.v1.FeedRequest
+	7,  // 8: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
+	10, // 9: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
+	25, // 10: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
+	26, // 11: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
+	5,  // 12: serafin.shard.v1.Reply.cleanup_reply:type_name -> serafin.shard.v1.CleanupReply
+	23, // 13: serafin.shard.v1.Reply.feed_page:type_name -> serafin.shard.v1.FeedPage
+	6,  // 14: serafin.shard.v1.CleanupReply.released:type_name -> serafin.shard.v1.ReleasedFiles
+	27, // 15: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
+	9,  // 16: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
+	0,  // 17: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
+	28, // 18: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
+	29, // 19: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
+	19, // 20: serafin.shard.v1.Operation.list_query:type_name -> serafin.shard.v1.ListQuery
+	11, // 21: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
+	12, // 22: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
+	13, // 23: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
+	20, // 24: serafin.shard.v1.Result.list_page:type_name -> serafin.shard.v1.ListPage
+	30, // 25: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
+	29, // 26: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
+	31, // 27: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
+	25, // 28: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
+	30, // 29: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
+	21, // 30: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
+	32, // 31: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
+	1,  // 32: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
+	24, // 33: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
+	33, // 34: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_call_proto_init() }
@@ -1451,13 +2023,14 @@ func file_internal_shard_call_proto_init() {
 	file_internal_shard_state_proto_init()
 	file_internal_shard_call_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_shard_call_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_shard_call_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_call_proto_rawDesc), len(file_internal_shard_call_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   17,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,18 +11,24 @@ import (
 )
 
 // formatVersion covers the key layout below and the messages of state.proto.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of each key.
 const (
 	// prefixReleased and a sequence number map to a ReleasedRecord.
 	prefixReleased = 'c'
+	// prefixExpiry, expires_at and an envelope key map to the envelope's birth position while its status is sent.
+	prefixExpiry = 'd'
 	// prefixStep, the envelope key and the version map to a StoredStep.
 	prefixStep = 'e'
 	// prefixReference, the start of a file's hash and an envelope key exist while the envelope references the file.
 	prefixReference = 'f'
+	// prefixFeed, the tenant, the site that ordered a step and its position in that site's log map to a FeedRow.
+	prefixFeed = 'g'
 	// prefixHeader alone maps to the Header.
 	prefixHeader = 'h'
+	// prefixList, a term combined with the tenant, a status and a ListPosition exist while the envelope has both.
+	prefixList = 'i'
 	// prefixLog and a position map to a record of this site's log that the peer has not confirmed.
 	prefixLog = 'l'
 	// prefixOwed and the complement of a sequence number map to an OwedRecord, so the newest is first.
@@ -34,7 +40,7 @@ const (
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
-var seededPrefixes = []byte{prefixStep, prefixReference}
+var seededPrefixes = []byte{prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList}
 
 var headerKey = []byte{prefixHeader}
 

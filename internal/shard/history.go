@@ -27,6 +27,7 @@ type historyStep struct {
 	fingerprint requestDigest
 	hash        ids.Hash
 	status      envelope.Status
+	stepType    envelope.StepType
 }
 
 // history is this site's copy of an envelope, tentative steps included. It has no steps if the
@@ -45,7 +46,7 @@ type history struct {
 
 // The estimated memory of a history and of a historyStep, apart from the encoded steps.
 const (
-	historyOverhead     = 400
+	historyOverhead     = 512
 	historyStepOverhead = 160
 )
 
@@ -104,6 +105,7 @@ func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 		fingerprint: newRequestDigest(step.Request.Fingerprint),
 		hash:        ids.Hash(step.Hash),
 		status:      step.Status,
+		stepType:    step.Request.Type,
 	})
 	return nil
 }

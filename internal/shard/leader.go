@@ -45,6 +45,8 @@ type leader struct {
 	express    expressState
 	drain      drainState
 	source     seedSource
+	expiry     expiryState
+	feed       feedState
 }
 
 func newLeader(environment Environment, state *machine, proposer *proposer) *leader {
@@ -65,12 +67,15 @@ func (l *leader) stopLeading() {
 	l.receiver.refuseWaiters()
 	l.express.refuseCopies()
 	l.source.closeSnapshot()
+	l.feed.endAllWatches()
 }
 
 // observeOutcome runs inside Apply, where the command's writes are not readable yet.
 func (l *leader) observeOutcome(result *outcome) {
 	l.shipper.addRecords(l.protocol.LogPosition, result.records)
 	l.operations.needsRestart = l.operations.needsRestart || result.hasRemovedSteps
+	l.feed.observeOutcome(result)
+	l.expiry.observeOutcome(result)
 	if result.seedHeader != nil {
 		l.forgetPeerGroup()
 		l.source.awaitSnapshot()
@@ -81,6 +86,10 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	l.now = l.environment.GetTime()
 	if !isFromPeer && call.CleanupRequest != nil {
 		l.handleCleanup(call.CleanupRequest, reply)
+		return
+	}
+	if !isFromPeer && call.FeedRequest != nil {
+		l.handleFeedRequest(call.FeedRequest, reply)
 		return
 	}
 	if !isFromPeer {
@@ -122,7 +131,9 @@ func (l *leader) flushWork() {
 	l.proposer.runCallbacks()
 	l.shipRecords()
 	l.answerShipments()
+	l.expireEnvelopes()
 	l.advanceOperations()
+	l.advanceFeedWatches()
 	l.sendForwards()
 	l.sendProbe()
 	l.advanceHandoff()

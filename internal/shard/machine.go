@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 )
@@ -15,8 +16,10 @@ type machine struct {
 	storage   Storage
 	header    *Header
 	histories *historyCache
+	buffers   indexBuffers
 
-	// batch and outcome belong to the command that is being applied.
+	// batch, outcome and sealer belong to the command that is being applied.
+	sealer  *envelope.Sealer
 	batch   Batch
 	outcome *outcome
 }
@@ -29,6 +32,10 @@ type outcome struct {
 	records [][]byte
 	// mirroredActions identifies the actions that the command ingested from the peer's log.
 	mirroredActions []watchKey
+	// writtenSteps holds the steps that the command appended or ingested.
+	writtenSteps []writtenStep
+	// earliestExpiryTime is the earliest time of an expiry row that the command added, or 0.
+	earliestExpiryTime int64
 	// hasRemovedSteps is set if steps were voided, replaced or cut back.
 	hasRemovedSteps bool
 	// seedHeader is set if the command replaced the peer's group.
@@ -75,6 +82,7 @@ func (m *machine) applyParts(command *Command) {
 			return
 		}
 	}
+	m.selectSealer(command.SealKeyId)
 	for index, requested := range command.Appends {
 		m.outcome.isAppended[index] = m.applyAppend(requested, command.TimeUnixMicro)
 	}
@@ -97,6 +105,15 @@ func (m *machine) applyParts(command *Command) {
 		m.applyCutBack(command.CutBack)
 	case command.Cleanup != nil:
 		m.applyCleanup(command.Cleanup)
+	}
+}
+
+// selectSealer stops the process if it lacks the key, because any other seal would differ from its group's.
+func (m *machine) selectSealer(keyID string) {
+	if m.sealer = m.options.Sealer; keyID != "" {
+		if m.sealer = m.sealer.SelectKey(keyID); m.sealer == nil {
+			panic(fmt.Errorf("shard %d seals with key %q, which this node lacks; add that private key to the node's configuration", m.options.Shard, keyID))
+		}
 	}
 }
 
@@ -149,6 +166,7 @@ func (t *LogTotals) addEntry(entry *Entry) *LogTotals {
 // writeStep appends a step to an envelope, or fails if it does not follow the envelope's last step.
 func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte) error {
 	previousSize := target.size
+	m.buffers.before.loadEntries(target)
 	if err := target.appendStep(stored, encoded); err != nil {
 		return err
 	}
@@ -157,6 +175,8 @@ func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte)
 	for _, file := range stored.Step.Request.GetFiles() {
 		m.batch.Set(makeReferenceKey(file.Sha256, target.key), nil)
 	}
+	m.updateIndexes(target)
+	m.writeFeedRow(target, stored)
 	return nil
 }
 
@@ -170,7 +190,10 @@ func (m *machine) mustWriteStep(target *history, stored *StoredStep, encoded []b
 // removeSteps undoes the steps of an envelope after version, and its purge if that is not final.
 func (m *machine) removeSteps(target *history, version uint32) {
 	if !target.isPurged && (version < target.getVersion() || target.purge != nil) {
+		m.buffers.before.loadEntries(target)
+		m.deleteFeedRows(target, version)
 		m.deleteSteps(target, version)
+		m.updateIndexes(target)
 		m.outcome.hasRemovedSteps = true
 	}
 }

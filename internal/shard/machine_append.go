@@ -120,16 +120,27 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 	if target == nil {
 		target = m.histories.addEmptyHistory(key)
 	}
+	if target.state.IsExpiryDue(timeUnixMicro) && requested.Request.Type != envelope.StepType_STEP_TYPE_EXPIRE {
+		// The action is too late. The leader rejects it once this step is final.
+		m.appendStep(target, &Append{EnvelopeKey: requested.EnvelopeKey, Request: envelope.NewExpireRequest()}, timeUnixMicro)
+		return false
+	}
+	m.appendStep(target, requested, timeUnixMicro)
+	return true
+}
+
+func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro int64) {
+	protocol := m.header.Protocol
 	entry := &Entry{EnvelopeKey: requested.EnvelopeKey, Files: m.listEntryFiles(target, requested), IsBacklog: protocol.IsDetached}
 	stored := &StoredStep{
-		Step:      target.state.BuildStep(key.GetID(), requested.Request, m.options.Site, timeUnixMicro, m.options.Sealer),
-		Position:  protocol.AppendEntry(),
-		IsBacklog: entry.IsBacklog,
+		Step:        target.state.BuildStep(target.key.GetID(), requested.Request, m.options.Site, timeUnixMicro, m.sealer),
+		Position:    protocol.AppendEntry(),
+		IsBacklog:   entry.IsBacklog,
+		LogicalTime: m.header.LogicalTime + 1,
 	}
 	entry.Step = mustEncode(stored)
 	m.mustWriteStep(target, stored, entry.Step)
 	m.writeEntry(entry)
-	return true
 }
 
 // listEntryFiles returns the request's files and, for a gated entry, those that no earlier gate covered.

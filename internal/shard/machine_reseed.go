@@ -29,7 +29,7 @@ func (m *machine) applyReseed(reseed *Reseed) {
 	m.header.MirrorHash, m.header.ExpressPosition = 0, 0
 	m.outcome.seedHeader = cloneMessage(&Header{
 		FormatVersion: formatVersion, Protocol: m.header.Protocol.Reseed(), MirrorHash: m.header.LogHash,
-		LogTotals: m.header.MirrorTotals, MirrorTotals: m.header.LogTotals,
+		LogTotals: m.header.MirrorTotals, MirrorTotals: m.header.LogTotals, LogicalTime: m.header.LogicalTime,
 	})
 }
 

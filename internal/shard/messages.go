@@ -11,7 +11,7 @@ import (
 func (o *Operation) NewAttempt(isAmbiguous bool) *Operation {
 	return &Operation{
 		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, MissingFileHash: o.MissingFileHash,
-		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.changesEnvelope(), PinEpoch: o.PinEpoch,
+		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.changesEnvelope(), PinEpoch: o.PinEpoch, ListQuery: o.ListQuery,
 	}
 }
 

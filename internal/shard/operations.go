@@ -138,6 +138,8 @@ func isMalformed(message *Operation) bool {
 		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles)
 	case OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 		return !areValidReferences(message.StagedFiles)
+	case OperationKind_OPERATION_KIND_LIST:
+		return !message.ListQuery.isValid()
 	default:
 		return true
 	}
@@ -156,6 +158,8 @@ func (l *leader) evaluateOperation(o *operation) {
 		l.evaluateUpload(o)
 	case OperationKind_OPERATION_KIND_PURGE:
 		l.evaluatePurge(o)
+	case OperationKind_OPERATION_KIND_LIST:
+		l.evaluateList(o)
 	default:
 		l.evaluateWrite(o)
 	}

@@ -22,7 +22,7 @@ func (m *machine) appendPurge(key ids.EnvelopeKey, timeUnixMicro int64) (isAppen
 	}
 	stored := &StoredStep{
 		Step:     &envelope.Step{Version: target.getVersion() + 1, Site: uint32(m.options.Site), TimeUnixMicro: timeUnixMicro},
-		Position: m.header.Protocol.AppendEntry(), IsPurge: true,
+		Position: m.header.Protocol.AppendEntry(), IsPurge: true, LogicalTime: m.header.LogicalTime + 1,
 	}
 	entry := &Entry{EnvelopeKey: key[:], Step: mustEncode(stored)}
 	m.mustWriteStep(target, stored, entry.Step)
@@ -77,7 +77,7 @@ func (l *leader) evaluatePurge(o *operation) {
 		l.rejectOperation(o, target, newNotFoundError(o.key))
 	case !target.state.IsTerminal():
 		l.rejectOperation(o, target, problem.Errorf(problem.InvalidTransition,
-			"envelope %s has status \"sent\"; only a completed, declined or voided envelope can be purged", o.key.GetID()))
+			"envelope %s has status %q; only a completed, declined, voided or expired envelope can be purged", o.key.GetID(), target.state.GetStatus().GetName()))
 	case l.peer.isAbsent:
 		l.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the purge", l.machine.getPeerSite()))
 	case l.protocol.GetHome(target.getBirth()) != l.machine.options.Site:

@@ -1,6 +1,9 @@
 package shard
 
-import "serafin.example/store/internal/problem"
+import (
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/problem"
+)
 
 func (l *leader) evaluateRead(o *operation) {
 	target := l.machine.histories.getHistory(o.key)
@@ -37,6 +40,13 @@ func (l *leader) ensureLeadership(o *operation) bool {
 	return false
 }
 
+// isAuthoritative reports whether, even with no lease, this site has every step of the envelope that was
+// final when the operation arrived.
+func (l *leader) isAuthoritative(o *operation, birth crosssite.Birth) bool {
+	return l.protocol.CanReadWithoutPeer(birth) ||
+		l.protocol.GetHome(birth) == l.machine.options.Site && o.probeResult != nil && l.protocol.CanAccept(o.probeResult)
+}
+
 // ensureFreshness reports whether target includes every step that was final at either site when the
 // operation arrived. If not, it has suspended, forwarded or finished the operation.
 func (l *leader) ensureFreshness(o *operation, target *history) bool {
@@ -48,7 +58,7 @@ func (l *leader) ensureFreshness(o *operation, target *history) bool {
 	}
 	birth := target.getBirth()
 	isHome := l.protocol.GetHome(birth) == l.machine.options.Site
-	if l.protocol.CanReadWithoutPeer(birth) || l.hasLease() || isHome && o.probeResult != nil && l.protocol.CanAccept(o.probeResult) {
+	if l.isAuthoritative(o, birth) || l.hasLease() {
 		return true
 	}
 	switch {

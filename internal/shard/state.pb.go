@@ -50,8 +50,10 @@ type Header struct {
 	ReleasedSequence uint64 `protobuf:"varint,13,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
 	// The number of purges that await the peer's confirmation.
 	PendingPurgeCount int64 `protobuf:"varint,14,opt,name=pending_purge_count,json=pendingPurgeCount,proto3" json:"pending_purge_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest logical time of any step that this site has appended or ingested.
+	LogicalTime   uint64 `protobuf:"varint,15,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -178,6 +180,13 @@ func (x *Header) GetReleasedSequence() uint64 {
 func (x *Header) GetPendingPurgeCount() int64 {
 	if x != nil {
 		return x.PendingPurgeCount
+	}
+	return 0
+}
+
+func (x *Header) GetLogicalTime() uint64 {
+	if x != nil {
+		return x.LogicalTime
 	}
 	return 0
 }
@@ -382,7 +391,9 @@ type StoredStep struct {
 	IsBacklog bool                   `protobuf:"varint,3,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
 	// A purge follows the envelope's last step. Once it is final, it replaces the whole envelope as
 	// version 1, with the position and the fingerprint of the create.
-	IsPurge       bool `protobuf:"varint,4,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
+	IsPurge bool `protobuf:"varint,4,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
+	// A Lamport clock per shard. It rises along each log, and along each envelope across both logs.
+	LogicalTime   uint64 `protobuf:"varint,5,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +456,119 @@ func (x *StoredStep) GetIsPurge() bool {
 	return false
 }
 
+func (x *StoredStep) GetLogicalTime() uint64 {
+	if x != nil {
+		return x.LogicalTime
+	}
+	return 0
+}
+
+// FeedRow describes a step or a purge for the change feed. It holds no personal data and no file
+// references, so it outlives a purge.
+type FeedRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The envelope key without the tenant.
+	EnvelopeSuffix []byte `protobuf:"bytes,1,opt,name=envelope_suffix,json=envelopeSuffix,proto3" json:"envelope_suffix,omitempty"`
+	Version        uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Unspecified for a purge.
+	Type          envelope.StepType `protobuf:"varint,3,opt,name=type,proto3,enum=serafin.envelope.v1.StepType" json:"type,omitempty"`
+	Status        envelope.Status   `protobuf:"varint,4,opt,name=status,proto3,enum=serafin.envelope.v1.Status" json:"status,omitempty"`
+	TimeUnixMicro int64             `protobuf:"varint,5,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
+	LogicalTime   uint64            `protobuf:"varint,6,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
+	// The index of the step's party plus 1, or 0.
+	PartyNumber uint32 `protobuf:"varint,7,opt,name=party_number,json=partyNumber,proto3" json:"party_number,omitempty"`
+	// One byte for each party that is pending after the step.
+	PendingPartyIndexes []byte `protobuf:"bytes,8,opt,name=pending_party_indexes,json=pendingPartyIndexes,proto3" json:"pending_party_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FeedRow) Reset() {
+	*x = FeedRow{}
+	mi := &file_internal_shard_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRow) ProtoMessage() {}
+
+func (x *FeedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRow.ProtoReflect.Descriptor instead.
+func (*FeedRow) Descriptor() ([]byte, []int) {
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FeedRow) GetEnvelopeSuffix() []byte {
+	if x != nil {
+		return x.EnvelopeSuffix
+	}
+	return nil
+}
+
+func (x *FeedRow) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FeedRow) GetType() envelope.StepType {
+	if x != nil {
+		return x.Type
+	}
+	return envelope.StepType(0)
+}
+
+func (x *FeedRow) GetStatus() envelope.Status {
+	if x != nil {
+		return x.Status
+	}
+	return envelope.Status(0)
+}
+
+func (x *FeedRow) GetTimeUnixMicro() int64 {
+	if x != nil {
+		return x.TimeUnixMicro
+	}
+	return 0
+}
+
+func (x *FeedRow) GetLogicalTime() uint64 {
+	if x != nil {
+		return x.LogicalTime
+	}
+	return 0
+}
+
+func (x *FeedRow) GetPartyNumber() uint32 {
+	if x != nil {
+		return x.PartyNumber
+	}
+	return 0
+}
+
+func (x *FeedRow) GetPendingPartyIndexes() []byte {
+	if x != nil {
+		return x.PendingPartyIndexes
+	}
+	return nil
+}
+
 // Entry is an entry of a site's log: a marker, a step, or with neither a single_site upload.
 // On disk and on the record channel, a log record is the 8-byte running hash followed by the Entry.
 type Entry struct {
@@ -463,7 +587,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_shard_state_proto_msgTypes[5]
+	mi := &file_internal_shard_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +599,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[5]
+	mi := &file_internal_shard_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +612,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetMarker() *crosssite.Marker {
@@ -538,7 +662,7 @@ type OwedRecord struct {
 
 func (x *OwedRecord) Reset() {
 	*x = OwedRecord{}
-	mi := &file_internal_shard_state_proto_msgTypes[6]
+	mi := &file_internal_shard_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +674,7 @@ func (x *OwedRecord) String() string {
 func (*OwedRecord) ProtoMessage() {}
 
 func (x *OwedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[6]
+	mi := &file_internal_shard_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +687,7 @@ func (x *OwedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedRecord.ProtoReflect.Descriptor instead.
 func (*OwedRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OwedRecord) GetEnvelopeKey() []byte {
@@ -591,7 +715,7 @@ type ReleasedRecord struct {
 
 func (x *ReleasedRecord) Reset() {
 	*x = ReleasedRecord{}
-	mi := &file_internal_shard_state_proto_msgTypes[7]
+	mi := &file_internal_shard_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +727,7 @@ func (x *ReleasedRecord) String() string {
 func (*ReleasedRecord) ProtoMessage() {}
 
 func (x *ReleasedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[7]
+	mi := &file_internal_shard_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +740,7 @@ func (x *ReleasedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRecord.ProtoReflect.Descriptor instead.
 func (*ReleasedRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleasedRecord) GetFileKeys() [][]byte {
@@ -640,7 +764,7 @@ type ExpressCopy struct {
 
 func (x *ExpressCopy) Reset() {
 	*x = ExpressCopy{}
-	mi := &file_internal_shard_state_proto_msgTypes[8]
+	mi := &file_internal_shard_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +776,7 @@ func (x *ExpressCopy) String() string {
 func (*ExpressCopy) ProtoMessage() {}
 
 func (x *ExpressCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[8]
+	mi := &file_internal_shard_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +789,7 @@ func (x *ExpressCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpressCopy.ProtoReflect.Descriptor instead.
 func (*ExpressCopy) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpressCopy) GetEnvelopeKey() []byte {
@@ -699,6 +823,8 @@ type Command struct {
 	SettledOwedSequences []uint64               `protobuf:"varint,5,rep,packed,name=settled_owed_sequences,json=settledOwedSequences,proto3" json:"settled_owed_sequences,omitempty"`
 	// The leader's clock, for the steps of appends.
 	TimeUnixMicro int64 `protobuf:"varint,6,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
+	// The kid of the key that seals the steps of appends. Empty means each replica's current key.
+	SealKeyId string `protobuf:"bytes,13,opt,name=seal_key_id,json=sealKeyId,proto3" json:"seal_key_id,omitempty"`
 	// Each of the following parts has a command to itself, apart from confirmed_position.
 	Transition    *Transition `protobuf:"bytes,7,opt,name=transition,proto3" json:"transition,omitempty"`
 	Halt          *Halt       `protobuf:"bytes,8,opt,name=halt,proto3" json:"halt,omitempty"`
@@ -712,7 +838,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_shard_state_proto_msgTypes[9]
+	mi := &file_internal_shard_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +850,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[9]
+	mi := &file_internal_shard_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +863,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetConfirmedPosition() uint64 {
@@ -780,6 +906,13 @@ func (x *Command) GetTimeUnixMicro() int64 {
 		return x.TimeUnixMicro
 	}
 	return 0
+}
+
+func (x *Command) GetSealKeyId() string {
+	if x != nil {
+		return x.SealKeyId
+	}
+	return ""
 }
 
 func (x *Command) GetTransition() *Transition {
@@ -834,7 +967,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_internal_shard_state_proto_msgTypes[10]
+	mi := &file_internal_shard_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +979,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[10]
+	mi := &file_internal_shard_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +992,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cleanup) GetEpoch() uint64 {
@@ -888,7 +1021,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_shard_state_proto_msgTypes[11]
+	mi := &file_internal_shard_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1033,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[11]
+	mi := &file_internal_shard_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1046,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ingest) GetPreviousPosition() uint64 {
@@ -953,7 +1086,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_shard_state_proto_msgTypes[12]
+	mi := &file_internal_shard_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1098,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[12]
+	mi := &file_internal_shard_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1111,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Append) GetEnvelopeKey() []byte {
@@ -1029,7 +1162,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_shard_state_proto_msgTypes[13]
+	mi := &file_internal_shard_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1174,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[13]
+	mi := &file_internal_shard_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1187,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transition) GetGrantDetachNumber() uint64 {
@@ -1096,7 +1229,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_internal_shard_state_proto_msgTypes[14]
+	mi := &file_internal_shard_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1241,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[14]
+	mi := &file_internal_shard_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1254,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Halt) GetReason() string {
@@ -1148,7 +1281,7 @@ type Reseed struct {
 
 func (x *Reseed) Reset() {
 	*x = Reseed{}
-	mi := &file_internal_shard_state_proto_msgTypes[15]
+	mi := &file_internal_shard_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1293,7 @@ func (x *Reseed) String() string {
 func (*Reseed) ProtoMessage() {}
 
 func (x *Reseed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[15]
+	mi := &file_internal_shard_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1306,7 @@ func (x *Reseed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseed.ProtoReflect.Descriptor instead.
 func (*Reseed) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reseed) GetExpectedClosed() uint64 {
@@ -1194,7 +1327,7 @@ type CutBack struct {
 
 func (x *CutBack) Reset() {
 	*x = CutBack{}
-	mi := &file_internal_shard_state_proto_msgTypes[16]
+	mi := &file_internal_shard_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1339,7 @@ func (x *CutBack) String() string {
 func (*CutBack) ProtoMessage() {}
 
 func (x *CutBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[16]
+	mi := &file_internal_shard_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1352,7 @@ func (x *CutBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBack.ProtoReflect.Descriptor instead.
 func (*CutBack) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutBack) GetOwedSequences() []uint64 {
@@ -1251,7 +1384,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_shard_state_proto_msgTypes[17]
+	mi := &file_internal_shard_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1396,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[17]
+	mi := &file_internal_shard_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1409,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seed) GetSeedId() uint64 {
@@ -1319,7 +1452,7 @@ type SeedPage struct {
 
 func (x *SeedPage) Reset() {
 	*x = SeedPage{}
-	mi := &file_internal_shard_state_proto_msgTypes[18]
+	mi := &file_internal_shard_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1464,7 @@ func (x *SeedPage) String() string {
 func (*SeedPage) ProtoMessage() {}
 
 func (x *SeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[18]
+	mi := &file_internal_shard_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1477,7 @@ func (x *SeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedPage.ProtoReflect.Descriptor instead.
 func (*SeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SeedPage) GetRows() []*KeyValue {
@@ -1378,7 +1511,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_internal_shard_state_proto_msgTypes[19]
+	mi := &file_internal_shard_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1523,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[19]
+	mi := &file_internal_shard_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1536,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1424,7 +1557,7 @@ var File_internal_shard_state_proto protoreflect.FileDescriptor
 
 const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\"\xe4\x04\n" +
+	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\"\x87\x05\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bprotocol\x18\x02 \x01(\v2\x1b.serafin.crosssite.v1.StateR\bprotocol\x12\x19\n" +
@@ -1443,7 +1576,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\rmirror_totals\x18\v \x01(\v2\x1b.serafin.shard.v1.LogTotalsR\fmirrorTotals\x12#\n" +
 	"\rcleanup_epoch\x18\f \x01(\x04R\fcleanupEpoch\x12+\n" +
 	"\x11released_sequence\x18\r \x01(\x04R\x10releasedSequence\x12.\n" +
-	"\x13pending_purge_count\x18\x0e \x01(\x03R\x11pendingPurgeCount\"h\n" +
+	"\x13pending_purge_count\x18\x0e \x01(\x03R\x11pendingPurgeCount\x12!\n" +
+	"\flogical_time\x18\x0f \x01(\x04R\vlogicalTime\"h\n" +
 	"\tLogTotals\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x03R\tstepCount\x12\x1d\n" +
@@ -1462,14 +1596,24 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\rFileReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x15\n" +
-	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\x91\x01\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\xb4\x01\n" +
 	"\n" +
 	"StoredStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.serafin.envelope.v1.StepR\x04step\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"is_backlog\x18\x03 \x01(\bR\tisBacklog\x12\x19\n" +
-	"\bis_purge\x18\x04 \x01(\bR\aisPurge\"\xca\x01\n" +
+	"\bis_purge\x18\x04 \x01(\bR\aisPurge\x12!\n" +
+	"\flogical_time\x18\x05 \x01(\x04R\vlogicalTime\"\xd6\x02\n" +
+	"\aFeedRow\x12'\n" +
+	"\x0fenvelope_suffix\x18\x01 \x01(\fR\x0eenvelopeSuffix\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x121\n" +
+	"\x04type\x18\x03 \x01(\x0e2\x1d.serafin.envelope.v1.StepTypeR\x04type\x123\n" +
+	"\x06status\x18\x04 \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x12&\n" +
+	"\x0ftime_unix_micro\x18\x05 \x01(\x03R\rtimeUnixMicro\x12!\n" +
+	"\flogical_time\x18\x06 \x01(\x04R\vlogicalTime\x12!\n" +
+	"\fparty_number\x18\a \x01(\rR\vpartyNumber\x122\n" +
+	"\x15pending_party_indexes\x18\b \x01(\fR\x13pendingPartyIndexes\"\xca\x01\n" +
 	"\x05Entry\x124\n" +
 	"\x06marker\x18\x01 \x01(\v2\x1c.serafin.crosssite.v1.MarkerR\x06marker\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x12\x12\n" +
@@ -1486,14 +1630,15 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\vExpressCopy\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xf5\x04\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x95\x05\n" +
 	"\aCommand\x12-\n" +
 	"\x12confirmed_position\x18\x01 \x01(\x04R\x11confirmedPosition\x120\n" +
 	"\x06ingest\x18\x02 \x01(\v2\x18.serafin.shard.v1.IngestR\x06ingest\x122\n" +
 	"\aappends\x18\x03 \x03(\v2\x18.serafin.shard.v1.AppendR\aappends\x12D\n" +
 	"\x0eexpress_copies\x18\x04 \x03(\v2\x1d.serafin.shard.v1.ExpressCopyR\rexpressCopies\x124\n" +
 	"\x16settled_owed_sequences\x18\x05 \x03(\x04R\x14settledOwedSequences\x12&\n" +
-	"\x0ftime_unix_micro\x18\x06 \x01(\x03R\rtimeUnixMicro\x12<\n" +
+	"\x0ftime_unix_micro\x18\x06 \x01(\x03R\rtimeUnixMicro\x12\x1e\n" +
+	"\vseal_key_id\x18\r \x01(\tR\tsealKeyId\x12<\n" +
 	"\n" +
 	"transition\x18\a \x01(\v2\x1c.serafin.shard.v1.TransitionR\n" +
 	"transition\x12*\n" +
@@ -1557,64 +1702,69 @@ func file_internal_shard_state_proto_rawDescGZIP() []byte {
 	return file_internal_shard_state_proto_rawDescData
 }
 
-var file_internal_shard_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_shard_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_shard_state_proto_goTypes = []any{
 	(*Header)(nil),            // 0: serafin.shard.v1.Header
 	(*LogTotals)(nil),         // 1: serafin.shard.v1.LogTotals
 	(*OwedTotals)(nil),        // 2: serafin.shard.v1.OwedTotals
 	(*FileReference)(nil),     // 3: serafin.shard.v1.FileReference
 	(*StoredStep)(nil),        // 4: serafin.shard.v1.StoredStep
-	(*Entry)(nil),             // 5: serafin.shard.v1.Entry
-	(*OwedRecord)(nil),        // 6: serafin.shard.v1.OwedRecord
-	(*ReleasedRecord)(nil),    // 7: serafin.shard.v1.ReleasedRecord
-	(*ExpressCopy)(nil),       // 8: serafin.shard.v1.ExpressCopy
-	(*Command)(nil),           // 9: serafin.shard.v1.Command
-	(*Cleanup)(nil),           // 10: serafin.shard.v1.Cleanup
-	(*Ingest)(nil),            // 11: serafin.shard.v1.Ingest
-	(*Append)(nil),            // 12: serafin.shard.v1.Append
-	(*Transition)(nil),        // 13: serafin.shard.v1.Transition
-	(*Halt)(nil),              // 14: serafin.shard.v1.Halt
-	(*Reseed)(nil),            // 15: serafin.shard.v1.Reseed
-	(*CutBack)(nil),           // 16: serafin.shard.v1.CutBack
-	(*Seed)(nil),              // 17: serafin.shard.v1.Seed
-	(*SeedPage)(nil),          // 18: serafin.shard.v1.SeedPage
-	(*KeyValue)(nil),          // 19: serafin.shard.v1.KeyValue
-	(*crosssite.State)(nil),   // 20: serafin.crosssite.v1.State
-	(*envelope.Step)(nil),     // 21: serafin.envelope.v1.Step
-	(*crosssite.Marker)(nil),  // 22: serafin.crosssite.v1.Marker
-	(*envelope.Request)(nil),  // 23: serafin.envelope.v1.Request
-	(crosssite.MarkerKind)(0), // 24: serafin.crosssite.v1.MarkerKind
+	(*FeedRow)(nil),           // 5: serafin.shard.v1.FeedRow
+	(*Entry)(nil),             // 6: serafin.shard.v1.Entry
+	(*OwedRecord)(nil),        // 7: serafin.shard.v1.OwedRecord
+	(*ReleasedRecord)(nil),    // 8: serafin.shard.v1.ReleasedRecord
+	(*ExpressCopy)(nil),       // 9: serafin.shard.v1.ExpressCopy
+	(*Command)(nil),           // 10: serafin.shard.v1.Command
+	(*Cleanup)(nil),           // 11: serafin.shard.v1.Cleanup
+	(*Ingest)(nil),            // 12: serafin.shard.v1.Ingest
+	(*Append)(nil),            // 13: serafin.shard.v1.Append
+	(*Transition)(nil),        // 14: serafin.shard.v1.Transition
+	(*Halt)(nil),              // 15: serafin.shard.v1.Halt
+	(*Reseed)(nil),            // 16: serafin.shard.v1.Reseed
+	(*CutBack)(nil),           // 17: serafin.shard.v1.CutBack
+	(*Seed)(nil),              // 18: serafin.shard.v1.Seed
+	(*SeedPage)(nil),          // 19: serafin.shard.v1.SeedPage
+	(*KeyValue)(nil),          // 20: serafin.shard.v1.KeyValue
+	(*crosssite.State)(nil),   // 21: serafin.crosssite.v1.State
+	(*envelope.Step)(nil),     // 22: serafin.envelope.v1.Step
+	(envelope.StepType)(0),    // 23: serafin.envelope.v1.StepType
+	(envelope.Status)(0),      // 24: serafin.envelope.v1.Status
+	(*crosssite.Marker)(nil),  // 25: serafin.crosssite.v1.Marker
+	(*envelope.Request)(nil),  // 26: serafin.envelope.v1.Request
+	(crosssite.MarkerKind)(0), // 27: serafin.crosssite.v1.MarkerKind
 }
 var file_internal_shard_state_proto_depIdxs = []int32{
-	20, // 0: serafin.shard.v1.Header.protocol:type_name -> serafin.crosssite.v1.State
+	21, // 0: serafin.shard.v1.Header.protocol:type_name -> serafin.crosssite.v1.State
 	2,  // 1: serafin.shard.v1.Header.owed:type_name -> serafin.shard.v1.OwedTotals
 	1,  // 2: serafin.shard.v1.Header.log_totals:type_name -> serafin.shard.v1.LogTotals
 	1,  // 3: serafin.shard.v1.Header.mirror_totals:type_name -> serafin.shard.v1.LogTotals
-	21, // 4: serafin.shard.v1.StoredStep.step:type_name -> serafin.envelope.v1.Step
-	22, // 5: serafin.shard.v1.Entry.marker:type_name -> serafin.crosssite.v1.Marker
-	3,  // 6: serafin.shard.v1.Entry.files:type_name -> serafin.shard.v1.FileReference
-	3,  // 7: serafin.shard.v1.OwedRecord.files:type_name -> serafin.shard.v1.FileReference
-	11, // 8: serafin.shard.v1.Command.ingest:type_name -> serafin.shard.v1.Ingest
-	12, // 9: serafin.shard.v1.Command.appends:type_name -> serafin.shard.v1.Append
-	8,  // 10: serafin.shard.v1.Command.express_copies:type_name -> serafin.shard.v1.ExpressCopy
-	13, // 11: serafin.shard.v1.Command.transition:type_name -> serafin.shard.v1.Transition
-	14, // 12: serafin.shard.v1.Command.halt:type_name -> serafin.shard.v1.Halt
-	15, // 13: serafin.shard.v1.Command.reseed:type_name -> serafin.shard.v1.Reseed
-	16, // 14: serafin.shard.v1.Command.cut_back:type_name -> serafin.shard.v1.CutBack
-	17, // 15: serafin.shard.v1.Command.seed:type_name -> serafin.shard.v1.Seed
-	10, // 16: serafin.shard.v1.Command.cleanup:type_name -> serafin.shard.v1.Cleanup
-	23, // 17: serafin.shard.v1.Append.request:type_name -> serafin.envelope.v1.Request
-	3,  // 18: serafin.shard.v1.Append.staged_files:type_name -> serafin.shard.v1.FileReference
-	24, // 19: serafin.shard.v1.Transition.marker_kind:type_name -> serafin.crosssite.v1.MarkerKind
-	18, // 20: serafin.shard.v1.Seed.page:type_name -> serafin.shard.v1.SeedPage
-	0,  // 21: serafin.shard.v1.Seed.header:type_name -> serafin.shard.v1.Header
-	19, // 22: serafin.shard.v1.SeedPage.rows:type_name -> serafin.shard.v1.KeyValue
-	3,  // 23: serafin.shard.v1.SeedPage.files:type_name -> serafin.shard.v1.FileReference
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	22, // 4: serafin.shard.v1.StoredStep.step:type_name -> serafin.envelope.v1.Step
+	23, // 5: serafin.shard.v1.FeedRow.type:type_name -> serafin.envelope.v1.StepType
+	24, // 6: serafin.shard.v1.FeedRow.status:type_name -> serafin.envelope.v1.Status
+	25, // 7: serafin.shard.v1.Entry.marker:type_name -> serafin.crosssite.v1.Marker
+	3,  // 8: serafin.shard.v1.Entry.files:type_name -> serafin.shard.v1.FileReference
+	3,  // 9: serafin.shard.v1.OwedRecord.files:type_name -> serafin.shard.v1.FileReference
+	12, // 10: serafin.shard.v1.Command.ingest:type_name -> serafin.shard.v1.Ingest
+	13, // 11: serafin.shard.v1.Command.appends:type_name -> serafin.shard.v1.Append
+	9,  // 12: serafin.shard.v1.Command.express_copies:type_name -> serafin.shard.v1.ExpressCopy
+	14, // 13: serafin.shard.v1.Command.transition:type_name -> serafin.shard.v1.Transition
+	15, // 14: serafin.shard.v1.Command.halt:type_name -> serafin.shard.v1.Halt
+	16, // 15: serafin.shard.v1.Command.reseed:type_name -> serafin.shard.v1.Reseed
+	17, // 16: serafin.shard.v1.Command.cut_back:type_name -> serafin.shard.v1.CutBack
+	18, // 17: serafin.shard.v1.Command.seed:type_name -> serafin.shard.v1.Seed
+	11, // 18: serafin.shard.v1.Command.cleanup:type_name -> serafin.shard.v1.Cleanup
+	26, // 19: serafin.shard.v1.Append.request:type_name -> serafin.envelope.v1.Request
+	3,  // 20: serafin.shard.v1.Append.staged_files:type_name -> serafin.shard.v1.FileReference
+	27, // 21: serafin.shard.v1.Transition.marker_kind:type_name -> serafin.crosssite.v1.MarkerKind
+	19, // 22: serafin.shard.v1.Seed.page:type_name -> serafin.shard.v1.SeedPage
+	0,  // 23: serafin.shard.v1.Seed.header:type_name -> serafin.shard.v1.Header
+	20, // 24: serafin.shard.v1.SeedPage.rows:type_name -> serafin.shard.v1.KeyValue
+	3,  // 25: serafin.shard.v1.SeedPage.files:type_name -> serafin.shard.v1.FileReference
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_state_proto_init() }
@@ -1628,7 +1778,7 @@ func file_internal_shard_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_state_proto_rawDesc), len(file_internal_shard_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

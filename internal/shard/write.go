@@ -178,6 +178,7 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 	if len(proposed) == 0 {
 		return nil
 	}
+	command.SealKeyId = l.machine.options.Sealer.GetKeyID()
 	return func(result *outcome) {
 		for index, o := range proposed {
 			// The commit of a command that was proposed after the operation arrived confirms leadership.

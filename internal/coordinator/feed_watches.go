@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/shard"
+)
+
+// watchReplyMargin lets a leader end a watch before the call times out.
+const watchReplyMargin = time.Second
+
+type feedWatchKey struct {
+	tenant ids.Tenant
+	shard  ids.Shard
+}
+
+// feedWatches shares one watch per tenant and shard among this node's long polls. A watch ends at the
+// tenant's next final step, whatever the cursor, and outlives its poll, so the next poll can reuse it.
+type feedWatches struct {
+	mutex sync.Mutex
+	// readers has an entry for each watch in progress.
+	readers map[feedWatchKey]map[*feedRead]struct{}
+}
+
+// addReader sends reader a result without a page when the shard may have events for it.
+func (w *feedWatches) addReader(reader *feedRead, id ids.Shard) {
+	key := feedWatchKey{reader.tenant, id}
+	w.mutex.Lock()
+	if w.readers == nil {
+		w.readers = map[feedWatchKey]map[*feedRead]struct{}{}
+	}
+	isWatched := w.readers[key] != nil
+	if !isWatched {
+		w.readers[key] = map[*feedRead]struct{}{}
+	}
+	w.readers[key][reader] = struct{}{}
+	w.mutex.Unlock()
+	if isWatched {
+		return
+	}
+	call := &shard.Call{FeedRequest: reader.newRequest(id, shard.FeedMode_FEED_MODE_WATCH, 1)}
+	reader.options.Shards.StartCall(id, call, shard.FeedWatchTimeout+watchReplyMargin, func(reply *shard.Reply, err error) {
+		if err == nil && !reply.IsRefused {
+			w.endWatch(key)
+		} else {
+			time.AfterFunc(feedRetryDelay, func() { w.endWatch(key) })
+		}
+	})
+}
+
+func (w *feedWatches) endWatch(key feedWatchKey) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for reader := range w.readers[key] {
+		reader.results <- feedResult{shard: key.shard}
+	}
+	delete(w.readers, key)
+}
+
+func (w *feedWatches) removeReader(reader *feedRead) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for id := range reader.pages {
+		delete(w.readers[feedWatchKey{reader.tenant, ids.Shard(id)}], reader)
+	}
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+)
+
+const (
+	// expiryBatchLength rows are examined at a time, and expiryBatchDelay lets requests run in between.
+	expiryBatchLength = 128
+	expiryBatchDelay  = time.Millisecond
+	// expiryHorizon bounds how far a scan looks ahead, and so the deleted rows that it steps over.
+	expiryHorizon    = time.Minute
+	expiryTimeout    = 3 * time.Second
+	expiryRetryDelay = time.Second
+)
+
+// expiryState drives the expire steps of envelopes that no action touches. An action that comes late
+// causes the step itself, in applyAppend.
+type expiryState struct {
+	// cursor is the first expiry row that has not been examined, or nil for the start.
+	cursor []byte
+	// nextScanTime is in Unix microseconds.
+	nextScanTime int64
+	isRunning    bool
+	// hasFailure means that a row before cursor needs another attempt, which starts at retryTime.
+	hasFailure bool
+	retryTime  time.Time
+	inputs     homeInputs
+}
+
+// homeInputs holds everything on which crosssite.State.CanAppendStep depends.
+type homeInputs struct {
+	ownWatermark, peerWatermark, detachPosition uint64
+	isDetached, hasSoloGrant                    bool
+}
+
+func (s *expiryState) restartScan() {
+	s.cursor, s.nextScanTime, s.hasFailure, s.retryTime = nil, 0, false, time.Time{}
+}
+
+// observeOutcome moves the scan back to the rows that a command has added.
+func (s *expiryState) observeOutcome(result *outcome) {
+	expiryTime := result.earliestExpiryTime
+	if expiryTime == 0 {
+		return
+	}
+	if key := appendExpiryPrefix(nil, expiryTime); bytes.Compare(key, s.cursor) < 0 {
+		s.cursor = key
+	}
+	s.nextScanTime = min(s.nextScanTime, expiryTime)
+}
+
+func (l *leader) expireEnvelopes() {
+	s, p := &l.expiry, l.protocol
+	inputs := homeInputs{p.OwnWatermark, p.PeerWatermark, p.DetachPosition, p.IsDetached, p.HasSoloGrant}
+	if inputs != s.inputs || !s.retryTime.IsZero() && l.isDue(s.retryTime) {
+		s.inputs = inputs
+		s.restartScan()
+	}
+	if s.isRunning || !l.isExpiryScanDue() {
+		return
+	}
+	operations := l.scanExpiryRows()
+	if len(operations) == 0 {
+		l.isExpiryScanDue()
+		return
+	}
+	s.isRunning = true
+	// Marked as forwarded, an operation is never sent to the peer, which expires its own envelopes.
+	l.startOperations(&Operations{Operations: operations, TimeoutMilliseconds: uint32(expiryTimeout.Milliseconds())}, true, func(reply *Reply) {
+		for _, result := range reply.Results {
+			err := result.GetError()
+			s.hasFailure = s.hasFailure || result.NeedsRetry || problem.HasCode(err, problem.Unavailable) || problem.HasCode(err, problem.Overloaded)
+		}
+		s.isRunning, s.nextScanTime = false, 0
+		l.isDue(l.now.Add(expiryBatchDelay))
+	})
+}
+
+// isExpiryScanDue arranges a Flush for the next scan, unless it is due.
+func (l *leader) isExpiryScanDue() bool {
+	delay := min(max(l.expiry.nextScanTime-l.now.UnixMicro(), 0), expiryHorizon.Microseconds())
+	return l.isDue(l.now.Add(time.Duration(delay) * time.Microsecond))
+}
+
+// scanExpiryRows advances the cursor, and returns an operation for each due envelope that this site can order.
+func (l *leader) scanExpiryRows() (operations []*Operation) {
+	s, now := &l.expiry, l.now.UnixMicro()
+	if s.cursor == nil {
+		s.cursor = []byte{prefixExpiry}
+	}
+	s.nextScanTime = now + expiryHorizon.Microseconds()
+	start, end, rowCount := s.cursor, appendExpiryPrefix(nil, s.nextScanTime), 0
+	// The cursor is beyond end only if the clock was set back.
+	if bytes.Compare(start, end) >= 0 {
+		start = appendExpiryPrefix(nil, now)
+	}
+	s.cursor = appendExpiryPrefix(nil, now+1)
+	l.machine.storage.Scan(start, end, func(key, value []byte) bool {
+		if expiryTime := int64(binary.BigEndian.Uint64(key[1:])); expiryTime > now {
+			s.nextScanTime = expiryTime
+			return false
+		}
+		if rowCount++; rowCount > expiryBatchLength {
+			s.cursor, s.nextScanTime = bytes.Clone(key), now+expiryBatchDelay.Microseconds()
+			return false
+		}
+		due := ids.EnvelopeKey(key[len(key)-ids.EnvelopeKeyLength:])
+		if l.protocol.CanAppendStep(crosssite.Birth{Origin: due.GetOrigin(), Position: binary.BigEndian.Uint64(value)}) {
+			operations = append(operations, &Operation{Kind: OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: due[:], Request: envelope.NewExpireRequest()})
+		}
+		return true
+	})
+	// The retry waits for the end of the pass, so that rows that keep failing hold up no others.
+	if s.hasFailure && s.retryTime.IsZero() && rowCount <= expiryBatchLength {
+		s.retryTime = l.now.Add(expiryRetryDelay)
+		l.isDue(s.retryTime)
+	}
+	return operations
+}

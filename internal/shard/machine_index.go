@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+)
+
+// This file maintains the rows that follow from steps: lists, expiry times and the change feed. It runs
+// for every step on every replica, so it reads no storage and reuses its buffers.
+
+// envelopeSuffixLength is the length of an envelope key without its tenant.
+const envelopeSuffixLength = ids.EnvelopeKeyLength - len(ids.Tenant{})
+
+func getEnvelopeSuffix(key *ids.EnvelopeKey) []byte { return key[len(ids.Tenant{}):] }
+
+func joinEnvelopeKey(tenant ids.Tenant, suffix []byte) (key ids.EnvelopeKey) {
+	copy(key[copy(key[:], tenant[:]):], suffix)
+	return key
+}
+
+// indexEntries describes the list rows and the expiry row of an envelope.
+type indexEntries struct {
+	terms                  []envelope.Term
+	status                 envelope.Status
+	createTime, expiryTime int64
+	birthPosition          uint64
+}
+
+func (e *indexEntries) hasRow(term envelope.Term, status envelope.Status) bool {
+	return e.status == status && slices.Contains(e.terms, term)
+}
+
+// loadEntries gives an envelope no entries once it has a purge.
+func (e *indexEntries) loadEntries(source *history) {
+	*e = indexEntries{terms: e.terms[:0]}
+	if state := &source.state; !source.isPurgeOrdered() {
+		e.terms, e.status, e.birthPosition = state.AppendTerms(e.terms), state.GetStatus(), source.getBirth().Position
+		e.createTime, e.expiryTime = state.GetCreateTime(), state.GetExpiryTime()
+	}
+}
+
+// indexBuffers is the scratch space of one machine.
+type indexBuffers struct {
+	before, after indexEntries
+	key, value    []byte
+	feedRow       FeedRow
+}
+
+// writtenStep locates a step or a purge that a command has added to the feed.
+type writtenStep struct {
+	tenant   ids.Tenant
+	birth    crosssite.Birth
+	location crosssite.StepLocation
+}
+
+// appendListPrefix combines tenant and term, which are both SHA-256 prefixes, to keep the key short.
+func appendListPrefix(key []byte, tenant ids.Tenant, term envelope.Term, status envelope.Status) []byte {
+	subtle.XORBytes(term[:], term[:], tenant[:])
+	return append(append(append(key, prefixList), term[:]...), byte(status))
+}
+
+func appendExpiryPrefix(key []byte, timeUnixMicro int64) []byte {
+	return binary.BigEndian.AppendUint64(append(key, prefixExpiry), uint64(timeUnixMicro))
+}
+
+func appendFeedKey(key []byte, tenant ids.Tenant, site ids.Site, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(append(key, prefixFeed), tenant[:]...), byte(site)), position)
+}
+
+// updateIndexes replaces the rows of m.buffers.before, which the caller loaded before it changed target.
+func (m *machine) updateIndexes(target *history) {
+	b := &m.buffers
+	b.after.loadEntries(target)
+	for _, term := range b.before.terms {
+		if !b.after.hasRow(term, b.before.status) {
+			m.batch.Delete(b.makeListKey(target.key, term, &b.before))
+		}
+	}
+	for _, term := range b.after.terms {
+		if !b.before.hasRow(term, b.after.status) {
+			m.batch.Set(b.makeListKey(target.key, term, &b.after), nil)
+		}
+	}
+	switch expiryTime := b.after.expiryTime; {
+	case expiryTime == b.before.expiryTime:
+	case expiryTime == 0:
+		m.batch.Delete(b.makeExpiryKey(target.key, b.before.expiryTime))
+	default:
+		b.value = binary.BigEndian.AppendUint64(b.value[:0], b.after.birthPosition)
+		m.batch.Set(b.makeExpiryKey(target.key, expiryTime), b.value)
+		if m.outcome.earliestExpiryTime == 0 || expiryTime < m.outcome.earliestExpiryTime {
+			m.outcome.earliestExpiryTime = expiryTime
+		}
+	}
+}
+
+func (b *indexBuffers) makeListKey(key ids.EnvelopeKey, term envelope.Term, entries *indexEntries) []byte {
+	position := newListPosition(entries.createTime, getEnvelopeSuffix(&key))
+	b.key = append(appendListPrefix(b.key[:0], key.GetTenant(), term, entries.status), position[:]...)
+	return b.key
+}
+
+func (b *indexBuffers) makeExpiryKey(key ids.EnvelopeKey, timeUnixMicro int64) []byte {
+	b.key = append(appendExpiryPrefix(b.key[:0], timeUnixMicro), key[:]...)
+	return b.key
+}
+
+func (b *indexBuffers) makeFeedKey(key ids.EnvelopeKey, location crosssite.StepLocation) []byte {
+	b.key = appendFeedKey(b.key[:0], key.GetTenant(), location.Site, location.Position)
+	return b.key
+}
+
+// writeFeedRow records the step or the purge that was just appended to target. A tombstone is neither.
+func (m *machine) writeFeedRow(target *history, stored *StoredStep) {
+	if target.isPurged {
+		return
+	}
+	b, step, state := &m.buffers, stored.Step, &target.state
+	row, location := &b.feedRow, target.getLastStep().location
+	if stored.IsPurge {
+		location = *target.purge
+	}
+	row.EnvelopeSuffix, row.Version, row.Type, row.Status = getEnvelopeSuffix(&target.key), step.Version, step.Request.GetType(), state.GetStatus()
+	row.TimeUnixMicro, row.LogicalTime = step.TimeUnixMicro, stored.LogicalTime
+	row.PartyNumber, row.PendingPartyIndexes = uint32(state.FindParty(step.Request.GetPartyId())+1), state.AppendPendingIndexes(row.PendingPartyIndexes[:0])
+	size := row.SizeVT()
+	b.value = slices.Grow(b.value[:0], size)[:size]
+	if _, err := row.MarshalToSizedBufferVT(b.value); err != nil {
+		panic(fmt.Errorf("encode feed row: %w", err))
+	}
+	m.batch.Set(b.makeFeedKey(target.key, location), b.value)
+	m.header.LogicalTime = max(m.header.LogicalTime, stored.LogicalTime)
+	m.outcome.writtenSteps = append(m.outcome.writtenSteps, writtenStep{target.key.GetTenant(), target.getBirth(), location})
+}
+
+// deleteFeedRows removes the rows of the steps after version, and that of a purge.
+func (m *machine) deleteFeedRows(target *history, version uint32) {
+	for _, step := range target.steps[version:] {
+		m.batch.Delete(m.buffers.makeFeedKey(target.key, step.location))
+	}
+	if target.purge != nil {
+		m.batch.Delete(m.buffers.makeFeedKey(target.key, *target.purge))
+	}
+}
