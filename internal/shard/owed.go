@@ -133,6 +133,11 @@ func (l *leader) declarePeerDestroyed(done func([]service.LostStep, error)) {
 		done(nil, problem.Errorf(problem.InvalidTransition, "site %s still answers, so it cannot be declared destroyed", l.machine.getPeerSite()))
 		return
 	}
+	if !l.peer.isGone() && !l.machine.owesFiles() {
+		// The empty group seeds itself, and may have finished. A Reseed would make it obsolete.
+		l.proposer.runAsLeader(func() { done(nil, nil) })
+		return
+	}
 	l.proposer.proposeCommand(&Command{Reseed: &Reseed{ExpectedClosed: l.protocol.Closed}}, func(result *outcome) {
 		if result.seedHeader == nil {
 			done(nil, problem.Unavailablef(problem.ReasonStarting, "site %s is being rebuilt", l.machine.getPeerSite()))
