@@ -132,6 +132,11 @@ func (o *operation) isStaged(key ids.FileKey) bool {
 
 // ensureStepFiles fetches the files of steps that this site may still owe, ahead of the backlog.
 func (l *leader) ensureStepFiles(o *operation, key ids.EnvelopeKey, steps []historyStep) {
+	if l.environment.GetPinEpoch() < l.cleanupEpoch {
+		// A round that missed these references may still be deleting, and an older pin would not stop it.
+		l.parkOperation(o)
+		return
+	}
 	files := getStepFiles(key, l.machine.findUngatedSteps(steps))
 	l.environment.EnsureFiles(files, false, l.awaitSuccess(o, func() { o.checkedVersion = uint32(len(steps)) }))
 }
