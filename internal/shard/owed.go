@@ -148,10 +148,26 @@ func (l *leader) declarePeerDestroyed(done func([]service.LostStep, error)) {
 	})
 }
 
+// findLostFiles returns the files that this site lacks, and makes the others durable and pinned. Without
+// the pin, a late delete of an earlier cleanup round could remove a file that is no longer owed.
+func (l *leader) findLostFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error)) {
+	l.environment.FindAbsentFiles(files, func(absent []ids.FileInfo, err error) {
+		if err == nil && l.environment.GetPinEpoch() < l.cleanupEpoch {
+			err = problem.Unavailablef(problem.ReasonStarting, "the leader's node has not learned cleanup epoch %d", l.cleanupEpoch)
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		present := slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return slices.Contains(absent, file) })
+		l.environment.EnsureFiles(present, false, func(err error) { done(absent, err) })
+	})
+}
+
 // cutBackPage settles the owed list from cursor on, and removes the steps whose files are lost.
 func (l *leader) cutBackPage(cursor []byte, lostSteps []service.LostStep, done func([]service.LostStep, error)) {
 	items, nextCursor := l.machine.readOwedPage(cursor)
-	l.environment.FindAbsentFiles(getOwedFiles(items), func(absent []ids.FileInfo, err error) {
+	l.findLostFiles(getOwedFiles(items), func(absent []ids.FileInfo, err error) {
 		if err != nil {
 			done(lostSteps, err)
 			return
