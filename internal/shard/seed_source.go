@@ -56,7 +56,9 @@ func (l *leader) handleSeedRequest(request *SeedRequest, reply func(*Reply)) {
 		slog.Warn("the peer's group is empty, but this site still owes files of it; if they are lost, run `serafin site declare-destroyed`",
 			"shard", l.machine.options.Shard, "owed_records", l.machine.header.Owed.RecordCount)
 	}
-	if request.ExpectedClosed == nil || *request.ExpectedClosed != l.protocol.Closed || l.machine.owesFiles() {
+	// Records that apply before the Reseed may add owed files.
+	mayOweFiles := l.machine.owesFiles() || l.receiver.proposedPosition > l.protocol.MirrorPosition
+	if request.ExpectedClosed == nil || *request.ExpectedClosed != l.protocol.Closed || mayOweFiles {
 		reply(&Reply{IsRefused: true})
 		return
 	}
