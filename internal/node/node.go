@@ -28,6 +28,7 @@ import (
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/rawsocket"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/shardhost"
@@ -42,7 +43,7 @@ const (
 	// A cluster with more than maxAlwaysLeasedShards shards lets the leases of unused shards lapse,
 	// because renewing all of them would dominate its idle cost.
 	maxAlwaysLeasedShards = 64
-	leaseIdleTimeout      = 10 * time.Second
+	leaseIdleTimeout      = 5 * time.Second
 
 	shutdownTimeout = 5 * time.Second
 	handOverTimeout = time.Second
@@ -221,6 +222,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listen on the API address: %w", err)
 	}
+	listener = rawsocket.WrapListener(listener)
 	server := api.NewServer(api.Options{Store: store, Verifier: auth.NewVerifier(process.TokenKeys), SealKeys: process.SealKeys})
 	served := make(chan error, 1)
 	go func() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/rawsocket"
 )
 
 const (
@@ -53,7 +54,7 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	}
 	config := t.newTLSConfig()
 	config.ServerName, config.NextProtos = key.node.GetCertificateName(), protocolNames[key.channel:key.channel+1]
-	raw := &socket{Conn: tcp}
+	raw := &socket{Conn: rawsocket.Wrap(tcp)}
 	secure := tls.Client(raw, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return errors.Join(err, tcp.Close())
@@ -110,7 +111,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	raw := &socket{Conn: tcp}
+	raw := &socket{Conn: rawsocket.Wrap(tcp)}
 	secure := tls.Server(raw, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
