@@ -1,0 +1,40 @@
+# Functions that the measurement scripts share. Source this file.
+
+# start_cluster COMMAND... starts a cluster in a new temporary directory, sets $directory and
+# $cluster_file, and stops the cluster when the script exits. COMMAND must accept --dir and --base-port.
+start_cluster() {
+	directory=$(mktemp -d)
+	chmod 755 "$directory"
+	cluster_file=$directory/cluster/cluster.json
+	"$@" --dir "$directory/cluster" --base-port 0 >"$directory/server.log" 2>&1 &
+	server_pid=$!
+	trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
+	until [[ -f $cluster_file ]]; do
+		kill -0 "$server_pid" 2>/dev/null || { cat "$directory/server.log" >&2; exit 1; }
+		sleep 0.2
+	done
+}
+
+# get_status SITE prints /v1/status of the site's first node, or nothing if it does not answer.
+get_status() {
+	local url token
+	read -r url token < <(jq -r --arg site "$1" '[first(.nodes[] | select(.site == $site)).url, .tokens.demo] | join(" ")' "$cluster_file")
+	curl -sf --max-time 4 -H "Authorization: Bearer $token" "$url/v1/status" || true
+}
+
+# summarize_report FILE prints one line for the text output of `serafin bench`. Each pair is p50/p99 in
+# ms at the site with the worse p99.
+summarize_report() {
+	awk '
+		$2 ~ /^[ab]$/ && $7 + 0 >= p99[$1] { p50[$1] = $6; p99[$1] = $7 + 0 }
+		$1 == "all_actions" { single_site = $10 }
+		/^actions:/ { acknowledged = $2; failed = $4 + $6; longest_wait = $10 }
+		/^server CPU:/ { cpu = $5 }
+		/^generator:/ { generator_cores = $2; lag = $9 }
+		END {
+			count = split("create_sign view upload_then_action hot_view read download", rows, " ")
+			for (i = 1; i <= count; i++) printf "%s %s/%s ", rows[i], p50[rows[i]], p99[rows[i]]
+			printf "acknowledged %d failed %d single_site %d longest_wait %s cpu_ms %s generator_cores %s lag_p99 %s\n",
+				acknowledged, failed, single_site, longest_wait, cpu, generator_cores, lag
+		}' "$1"
+}
