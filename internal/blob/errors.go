@@ -27,6 +27,10 @@ func newFileUnavailableError(key ids.FileKey, cause error) error {
 	return newUnavailableError(problem.ReasonFileUnavailable, fmt.Sprintf("no copy of file %s can be reached", key.GetHash()), cause)
 }
 
+func newNoAnswerError(key ids.FileKey) error {
+	return problem.Unavailablef(problem.ReasonNoQuorum, "too few nodes answer for file %s", key.GetHash())
+}
+
 func checkHash(expected, actual ids.Hash) error {
 	if expected != actual {
 		return problem.Errorf(problem.HashMismatch, "the body has sha256 %s, expected %s", actual, expected)

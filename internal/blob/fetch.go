@@ -15,6 +15,16 @@ import (
 // unknownSize is the FileInfo.Size of a file that is known only by its key.
 const unknownSize = -1
 
+// minFetchCost limits fetchBudget to 256 transfers at a time, however small the files.
+const minFetchCost = maxFetchBytes / 256
+
+func getFetchCost(size int64) int64 {
+	if size == unknownSize {
+		return pack.ChunkSize
+	}
+	return min(max(size, minFetchCost), pack.ChunkSize)
+}
+
 // startFetch makes a file durable at this site at live priority, from a copy here or at the peer
 // site. The flight ends with errAbsent if neither has one.
 func (s *Service) startFetch(file ids.FileInfo) *flight {
@@ -43,10 +53,7 @@ func (s *Service) startFetch(file ids.FileInfo) *flight {
 
 // fetchFirstChunk publishes the first chunk in state, and stores it if it is the whole file.
 func (s *Service) fetchFirstChunk(ctx context.Context, file ids.FileInfo, state *flight) (size int64, isAtPeer bool, err error) {
-	cost := file.Size
-	if cost < 0 || cost > pack.ChunkSize {
-		cost = pack.ChunkSize
-	}
+	cost := getFetchCost(file.Size)
 	if err := s.fetchBudget.Acquire(ctx, cost); err != nil {
 		return 0, false, err
 	}

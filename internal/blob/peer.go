@@ -18,8 +18,6 @@ const (
 	peerSilenceTimeout = 1500 * time.Millisecond
 	// peerCallTimeout is long because repeating a call that only queues would add to the congestion.
 	peerCallTimeout = 20 * time.Second
-	// congestionCheckInterval is the period at which a write checks a congested link.
-	congestionCheckInterval = 5 * time.Millisecond
 )
 
 // orderPartners starts at the peer node with this node's number, so that partners are spread evenly.
@@ -82,14 +80,14 @@ func (s *Service) tryPartners(ctx context.Context, attempt func(ids.NodeID) erro
 
 // beginPeerWrite sends a small file to partner, after waiting for a congested link.
 func (s *Service) beginPeerWrite(ctx context.Context, partner ids.NodeID, key ids.FileKey, data []byte) (*transfer.Call, error) {
-	for waited := time.Duration(0); s.links.IsCongested(partner); waited += congestionCheckInterval {
+	for startTime := time.Now(); s.links.IsCongested(partner); {
 		if s.links.IsSuspect(partner) {
 			return nil, transfer.ErrUnresponsive
 		}
-		if waited >= maxAdmissionWait {
+		if time.Since(startTime) >= maxAdmissionWait {
 			return nil, problem.Errorf(problem.Overloaded, "the link to the other site has been saturated for %s", maxAdmissionWait)
 		}
-		if err := transfer.Sleep(ctx, congestionCheckInterval); err != nil {
+		if err := transfer.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
 			return nil, err
 		}
 	}
@@ -148,10 +146,14 @@ func (s *Service) startPush(file ids.FileInfo) *flight {
 }
 
 func (s *Service) pushSmallFile(ctx context.Context, file ids.FileInfo, _ *flight) error {
-	if err := s.fetchBudget.Acquire(ctx, file.Size); err != nil {
+	cost := getFetchCost(file.Size)
+	if err := s.fetchBudget.Acquire(ctx, cost); err != nil {
 		return err
 	}
-	defer s.fetchBudget.Release(file.Size)
+	defer s.fetchBudget.Release(cost)
+	if _, isFound := s.peerPins.getSize(file.Key, 0); isFound {
+		return nil
+	}
 	read := newChunkRead(file.Key, 0)
 	s.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{read})
 	return s.tryPartners(ctx, func(partner ids.NodeID) error {

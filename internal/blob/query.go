@@ -123,8 +123,11 @@ func (q *query) planBatches() (planned []*queryBatch, isWaiting bool) {
 	for keyIndex := range q.locations {
 		state := &q.locations[keyIndex]
 		for limit := 0; ; state.askedCount++ {
-			if limit = max(limit, q.getAskLimit(state)); state.askedCount >= limit {
-				break
+			if state.askedCount >= limit {
+				// An excluded node counts as a failure, which can raise the limit at once.
+				if limit = q.getAskLimit(state); state.askedCount >= limit {
+					break
+				}
 			}
 			node := state.order.nodes[state.askedCount]
 			if slices.Contains(q.excludedNodes, node) {
@@ -253,7 +256,7 @@ func (q *query) checkBatches() {
 			q.recordAnswers(batch, nil)
 		}
 	}
-	q.timer.Reset(transfer.CheckInterval)
+	q.timer.Reset(min(transfer.GetCheckDelay(q.startTime), queryTimeout+q.arrivalWait-time.Since(q.startTime)))
 	q.advanceAndUnlock(false)
 }
 

@@ -42,12 +42,17 @@ type tally struct {
 	holderCount int
 	// absentCount counts answerAbsent, and lackingCount counts answerAbsent and answerMissing.
 	absentCount, lackingCount int
+	// negativeCount also counts answerUnknown.
+	negativeCount int
 	// size and holder are valid if holderCount is above 0. holder is the first to answer.
 	size   int64
 	holder ids.NodeID
 }
 
 func (t *tally) addAnswer(node ids.NodeID, value answer) {
+	if !value.isHeld() {
+		t.negativeCount++
+	}
 	switch {
 	case value.isHeld():
 		if t.holderCount++; t.holderCount == 1 {
@@ -62,6 +67,9 @@ func (t *tally) addAnswer(node ids.NodeID, value answer) {
 }
 
 func (t *tally) isDurable() bool { return t.holderCount >= getWriteQuorum(t.listLength) }
+
+// isWorthFetching is false if the nodes were only too slow to answer. A fetch would add to their load.
+func (t *tally) isWorthFetching() bool { return t.negativeCount > 0 }
 
 // coversWriteQuorums reports whether a durable file would be on a node that has answered: either the
 // whole list has, or the nodes without an authoritative answer are too few to be a write quorum.

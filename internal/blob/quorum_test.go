@@ -37,6 +37,34 @@ func TestAbsenceExcludesEveryWriteQuorum(t *testing.T) {
 	require.False(t, new(tally).isDurable())
 }
 
+func TestQueryAsksFurtherNodesOnlyWhenNeeded(t *testing.T) {
+	planNodes := func(q *query) (nodes []ids.NodeID) {
+		batches, _ := q.planBatches()
+		q.batches = batches
+		for _, batch := range batches {
+			require.Len(t, batch.keyIndexes, len(q.locations))
+			nodes = append(nodes, batch.node)
+		}
+		return nodes
+	}
+	newQuery := func(options queryOptions) *query {
+		// Node 4 is suspect and node 5 is down.
+		state := location{tally: tally{listLength: 5}, order: nodeOrder{[...]ids.NodeID{1, 2, 3, 4, 5}, 3, 4, 5}}
+		return &query{queryOptions: options, locations: []location{state, state}}
+	}
+	require.Equal(t, []ids.NodeID{1}, planNodes(newQuery(queryOptions{mode: modeVerify})))
+	require.Equal(t, []ids.NodeID{2, 3}, planNodes(newQuery(queryOptions{mode: modeStat, excludedNodes: []ids.NodeID{1}})))
+	q := newQuery(queryOptions{mode: modePin})
+	require.Equal(t, []ids.NodeID{1, 2}, planNodes(q))
+	q.recordAnswers(q.batches[0], []answer{1, 1})
+	q.recordAnswers(q.batches[1], []answer{answerAbsent, answerAbsent})
+	require.Equal(t, []ids.NodeID{3}, planNodes(q))
+	q.recordAnswers(q.batches[0], nil)
+	require.Equal(t, []ids.NodeID{4}, planNodes(q))
+	q.recordAnswers(q.batches[0], nil)
+	require.Empty(t, planNodes(q))
+}
+
 func TestOnlyDifferingBucketsAreListed(t *testing.T) {
 	const group = 7
 	local, remote := make([]*SetSummary, pack.BucketCount), make([]*SetSummary, pack.BucketCount)

@@ -3,7 +3,9 @@ package blob
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
 )
 
 // waitForStats checks site a.
@@ -139,6 +143,55 @@ func TestRepairCompletesUnderLoad(t *testing.T) {
 		files := stop()
 		c.waitForReplicas(ids.SiteA, files...)
 		waitForStats(c, len(files), false)
+	})
+}
+
+// TestAcknowledgedFilesSurviveRandomFaults fails one node at a time under load. All files are at site a
+// only, and a client at each site reads them, so a false negative answer of site a would be a 404.
+func TestAcknowledgedFilesSurviveRandomFaults(t *testing.T) {
+	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
+		const faultCount = 5
+		ctx, cancel := context.WithCancel(c.ctx)
+		writer := c.getNode(ids.SiteA, 1)
+		var clients sync.WaitGroup
+		var acknowledged [2][]testFile
+		for site, reader := range []*testNode{writer, c.getNode(ids.SiteB, 1)} {
+			clients.Go(func() {
+				random := rand.New(rand.NewPCG(1, uint64(site)))
+				for transfer.Sleep(ctx, 5*time.Millisecond) == nil {
+					file := c.newFile(64)
+					if _, err := writer.writeToSite(c.ctx, transport.ChannelBulk, file.Key, file.data, func() {}); err != nil {
+						continue
+					}
+					acknowledged[site] = append(acknowledged[site], file)
+					file = acknowledged[site][random.IntN(len(acknowledged[site]))]
+					data, err := c.downloadFile(reader, file.Key)
+					assert.True(t, bytes.Equal(data, file.data) || problem.HasCode(err, problem.Unavailable), "error: %v", err)
+					absent, _ := writer.FindAbsent(c.ctx, getInfos(file))
+					assert.Empty(t, absent)
+				}
+			})
+		}
+		stopClients := sync.OnceFunc(func() {
+			cancel()
+			clients.Wait()
+		})
+		defer stopClients()
+		random := rand.New(rand.NewPCG(2, 3))
+		for faultIndex := range faultCount {
+			victim := c.siteNodes[ids.SiteA][1+random.IntN(len(c.siteNodes[ids.SiteA])-1)]
+			c.network.SetStalled(victim, true)
+			time.Sleep(time.Duration(random.Int64N(int64(2 * repairInterval))))
+			c.killNode(victim)
+			c.network.SetStalled(victim, false)
+			time.Sleep(time.Duration(random.Int64N(int64(2 * repairInterval))))
+			if c.startNode(victim); faultIndex%2 == 0 {
+				c.wipeNode(victim)
+			}
+			c.waitUntil(func(t *assert.CollectT) { assert.Zero(t, c.getSiteStats(ids.SiteA).UnderReplicatedGroups) })
+		}
+		stopClients()
+		c.waitForReplicas(ids.SiteA, slices.Concat(acknowledged[:]...)...)
 	})
 }
 

@@ -5,14 +5,12 @@ package blob
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transfer"
 )
@@ -92,8 +90,8 @@ func (s *Service) Ensure(files []ids.FileInfo, isExpected bool, done func(error)
 		options.arrivalWait = s.arrivalWaits.getTimeout(startTime)
 	}
 	s.startQuery(options, func(locations []location) {
-		if missing := selectFiles(files, locations, lacksQuorum); len(missing) > 0 {
-			if err := s.startTask(func(ctx context.Context) { done(s.fetchUntilPinned(ctx, missing)) }); err != nil {
+		if len(selectFiles(files, locations, lacksQuorum)) > 0 {
+			if err := s.startTask(func(ctx context.Context) { done(s.fetchUntilPinned(ctx, files, locations)) }); err != nil {
 				done(err)
 			}
 			return
@@ -106,19 +104,23 @@ func (s *Service) Ensure(files []ids.FileInfo, isExpected bool, done func(error)
 }
 
 // fetchUntilPinned confirms each fetch with a pin, since a merged fetch may have used an older epoch.
-func (s *Service) fetchUntilPinned(ctx context.Context, files []ids.FileInfo) error {
+func (s *Service) fetchUntilPinned(ctx context.Context, files []ids.FileInfo, locations []location) error {
 	ctx, cancel := progress.WithTimeout(ctx, ensureTimeout)
 	defer cancel()
 	for {
-		failure := errors.Join(runFlights(ctx, files, s.startFetch)...)
-		if failure != nil {
-			_ = transfer.Sleep(ctx, ensureRetryDelay)
-		}
-		var err error
-		if files, err = s.findUnpinned(ctx, files); len(files) == 0 {
+		missing := selectFiles(files, locations, func(found *location) bool { return lacksQuorum(found) && found.isWorthFetching() })
+		if files = selectFiles(files, locations, lacksQuorum); len(files) == 0 {
 			return nil
 		}
-		if err != nil || ctx.Err() != nil {
+		failure := errors.Join(runFlights(ctx, missing, s.startFetch)...)
+		if failure != nil || len(missing) == 0 {
+			_ = transfer.Sleep(ctx, ensureRetryDelay)
+		}
+		err := ctx.Err()
+		if err == nil {
+			locations, err = s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
+		}
+		if err != nil {
 			return newFileUnavailableError(files[0].Key, failure)
 		}
 	}
@@ -138,6 +140,9 @@ func (s *Service) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, err
 	for index, key := range keys {
 		if sizes[index] = locations[index].size; !locations[index].isDurable() {
 			fetches.Go(func() (err error) {
+				if !locations[index].isWorthFetching() {
+					return newNoAnswerError(key)
+				}
 				sizes[index], err = s.fetchAndPin(ctx, key, requestTime)
 				return err
 			})
@@ -163,7 +168,7 @@ func (s *Service) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime 
 		return 0, err
 	}
 	if !locations[0].isDurable() {
-		return 0, problem.Unavailablef(problem.ReasonNoQuorum, "too few nodes confirm file %s", key.GetHash())
+		return 0, newNoAnswerError(key)
 	}
 	return locations[0].size, nil
 }
@@ -175,7 +180,16 @@ func (s *Service) Check(ctx context.Context, files []ids.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	missing := selectFiles(files, locations, func(found *location) bool { return found.holderCount == 0 })
+	var missing []ids.FileInfo
+	for index, file := range files {
+		switch found := &locations[index]; {
+		case found.holderCount > 0:
+		case found.isWorthFetching():
+			missing = append(missing, file)
+		default:
+			return newNoAnswerError(file.Key)
+		}
+	}
 	for index, err := range runFlights(ctx, missing, s.startFetch) {
 		if err != nil {
 			return newFileUnavailableError(missing[index].Key, err)
@@ -192,7 +206,7 @@ func (s *Service) FindAbsent(ctx context.Context, files []ids.FileInfo) ([]ids.F
 	}
 	for index := range locations {
 		if found := &locations[index]; found.holderCount == 0 && !found.isAbsent() {
-			return nil, newUnavailableError(problem.ReasonNoQuorum, fmt.Sprintf("too few nodes answer for file %s", files[index].Key.GetHash()), nil)
+			return nil, newNoAnswerError(files[index].Key)
 		}
 	}
 	return selectFiles(files, locations, (*location).isAbsent), nil

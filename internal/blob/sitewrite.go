@@ -16,8 +16,8 @@ import (
 
 const (
 	siteWriteTimeout = 3 * time.Second
-	// substituteInterval is the period at which a write without a quorum looks for stalled nodes.
-	substituteInterval = 50 * time.Millisecond
+	// substituteDelay is the wait after which a write without a quorum starts to look for stalled nodes.
+	substituteDelay = 50 * time.Millisecond
 )
 
 // targetState is the progress of a write on one node.
@@ -46,6 +46,7 @@ type siteWrite struct {
 	states     [maxListLength]targetState
 	outcome    writeOutcome
 	isFinished bool
+	startTime  time.Time
 	timer      *time.Timer
 	// referenceCount counts the users of data: the undecided write, each running send, and the local put.
 	referenceCount int
@@ -90,7 +91,7 @@ func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, dat
 	targetCount := w.order.getWriteTargetCount()
 	w.mutex.Lock()
 	if targetCount < w.order.upCount {
-		w.timer = time.AfterFunc(substituteInterval, w.replaceStalledNodes)
+		w.startTime, w.timer = time.Now(), time.AfterFunc(substituteDelay, w.replaceStalledNodes)
 	}
 	if targetCount == 0 {
 		w.finishAndUnlock()
@@ -219,7 +220,7 @@ func (w *siteWrite) replaceStalledNodes() {
 		}
 	}
 	if !w.isFinished {
-		w.timer.Reset(substituteInterval)
+		w.timer.Reset(transfer.GetCheckDelay(w.startTime))
 	}
 	if w.isFinished || spareIndex < 0 || expectedCount >= getWriteQuorum(w.order.length) {
 		w.mutex.Unlock()

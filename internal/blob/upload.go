@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -203,17 +204,58 @@ func (s *Service) streamToSites(ctx context.Context, key ids.FileKey, produce fu
 // WaitForPeer returns nil once the file is durable at the peer site. It tries other partners until
 // ctx ends, and returns ErrPeerGone once the peer site is gone.
 func (u *Upload) WaitForPeer(ctx context.Context) error {
-	if u.peerWrite != nil {
-		if _, err := decodeWriteResult(u.peerWrite.WaitForReply(ctx)); err == nil {
+	if u.peerWrite == nil {
+		return u.pushUntilDurable(ctx)
+	}
+	err := u.waitForFirstWrite(ctx)
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, transfer.ErrUnresponsive) {
+		return u.pushUntilDurable(ctx)
+	}
+	// The silent partner may still answer, and then the second transfer is not needed.
+	pushCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isConfirmed atomic.Bool
+	go func() {
+		select {
+		case <-u.peerWrite.GetFinished():
+			if u.waitForFirstWrite(pushCtx) == nil {
+				isConfirmed.Store(true)
+				cancel()
+			}
+		case <-pushCtx.Done():
+		}
+	}()
+	if err := u.pushUntilDurable(pushCtx); !isConfirmed.Load() {
+		return err
+	}
+	return nil
+}
+
+// waitForFirstWrite gives up on a silent partner only if another one answers or the peer site is gone.
+func (u *Upload) waitForFirstWrite(ctx context.Context) error {
+	for {
+		_, err := decodeWriteResult(u.peerWrite.WaitForReply(ctx))
+		if err == nil {
 			u.service.peerPins.addFile(u.FileInfo, 0)
-			return nil
+		}
+		if !errors.Is(err, transfer.ErrUnresponsive) {
+			return err
+		}
+		if partner, selectErr := u.service.selectPartner(nil); selectErr != nil || !u.service.links.IsSuspect(partner) {
+			return err
 		}
 	}
-	for delay := transfer.CheckInterval; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+}
+
+func (u *Upload) pushUntilDurable(ctx context.Context) error {
+	for startTime := time.Now(); ctx.Err() == nil; {
 		if err := u.service.Push(ctx, []ids.FileInfo{u.FileInfo}); err == nil || errors.Is(err, ErrPeerGone) {
 			return err
 		}
-		_ = transfer.Sleep(ctx, delay)
+		_ = transfer.Sleep(ctx, min(transfer.GetCheckDelay(startTime), maxRetryDelay))
 	}
 	return ctx.Err()
 }

@@ -143,7 +143,15 @@ type pull struct {
 // Pull sends request to the PrepareFunc of node and returns its reply. Concurrent pulls share one pacer.
 func (b *Backlog) Pull(ctx context.Context, node ids.NodeID, request []byte) ([]byte, error) {
 	message := Message{Node: node, Channel: transport.ChannelBulkBacklog, Method: methodPrepareExport, Timeout: backlogCallTimeout}
-	ticket, err := b.links.BeginCall(message, request).WaitForReply(ctx)
+	// No request waits for the backlog, and an abandoned pull would leave its export behind. So a silent
+	// node is left only when its connection fails.
+	call := b.links.BeginCall(message, request)
+	select {
+	case <-call.finished:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	ticket, err := call.reply, call.err
 	if err != nil {
 		return nil, err
 	}

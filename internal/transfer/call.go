@@ -35,9 +35,13 @@ func (l *Links) BeginCall(message Message, parts ...[]byte) *Call {
 	return call
 }
 
-// WaitForReply returns the reply, or ErrUnresponsive as soon as the node is found to be silent.
+// GetFinished returns a channel that is closed when the call has ended.
+func (c *Call) GetFinished() <-chan struct{} { return c.finished }
+
+// WaitForReply returns the reply, or ErrUnresponsive as soon as the node is found to be silent. It may
+// be called again afterwards.
 func (c *Call) WaitForReply(ctx context.Context) ([]byte, error) {
-	timer := time.NewTimer(probeDelay)
+	timer, dueTime := time.NewTimer(probeDelay), time.Now().Add(probeDelay)
 	defer timer.Stop()
 	for {
 		select {
@@ -46,10 +50,13 @@ func (c *Call) WaitForReply(ctx context.Context) ([]byte, error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
-			if c.links.IsUnresponsive(c.node, c.startTime) {
+			// A late timer shows that this process was paused or starved, and may not have read its replies.
+			if time.Since(dueTime) < probeDelay && c.links.IsUnresponsive(c.node, c.startTime) {
 				return nil, fmt.Errorf("node %s: %w", c.node, ErrUnresponsive)
 			}
-			timer.Reset(CheckInterval)
+			delay := GetCheckDelay(c.startTime)
+			dueTime = time.Now().Add(delay)
+			timer.Reset(delay)
 		}
 	}
 }

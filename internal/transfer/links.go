@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	// CheckInterval is the period at which a caller that waits for a node calls IsUnresponsive.
+	// CheckInterval is the least pause between two calls of IsUnresponsive for one wait.
 	CheckInterval = 25 * time.Millisecond
 	// probeDelay is the wait for a reply after which the node is probed: two round trips between sites.
 	probeDelay = 60 * time.Millisecond
@@ -42,6 +42,12 @@ const (
 
 // ErrUnresponsive is the error of a call that was abandoned because its node answers nothing.
 var ErrUnresponsive = errors.New("node is unresponsive")
+
+// GetCheckDelay returns the pause before the next check of a wait that began at startTime. It grows
+// with the wait, because under overload the timers of all waiting calls would take the CPU.
+func GetCheckDelay(startTime time.Time) time.Duration {
+	return max(CheckInterval, time.Since(startTime)/2)
+}
 
 // Options configures Links.
 type Options struct {

@@ -1,0 +1,42 @@
+# Pacing the file backlog
+
+**Problem.** After an outage the backlog must take at least 85% of what live traffic leaves of the link and add under 10 ms of
+queueing delay, with no bandwidth setting, while many nodes drain at once through one 100 ms router queue.
+
+**Two-phase pulls.** One 400 KB file is 32 ms of a 100 Mbit link, so pacing whole files cannot meet the target, and the time of a
+whole-file request contains the source's disk. The source therefore prepares a batch in memory, and the puller reads it in fragments
+of a sixteenth of its window. That costs one more round trip per batch, which other batches hide. This was reasoned, not compared.
+
+**Options,** in the simulation of `internal/transfer/pacer_test.go`: 30 ms round trip, Poisson live traffic at a third of the link, 1 ms of
+host jitter, no loss. Each cell is: share of the spare capacity in % / added live delay at p99 in ms. "Least node" is the slowest node's
+rate in % of an equal share, with six nodes that start 10 s apart. Each row adds to the one above, from "first version" on.
+
+| Controller | 100 Mbit, 3 nodes | 100 Mbit, 40 nodes | 30 Mbit, 3 nodes | 300 Mbit, live files of 400 KB | Least node |
+| --- | --- | --- | --- | --- | --- |
+| Fixed window of 1 MiB (unbounded queue) | 100 / 361 | 100 / 5,043 | 100 / 1,271 | 100 / 133 | 67 |
+| Like LEDBAT: up to 1,500 bytes per round, target 4 ms | 100 / 9.9 | 98 / 14.7 | 98 / 15.0 | 80 / 21.0 | 46 |
+| First version: accelerating growth, cut below the bandwidth-delay product at 4 ms | 97 / 12.1 | 98 / 12.2 | 93 / 14.8 | 66 / 21.4 | 4 |
+| Growth shrinks as the delay nears the target | 97 / 9.0 | 98 / 8.8 | 92 / 11.5 | 62 / 17.0 | 10 |
+| Target 3 ms | 96 / 7.6 | 97 / 7.8 | 91 / 10.3 | 60 / 16.6 | 8 |
+| Growth of 3 × √window added | 96 / 8.3 | 97 / 8.7 | 92 / 11.2 | 62 / 15.7 | 57 |
+| Rounds of two round trips | 97 / 8.4 | 98 / 9.0 | 94 / 12.8 | 70 / 19.1 | 68 |
+| **Chosen:** cuts of at most 15%, 6 × √window, half the acceleration | 97 / 8.0 | 99 / 9.7 | 96 / 13.1 | 76 / 20.6 | 73 |
+
+Wrong guess: I expected purely multiplicative control to be fair enough. It starved late nodes, down to 4% of their share.
+The LEDBAT-like controller uses the link slightly better, but its delay grows with the number of nodes, and its fixed step would need
+thousands of rounds to fill a fast link. A target of 2 ms gained about 1 ms; I kept 3 ms as a margin for scheduling noise.
+
+**Misses.** The added median is at most 5.5 ms in all eleven scenarios. The added p99 is over 10 ms where live traffic is itself bursty
+for the link: 13 ms at 10 and 30 Mbit, 12 ms at a 100 ms round trip, 16 ms with 400 KB files on 1 Gbit, and 21 ms with them on 300 Mbit,
+where the share is also only 76%. No setting that I tried met both targets there, so the test holds those scenarios to these figures.
+
+**Real sockets:** 3 nodes per site in one process, the link proxy at 30 ms, 1,000 live uploads/s of 4 KiB, on a machine shared with other
+builds. Latency is p50 / p99 of a two-site upload in ms; there were two runs of each.
+
+| Backlog | Result | Live before | Live during |
+| --- | --- | --- | --- |
+| 40,000 × 4 KiB, 100 Mbit | 93% of the spare capacity, both runs | 33 / 39, 33 / 36 | 36 / 64, 35 / 43 |
+| 400 × 400 KB, 100 Mbit | 91%, 90% | 33 / 67, 32 / 35 | 36 / 69, 36 / 44 |
+| 200,000 × 1 KiB, no cap | 41,000 and 30,000 files/s | 32 / 38, 33 / 41 | 39 / 63, 50 / 88 |
+
+Without a cap the bottleneck is CPU and disk, which the pacer sees only weakly; `maxDrainWriteBytes` is then the limit.
