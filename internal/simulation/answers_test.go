@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/shard"
@@ -15,13 +14,16 @@ import (
 func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool) {
 	code := problem.Code(result.Problem.GetCode())
 	switch {
-	case result.NeedsRetry || code == problem.Unavailable || code == problem.Overloaded || len(r.operation.EnvelopeKey) == 0:
+	case result.NeedsRetry || code == problem.Unavailable || code == problem.Overloaded:
+	case r.operation.Kind == shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 	case result.Receipt != nil:
 		o.checkReceipt(r, result.Receipt)
 	case code == problem.Purged:
 		o.checkPurged(r)
 	case r.startTime <= o.lastLossTime:
 		// The answer may depend on single_site steps that are lost by now.
+	case result.ListPage != nil:
+		o.checkListPage(r, result.ListPage)
 	case result.Record != nil:
 		o.checkRecord(r, result.Record)
 	case isCreate(r.operation.Request):
@@ -151,10 +153,7 @@ func (o *oracle) checkRejection(r *request, code problem.Code) {
 
 // computeRejection is the sequential specification. It returns "" if the operation succeeds after steps.
 func computeRejection(steps chain, operation *shard.Operation) problem.Code {
-	var state envelope.State
-	for _, stored := range steps {
-		mustSucceed(state.ApplyStep(stored.Step))
-	}
+	state := steps.computeState()
 	switch {
 	case len(steps) == 0:
 		return problem.NotFound
@@ -176,4 +175,26 @@ func computeRejection(steps chain, operation *shard.Operation) problem.Code {
 		return problem.FileNotFound
 	}
 	return ""
+}
+
+// checkListPage treats each item as a read, and a complete page as a read of every other envelope too.
+func (o *oracle) checkListPage(r *request, page *shard.ListPage) {
+	o.coverage["list page"]++
+	isListed := map[ids.EnvelopeKey]bool{}
+	for _, item := range page.Items {
+		key := ids.NewEnvelopeKey(tenant, shard.ListPosition(item.Position).GetEnvelopeID())
+		steps, version := r.site.getView().envelopes[key].steps, int(item.Summary.Version)
+		if minVersion := o.getEnvelope(key).getVersionBefore(r.startTime); version < minVersion || version > len(steps) {
+			o.failCheck("linearizable", "%v has version %d of %v; expected %d to %d", r, version, keyDescription(key), minVersion, len(steps))
+		}
+		o.checkNotPurged(r, key)
+		o.recordShown(key, steps[:version])
+		isListed[key] = true
+	}
+	for _, key := range o.keys {
+		isComplete := !page.IsIncomplete && len(page.LastPosition) == 0
+		if isComplete && !isListed[key] && o.envelopes[key].getVersionBefore(r.startTime) > 0 && !o.isPurgeOrdered(key) {
+			o.failCheck("linearizable", "%v is complete, but lacks %v", r, keyDescription(key))
+		}
+	}
 }

@@ -33,8 +33,12 @@ func (p *process) observePeerReport(report *shard.Report) {
 	if p.mayTreatPeerAsAbsent() {
 		p.site.lastPeerAbsenceTime = p.now
 	}
-	isCurrent := report != nil && report.Confirmation.LogPosition >= p.view.header.GetProtocol().GetMirrorFloor()
-	if isCurrent && !p.peer.isGone && p.replica.IsSeeded() {
+	if report == nil || p.peer.isPresent || p.peer.isGone || !p.replica.IsSeeded() {
+		return
+	}
+	// A report is no evidence if it comes from a lost group, or confirms entries that a deposed leader lacks.
+	protocol := decodeMessage[shard.Header](p.Get([]byte{prefixHeader})).Protocol
+	if report.Confirmation.LogPosition >= protocol.MirrorFloor && report.Confirmation.MirrorPosition <= protocol.LogPosition {
 		p.peer.isAbsent, p.peer.isPresent = false, true
 	}
 }

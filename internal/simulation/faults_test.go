@@ -18,7 +18,13 @@ func newGroupLoss() fault {
 }
 
 func newSiteLoss() fault {
-	return fault{"loss of a site", func(s *site, duration time.Duration) { s.loseGroup(drawElement(s.scheduler, 0, duration), true) }}
+	return fault{"loss of a site", func(s *site, duration time.Duration) {
+		s.loseGroup(drawElement(s.scheduler, 0, duration), true)
+		if s.drawBool(0.3) {
+			// The peer then sees the new group before it has committed the last messages of the lost one.
+			stallCommits(s.getPeer(), duration)
+		}
+	}}
 }
 
 func newWrongTakeover() fault {
@@ -38,9 +44,7 @@ var faults = []fault{
 	}},
 	{"crash of a process", crashProcess},
 	{"pause of a process", func(s *site, duration time.Duration) { s.pauseProcess(s.drawProcess(), duration) }},
-	{"loss of quorum", func(s *site, duration time.Duration) {
-		s.group.nextCommitTime = max(s.group.nextCommitTime, s.now+duration)
-	}},
+	{"loss of quorum", stallCommits},
 	{"crash of a site", func(s *site, duration time.Duration) {
 		s.stopSite()
 		s.schedule(duration, s.startSite)
@@ -75,6 +79,14 @@ func (w *world) startFaults() {
 		w.injectFault(drawElement(w.scheduler, w.enabledFaults...), w.drawSite())
 	})
 	w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.declarationInterval) }, func() { w.drawSite().declarePeerDestroyed() })
+	// After the fault phase the operator acts promptly, so that recovery has a bound.
+	w.repeatTask(func() time.Duration { return time.Second }, func() {
+		for _, survivor := range w.sites {
+			if !w.isFaultPhase() {
+				survivor.declarePeerDestroyed()
+			}
+		}
+	})
 	if w.profile.cleanupInterval != 0 {
 		w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.cleanupInterval) }, func() {
 			if target := w.drawSite(); w.isFaultPhase() && !target.isSilent() {
@@ -121,6 +133,10 @@ func (s *site) drawProcess() *process {
 		return s.group.leader
 	}
 	return drawElement(s.scheduler, s.group.processes[:]...)
+}
+
+func stallCommits(s *site, duration time.Duration) {
+	s.group.nextCommitTime = max(s.group.nextCommitTime, s.now+duration)
 }
 
 func cutLink(s *site, duration time.Duration) {

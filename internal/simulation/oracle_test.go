@@ -44,6 +44,9 @@ type oracle struct {
 	keys []ids.EnvelopeKey
 	// chains maps the hash of each step that was ever appended to the steps up to it.
 	chains map[ids.Hash]chain
+	// chainsByPosition is the same by log position. For a purge it holds the steps before it.
+	chainsByPosition map[logPosition]chain
+	isCutBack        map[logPosition]bool
 	// openWriteCounts counts the submissions of a write that were not rejected.
 	openWriteCounts map[writeIdentity]int
 	// firstCreateTimes holds the start of the first request for a create at its site.
@@ -61,6 +64,7 @@ type oracle struct {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, envelopes: map[ids.EnvelopeKey]*shownEnvelope{}, chains: map[ids.Hash]chain{},
+		chainsByPosition: map[logPosition]chain{}, isCutBack: map[logPosition]bool{},
 		openWriteCounts: map[writeIdentity]int{}, firstCreateTimes: map[ids.EnvelopeKey]time.Duration{}, pinEpochs: map[string]uint64{},
 		isDeleted: map[ids.FileInfo]bool{},
 	}
@@ -79,6 +83,10 @@ func getTwinKey(key ids.EnvelopeKey) ids.EnvelopeKey {
 
 func isCreate(request *envelope.Request) bool {
 	return request.GetType() == envelope.StepType_STEP_TYPE_CREATE
+}
+
+func isExpiry(request *envelope.Request) bool {
+	return request.Type == envelope.StepType_STEP_TYPE_EXPIRE
 }
 
 func getWriteIdentity(key ids.EnvelopeKey, request *envelope.Request) writeIdentity {
@@ -105,7 +113,10 @@ func (o *oracle) recordRepeatedCall(call *shard.Call) {
 // recordAppend takes the last of steps, which the site has just ordered.
 func (o *oracle) recordAppend(home *site, key ids.EnvelopeKey, steps chain) {
 	added := steps[len(steps)-1].Step
-	o.chains[ids.Hash(added.Hash)] = steps
+	o.chains[ids.Hash(added.Hash)], o.chainsByPosition[getLogPosition(steps[len(steps)-1])] = steps, steps
+	if isExpiry(added.Request) {
+		o.coverage["expiry"]++
+	}
 	o.getEnvelope(key)
 	if len(steps) > 1 {
 		if findRequest(steps[:len(steps)-1], added.Request) != nil {
@@ -142,7 +153,7 @@ func (o *oracle) recordShown(key ids.EnvelopeKey, steps chain) {
 			commonLength+1, keyDescription(key), stepDescription{shown.steps[commonLength]}, stepDescription{steps[commonLength]})
 	}
 	for index := len(shown.steps); index < len(steps); index++ {
-		if o.openWriteCounts[getWriteIdentity(key, steps[index].Step.Request)] == 0 {
+		if request := steps[index].Step.Request; !isExpiry(request) && o.openWriteCounts[getWriteIdentity(key, request)] == 0 {
 			o.failCheck("rejections are final", "%v has %v, whose every submission was rejected", keyDescription(key), stepDescription{steps[index]})
 		}
 		shown.steps, shown.shownTimes = steps[:index+1], append(shown.shownTimes, o.now)
@@ -164,6 +175,9 @@ func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, ke
 	isOrderedHere := func(stored *shard.StoredStep) bool { return ids.Site(stored.Step.Site) == owner.id }
 	if isShown && shown.twoSiteVersion > keptCount || slices.ContainsFunc(removed, isOrderedHere) {
 		o.failCheck("nothing shown is lost", "site %s cuts %v back to version %d, and removes a two_site step or one of its own", owner.id, keyDescription(key), keptCount)
+	}
+	for _, stored := range removed {
+		o.isCutBack[getLogPosition(stored)] = true
 	}
 	o.lastLossTime = o.now
 	o.forgetLostSteps(key, min(keptCount, len(shown.steps)))

@@ -12,6 +12,9 @@ import (
 // maxClockRateError keeps the ratio of any two clock rates below 1.05.
 const maxClockRateError = 0.024
 
+// clockOrigin is the true time at the start of a run.
+var clockOrigin = time.Unix(1_800_000_000, 0)
+
 type task struct {
 	run     func()
 	isApply bool
@@ -54,7 +57,7 @@ type process struct {
 func newProcess(g *group, index int, storage *memoryStorage, appliedCount int) *process {
 	p := &process{
 		group: g, index: index, storage: storage, appliedCount: appliedCount, pinEpoch: g.site.files.epoch,
-		clockOrigin: time.Unix(1_800_000_000+g.random.Int64N(7200), 0),
+		clockOrigin: clockOrigin.Add(time.Duration(g.random.Int64N(int64(2*g.profile.maxClockOffset))) - g.profile.maxClockOffset),
 		clockRate:   1 + maxClockRateError*drawElement(g.scheduler, -1, 1, 2*g.random.Float64()-1),
 	}
 	p.copySiteState()
@@ -192,6 +195,10 @@ func (p *process) GetTime() time.Time {
 		p.advanceTime(p.pauseEndTime - p.now)
 		p.isPausedInEvent = false
 	}
+	return p.readClock()
+}
+
+func (p *process) readClock() time.Time {
 	return p.clockOrigin.Add(time.Duration(float64(p.now) * p.clockRate))
 }
 
@@ -210,6 +217,9 @@ func (p *process) ScheduleFlush(delay time.Duration) {
 func (p *process) CallPeer(call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
 	if p.isDead {
 		return
+	}
+	if call.Report.GetIsDetached() && len(call.Shipment.GetRecords()) > 0 {
+		p.triggerFault(p.site, newSiteLoss())
 	}
 	term := p.term
 	p.startCall(p.site, p.site.getPeer(), call, timeout, nil, func(reply *shard.Reply, err error) {

@@ -30,6 +30,9 @@ func (w *world) runScenario() {
 	}
 	w.startFaults()
 	w.workload.startClients()
+	if w.drawBool(0.5) {
+		w.startFeedConsumer()
+	}
 	w.advanceTime(w.profile.faultPhaseDuration)
 
 	w.writeTrace("PHASE recovery")
@@ -40,7 +43,9 @@ func (w *world) runScenario() {
 	// A request of the fault phase may still be served. Afterwards the shard is idle.
 	w.advanceTime(maxMessageDelay + fetchTimeout + operationTimeout)
 	w.awaitConvergence()
+	w.checkExpiries()
 	w.checkService(w.sites[:], w.oracle.keys, healthyLatencyLimit, true)
+	w.awaitFeed(healthyLatencyLimit)
 	w.awaitConvergence()
 	w.checkEqualRows()
 
@@ -52,6 +57,7 @@ func (w *world) runScenario() {
 	drawElement(w.scheduler, w.checkTakeover, w.checkOneWayCut, w.checkDrain)(w.drawSite())
 	w.awaitConvergence()
 	w.checkEqualRows()
+	w.awaitFeed(recoveryTimeout)
 }
 
 func describeIf(condition bool, format string, arguments ...any) string {
@@ -119,7 +125,7 @@ func (w *world) findDivergence() string {
 
 func (w *world) checkEqualRows() {
 	a, b := w.sites[ids.SiteA].getView(), w.sites[ids.SiteB].getView()
-	for _, prefix := range []byte{prefixStep, prefixReference} {
+	for _, prefix := range []byte{prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList} {
 		if !slices.EqualFunc(a.storage.getPrefix(prefix), b.storage.getPrefix(prefix), func(left, right row) bool {
 			return bytes.Equal(left.key, right.key) && bytes.Equal(left.value, right.value)
 		}) {
@@ -130,6 +136,17 @@ func (w *world) checkEqualRows() {
 		sent, received := v.header.LogTotals, v.site.getPeer().getView().header.MirrorTotals
 		if sent.GetStepCount() != received.GetStepCount() || sent.GetFileCount() != received.GetFileCount() || v.header.PendingPurgeCount != 0 {
 			w.failCheck("exact totals", "site %s has sent %v, its peer has received %v, and %d purges are pending", v.site.id, sent, received, v.header.PendingPurgeCount)
+		}
+	}
+}
+
+// checkExpiries requires that the home has expired each envelope that is overdue on its clock.
+func (w *world) checkExpiries() {
+	for _, key := range w.oracle.keys {
+		home := w.sites[key.GetOrigin()]
+		expiryTime := home.getView().envelopes[key].steps.computeState().GetExpiryTime()
+		if expiryTime != 0 && !w.isPurgeOrdered(key) && expiryTime < home.group.leader.readClock().Add(-time.Second).UnixMicro() {
+			w.failCheck("expiry", "site %s has not expired %v", home.id, keyDescription(key))
 		}
 	}
 }

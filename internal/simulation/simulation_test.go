@@ -50,7 +50,7 @@ var requiredPaths = []string{
 	"takeover", "solo grant", "resync", "transfer own", "transfer back", "step voided", "purge", "purge voided",
 	"express copy", "express copy adopted", "re-seed", "snapshot of several pages", "step cut back", "single_site step lost",
 	"two_site receipt", "single_site receipt", "single_site upload", "record", "rejection", "forwarded operation",
-	"file deleted", "delete refused by a pin", "released files", "re-pin",
+	"file deleted", "delete refused by a pin", "released files", "re-pin", "expiry", "list page", "feed consumer moved",
 	"proposal lost", "proposal committed after a leader change", "call to a deposed leader", "repeated call", "pause inside an event",
 }
 

@@ -78,6 +78,7 @@ func (d callDescription) String() string {
 		describeIf(c.Express != nil, "express files=%d position=%#x", len(c.Express.GetFiles()), c.Express.GetCopy().GetPosition()),
 		describeIf(c.SeedRequest != nil, "seed_request id=%x closed=%#x", c.SeedRequest.GetSeedId(), c.SeedRequest.GetExpectedClosed()),
 		describeIf(c.SeedPageRequest != nil, "seed_page_request id=%x", c.SeedPageRequest.GetSeedId()),
+		describeIf(c.FeedRequest != nil, "%s after=%#x", c.FeedRequest.GetMode(), c.FeedRequest.GetAfterPositions()),
 		describeIf(c.CleanupRequest != nil, "cleanup epoch=%d", c.CleanupRequest.GetEpoch()))
 	for _, operation := range c.Operations.GetOperations() {
 		text += fmt.Sprintf("[%v]", operationDescription{operation})
@@ -91,7 +92,7 @@ func (d replyDescription) String() string {
 	r := d.reply
 	text := joinParts("reply", describeIf(r.IsEmpty, "empty"), describeIf(r.IsRefused, "refused"), describeIf(r.HasLease, "lease"),
 		describeIf(r.AcceptedPosition != 0, "accepted=%#x", r.AcceptedPosition), describeIf(r.SeedHeader != nil, "seed_header"),
-		describeIf(r.SeedPage != nil, "seed_page"), describeIf(r.CleanupReply != nil, "cleanup"))
+		describeIf(r.FeedPage != nil, "events=%d", len(r.FeedPage.GetEvents())), describeIf(r.SeedPage != nil, "seed_page"), describeIf(r.CleanupReply != nil, "cleanup"))
 	for _, result := range r.Results {
 		text += fmt.Sprintf(" [%v]", resultDescription{result})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/shard"
 )
@@ -13,6 +14,9 @@ import (
 const (
 	prefixStep      = 'e'
 	prefixReference = 'f'
+	prefixExpiry    = 'd'
+	prefixFeed      = 'g'
+	prefixList      = 'i'
 	prefixHeader    = 'h'
 	prefixLog       = 'l'
 	prefixOwed      = 'o'
@@ -30,6 +34,14 @@ func (c chain) getCommonLength(other chain) (length int) {
 }
 
 func (c chain) hasPrefix(prefix chain) bool { return c.getCommonLength(prefix) == len(prefix) }
+
+func (c chain) computeState() *envelope.State {
+	state := &envelope.State{}
+	for _, stored := range c {
+		mustSucceed(state.ApplyStep(stored.Step))
+	}
+	return state
+}
 
 func (c chain) listFiles() (files []ids.FileInfo) {
 	for _, stored := range c {
@@ -119,7 +131,7 @@ func (v *view) observeCommand(command *shard.Command, batch memoryBatch) {
 	if v.isSeeded() && v.header.Owed.GetRecordCount() == 0 {
 		v.site.loss.hasAllFiles, v.site.loss.hasLostFiles = true, false
 	}
-	if command.Seed.GetPage().GetNextCursor() != nil && command.Seed.Page.NextCursor[0] == prefixStep {
+	if command.Seed.GetPage().GetNextCursor() != nil && command.Seed.Page.NextCursor[0] <= prefixList {
 		v.coverage["snapshot of several pages"]++
 	}
 	if previous != nil {
@@ -154,19 +166,19 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 	if hasTransition {
 		v.triggerFault(v.site)
 	}
-	if current.IsMirrorOpen && current.MirrorPosition > previous.MirrorPosition {
-		v.triggerFault(peer, newSiteLoss())
-	}
 }
 
 func (v *view) readEnvelope(key ids.EnvelopeKey) (found storedEnvelope) {
 	prefix := slices.Concat([]byte{prefixStep}, key[:])
 	for _, stored := range v.storage.getRange(prefix, append(slices.Clip(prefix), 0xff)) {
 		step := decodeMessage[shard.StoredStep](stored.value)
-		if found.hasPurge = step.IsPurge; !step.IsPurge {
+		switch found.hasPurge = step.IsPurge; {
+		case !step.IsPurge:
 			found.steps = append(found.steps, step)
-		} else if step.Step.Version == 1 {
+		case step.Step.Version == 1:
 			found.steps, found.isPurged = v.envelopes[key].steps, true
+		default:
+			v.oracle.chainsByPosition[getLogPosition(step)] = found.steps
 		}
 	}
 	return found

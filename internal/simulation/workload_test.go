@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -60,6 +61,8 @@ func (l *workload) sendRandomRequest(target *site) {
 		l.sendWithRetries(target, l.drawAction())
 	case percent < 57:
 		l.sendWithRetries(target, l.drawRepeat())
+	case percent < 60:
+		l.sendList(target)
 	case percent < 92:
 		l.sendOperation(target, shard.OperationKind_OPERATION_KIND_READ, l.drawKey())
 	case percent < 97:
@@ -112,6 +115,9 @@ func (l *workload) newWrite(key ids.EnvelopeKey, request *envelope.Request, file
 func (l *workload) newCreate(mayReuseFiles bool) write {
 	key := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, fmt.Sprint("key-", len(l.writes)), 0))
 	request := &envelope.Request{Type: envelope.StepType_STEP_TYPE_CREATE, Title: "contract", Parties: parties}
+	if l.isFaultPhase() && l.drawBool(l.profile.expiryRate) {
+		request.ExpiresAtUnixMicro = clockOrigin.Add(l.now + l.drawDuration(100*time.Millisecond, 5*time.Second)).UnixMicro()
+	}
 	return l.newWrite(key, request, drawElement(l.scheduler, 1, 1, 2), mayReuseFiles)
 }
 
@@ -194,4 +200,11 @@ func (l *workload) sendUpload(target *site) {
 		}
 	}
 	r.submitOperation()
+}
+
+func (l *workload) sendList(target *site) {
+	l.newRequest(target, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_LIST, ListQuery: &shard.ListQuery{
+		Tenant: tenant[:], Term: make([]byte, len(envelope.Term{})), Limit: shard.MaxPageLength,
+		AfterPosition: make([]byte, shard.ListPositionLength), BeforePosition: bytes.Repeat([]byte{0xff}, shard.ListPositionLength),
+	}}).submitOperation()
 }

@@ -35,6 +35,9 @@ type profile struct {
 	activeEnvelopeCount int
 	// largeStepRate is the share of steps with enough metadata to fill shipments and seed pages.
 	largeStepRate float64
+	// expiryRate is the share of envelopes that expire during the run.
+	expiryRate     float64
+	maxClockOffset time.Duration
 }
 
 func drawProfile(s *scheduler) profile {
@@ -58,6 +61,8 @@ func drawProfile(s *scheduler) profile {
 		leaseIdleTimeout:    drawElement(s, 0, 200*time.Millisecond, 2*time.Second),
 		cacheSize:           drawElement(s, 0, 8<<10, 1<<20),
 		activeEnvelopeCount: drawElement(s, 2, 6, 30),
+		expiryRate:          drawElement(s, 0, 0, 0.3),
+		maxClockOffset:      drawElement(s, time.Second, time.Second, time.Hour),
 		largeStepRate:       drawElement(s, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.3),
 	}
 }
@@ -71,6 +76,8 @@ type world struct {
 	witness  *witnessModel
 	oracle   *oracle
 	workload *workload
+	// consumer is nil in some runs, because its requests cause flushes.
+	consumer *feedConsumer
 
 	enabledFaults   []fault
 	nextTriggerTime time.Duration
