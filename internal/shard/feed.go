@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -43,6 +44,9 @@ func (l *leader) handleFeedRequest(request *FeedRequest, reply func(*Reply)) {
 	default:
 		ends := make([]uint64, 2)
 		ends[l.machine.options.Site], ends[l.machine.getPeerSite()] = l.protocol.LogPosition, l.protocol.MirrorPosition
+		if l.protocol.TakeoverPosition > l.peer.confirmedPosition {
+			ends[l.machine.getPeerSite()] = l.protocol.PeerWatermark
+		}
 		reply(&Reply{FeedPage: &FeedPage{EndPositions: ends}})
 	}
 }
@@ -55,6 +59,12 @@ func (l *leader) readFeed(request *FeedRequest) (page *FeedPage, tentative *writ
 	for site := range logs {
 		// One row more than the limit, so that the merge never passes the end of a truncated log.
 		logs[site] = scanFeedRows(l.machine.storage, tenant, ids.Site(site), request.AfterPositions[site], limit+1)
+	}
+	if l.protocol.TakeoverPosition > l.peer.confirmedPosition {
+		// If this group is lost before the peer ingests the Takeover, the skipped steps become final, so no
+		// cursor may pass them yet. No step of this site follows from the peer's steps after them.
+		peer := l.machine.getPeerSite()
+		logs[peer] = slices.DeleteFunc(logs[peer], func(event *FeedEvent) bool { return event.Position > l.protocol.PeerWatermark })
 	}
 	page, reader, evidence := &FeedPage{}, pageReader{histories: l.machine.histories}, l.getEvidence()
 	for len(logs[0])+len(logs[1]) > 0 {

@@ -67,7 +67,7 @@ func (l *leader) chooseMarker() crosssite.MarkerKind {
 	case l.peer.isAbsent || report == nil:
 	case protocol.IsDetached:
 		// The command commits the confirmed position that the marker's precondition needs.
-		if confirmed := l.peer.confirmedPosition; confirmed >= protocol.DetachPosition && protocol.LogPosition-confirmed <= maxResyncLag {
+		if confirmed := l.peer.confirmedPosition; confirmed >= max(protocol.DetachPosition, protocol.TakeoverPosition) && protocol.LogPosition-confirmed <= maxResyncLag {
 			return crosssite.MarkerKind_MARKER_KIND_RESYNC
 		}
 	case report.IsDetached || report.IsDraining || report.OwesFiles:

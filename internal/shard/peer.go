@@ -126,6 +126,10 @@ func (l *leader) acceptConfirmation() {
 		l.proposeHalt(&Halt{Reason: fmt.Sprintf("the running hash of the peer's mirror differs at position %d", position)})
 		return
 	}
+	if takeover := l.protocol.TakeoverPosition; l.peer.confirmedPosition < takeover && takeover <= position {
+		// The feed has withheld the peer's later steps.
+		l.feed.deadline = time.Time{}
+	}
 	l.peer.confirmedPosition = position
 }
 
