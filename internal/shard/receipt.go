@@ -33,7 +33,10 @@ func (l *leader) answerFromStep(o *operation, target *history, version uint32) {
 			l.issueReceipt(o, key, steps)
 			return
 		}
-		l.failOperation(o, newKeyReusedError(o))
+		// A deposed leader may not know that the envelope has been purged.
+		if l.ensureLeadership(o) {
+			l.failOperation(o, newKeyReusedError(o))
+		}
 	})
 }
 
