@@ -56,9 +56,9 @@ type EventPage struct {
 
 // ReadEvents returns one page of the tenant's change feed.
 func (c *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
-	waitSeconds := (query.Wait + time.Second - 1) / time.Second
+	waitSeconds := int((query.Wait + time.Second - 1) / time.Second)
 	encoded := encodeQuery(map[string]string{
-		"cursor": query.Cursor, "limit": formatOptionalInteger(query.Limit), "wait_seconds": formatOptionalInteger(int(waitSeconds)),
+		"cursor": query.Cursor, "limit": formatOptionalInteger(query.Limit), "wait_seconds": formatOptionalInteger(waitSeconds),
 	})
 	page, err := sendForJSON[EventPage](ctx, c, &call{method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait})
 	if err == nil && page.Cursor == "" {

@@ -22,8 +22,8 @@ func makeReferenceKey(hash []byte, key ids.EnvelopeKey) []byte {
 
 func (m *machine) isReferenced(file ids.FileKey) (isFound bool) {
 	start := makeReferenceKey(file[:], ids.NewEnvelopeKey(file.GetTenant(), ids.EnvelopeID{}))
-	start = slices.Clip(start[:1+referenceHashLength+len(ids.Tenant{})])
-	end := append(start, slices.Repeat([]byte{0xff}, ids.EnvelopeKeyLength)...)
+	start = start[:1+referenceHashLength+len(ids.Tenant{})]
+	end := slices.Concat(start, slices.Repeat([]byte{0xff}, ids.EnvelopeKeyLength))
 	m.storage.Scan(start, end, func(_, _ []byte) bool {
 		isFound = true
 		return false

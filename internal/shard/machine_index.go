@@ -87,9 +87,9 @@ func (m *machine) updateIndexes(target *history) {
 			m.batch.Set(b.makeListKey(target.key, term, &b.after), nil)
 		}
 	}
-	switch expiryTime := b.after.expiryTime; {
-	case expiryTime == b.before.expiryTime:
-	case expiryTime == 0:
+	switch expiryTime := b.after.expiryTime; expiryTime {
+	case b.before.expiryTime:
+	case 0:
 		m.batch.Delete(b.makeExpiryKey(target.key, b.before.expiryTime))
 	default:
 		b.value = binary.BigEndian.AppendUint64(b.value[:0], b.after.birthPosition)
