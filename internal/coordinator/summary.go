@@ -15,6 +15,7 @@ import (
 
 const (
 	nodeSummaryTimeout = 1200 * time.Millisecond
+	electionTimeout    = 600 * time.Millisecond
 	peerSummaryTimeout = 2 * time.Second
 	// peerSummaryHedgeDelay is the wait before another node of the peer site is asked as well.
 	peerSummaryHedgeDelay = 400 * time.Millisecond
@@ -68,7 +69,17 @@ func (c *Coordinator) callSiteNodes(ctx context.Context, method transport.Method
 	return replies
 }
 
+// collectSiteSummary waits out an election, so that one does not make the owed figures incomplete.
 func (c *Coordinator) collectSiteSummary(includesRepair bool) *Summary {
+	for deadline := time.Now().Add(electionTimeout); ; time.Sleep(electionTimeout / 8) {
+		summary := c.sumNodeSummaries(includesRepair)
+		if len(summary.indexShards()) == c.options.ShardCount || time.Now().After(deadline) {
+			return summary
+		}
+	}
+}
+
+func (c *Coordinator) sumNodeSummaries(includesRepair bool) *Summary {
 	ctx, cancel := context.WithTimeout(context.Background(), nodeSummaryTimeout)
 	defer cancel()
 	request, _ := (&SummaryRequest{IncludesRepair: includesRepair}).MarshalVT()

@@ -265,6 +265,8 @@ type Reply struct {
 	Results []*Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	// For a shipment: the receiver has ingested or queued the log up to here.
 	AcceptedPosition uint64 `protobuf:"varint,5,opt,name=accepted_position,json=acceptedPosition,proto3" json:"accepted_position,omitempty"`
+	// For a shipment: the time from its arrival to this reply.
+	HoldMicroseconds uint32 `protobuf:"varint,15,opt,name=hold_microseconds,json=holdMicroseconds,proto3" json:"hold_microseconds,omitempty"`
 	// For a probe: a lease was issued under report.detach_number.
 	HasLease bool `protobuf:"varint,6,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
 	// For a seed request: the state in which the caller starts.
@@ -337,6 +339,13 @@ func (x *Reply) GetResults() []*Result {
 func (x *Reply) GetAcceptedPosition() uint64 {
 	if x != nil {
 		return x.AcceptedPosition
+	}
+	return 0
+}
+
+func (x *Reply) GetHoldMicroseconds() uint32 {
+	if x != nil {
+		return x.HoldMicroseconds
 	}
 	return 0
 }
@@ -1786,14 +1795,15 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\fseed_request\x18\x06 \x01(\v2\x1d.serafin.shard.v1.SeedRequestR\vseedRequest\x12M\n" +
 	"\x11seed_page_request\x18\a \x01(\v2!.serafin.shard.v1.SeedPageRequestR\x0fseedPageRequest\x12I\n" +
 	"\x0fcleanup_request\x18\b \x01(\v2 .serafin.shard.v1.CleanupRequestR\x0ecleanupRequest\x12@\n" +
-	"\ffeed_request\x18\x14 \x01(\v2\x1d.serafin.shard.v1.FeedRequestR\vfeedRequest\"\xe3\x03\n" +
+	"\ffeed_request\x18\x14 \x01(\v2\x1d.serafin.shard.v1.FeedRequestR\vfeedRequest\"\x90\x04\n" +
 	"\x05Reply\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12\x19\n" +
 	"\bis_empty\x18\x02 \x01(\bR\aisEmpty\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x122\n" +
 	"\aresults\x18\x04 \x03(\v2\x18.serafin.shard.v1.ResultR\aresults\x12+\n" +
-	"\x11accepted_position\x18\x05 \x01(\x04R\x10acceptedPosition\x12\x1b\n" +
+	"\x11accepted_position\x18\x05 \x01(\x04R\x10acceptedPosition\x12+\n" +
+	"\x11hold_microseconds\x18\x0f \x01(\rR\x10holdMicroseconds\x12\x1b\n" +
 	"\thas_lease\x18\x06 \x01(\bR\bhasLease\x129\n" +
 	"\vseed_header\x18\a \x01(\v2\x18.serafin.shard.v1.HeaderR\n" +
 	"seedHeader\x127\n" +

@@ -189,6 +189,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.HoldMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldMicroseconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.CleanupReply != nil {
 		size, err := m.CleanupReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1718,6 +1723,9 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.CleanupReply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HoldMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldMicroseconds))
+	}
 	if m.FeedPage != nil {
 		l = m.FeedPage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2896,6 +2904,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldMicroseconds", wireType)
+			}
+			m.HoldMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedPage", wireType)

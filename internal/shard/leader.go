@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"container/list"
 	"time"
 
 	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/pacing"
 )
 
 const (
@@ -36,6 +38,10 @@ type leader struct {
 	// file that was pinned at an earlier one.
 	cleanupEpoch uint64
 
+	// peerCalls holds the reply functions of the peer's unanswered calls. They are refused when
+	// leadership ends, so that the peer repeats them at once instead of after their timeout.
+	peerCalls list.List
+
 	peer       peerView
 	lease      leaseState
 	handoff    handoffState
@@ -57,15 +63,16 @@ func newLeader(environment Environment, state *machine, proposer *proposer) *lea
 	// An earlier leader may have issued a lease until now.
 	l.lease.recordIssue(now)
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
-	l.shipper.window = newBacklogWindow()
+	l.shipper.pacer, l.shipper.pacerOrigin = pacing.NewPacer(), now
 	return l
 }
 
 func (l *leader) stopLeading() {
 	l.isStopped = true
 	l.abortOperations()
-	l.receiver.refuseWaiters()
-	l.express.refuseCopies()
+	for l.peerCalls.Len() > 0 {
+		l.peerCalls.Front().Value.(func(*Reply))(&Reply{IsRefused: true})
+	}
 	l.source.closeSnapshot()
 	l.feed.endAllWatches()
 }
@@ -96,12 +103,7 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 		l.startOperations(call.Operations, false, reply)
 		return
 	}
-	replyWithReport := func(answer *Reply) {
-		if !l.isStopped {
-			answer.Report = l.newReport()
-		}
-		reply(answer)
-	}
+	replyWithReport := l.trackPeerCall(reply)
 	switch {
 	case call.SeedRequest != nil:
 		l.handleSeedRequest(call.SeedRequest, replyWithReport)
@@ -118,6 +120,24 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	default:
 		l.startOperations(call.Operations, true, replyWithReport)
 	}
+}
+
+// trackPeerCall returns a function that adds this site's report to the first reply and drops any other.
+func (l *leader) trackPeerCall(reply func(*Reply)) func(*Reply) {
+	element := l.peerCalls.PushBack(nil)
+	replyOnce := func(answer *Reply) {
+		if element == nil {
+			return
+		}
+		l.peerCalls.Remove(element)
+		element = nil
+		if !l.isStopped {
+			answer.Report = l.newReport()
+		}
+		reply(answer)
+	}
+	element.Value = replyOnce
+	return replyOnce
 }
 
 // flushWork has one ordering constraint: operations that refer to removed steps restart before any is

@@ -67,6 +67,9 @@ func (l *leader) sendProbe() {
 	state.isProbing, state.waiters, state.periodicProbeTime = true, nil, sendTime.Add(probeInterval)
 	l.callPeer(&Call{IsProbe: true}, peerCallTimeout, func(reply *Reply, err error) {
 		state.isProbing = false
+		if err == nil {
+			l.shipper.pacer.UpdateBaseDelay(l.now.Sub(l.shipper.pacerOrigin), max(l.now.Sub(sendTime), 1))
+		}
 		switch {
 		case err != nil:
 			state.earliestProbeTime = l.now.Add(retryDelay)

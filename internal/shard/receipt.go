@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"serafin.example/store/internal/crosssite"
@@ -132,7 +133,24 @@ func (l *leader) addExpressCopies(command *Command) func(*outcome) {
 	return func(*outcome) {
 		for _, stored := range proposed {
 			stored.reply(&Reply{})
+			l.answerFromCopy(stored.copy)
 		}
+	}
+}
+
+// answerFromCopy answers the forwarded action whose step ends a committed copy. The step is final and at
+// both sites with its files, so the home's reply, one round trip later, would say the same.
+func (l *leader) answerFromCopy(expressCopy *ExpressCopy) {
+	var last StoredStep
+	if len(expressCopy.Steps) == 0 || last.UnmarshalVT(expressCopy.Steps[len(expressCopy.Steps)-1]) != nil {
+		return
+	}
+	key, step := ids.EnvelopeKey(expressCopy.EnvelopeKey), last.Step
+	o := l.operations.mirrorWatchers[watchKey{key, newRequestDigest(step.GetRequest().GetRequestId())}]
+	if o != nil && o.Request != nil && bytes.Equal(o.Request.Fingerprint, step.GetRequest().GetFingerprint()) && expressCopy.Position > l.protocol.MirrorPosition {
+		l.finishOperation(o, &Result{Receipt: &Receipt{
+			Origin: uint32(key.GetOrigin()), Version: step.Version, Status: step.Status, StepHash: step.Hash, IsTwoSite: true,
+		}})
 	}
 }
 

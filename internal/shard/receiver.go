@@ -38,20 +38,14 @@ type queuedShipment struct {
 }
 
 type shipmentWaiter struct {
-	position uint64
-	deadline time.Time
-	reply    func(*Reply)
+	position    uint64
+	arrivalTime time.Time
+	reply       func(*Reply)
 }
 
 func (r *receiver) resetQueue(mirrorPosition uint64) {
 	r.generation++
 	r.queue, r.queuedSize, r.proposedPosition, r.acceptedPosition = nil, 0, mirrorPosition, mirrorPosition
-}
-
-func (r *receiver) refuseWaiters() {
-	for _, waiter := range r.waiters {
-		waiter.reply(&Reply{IsRefused: true})
-	}
 }
 
 func (l *leader) handleShipment(shipment *Shipment, reply func(*Reply)) {
@@ -64,7 +58,7 @@ func (l *leader) handleShipment(shipment *Shipment, reply func(*Reply)) {
 			return
 		}
 	}
-	r.waiters = append(r.waiters, shipmentWaiter{lastPosition, l.now.Add(shipmentReplyTimeout), reply})
+	r.waiters = append(r.waiters, shipmentWaiter{lastPosition, l.now, reply})
 }
 
 func (l *leader) queueRecords(records [][]byte) error {
@@ -157,9 +151,10 @@ func (l *leader) retryGates() {
 func (l *leader) answerShipments() {
 	r := &l.receiver
 	r.waiters = slices.DeleteFunc(r.waiters, func(waiter shipmentWaiter) bool {
-		isDone := waiter.position <= l.protocol.MirrorPosition || waiter.position > r.acceptedPosition || l.isDue(waiter.deadline)
+		isDone := waiter.position <= l.protocol.MirrorPosition || waiter.position > r.acceptedPosition ||
+			l.isDue(waiter.arrivalTime.Add(shipmentReplyTimeout))
 		if isDone {
-			waiter.reply(&Reply{AcceptedPosition: r.acceptedPosition})
+			waiter.reply(&Reply{AcceptedPosition: r.acceptedPosition, HoldMicroseconds: uint32(l.now.Sub(waiter.arrivalTime).Microseconds())})
 		}
 		return isDone
 	})

@@ -3,6 +3,8 @@ package shard
 import (
 	"bytes"
 	"time"
+
+	"serafin.example/store/internal/pacing"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	maxShippedSize = 4 << 20
 	// maxTailSize bounds the newest records that stay in memory until they are shipped.
 	maxTailSize = 2 << 20
+	// toleratedHoldTime is how long the peer may take to commit a shipment before that counts as queueing.
+	toleratedHoldTime = 10 * time.Millisecond
 )
 
 // shipper is the sending end of the record channel. It pipelines shipments and, after any failure,
@@ -24,7 +28,12 @@ type shipper struct {
 	callCount    int
 	shippedSize  int
 	retryTime    time.Time
-	window       backlogWindow
+
+	// A detached shard ships as many bytes as it appends, which liveCredit counts, plus what pacer allows.
+	// So the backlog shrinks however long the delay is. The pacer's times count from pacerOrigin.
+	liveCredit  int
+	pacer       *pacing.Pacer
+	pacerOrigin time.Time
 
 	// tail holds the records after tailPosition, up to the end of the log.
 	tail         [][]byte
@@ -44,7 +53,7 @@ func (s *shipper) addRecords(logPosition uint64, records [][]byte) {
 	}
 	for _, record := range records {
 		s.tail, s.tailSize = append(s.tail, record), s.tailSize+len(record)
-		s.window.addLiveBytes(len(record))
+		s.liveCredit = min(s.liveCredit+len(record), pacing.MaxFragmentSize/8)
 	}
 }
 
@@ -76,32 +85,54 @@ func (l *leader) shipRecords() {
 	}
 	if !s.hasPosition {
 		if s.callCount == 0 {
-			l.sendShipment(&Shipment{}, 0)
+			l.sendShipment(&Shipment{}, 0, 0)
 		}
 		return
 	}
 	s.sentPosition = max(s.sentPosition, peerPosition)
-	windowSize, shipmentSize := maxShippedSize, maxShipmentSize
-	if l.protocol.IsDetached {
-		windowSize = min(s.window.getSize(), maxShippedSize)
-		shipmentSize = min(windowSize/4, maxShipmentSize)
-	}
-	for s.sentPosition < l.protocol.LogPosition && s.shippedSize < windowSize {
-		records, size := s.takeRecords(l.machine.storage, shipmentSize)
-		l.sendShipment(&Shipment{PreviousPosition: s.sentPosition, Records: records}, size)
+	for s.sentPosition < l.protocol.LogPosition && s.shippedSize < maxShippedSize {
+		allowedSize, pacedSize := l.reserveShipment()
+		if allowedSize == 0 {
+			return
+		}
+		records, size := s.takeRecords(l.machine.storage, allowedSize)
+		if pacedSize == 0 {
+			s.liveCredit = max(s.liveCredit-size, -maxShipmentSize)
+		}
+		l.sendShipment(&Shipment{PreviousPosition: s.sentPosition, Records: records}, size, pacedSize)
 		s.sentPosition += uint64(len(records))
 	}
 	if s.callCount == 0 {
 		// The peer has queued everything behind its gate. An empty shipment waits for the confirmation.
-		l.sendShipment(&Shipment{PreviousPosition: s.sentPosition}, 0)
+		l.sendShipment(&Shipment{PreviousPosition: s.sentPosition}, 0, 0)
 	}
 }
 
-func (l *leader) sendShipment(shipment *Shipment, size int) {
+// reserveShipment returns the size that may be sent now, and how much of it the pacer has reserved.
+func (l *leader) reserveShipment() (allowedSize, pacedSize int) {
+	s := &l.shipper
+	if !l.protocol.IsDetached {
+		return maxShipmentSize, 0
+	}
+	if s.liveCredit > 0 {
+		return s.liveCredit, 0
+	}
+	size, delay := s.pacer.ReserveFragment(l.now.Sub(s.pacerOrigin), maxShipmentSize)
+	if delay > 0 {
+		l.isDue(l.now.Add(delay))
+	}
+	return size, size
+}
+
+func (l *leader) sendShipment(shipment *Shipment, size, pacedSize int) {
 	s := &l.shipper
 	generation, sendTime := s.generation, l.now
 	s.callCount, s.shippedSize = s.callCount+1, s.shippedSize+size
 	l.callPeer(&Call{Shipment: shipment}, peerCallTimeout, func(reply *Reply, err error) {
+		if pacedSize > 0 {
+			holdTime := min(time.Duration(reply.GetHoldMicroseconds())*time.Microsecond, toleratedHoldTime)
+			s.pacer.FinishFragment(l.now.Sub(s.pacerOrigin), sendTime.Add(holdTime).Sub(s.pacerOrigin), pacedSize, err == nil)
+		}
 		if generation != s.generation {
 			return
 		}
@@ -113,8 +144,6 @@ func (l *leader) sendShipment(shipment *Shipment, size int) {
 		case !s.hasPosition || reply.AcceptedPosition < shipment.PreviousPosition+uint64(len(shipment.Records)):
 			s.resetStream()
 			s.hasPosition, s.sentPosition = true, min(reply.AcceptedPosition, l.protocol.LogPosition)
-		case size > 0:
-			s.window.observeReply(l.now, l.now.Sub(sendTime))
 		}
 	})
 }

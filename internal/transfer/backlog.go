@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transport"
 )
@@ -40,7 +41,7 @@ type Backlog struct {
 	fragmentFinished chan struct{}
 
 	pacerMutex sync.Mutex
-	pacer      *pacer
+	pacer      *pacing.Pacer
 
 	exportMutex   sync.Mutex
 	exports       map[uint64]*export
@@ -58,7 +59,7 @@ type PrepareFunc func(request []byte, done func(reply []byte, err error))
 // NewBacklog registers the handlers that serve other nodes' pulls.
 func NewBacklog(links *Links, prepare PrepareFunc) *Backlog {
 	b := &Backlog{
-		links: links, origin: time.Now(), pacer: newPacer(), exports: map[uint64]*export{},
+		links: links, origin: time.Now(), pacer: pacing.NewPacer(), exports: map[uint64]*export{},
 		turn: make(chan struct{}, 1), fragmentFinished: make(chan struct{}, 1),
 	}
 	links.options.Transport.Handle(methodPrepareExport, transport.ScopeCluster, func(request *transport.Request) {
@@ -188,7 +189,7 @@ func (b *Backlog) requestFragments(ctx context.Context, state *pull) {
 	for offset := 0; offset < len(state.data) && ctx.Err() == nil; {
 		b.pacerMutex.Lock()
 		now := time.Since(b.origin)
-		size, delay := b.pacer.reserveFragment(now, len(state.data)-offset)
+		size, delay := b.pacer.ReserveFragment(now, len(state.data)-offset)
 		b.pacerMutex.Unlock()
 		switch {
 		case size > 0:
@@ -214,7 +215,7 @@ func (b *Backlog) requestFragment(state *pull, offset, size int, sendTime time.D
 	b.links.StartCall(message, func(fragment []byte, err error) {
 		defer state.pendingFragments.Done()
 		b.pacerMutex.Lock()
-		b.pacer.finishFragment(time.Since(b.origin), sendTime, size, err == nil)
+		b.pacer.FinishFragment(time.Since(b.origin), sendTime, size, err == nil)
 		b.pacerMutex.Unlock()
 		select {
 		case b.fragmentFinished <- struct{}{}:

@@ -156,7 +156,7 @@ func TestConcurrentPullsReturnTheirReplies(t *testing.T) {
 	})
 	client := NewBacklog(pair.client, nil)
 	var pulls sync.WaitGroup
-	for seed, size := range []int{1, minFragmentSize, 100_001, 1 << 20} {
+	for seed, size := range []int{1, 1 << 10, 100_001, 1 << 20} {
 		pulls.Go(func() {
 			expected := make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(expected)
@@ -168,7 +168,7 @@ func TestConcurrentPullsReturnTheirReplies(t *testing.T) {
 	pulls.Wait()
 	_, err := client.Pull(t.Context(), serverID, nil)
 	require.ErrorContains(t, err, "request is empty")
-	require.Zero(t, client.pacer.inFlightBytes)
+	require.Zero(t, client.pacer.GetInFlightBytes())
 	server.exportMutex.Lock()
 	defer server.exportMutex.Unlock()
 	require.Zero(t, server.exportedBytes)

@@ -1,4 +1,5 @@
-package transfer
+// Package pacing lets a backlog fill a link without building a queue in front of live traffic.
+package pacing
 
 import (
 	"math"
@@ -15,7 +16,8 @@ const (
 	// fragmentsPerWindow keeps a fragment's own transmission time well below targetDelay.
 	fragmentsPerWindow = 16
 	minFragmentSize    = 1 << 10
-	maxFragmentSize    = 128 << 10
+	// MaxFragmentSize is the largest size that ReserveFragment returns.
+	MaxFragmentSize = 128 << 10
 	// growthStep is added to the relative growth of the window in each round without queueing.
 	growthStep = 0.005
 	maxGrowth  = 0.25
@@ -38,12 +40,12 @@ const (
 	idleTimeout = 5 * time.Second
 )
 
-// pacer decides when to request the next fragment of the backlog. It has no clock and does no I/O:
+// Pacer decides when to transfer the next fragment of the backlog. It has no clock and does no I/O:
 // times are offsets from any fixed origin.
 //
 // The least round-trip time of a round, less the base delay, is the
 // standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
-type pacer struct {
+type Pacer struct {
 	window        float64
 	growth        float64
 	inFlightBytes int
@@ -62,22 +64,26 @@ type pacer struct {
 	isLimited bool
 }
 
-func newPacer() *pacer { return &pacer{window: initialWindow, growth: maxGrowth} }
+// NewPacer returns a Pacer that knows nothing about the link.
+func NewPacer() *Pacer { return &Pacer{window: initialWindow, growth: maxGrowth} }
 
-func (p *pacer) getBaseDelay() time.Duration {
+// GetInFlightBytes returns the size of the fragments that are reserved and not finished.
+func (p *Pacer) GetInFlightBytes() int { return p.inFlightBytes }
+
+func (p *Pacer) getBaseDelay() time.Duration {
 	if p.baseDelays[1] == 0 {
 		return p.baseDelays[0]
 	}
 	return min(p.baseDelays[0], p.baseDelays[1])
 }
 
-// reserveFragment returns the size of the fragment to request now, at most remainingBytes. If that
-// is 0, the caller retries after delay, or after the next finishFragment if delay is 0 too.
-func (p *pacer) reserveFragment(now time.Duration, remainingBytes int) (size int, delay time.Duration) {
+// ReserveFragment returns the size of the fragment to request now, at most remainingBytes. If that
+// is 0, the caller retries after delay, or after the next FinishFragment if delay is 0 too.
+func (p *Pacer) ReserveFragment(now time.Duration, remainingBytes int) (size int, delay time.Duration) {
 	if p.inFlightBytes == 0 && now-p.nextSendTime > idleTimeout {
 		p.window, p.growth, p.roundDelay = min(p.window, initialWindow), maxGrowth, 0
 	}
-	size = min(max(int(p.window)/fragmentsPerWindow, minFragmentSize), maxFragmentSize, remainingBytes)
+	size = min(max(int(p.window)/fragmentsPerWindow, minFragmentSize), MaxFragmentSize, remainingBytes)
 	switch {
 	case p.inFlightBytes+size/2 > int(p.window):
 		p.isLimited = true
@@ -92,14 +98,14 @@ func (p *pacer) reserveFragment(now time.Duration, remainingBytes int) (size int
 	return size, 0
 }
 
-// finishFragment records the end of a fragment that was requested at sendTime.
-func (p *pacer) finishFragment(now, sendTime time.Duration, size int, isReceived bool) {
+// FinishFragment records the end of a fragment that was requested at sendTime.
+func (p *Pacer) FinishFragment(now, sendTime time.Duration, size int, isReceived bool) {
 	p.inFlightBytes -= size
 	if !isReceived {
 		return
 	}
 	delay := max(now-sendTime, 1)
-	p.updateBaseDelay(now, delay)
+	p.UpdateBaseDelay(now, delay)
 	if sendTime < p.reductionTime {
 		return
 	}
@@ -112,14 +118,16 @@ func (p *pacer) finishFragment(now, sendTime time.Duration, size int, isReceived
 	}
 }
 
-func (p *pacer) updateBaseDelay(now, delay time.Duration) {
+// UpdateBaseDelay takes a round-trip time. Samples from before a backlog starts keep the pacer from
+// mistaking a queue that is already there for the length of the route.
+func (p *Pacer) UpdateBaseDelay(now, delay time.Duration) {
 	if p.baseDelays[0] == 0 || now-p.periodStartTime > baseDelayPeriod {
 		p.baseDelays, p.periodStartTime = [2]time.Duration{delay, p.baseDelays[0]}, now
 	}
 	p.baseDelays[0] = min(p.baseDelays[0], delay)
 }
 
-func (p *pacer) finishRound(now time.Duration) {
+func (p *Pacer) finishRound(now time.Duration) {
 	switch queueDelay := p.roundDelay - p.getBaseDelay(); {
 	case queueDelay > targetDelay:
 		p.window *= max(drainFactor*float64(p.getBaseDelay())/float64(p.roundDelay), minReduction)

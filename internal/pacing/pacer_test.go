@@ -1,4 +1,4 @@
-package transfer
+package pacing
 
 import (
 	"cmp"
@@ -82,12 +82,12 @@ func (s *simulation) startLiveTraffic() {
 
 // startNode runs the loop of Backlog.requestFragments for an endless backlog.
 func (s *simulation) startNode(index int) {
-	nodePacer, isSleeping := newPacer(), false
+	nodePacer, isSleeping := NewPacer(), false
 	var requestFragments func()
 	requestFragments = func() {
 		for !isSleeping {
 			sendTime := s.now
-			size, delay := nodePacer.reserveFragment(sendTime, maxFragmentSize)
+			size, delay := nodePacer.ReserveFragment(sendTime, MaxFragmentSize)
 			if delay > 0 {
 				isSleeping = true
 				s.scheduleEvent(s.now+delay+s.getJitter(), func() {
@@ -103,7 +103,7 @@ func (s *simulation) startNode(index int) {
 				if s.now > warmUpTime {
 					s.backlogBytes[index] += size
 				}
-				nodePacer.finishFragment(s.now, sendTime, size, true)
+				nodePacer.FinishFragment(s.now, sendTime, size, true)
 				requestFragments()
 			})
 		}
@@ -177,18 +177,18 @@ func TestPacerFillsSpareCapacityWithLittleDelay(t *testing.T) {
 }
 
 // runRounds completes every fragment after delay, and returns the time afterwards.
-func runRounds(p *pacer, now, delay time.Duration, roundCount int) time.Duration {
+func runRounds(p *Pacer, now, delay time.Duration, roundCount int) time.Duration {
 	for range roundCount {
 		var sizes []int
 		for offset := time.Duration(0); offset < delay; offset += time.Millisecond {
 			for size := -1; size != 0; {
-				if size, _ = p.reserveFragment(now+offset, maxFragmentSize); size > 0 {
+				if size, _ = p.ReserveFragment(now+offset, MaxFragmentSize); size > 0 {
 					sizes = append(sizes, size)
 				}
 			}
 		}
 		for _, size := range sizes {
-			p.finishFragment(now+delay, now, size, true)
+			p.FinishFragment(now+delay, now, size, true)
 		}
 		now += delay
 	}
@@ -197,18 +197,18 @@ func runRounds(p *pacer, now, delay time.Duration, roundCount int) time.Duration
 
 func TestPacerKeepsItsFloorAndRecovers(t *testing.T) {
 	const baseDelay = 30 * time.Millisecond
-	p := newPacer()
+	p := NewPacer()
 	now := runRounds(p, 0, baseDelay, 100)
 	require.EqualValues(t, maxWindow, p.window)
 	now = runRounds(p, now, 4*baseDelay, 200)
 	require.EqualValues(t, minWindow, p.window)
-	size, _ := p.reserveFragment(now+time.Second, maxFragmentSize)
+	size, _ := p.ReserveFragment(now+time.Second, MaxFragmentSize)
 	require.Positive(t, size)
-	p.finishFragment(now+time.Second, now, size, false)
+	p.FinishFragment(now+time.Second, now, size, false)
 
 	// A delay that lasts for two periods is a longer route.
 	now = runRounds(p, now+time.Second, 4*baseDelay, int(2*baseDelayPeriod/(4*baseDelay))+200)
 	require.EqualValues(t, maxWindow, p.window)
-	p.reserveFragment(now+2*idleTimeout, maxFragmentSize)
+	p.ReserveFragment(now+2*idleTimeout, MaxFragmentSize)
 	require.EqualValues(t, initialWindow, p.window)
 }

@@ -1,0 +1,43 @@
+# Draining a record backlog beside live traffic
+
+## Problem
+
+A returning site receives records before files. Shipping them at the live window (4 MiB per shard) would fill a
+router's whole queue, and every live action crosses that queue once or twice.
+
+All runs: 3 nodes per site, 12 shards, a 40 Mbit/s link, 1,000 live actions/s, a backlog of 48,000 to 80,000 changes,
+on a machine with a load average near 60 from other work. Single runs, so only the large differences mean anything.
+
+| Variant | Live p50, all actions | Live p99 | Records drained |
+| --- | --- | --- | --- |
+| A window per shard, scaled by (base + 12 ms) / round trip | 146 ms (with files) | 2.8 s | not recorded |
+| The file backlog's pacer, plus credit for live bytes | 95 to 157 ms | 290 to 690 ms | 7,000/s |
+| The same, with the base delay taken from lease probes | 50 to 67 ms | 122 to 171 ms | 4,000/s |
+
+The healthy p99 of all actions, two-request ones included, was about 85 ms.
+
+## What went wrong
+
+- **My own window was a second, worse pacer.** It was replaced by the one for files, which became `internal/pacing`.
+- **The base delay was measured inside the queue.** All shards start at the same moment, so each took the others'
+  first burst for the length of the route and then defended that queue. The lease probes give the true round trip
+  from before the outage.
+- **A pacer alone may never catch up.** At its floor it ships less than live traffic appends. Each appended byte
+  therefore earns a byte outside the pacer, and the backlog shrinks by at least the floor.
+- **The peer's commit time looked like queueing.** The reply now says how long the shipment was held; up to 10 ms of
+  that is subtracted. Beyond it, the peer is overloaded and the backlog should yield.
+- **A 3.1 s stall** appeared when leadership moved back to a restarted node: calls whose command was in flight got no
+  reply and waited for their timeout. A leader now refuses all open calls of the peer when it steps down.
+
+## Forwarded actions during catch-up
+
+The mirror is far behind, so a forwarded action cannot be answered from it, and the home's reply takes two round trips
+(forward, express copy, confirmation, reply). The origin now answers when it has committed the express copy that ends in
+its own request: one round trip. Not measured by itself.
+
+## Left
+
+A create at the returning site takes two round trips until the peer attaches, because without a lease it must first ask
+the peer for its idempotency key. A read there costs one round trip, and a second if it must fetch a file. Forwarding the
+whole create to the peer would save the first, but an interrupted forward followed by a local create would turn one
+request into two envelopes.
