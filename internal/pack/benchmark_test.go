@@ -3,6 +3,7 @@ package pack
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -152,4 +153,90 @@ func BenchmarkReads(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkCompaction compacts a full pack in which every second file is deleted, while one writer puts
+// 4 KiB files. It reports the writer's latency before and during the compaction.
+func BenchmarkCompaction(b *testing.B) {
+	for _, size := range []int{4 << 10, 400 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			s, err := openStore(Options{Directory: b.TempDir()}, defaultLimits)
+			require.NoError(b, err)
+			defer s.Close()
+			s.SetEpochFloor(1)
+			files := putTestFiles(b, s, int(defaultLimits.packBytes)/size, size)
+			var deleted []ids.FileKey
+			for index := 0; index < len(files); index += 2 {
+				deleted = append(deleted, files[index])
+			}
+			_, err = s.DeleteFiles(deleted, DeleteCondition{Epoch: 1, UploadedBefore: afterAllUploads})
+			require.NoError(b, err)
+			seed := len(files)
+			measurePuts := func(name string, work func()) {
+				var isDone atomic.Bool
+				var latencies []time.Duration
+				go func() {
+					work()
+					isDone.Store(true)
+				}()
+				for ; !isDone.Load(); seed++ {
+					file, startTime := newTestFile(seed, 4<<10), time.Now()
+					_, err := storeFile(s, file, baseTime)
+					require.NoError(b, err)
+					latencies = append(latencies, time.Since(startTime))
+					time.Sleep(time.Millisecond)
+				}
+				slices.Sort(latencies)
+				b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), name+"-p50-µs")
+				b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), name+"-p99-µs")
+			}
+			measurePuts("before", func() { time.Sleep(2 * time.Second) })
+			startTime := time.Now()
+			measurePuts("during", func() { assert.NoError(b, s.Compact(b.Context())) })
+			b.ReportMetric(float64(defaultLimits.packBytes>>20)/time.Since(startTime).Seconds(), "pack-MiB/s")
+		})
+	}
+}
+
+// BenchmarkScrubAndCandidates reports the time per file of a scrub pass without its pauses, and of listing candidates.
+func BenchmarkScrubAndCandidates(b *testing.B) {
+	for _, size := range []int{4 << 10, 400 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			s, err := Open(Options{Directory: b.TempDir()})
+			require.NoError(b, err)
+			defer s.Close()
+			files := putTestFiles(b, s, 500, size)
+			scrub, _ := newTestScrubber(s)
+			var scrubDuration, listDuration time.Duration
+			for b.Loop() {
+				startTime := time.Now()
+				runScrubPass(b, scrub)
+				scrubDuration += time.Since(startTime)
+				startTime = time.Now()
+				_, err := s.ListCandidates(afterAllUploads, len(files))
+				require.NoError(b, err)
+				listDuration += time.Since(startTime)
+			}
+			b.ReportMetric(scrubDuration.Seconds()*1e6/float64(b.N*len(files)), "scrub-µs/file")
+			b.ReportMetric(listDuration.Seconds()*1e6/float64(b.N*len(files)), "list-µs/file")
+		})
+	}
+}
+
+func putTestFiles(b *testing.B, s *Store, fileCount, size int) (keys []ids.FileKey) {
+	var pending sync.WaitGroup
+	for seed := range fileCount {
+		file := newTestFile(seed, size)
+		keys = append(keys, file.key)
+		pending.Add(1)
+		s.Put(file.key, file.data, baseTime, func(_ bool, err error) {
+			assert.NoError(b, err)
+			pending.Done()
+		})
+		if seed%256 == 0 {
+			pending.Wait()
+		}
+	}
+	pending.Wait()
+	return keys
 }

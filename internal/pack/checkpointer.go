@@ -11,13 +11,12 @@ type checkpointer struct {
 	logBytes int64
 	// pending is the latest checkpoint until it is known to be durable.
 	pending *checkpoint
-	// result delivers the outcome of the background write of pending. It is nil once received.
-	result chan error
 }
 
 func (c *checkpointer) advanceLog(logEnd location, byteCount int64) {
 	c.logEnd = logEnd
 	c.logBytes += byteCount
+	c.index.packs.extendPack(logEnd)
 }
 
 // startIfDue starts a checkpoint if a limit is reached. It first waits for the previous one, which
@@ -33,35 +32,33 @@ func (c *checkpointer) startCheckpoint() error {
 	if err := c.waitForPending(); err != nil {
 		return err
 	}
-	pending, result := c.index.freezeChanges(c.logEnd), make(chan error, 1)
-	c.pending, c.result, c.logBytes = pending, result, 0
-	go func() { result <- c.index.db.writeCheckpoint(pending) }()
+	pending := c.index.freezeChanges(c.logEnd)
+	c.pending, c.logBytes = pending, 0
+	go func() {
+		pending.err = c.index.db.writeCheckpoint(pending)
+		close(pending.finished)
+	}()
 	return nil
 }
 
 // waitForPending returns nil once the latest checkpoint is durable. It repeats a failed write.
 func (c *checkpointer) waitForPending() error {
-	if c.result != nil {
-		if <-c.result == nil {
-			c.pending = nil
-		}
-		c.result = nil
+	if c.pending == nil {
+		return nil
 	}
-	if c.pending != nil {
+	if <-c.pending.finished; c.pending.err != nil {
 		if err := c.index.db.writeCheckpoint(c.pending); err != nil {
 			return err
 		}
-		c.pending = nil
 	}
+	c.pending = nil
 	return nil
 }
 
 // flushChanges makes the whole index durable.
 func (c *checkpointer) flushChanges() error {
-	if c.logBytes > 0 || c.index.changeCount.Load() > 0 {
-		if err := c.startCheckpoint(); err != nil {
-			return err
-		}
+	if err := c.startCheckpoint(); err != nil {
+		return err
 	}
 	return c.waitForPending()
 }

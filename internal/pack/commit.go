@@ -48,7 +48,12 @@ func (c *committer) commitBatch(batch []*request) {
 		return
 	}
 	spaceErr := s.disk.checkFreeSpace()
+	var tasks []*request
 	for _, r := range batch {
+		if r.task != nil {
+			tasks = append(tasks, r)
+			continue
+		}
 		var err error
 		switch r.previous, err = s.index.getEntry(r.key); {
 		case err != nil:
@@ -66,6 +71,9 @@ func (c *committer) commitBatch(batch []*request) {
 	clear(c.records)
 	clear(c.uploadTimes)
 	c.accepted, c.records = c.accepted[:0], c.records[:0]
+	for _, r := range tasks {
+		s.queue.completeRequests(r.task(c), r)
+	}
 }
 
 func (c *committer) planUpload(r *request) {
@@ -105,10 +113,10 @@ func (c *committer) verifyHeldCopy(r *request) {
 // fails. A tombstone may reach the disk despite an error, so no later Pin may rely on the file.
 func (c *committer) planDelete(r *request) {
 	_, isInBatch := c.uploadTimes[r.key]
-	isInGracePeriod := r.previous.isPresent() && r.previous.uploadUnixMicro >= r.uploadedBeforeUnixMicro
-	r.result = !isInBatch && !isInGracePeriod && c.store.isAtEpochFloor(r.epoch) &&
-		c.store.index.removeUnlessPinned(r.key, r.epoch, r.previous)
+	r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition) &&
+		c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
 	if r.result {
+		r.setDeletedCopy(r.previous.location)
 		r.superseded = r.previous.pack
 		c.accepted = append(c.accepted, r)
 	} else {
@@ -124,13 +132,16 @@ func (c *committer) writeAccepted() error {
 		c.records = append(c.records, &r.logRecord)
 	}
 	logEnd, byteCount, err := c.log.appendBatch(c.records)
-	if err != nil {
-		return err
-	}
 	for _, r := range c.accepted {
-		if r.kind != kindDelete {
+		switch {
+		case r.kind == kindDelete && err != nil:
+			c.store.index.packs.markUntrackedCopy(r.previous.pack)
+		case r.kind != kindDelete && err == nil:
 			r.superseded = c.store.index.applyRecord(&r.header, r.location, r.previous)
 		}
+	}
+	if err != nil {
+		return err
 	}
 	c.checkpointer.advanceLog(logEnd, byteCount)
 	return c.store.disk.getFatalError()

@@ -170,8 +170,8 @@ func TestIndexDamageFoundWhileRunningIsRebuiltAtNextStart(t *testing.T) {
 		require.NotErrorIs(t, err, ErrNotFound)
 	}
 	require.ErrorIs(t, fatalErr, errIndexDamaged)
-	require.NoError(t, s.Close())
-	requireFiles(t, reopenStore(t, s), files...)
+	require.ErrorIs(t, s.Close(), errIndexDamaged)
+	requireFiles(t, openTestStore(t, s.disk.fs, testDirectory, defaultLimits), files...)
 }
 
 func TestOtherFormatVersionIsRefused(t *testing.T) {

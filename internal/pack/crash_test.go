@@ -28,7 +28,7 @@ type crashImage struct {
 	states map[ids.FileKey]acknowledgedState
 }
 
-// crashWorkload runs concurrent changes and takes crash images before random file system operations.
+// crashWorkload runs concurrent changes and compactions, and takes crash images before random file system operations.
 type crashWorkload struct {
 	files  map[ids.FileKey]testFile
 	mutex  sync.Mutex
@@ -76,6 +76,9 @@ func (w *crashWorkload) changeFiles(t *testing.T, s *Store, random *rand.Rand, f
 			isDeleted, err := s.Delete(file.key, 1, afterAllUploads)
 			assert.NoError(t, err)
 			w.updateState(file.key, func(state *acknowledgedState) { state.isDeleted = isDeleted })
+			if random.IntN(3) == 0 {
+				assert.NoError(t, s.Compact(t.Context()))
+			}
 			continue
 		}
 		uploadTime := baseTime.Add(time.Duration(random.IntN(1000)) * time.Second)
@@ -124,7 +127,7 @@ func runCrashRounds(t *testing.T, seed uint64, wrapFS func(vfs.FS) vfs.FS) error
 	for round := range 3 {
 		s := openTestStore(t, errorfs.Wrap(wrapFS(linkLockingFS{w.fs, &w.mutex}), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				w.takeImage(2)
+				w.takeImage(1)
 			}
 			return nil
 		})), testDirectory, smallLimits)
@@ -153,8 +156,11 @@ func (w *crashWorkload) checkImage(t *testing.T, image crashImage) error {
 		return err
 	}
 	requireSummariesMatchList(t, s)
+	requireLiveBytesMatchIndex(t, s)
 	require.Empty(t, listPaths(t, s, pendingDirectory))
-	return nil
+	require.NoError(t, s.Compact(t.Context()))
+	s = reopenWithoutIndex(t, s)
+	return w.findViolation(s, image.states)
 }
 
 func TestCrashKeepsAcknowledgedChanges(t *testing.T) {

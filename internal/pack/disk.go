@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
@@ -101,7 +100,7 @@ func (d *disk) listLogPacks(firstNumber uint32) ([]packID, error) {
 			}
 		}
 	}
-	slices.SortFunc(packs, func(a, b packID) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(packs, comparePacks)
 	return packs, nil
 }
 

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -10,6 +11,11 @@ import (
 type location struct {
 	pack   packID
 	offset uint32
+}
+
+// isBefore orders the locations in log packs.
+func (l location) isBefore(other location) bool {
+	return cmp.Or(comparePacks(l.pack, other.pack), cmp.Compare(l.offset, other.offset)) < 0
 }
 
 const (
@@ -56,6 +62,8 @@ func (e entry) applyRecord(h *header, recordLocation location) entry {
 		next.pack.marker = h.streamedMarker
 	case h.kind == kindRenewal && e.isPresent():
 		next.location, next.size = e.location, e.size
+	case h.kind == kindCandidate, h.kind == kindObsolete && e.location != h.getDeletedCopy():
+		return e
 	default:
 		return entry{}
 	}

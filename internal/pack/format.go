@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,21 +33,33 @@ type packID struct {
 
 func (id packID) isStreamed() bool { return id.number == 0 }
 
+func comparePacks(a, b packID) int {
+	return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.marker, b.marker))
+}
+
 type recordKind uint8
 
 const (
-	kindFile     recordKind = iota + 1 // a whole file follows the header
-	kindChunk                          // one chunk of a streamed file follows the header
-	kindStreamed                       // commits the streamed file in the pack streamedMarker
-	kindRenewal                        // raises the upload time
-	kindDelete                         // tombstone
+	kindFile      recordKind = iota + 1 // a whole file follows the header
+	kindChunk                           // one chunk of a streamed file follows the header
+	kindStreamed                        // commits the streamed file in the pack streamedMarker
+	kindRenewal                         // raises the upload time
+	kindDelete                          // tombstone for whichever copy is current; names the copy that it deleted
+	kindObsolete                        // tombstone for the named copy only, so it is valid anywhere later in the log
+	kindCandidate                       // queues the key for cleanup, whether or not the file is held
 )
+
+// examinedFlag is set in the kind byte if header.isExamined is true.
+const examinedFlag = 0x80
 
 // header is the fixed-length part of a record.
 type header struct {
 	kind recordKind
-	key  ids.FileKey
-	// size is the length of the payload, or the length of the file for kindStreamed.
+	// isExamined marks a record that compaction has copied from behind the cleanup cursor.
+	isExamined bool
+	key        ids.FileKey
+	// size is the length of the payload, or the length of the file for kindStreamed. A tombstone uses
+	// size and streamedMarker for the location of its copy.
 	size            int64
 	uploadUnixMicro int64
 	// syncedLength is the length of the pack that was durable when the record was written.
@@ -60,6 +73,17 @@ func (h *header) getPayloadLength() int {
 		return int(h.size)
 	}
 	return 0
+}
+
+func (h *header) getRecordLength() int64 { return int64(headerLength + h.getPayloadLength()) }
+
+// getDeletedCopy returns the location that a tombstone names. It is zero if the file was not held.
+func (h *header) getDeletedCopy() location {
+	return location{pack: packID{number: uint32(h.size >> 32), marker: h.streamedMarker}, offset: uint32(h.size)}
+}
+
+func (h *header) setDeletedCopy(deleted location) {
+	h.size, h.streamedMarker = int64(deleted.pack.number)<<32|int64(deleted.offset), deleted.pack.marker
 }
 
 func (h *header) matchesPayload(payload []byte) bool { return xxh3.Hash(payload) == h.payloadChecksum }
@@ -88,7 +112,11 @@ func checkPreamble(preamble [preambleLength]byte) error {
 func appendHeader(buffer []byte, marker uint64, offset int64, h *header, payload []byte) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint64(buffer, marker)
-	buffer = append(buffer, formatVersion, byte(h.kind))
+	kindByte := byte(h.kind)
+	if h.isExamined {
+		kindByte |= examinedFlag
+	}
+	buffer = append(buffer, formatVersion, kindByte)
 	buffer = append(buffer, h.key[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.size))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.uploadUnixMicro))
@@ -106,7 +134,8 @@ func parseHeader(data []byte, marker uint64, offset int64) (h header, isValid bo
 		return header{}, false
 	}
 	h = header{
-		kind:            recordKind(data[9]),
+		kind:            recordKind(data[9] &^ examinedFlag),
+		isExamined:      data[9]&examinedFlag != 0,
 		key:             ids.FileKey(data[10:]),
 		size:            int64(binary.LittleEndian.Uint64(data[58:])),
 		uploadUnixMicro: int64(binary.LittleEndian.Uint64(data[66:])),
@@ -114,7 +143,7 @@ func parseHeader(data []byte, marker uint64, offset int64) (h header, isValid bo
 		streamedMarker:  binary.LittleEndian.Uint64(data[78:]),
 		payloadChecksum: binary.LittleEndian.Uint64(data[86:]),
 	}
-	return h, h.kind >= kindFile && h.kind <= kindDelete && h.size >= 0 && h.getPayloadLength() <= ChunkSize
+	return h, h.kind >= kindFile && h.kind <= kindCandidate && h.size >= 0 && h.getPayloadLength() <= ChunkSize
 }
 
 // getChunkCount returns the number of chunks in a file of size bytes. An empty file has one.

@@ -144,8 +144,7 @@ func requireDelete(t *testing.T, s *Store, file testFile, epoch uint64, uploaded
 
 func listAllFiles(t *testing.T, s *Store) []ids.FileInfo {
 	t.Helper()
-	_, end := GetBucketRange(ids.FileGroupCount-1, BucketCount-1)
-	files, err := s.List(ids.FileKey{}, end, 1<<30)
+	files, err := s.List(ids.FileKey{}, getLastKey(), 1<<30)
 	require.NoError(t, err)
 	return files
 }

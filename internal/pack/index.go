@@ -14,8 +14,12 @@ import (
 // then, in memory. One goroutine, the replay or the committer, applies records and starts
 // checkpoints; any goroutine may read, pin and discard.
 type index struct {
-	db     *indexDB
-	groups [ids.FileGroupCount]indexGroup
+	db       *indexDB
+	groups   [ids.FileGroupCount]indexGroup
+	packs    *packTable
+	progress *progress
+	// freezeMutex keeps a discard from reaching a checkpoint in packs but not in its group.
+	freezeMutex sync.RWMutex
 	// changeCount counts the changes since the last call of freezeChanges.
 	changeCount atomic.Int64
 }
@@ -30,6 +34,16 @@ type indexGroup struct {
 	// buckets is nil if the group never held a file.
 	buckets *bucketSummaries
 	pins    pinSet
+}
+
+// indexedFile is a present entry and its key.
+type indexedFile struct {
+	key ids.FileKey
+	entry
+}
+
+func newIndex(db *indexDB) *index {
+	return &index{db: db, packs: newPackTable(db), progress: newProgress()}
 }
 
 func (x *index) lockGroup(group ids.FileGroup) *indexGroup {
@@ -70,6 +84,7 @@ func (x *index) setEntry(g *indexGroup, key ids.FileKey, previous, next entry) {
 	}
 	g.changed[key] = next
 	g.buckets.replaceEntry(key, previous, next)
+	x.packs.replaceEntry(previous, next)
 	x.changeCount.Add(1)
 }
 
@@ -107,6 +122,8 @@ func (x *index) removeUnlessPinned(key ids.FileKey, epoch uint64, previous entry
 
 // discardCopy removes key and returns true if its entry still refers to damaged.
 func (x *index) discardCopy(key ids.FileKey, damaged location) (isDiscarded bool, err error) {
+	x.freezeMutex.RLock()
+	defer x.freezeMutex.RUnlock()
 	g := x.lockGroup(key.GetGroup())
 	defer g.mutex.Unlock()
 	current, isFound := g.findRecentEntry(key)
@@ -126,6 +143,12 @@ func (x *index) addPin(key ids.FileKey, epoch uint64) {
 	g.pins.addPin(key, epoch)
 }
 
+func (x *index) mayBePinned(key ids.FileKey, epoch uint64) bool {
+	g := x.lockGroup(key.GetGroup())
+	defer g.mutex.Unlock()
+	return g.pins.mayBePinned(key, epoch)
+}
+
 func (x *index) getBucketSummaries(group ids.FileGroup) (buckets bucketSummaries) {
 	g := x.lockGroup(group)
 	defer g.mutex.Unlock()
@@ -135,9 +158,20 @@ func (x *index) getBucketSummaries(group ids.FileGroup) (buckets bucketSummaries
 	return buckets
 }
 
+// listFiles returns the first limit files with start <= key <= end, in ascending order.
+func (x *index) listFiles(start, end ids.FileKey, limit int) (files []indexedFile, err error) {
+	if compareKeys(start, end) > 0 {
+		return nil, nil
+	}
+	for group := start.GetGroup(); group <= end.GetGroup() && len(files) < limit && err == nil; group++ {
+		files, err = x.appendGroupFiles(files, group, start, end, limit)
+	}
+	return files, err
+}
+
 // appendGroupFiles appends the files of group from start to end, in key order, until files has
 // limit elements.
-func (x *index) appendGroupFiles(files []ids.FileInfo, group ids.FileGroup, start, end ids.FileKey, limit int) ([]ids.FileInfo, error) {
+func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start, end ids.FileKey, limit int) ([]indexedFile, error) {
 	groupStart, _ := GetBucketRange(group, 0)
 	_, groupEnd := GetBucketRange(group, BucketCount-1)
 	start = slices.MaxFunc([]ids.FileKey{start, groupStart}, compareKeys)
@@ -157,7 +191,7 @@ func (x *index) appendGroupFiles(files []ids.FileInfo, group ids.FileGroup, star
 	firstIndex := len(files)
 	err := x.db.visitEntries(start, end, func(key ids.FileKey, e entry) bool {
 		if _, isOverlaid := overlay[key]; !isOverlaid {
-			files = append(files, ids.FileInfo{Key: key, Size: e.size})
+			files = append(files, indexedFile{key, e})
 		}
 		return len(files) < limit
 	})
@@ -166,18 +200,20 @@ func (x *index) appendGroupFiles(files []ids.FileInfo, group ids.FileGroup, star
 	}
 	for key, e := range overlay {
 		if e.isPresent() && compareKeys(start, key) <= 0 && compareKeys(key, end) <= 0 {
-			files = append(files, ids.FileInfo{Key: key, Size: e.size})
+			files = append(files, indexedFile{key, e})
 		}
 	}
-	slices.SortFunc(files[firstIndex:], func(a, b ids.FileInfo) int { return compareKeys(a.Key, b.Key) })
+	slices.SortFunc(files[firstIndex:], func(a, b indexedFile) int { return compareKeys(a.key, b.key) })
 	return files[:min(len(files), limit)], nil
 }
 
 // freezeChanges returns the checkpoint for logEnd, the end of the last applied record. The previous
 // checkpoint must have been written.
 func (x *index) freezeChanges(logEnd location) *checkpoint {
+	x.freezeMutex.Lock()
+	defer x.freezeMutex.Unlock()
 	x.changeCount.Store(0)
-	result := &checkpoint{logEnd: logEnd}
+	result := &checkpoint{logEnd: logEnd, progress: x.progress.encodeState(), packs: x.packs.freezeChanges(), finished: make(chan struct{})}
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		g := x.lockGroup(group)
 		g.frozen, g.changed = g.changed, nil

@@ -21,8 +21,9 @@ import (
 
 // Key prefixes of the index, in sort order.
 const (
-	checkpointPrefix = 'c' // format version and the end of the indexed log
+	checkpointPrefix = 'c' // format version, the end of the indexed log and the progress
 	entryPrefix      = 'f' // followed by the file key
+	packPrefix       = 'p' // followed by the number and the marker of a log pack
 	summaryPrefix    = 's' // followed by the file group
 )
 
@@ -35,8 +36,14 @@ const (
 
 // checkpoint is the set of index changes that the log up to logEnd has caused since the previous one.
 type checkpoint struct {
-	logEnd location
-	groups []groupCheckpoint
+	logEnd   location
+	progress []byte
+	groups   []groupCheckpoint
+	// packs holds nil for a removed pack.
+	packs map[packID]*packState
+	// finished is closed once the first attempt to write the checkpoint has set err.
+	finished chan struct{}
+	err      error
 }
 
 type groupCheckpoint struct {
@@ -141,10 +148,11 @@ func (x *indexDB) loadCheckpoint(target *index) (logEnd location, err error) {
 			return nil
 		}
 		value := iterator.Value()
-		if len(value) != 1+locationLength || value[0] != formatVersion {
+		if len(value) != 1+locationLength+progressLength || value[0] != formatVersion {
 			return fmt.Errorf("%w: checkpoint %x is not of version %d", errUnsupportedVersion, value, formatVersion)
 		}
 		logEnd = parseLocation(value[1:])
+		target.progress.restoreState(value[1+locationLength:])
 		for isValid := iterator.SeekGE([]byte{summaryPrefix}); isValid && err == nil; isValid = iterator.Next() {
 			group := binary.BigEndian.Uint16(iterator.Key()[1:])
 			target.groups[group].buckets, err = parseBucketSummaries(iterator.Value())
@@ -182,13 +190,16 @@ func (x *indexDB) writeTable(path string, c *checkpoint) (err error) {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackLength})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.db.TableFormat()))
 	defer func() { err = errors.Join(err, table.Close()) }()
-	if err := table.Set([]byte{checkpointPrefix}, appendLocation([]byte{formatVersion}, c.logEnd)); err != nil {
+	if err := table.Set([]byte{checkpointPrefix}, append(appendLocation([]byte{formatVersion}, c.logEnd), c.progress...)); err != nil {
 		return err
 	}
 	for _, group := range c.groups {
 		if err := writeEntries(table, group.entries); err != nil {
 			return err
 		}
+	}
+	if err := writePackStates(table, c.packs); err != nil {
+		return err
 	}
 	for _, group := range c.groups {
 		if err := table.Set(binary.BigEndian.AppendUint16([]byte{summaryPrefix}, uint16(group.group)), group.summaries); err != nil {

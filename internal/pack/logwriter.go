@@ -34,7 +34,9 @@ type logRecord struct {
 type logWriter struct {
 	disk      *disk
 	packBytes int64
-	id        packID
+	// onFailedBatch receives a pack that may hold records which never reach the index.
+	onFailedBatch func(packID)
+	id            packID
 	// file is nil if the next batch starts a pack.
 	file *diskFile
 	// syncedLength is the end of the last batch; fileLength includes the padding.
@@ -52,6 +54,9 @@ func (w *logWriter) appendBatch(records []*logRecord) (logEnd location, byteCoun
 				w.sealPack()
 			}
 			return logEnd, byteCount, nil
+		}
+		if w.file != nil && w.syncedLength > 0 {
+			w.onFailedBatch(w.id)
 		}
 		// Overwriting the failed batch could leave some of its records after newer ones.
 		w.sealPack()

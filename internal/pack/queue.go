@@ -13,9 +13,10 @@ type request struct {
 	logRecord
 	// done receives whether the file is new, or for kindDelete whether it is deleted.
 	done func(result bool, err error)
-	// epoch and uploadedBeforeUnixMicro are the conditions of a delete.
-	epoch                   uint64
-	uploadedBeforeUnixMicro int64
+	// task is set instead of the record. It runs on the committer, between two batches.
+	task func(*committer) error
+	// condition applies to kindDelete.
+	condition DeleteCondition
 	// verifiedLocation is that of a copy that was found intact after the request was made.
 	verifiedLocation location
 	// previous is the index entry from before the request's batch.

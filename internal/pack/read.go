@@ -102,6 +102,7 @@ func (s *Store) readCopy(key ids.FileKey, read func(entry) error) (entry, error)
 		}
 		if isDiscarded {
 			s.queue.wakeConsumer() // a checkpoint may be due
+			s.removeStreamedPack(key, e.pack)
 			slog.Error("discarded a damaged copy of a file", "path", s.disk.getPackPath(e.pack, key), "offset", e.offset, "error", readErr)
 			return entry{}, fmt.Errorf("%w: file %s: %s", ErrCorrupt, key.GetHash(), readErr.Error())
 		}

@@ -60,7 +60,7 @@ func (s *Store) loadIndex() (*checkpointer, error) {
 	if err != nil {
 		return nil, classifyIndexError(err)
 	}
-	s.index = &index{db: db}
+	s.index = newIndex(db)
 	c := &checkpointer{index: s.index, limits: s.limits}
 	if c.logEnd, err = db.loadCheckpoint(s.index); err != nil {
 		return nil, errors.Join(classifyIndexError(err), db.close())
@@ -68,6 +68,7 @@ func (s *Store) loadIndex() (*checkpointer, error) {
 	if err = s.replayLog(c); err == nil {
 		err = s.resolvePendingPacks()
 	}
+	s.index.progress.startClock()
 	isLoaded.Store(true)
 	if isDamaged.Load() {
 		err = errors.Join(errIndexDamaged, err)
@@ -133,11 +134,11 @@ func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset 
 	}
 
 	c.advanceLog(location{pack: id, offset: uint32(startOffset)}, 0)
-	result, err := scanRecords(file, id.marker, startOffset, func(h *header, offset int64) error {
+	result, err := scanRecords(file, id.marker, startOffset, func(h *header, offset int64, _ []byte) error {
 		if err := s.replayRecord(h, location{pack: id, offset: uint32(offset)}); err != nil {
 			return err
 		}
-		length := int64(headerLength + h.getPayloadLength())
+		length := h.getRecordLength()
 		c.advanceLog(location{pack: id, offset: uint32(offset + length)}, length)
 		return c.startIfDue()
 	})
@@ -151,6 +152,7 @@ func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset 
 }
 
 func (s *Store) replayRecord(h *header, recordLocation location) error {
+	s.index.progress.raiseClock(h.uploadUnixMicro)
 	if h.kind == kindStreamed {
 		// The pack is gone if the commit failed or the file was later deleted or replaced.
 		status, err := s.disk.statPath(s.disk.getPackPath(packID{marker: h.streamedMarker}, h.key))

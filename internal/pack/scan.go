@@ -27,9 +27,12 @@ type scanner struct {
 	damageOffset int64
 }
 
+// recordVisitor must not retain payload.
+type recordVisitor func(h *header, offset int64, payload []byte) error
+
 // scanRecords calls visit for every intact record from startOffset on. After damage it resumes at
 // the next occurrence of marker that starts a valid header.
-func scanRecords(file io.ReaderAt, marker uint64, startOffset int64, visit func(h *header, offset int64) error) (scanResult, error) {
+func scanRecords(file io.ReaderAt, marker uint64, startOffset int64, visit recordVisitor) (scanResult, error) {
 	s := scanner{
 		reader:       bufio.NewReaderSize(&sectorReader{file: file, offset: startOffset}, 2*(headerLength+ChunkSize)),
 		marker:       marker,
@@ -52,7 +55,7 @@ func scanRecords(file io.ReaderAt, marker uint64, startOffset int64, visit func(
 	}
 }
 
-func (s *scanner) readRecord(h *header, visit func(h *header, offset int64) error) error {
+func (s *scanner) readRecord(h *header, visit recordVisitor) error {
 	if s.damageOffset >= 0 {
 		s.result.hasTornTail = int64(h.syncedLength) <= s.damageOffset
 		if !s.result.hasTornTail {
@@ -71,7 +74,7 @@ func (s *scanner) readRecord(h *header, visit func(h *header, offset int64) erro
 	}
 	offset := s.result.endOffset
 	s.discardBytes(length)
-	return visit(h, offset)
+	return visit(h, offset, data[headerLength:])
 }
 
 // skipToMarker skips at least one byte, and stops where the next record might start.

@@ -27,7 +27,7 @@ func buildPack(payloads ...[]byte) (content []byte, offsets []int) {
 
 func scanIndexes(t *testing.T, file io.ReaderAt) (indexes []int, result scanResult) {
 	t.Helper()
-	result, err := scanRecords(file, testMarker, 0, func(h *header, _ int64) error {
+	result, err := scanRecords(file, testMarker, 0, func(h *header, _ int64, _ []byte) error {
 		indexes = append(indexes, int(h.key[0]))
 		return nil
 	})

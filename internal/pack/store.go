@@ -7,6 +7,7 @@
 package pack
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -89,6 +90,9 @@ type Store struct {
 	recentChecks   *lru.Cache[packID, recentCheck]
 	runningChecks  singleflight.Group
 
+	// compactionMutex lets one pack be compacted at a time.
+	compactionMutex sync.Mutex
+
 	floorMutex sync.Mutex
 	epochFloor uint64
 	hasFloor   bool
@@ -149,7 +153,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 func (s *Store) startCommitter(checkpointer *checkpointer, lock io.Closer) {
 	c := &committer{
 		store:        s,
-		log:          logWriter{disk: s.disk, packBytes: s.limits.packBytes, id: checkpointer.logEnd.pack},
+		log:          logWriter{disk: s.disk, packBytes: s.limits.packBytes, onFailedBatch: s.index.packs.markUntrackedCopy, id: checkpointer.logEnd.pack},
 		checkpointer: checkpointer,
 		uploadTimes:  make(map[ids.FileKey]int64),
 	}
@@ -194,35 +198,6 @@ func (s *Store) Stat(key ids.FileKey) (Info, error) {
 	return e.getInfo(), nil
 }
 
-// Pin is Stat, and makes Delete refuse the file at epoch and below, even if it arrives later.
-func (s *Store) Pin(key ids.FileKey, epoch uint64) (Info, error) {
-	s.index.addPin(key, epoch)
-	return s.Stat(key)
-}
-
-// SetEpochFloor makes Delete refuse epochs below epoch. The floor never falls. Pins do not survive a
-// restart, so Delete refuses every file until the first call.
-func (s *Store) SetEpochFloor(epoch uint64) {
-	s.floorMutex.Lock()
-	defer s.floorMutex.Unlock()
-	s.epochFloor, s.hasFloor = max(s.epochFloor, epoch), true
-}
-
-func (s *Store) isAtEpochFloor(epoch uint64) bool {
-	s.floorMutex.Lock()
-	defer s.floorMutex.Unlock()
-	return s.hasFloor && epoch >= s.epochFloor
-}
-
-// Delete returns true once the file is durably absent, also if it was not held. It returns false if
-// epoch is below the floor, if the last upload is not before uploadedBefore, or if the file may have
-// been pinned at epoch or later. After an error the file may or may not be deleted.
-func (s *Store) Delete(key ids.FileKey, epoch uint64, uploadedBefore time.Time) (isDeleted bool, err error) {
-	r := &request{epoch: epoch, uploadedBeforeUnixMicro: uploadedBefore.UnixMicro()}
-	r.header = header{kind: kindDelete, key: key}
-	return s.commitAndWait(r)
-}
-
 // GetGroupSummary returns the summary of the files held in group.
 func (s *Store) GetGroupSummary(group ids.FileGroup) (summary Summary) {
 	for _, bucket := range s.index.getBucketSummaries(group) {
@@ -239,11 +214,9 @@ func (s *Store) GetBucketSummaries(group ids.FileGroup) []Summary {
 
 // List returns the first limit files with start <= key <= end, in ascending order.
 func (s *Store) List(start, end ids.FileKey, limit int) (files []ids.FileInfo, err error) {
-	if compareKeys(start, end) > 0 {
-		return nil, nil
-	}
-	for group := start.GetGroup(); group <= end.GetGroup() && len(files) < limit && err == nil; group++ {
-		files, err = s.index.appendGroupFiles(files, group, start, end, limit)
+	indexed, err := s.index.listFiles(start, end, limit)
+	for _, file := range indexed {
+		files = append(files, ids.FileInfo{Key: file.key, Size: file.size})
 	}
 	return files, err
 }
@@ -266,17 +239,31 @@ func (s *Store) checkWritable() error {
 	return errors.Join(s.disk.getFatalError(), s.disk.checkFreeSpace())
 }
 
-// commitAndWait commits r and frees the streamed pack that it supersedes.
-func (s *Store) commitAndWait(r *request) (bool, error) {
-	completion := make(chan error, 1)
-	r.done = func(_ bool, err error) { completion <- err }
-	err := s.queue.addRequest(r)
-	if err == nil {
-		err = <-completion
+// commitAndWait commits requests, in one batch if they fit, and frees the streamed packs that they
+// supersede. Each request's result is valid if the error is nil.
+func (s *Store) commitAndWait(requests ...*request) (failure error) {
+	errs := make([]error, len(requests))
+	var pending sync.WaitGroup
+	pending.Add(len(requests))
+	for index, r := range requests {
+		r.done = func(_ bool, err error) {
+			errs[index] = err
+			pending.Done()
+		}
+		if err := s.queue.addRequest(r); err != nil {
+			r.done(false, err)
+		}
 	}
-	if err != nil {
-		return false, err
+	pending.Wait()
+	for index, r := range requests {
+		if errs[index] == nil {
+			s.removeStreamedPack(r.key, r.superseded)
+		}
 	}
-	s.removeStreamedPack(r.key, r.superseded)
-	return r.result, nil
+	return cmp.Or(errs...)
+}
+
+// runTask runs task on the committer, so no record is written or applied meanwhile.
+func (s *Store) runTask(task func(*committer) error) error {
+	return s.commitAndWait(&request{task: task})
 }

@@ -141,7 +141,8 @@ func (w *Writer) commitPack(uploadTime time.Time) (isNew bool, err error) {
 	w.store.recentChecks.Add(w.id, recentCheck{checkTime: time.Now(), modificationTime: info.ModTime()})
 	r := new(request)
 	r.header = header{kind: kindStreamed, key: w.key, size: w.size, uploadUnixMicro: uploadTime.UnixMicro(), streamedMarker: w.id.marker}
-	return w.store.commitAndWait(r)
+	err = w.store.commitAndWait(r)
+	return r.result && err == nil, err
 }
 
 // finishWriting releases the Writer's resources and makes further calls return err.
