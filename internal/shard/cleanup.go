@@ -76,7 +76,9 @@ func (l *leader) isInSync() bool {
 	report := l.peer.report
 	isSelfInSync := !l.protocol.IsDetached && !l.protocol.IsMirrorOpen && !l.machine.owesFiles() &&
 		l.machine.header.ExpressPosition <= l.protocol.MirrorPosition
-	return isSelfInSync && !l.peer.isAbsent && report != nil && !report.IsDetached && !report.OwesFiles
+	return isSelfInSync && !l.peer.isAbsent && report != nil && !report.IsDetached && !report.OwesFiles &&
+		// Until the peer has mirrored the Resync, the backlog may still add to what it owes.
+		report.Closed == l.protocol.DetachNumber
 }
 
 func (l *leader) handleCleanup(request *CleanupRequest, reply func(*Reply)) {
