@@ -1,0 +1,66 @@
+# Lists and expiry
+
+## Problem
+
+A signer's inbox and lists by status, time, bulk send and external id must not scan envelopes, must never show an envelope
+older than a client has seen, and must say when they are not complete. Their index rows are written on six replicas for every
+step, on the path of the main job.
+
+## Design
+
+One key layout serves all lists: a digest of tenant and term, the status, the complement of the creation time, and the envelope
+id, 43 bytes with no value. A step compares the envelope's terms before and after, from state that is already in memory, and
+writes the difference. Items come from the history at query time. A node asks each shard for twice its share of the page plus 4,
+and asks again only the shards that may have more.
+
+Only this design was built; the alternatives were rejected by argument.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Status as a filter or in the key | In the key of every term | The progress of a bulk send of 100,000 rows would otherwise load all of them. |
+| Summary in the row | No | Every step would rewrite every row, and rows would hold personal data. |
+| Digest | SHA-256, 16 bytes | With a non-cryptographic hash a user could choose an address that collides with another inbox. |
+| Case folding | ASCII only | A delete recomputes the digest, and Unicode's tables change between releases of Go. |
+| Waiting for tentative steps | Only for those of envelopes that may have matched the term within the page's range | Waiting for the tenant's last step would add up to a round trip to nearly every inbox of a busy tenant. |
+| No lease | `complete: false`, with only fresh items | With 503, no sealer could find its work while a site is down. |
+| An action after `expires_at` | Its command appends the expire step instead | The action needs no wait for a timer, and no timing can let it through. |
+
+In the simulation described in [change-feed.md](change-feed.md), a list that ignores the lease failed at seed 1, and one that
+does not wait for tentative steps failed at seed 2.
+
+## Cost per step
+
+`go test ./internal/shard -bench ApplyStep -benchtime 1000000x` applies envelopes of five steps to Pebble, four steps per
+command. The same file ran before and after lists and the feed were added, alternately. The 32-core machine was shared, with
+a load average of 41 to 56.
+
+| Per step and replica | Before | After | Added |
+| --- | --- | --- | --- |
+| Apply and commit, µs | 29.5, 29.4, 30.7 | 36.9, 37.3, 37.6 | 7.4 |
+| Process CPU with flushes and compactions, µs | 50.2, 48.6, 49.5 | 67.5, 73.4, 69.6 | 21 |
+| Allocations | 15 | 16 | 1 |
+
+I had expected 3 to 4 µs. A profile of 600,000 steps attributes 4.6 µs of the increase to inserting into the memtable, for 2.4
+more writes per step, and about 1 µs to the shard's own code. On six replicas the added CPU is about 0.12 ms per action. Only
+fewer rows would lower it, for example one feed row per tenant and command; that was not tried.
+
+## Page latency
+
+`serafin dev` with 3 nodes per site, 12 shards and a 30 ms round trip, filled by `serafin bench fill --rows 1000`. Each row is
+1,000 pages of 50 items, open loop at 100 pages/s, alternating between the sites, in one run. Other builds kept the 32-core
+machine overloaded, and more so during the second measurement.
+
+| List | 100,000 envelopes: p50 / p99, ms | Load average | 1,000,000: p50 / p99, ms | Load average |
+| --- | --- | --- | --- | --- |
+| Inbox of a random signer | 5.4 / 13.3 | 89 | 5.3 / 21.0 | 163 |
+| Status, before a random time | 10.3 / 28.5 | 90 | 12.6 / 81.4 | 144 |
+| A random bulk send | 10.9 / 25.8 | 86 | 16.7 / 46.5 | 132 |
+| Newest of all statuses | 8.5 / 17.6 | 88 | 7.7 / 20.2 | 116 |
+
+The list by status missed the target of 50 ms at p99. The medians of two lists did not grow and two did. This run cannot
+separate the higher load from block cache misses, which must rise: those two lists read about 144 histories at random places
+for each page. If a quiet machine confirms the growth, fetch positions first and only the 50 winners' histories afterwards.
+
+With 3,000 actions/s added at 1,000,000 envelopes and a load average of 118 to 126, the four medians were 20, 148, 42 and 50 ms,
+and the p99 values 524, 653, 359 and 121 ms. The actions themselves had a p99 of 1,186 ms, so this shows only that the machine
+was saturated. All pages were complete.
