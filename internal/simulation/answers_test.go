@@ -36,6 +36,14 @@ func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool
 	return false
 }
 
+// checkAmbiguousAttempt forbids the rejections that a later create or upload always lifts, because an
+// earlier attempt could then still take effect.
+func (o *oracle) checkAmbiguousAttempt(r *request, attempt *shard.Operation, result *shard.Result) {
+	if code := problem.Code(result.Problem.GetCode()); attempt.IsAmbiguous && (code == problem.NotFound || code == problem.FileNotFound) {
+		o.failCheck("rejections are final", "%v is rejected with %q while an earlier attempt may be in flight", r, code)
+	}
+}
+
 func (o *oracle) checkNotPurged(r *request, key ids.EnvelopeKey) {
 	if purgeTime := o.getEnvelope(key).purgeTime; purgeTime != 0 && purgeTime < r.startTime {
 		o.failCheck("linearizable", "%v does not see the purge of %v, which was shown at %v", r, keyDescription(key), purgeTime)

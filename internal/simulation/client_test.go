@@ -102,6 +102,7 @@ func (r *request) callLeader(attempt *shard.Operation) {
 	observeReply := func(reply *shard.Reply) {
 		if len(reply.Results) == 1 {
 			isRejection = r.oracle.checkResult(r, reply.Results[0])
+			r.oracle.checkAmbiguousAttempt(r, attempt, reply.Results[0])
 		}
 	}
 	r.startCall(r.site, r.site, call, timeout+replyMargin, observeReply, func(reply *shard.Reply, err error) {

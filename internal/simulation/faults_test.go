@@ -13,6 +13,8 @@ type fault struct {
 	inject func(target *site, duration time.Duration)
 }
 
+func (f fault) String() string { return f.name }
+
 func newGroupLoss() fault {
 	return fault{"loss of a group", func(s *site, duration time.Duration) { s.loseGroup(drawElement(s.scheduler, 0, duration), false) }}
 }
@@ -30,7 +32,7 @@ func newSiteLoss() fault {
 func newWrongTakeover() fault {
 	return fault{"wrong verdict of a site and the witness", func(s *site, duration time.Duration) {
 		s.wrongVerdictEndTime, s.witness.wrongVerdictEndTime = s.now+duration, s.now+duration
-		if s.drawBool(0.5) {
+		if s.drawBool(0.7) {
 			s.getPeer().cutEndTime = s.now + duration
 		}
 	}}
@@ -62,6 +64,11 @@ var faults = []fault{
 		s.witnessCutEndTime = s.now + duration
 	}},
 	{"wrong verdict of a site", func(s *site, duration time.Duration) { s.wrongVerdictEndTime = s.now + duration }},
+	{"flapping verdict", func(s *site, duration time.Duration) {
+		for delay := time.Duration(0); delay < duration-heartbeatInterval; delay += 3 * heartbeatInterval {
+			s.schedule(delay, func() { s.wrongVerdictEndTime = s.now + heartbeatInterval })
+		}
+	}},
 	{"cut from the witness", func(s *site, duration time.Duration) { s.witnessCutEndTime = s.now + duration }},
 	{"restart of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, false) }},
 	{"wipe of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, true) }},
@@ -75,6 +82,9 @@ func (w *world) startFaults() {
 	share := drawElement(w.scheduler, 0.2, 0.4, 0.8)
 	w.enabledFaults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.drawBool(share) })
 	w.enabledFaults = append(w.enabledFaults, drawElement(w.scheduler, faults...))
+	if w.profile.faults != nil {
+		w.enabledFaults = w.profile.faults
+	}
 	w.repeatTask(func() time.Duration { return w.drawInterval(w.profile.faultInterval) }, func() {
 		w.injectFault(drawElement(w.scheduler, w.enabledFaults...), w.drawSite())
 	})
@@ -99,7 +109,7 @@ func (w *world) startFaults() {
 func (w *world) injectFault(injected fault, target *site) {
 	if w.isFaultPhase() {
 		duration := w.drawFaultDuration()
-		w.writeTrace("FAULT %s, site %s, for %v", injected.name, target.id, duration)
+		w.writeTrace("FAULT %s, site %s, for %v", injected, target.id, duration)
 		injected.inject(target, duration)
 	}
 }

@@ -150,6 +150,9 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 		}
 		peer.loss.isUnnoticed, peer.loss.noticeTime = false, v.now
 	}
+	if current.HasSoloGrant && !v.witness.isGranted[v.site.id][current.DetachNumber] {
+		v.failCheck("grant matches", "site %s holds a grant for detach number %#x, which the witness never granted", v.site.id, current.DetachNumber)
+	}
 	hasTransition := current.MirrorFloor != previous.MirrorFloor
 	for path, isReached := range map[string]bool{
 		"takeover":      current.TakeoverPosition > previous.TakeoverPosition,
@@ -194,9 +197,6 @@ func (v *view) observeEnvelope(key ids.EnvelopeKey, command *shard.Command) {
 	if keptCount < len(previous.steps) {
 		v.writeTrace("site %s removes versions %d to %d of %v", v.site.id, keptCount+1, len(previous.steps), keyDescription(key))
 		v.oracle.recordRemoval(v.site, key, previous.steps, keptCount, command.CutBack != nil)
-	}
-	if current.hasPurge && !current.isPurged {
-		v.triggerFault(v.site.getPeer(), newWrongTakeover())
 	}
 	if previous.hasPurge && !current.hasPurge {
 		v.coverage["purge voided"]++

@@ -23,12 +23,14 @@ type witnessModel struct {
 	// The witness is down before upTime.
 	upTime        time.Duration
 	lastHeardTime [2]time.Duration
+	// isGranted holds, for each site, the detach numbers that any run has granted.
+	isGranted [2]map[uint64]bool
 	// Before wrongVerdictEndTime, the witness calls both sites gone.
 	wrongVerdictEndTime time.Duration
 }
 
 func newWitnessModel(w *world) *witnessModel {
-	m := &witnessModel{world: w}
+	m := &witnessModel{world: w, isGranted: [2]map[uint64]bool{{}, {}}}
 	m.restartWitness(0, true)
 	w.repeatTask(func() time.Duration { return witnessTickInterval }, m.exchangeHeartbeats)
 	return m
@@ -95,6 +97,9 @@ func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, do
 		}
 		isPeerGone := m.now < m.wrongVerdictEndTime || m.now-m.lastHeardTime[from.id.GetPeer()] > witnessSilenceTimeout
 		grant := m.ledger.DecideGrant(from.id, request, isPeerGone)
+		if grant.Kind != witness.GrantNone {
+			m.isGranted[from.id][request.DetachNumber] = true
+		}
 		m.writeTrace("witness: site %s requests %+v, receives %+v", from.id, request, grant)
 		m.exchangeMessage(from, func() { finish(grant) })
 	})

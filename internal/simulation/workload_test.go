@@ -57,6 +57,8 @@ func (l *workload) sendRandomRequest(target *site) {
 	switch percent := l.random.IntN(100); {
 	case percent < 10 || len(l.keys) == 0:
 		l.sendWithRetries(target, l.newCreate(true))
+	case l.drawBool(l.profile.purgeRate):
+		l.voidOrPurgeEnvelope(target, l.drawKey())
 	case percent < 45:
 		l.sendWithRetries(target, l.drawAction())
 	case percent < 57:
@@ -70,6 +72,19 @@ func (l *workload) sendRandomRequest(target *site) {
 	default:
 		l.sendUpload(target)
 	}
+}
+
+// voidOrPurgeEnvelope may also let the peer take over before the purge reaches it.
+func (l *workload) voidOrPurgeEnvelope(target *site, key ids.EnvelopeKey) {
+	stored := target.getView().envelopes[key]
+	if !stored.steps.computeState().IsTerminal() {
+		l.sendWrite(target, l.newWrite(key, &envelope.Request{Type: envelope.StepType_STEP_TYPE_VOID}, 0, false))
+		return
+	}
+	if peer := target.getPeer(); !stored.hasPurge && key.GetOrigin() == target.id && !peer.isPeerGone && l.drawBool(0.3) {
+		l.injectFault(newWrongTakeover(), peer)
+	}
+	l.sendOperation(target, shard.OperationKind_OPERATION_KIND_PURGE, key)
 }
 
 func (l *workload) drawKey() ids.EnvelopeKey {

@@ -24,6 +24,8 @@ type profile struct {
 	faultPhaseDuration, faultInterval, maxFaultDuration, requestInterval time.Duration
 	lossRate, delayRate, repeatRate                                      float64
 	slowCommitRate, leaderLeaseMissRate, eventPauseRate                  float64
+	// faults is nil for a random subset of all faults.
+	faults []fault
 	// triggerRate is the probability of a fault right after a rare state change.
 	triggerRate                        float64
 	declarationInterval, maxEpochDelay time.Duration
@@ -35,12 +37,34 @@ type profile struct {
 	activeEnvelopeCount int
 	// largeStepRate is the share of steps with enough metadata to fill shipments and seed pages.
 	largeStepRate float64
+	// purgeRate is the share of additional requests that end an envelope or purge it.
+	purgeRate float64
 	// expiryRate is the share of envelopes that expire during the run.
 	expiryRate     float64
 	maxClockOffset time.Duration
 }
 
+// drawProfile directs half of the seeds at paths that few would reach otherwise: a voided purge, a
+// large snapshot, or the loss of a site while it sends its backlog.
 func drawProfile(s *scheduler) profile {
+	drawn := drawGeneralProfile(s)
+	switch percent := s.random.IntN(100); {
+	case percent < 20:
+		drawn.purgeRate, drawn.triggerRate, drawn.maxFaultDuration = 0.25, 0, 6*time.Second
+		drawn.faultInterval, drawn.requestInterval = 5*time.Second, 50*time.Millisecond
+	case percent < 32:
+		drawn.largeStepRate, drawn.triggerRate, drawn.requestInterval = 0.4, 0.5, 50*time.Millisecond
+		drawn.faultPhaseDuration, drawn.faultInterval, drawn.maxFaultDuration = 7*time.Second, 2*time.Second, time.Second
+		drawn.faults = []fault{newGroupLoss()}
+	case percent < 50:
+		drawn.triggerRate, drawn.requestInterval, drawn.maxDrainDelay = 0.3, 30*time.Millisecond, 2*time.Second
+		drawn.faultPhaseDuration, drawn.faultInterval, drawn.maxFaultDuration = 10*time.Second, time.Second, 3*time.Second
+		drawn.faults = []fault{newWrongTakeover()}
+	}
+	return drawn
+}
+
+func drawGeneralProfile(s *scheduler) profile {
 	return profile{
 		faultPhaseDuration:  s.drawDuration(4*time.Second, 20*time.Second),
 		faultInterval:       s.drawDuration(150*time.Millisecond, 2*time.Second),
@@ -63,7 +87,6 @@ func drawProfile(s *scheduler) profile {
 		activeEnvelopeCount: drawElement(s, 2, 6, 30),
 		expiryRate:          drawElement(s, 0, 0, 0.3),
 		maxClockOffset:      drawElement(s, time.Second, time.Second, time.Hour),
-		largeStepRate:       drawElement(s, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.3),
 	}
 }
 
