@@ -37,6 +37,8 @@ const (
 	prefixPurge = 'p'
 	// prefixExpress and a position in the peer's log map to an ExpressCopy.
 	prefixExpress = 'x'
+	// prefixExpressEnvelope and an envelope key exist from its first express copy until the mirror passes one.
+	prefixExpressEnvelope = 'y'
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
@@ -58,6 +60,10 @@ func makeNumberedKey(prefix byte, number uint64) []byte {
 func makeLogKey(position uint64) []byte { return makeNumberedKey(prefixLog, position) }
 
 func makeExpressKey(position uint64) []byte { return makeNumberedKey(prefixExpress, position) }
+
+func makeExpressEnvelopeKey(envelopeKey []byte) []byte {
+	return append([]byte{prefixExpressEnvelope}, envelopeKey...)
+}
 
 func makeOwedKey(sequence uint64) []byte { return makeNumberedKey(prefixOwed, ^sequence) }
 

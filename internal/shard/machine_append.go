@@ -27,7 +27,7 @@ const (
 
 type writeDecision struct {
 	verdict writeVerdict
-	// history is nil for a create with verdictAppend.
+	// history is nil for a create with verdictAppend or verdictNotHome.
 	history *history
 	// repeatedVersion is set with verdictRepeat.
 	repeatedVersion uint32
@@ -49,6 +49,10 @@ func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, ch
 			} else if found != nil {
 				return writeDecision{verdict: verdictRepeat, history: found, repeatedVersion: 1}
 			}
+		}
+		if m.hasExpressCopy(key.WithOrigin(m.getPeerSite())) {
+			// The peer has acknowledged this key as two_site, ahead of its log.
+			return writeDecision{verdict: verdictNotHome}
 		}
 		return writeDecision{verdict: verdictAppend}
 	}

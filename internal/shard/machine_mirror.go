@@ -100,15 +100,22 @@ func (m *machine) voidSteps(position uint64) {
 func (m *machine) storeExpressCopy(expressCopy *ExpressCopy) {
 	if expressCopy.Position > m.header.Protocol.MirrorPosition {
 		m.batch.Set(makeExpressKey(expressCopy.Position), mustEncode(expressCopy))
+		m.batch.Set(makeExpressEnvelopeKey(expressCopy.EnvelopeKey), []byte{1})
 		m.header.ExpressPosition = max(m.header.ExpressPosition, expressCopy.Position)
 	}
+}
+
+// hasExpressCopy is exact for an envelope whose Create the mirror has not reached.
+func (m *machine) hasExpressCopy(key ids.EnvelopeKey) bool {
+	return m.header.ExpressPosition > m.header.Protocol.MirrorPosition && m.storage.Get(makeExpressEnvelopeKey(key[:])) != nil
 }
 
 // dropExpressCopies deletes the copies that the mirror has passed since it was at previousPosition.
 func (m *machine) dropExpressCopies(previousPosition uint64) {
 	if m.header.ExpressPosition > previousPosition {
-		m.storage.Scan(makeExpressKey(previousPosition+1), makeExpressKey(m.header.Protocol.MirrorPosition+1), func(key, _ []byte) bool {
+		m.storage.Scan(makeExpressKey(previousPosition+1), makeExpressKey(m.header.Protocol.MirrorPosition+1), func(key, value []byte) bool {
 			m.batch.Delete(key)
+			m.batch.Delete(makeExpressEnvelopeKey(mustDecode[ExpressCopy](value).EnvelopeKey))
 			return true
 		})
 	}

@@ -26,6 +26,7 @@ func (m *machine) applyReseed(reseed *Reseed) {
 		return
 	}
 	m.batch.DeleteRange(start, end)
+	m.batch.DeleteRange(getPrefixRange(prefixExpressEnvelope))
 	m.header.MirrorHash, m.header.ExpressPosition = 0, 0
 	m.outcome.seedHeader = cloneMessage(&Header{
 		FormatVersion: formatVersion, Protocol: m.header.Protocol.Reseed(), MirrorHash: m.header.LogHash,
