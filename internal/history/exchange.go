@@ -15,8 +15,12 @@ import (
 	"serafin.example/store/client"
 )
 
-// silenceTimeout abandons a request. It exceeds the 4 s within which a running node must answer.
-const silenceTimeout = 6 * time.Second
+const (
+	// silenceTimeout abandons a request. It exceeds the 4 s within which a running node must answer.
+	silenceTimeout = 6 * time.Second
+	// A request over maxTimedBodySize may make progress on the link between the sites that no client sees.
+	maxTimedBodySize = 1 << 20
+)
 
 // httpRequest is a request without its target.
 type httpRequest struct {
@@ -56,6 +60,9 @@ func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, reque
 	operation.End = operation.Start
 	response, err := r.sendRequest(ctx, operation.Target, request)
 	body.recordProgress()
+	if len(request.body) > maxTimedBodySize {
+		operation.Silence = 0
+	}
 	if err == nil {
 		defer response.Body.Close()
 		body.Reader, operation.Status = response.Body, response.StatusCode

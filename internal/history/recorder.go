@@ -168,11 +168,12 @@ func (r *Recorder) WaitForStatus(ctx context.Context, site string, isExpected fu
 		requestContext, cancel := context.WithTimeout(ctx, statusRequestTimeout)
 		status, err := r.operator.GetStatus(requestContext, site)
 		cancel()
-		if err == nil && isExpected(status) {
+		switch {
+		case err == nil && isExpected(status):
 			return nil
-		} else if err == nil {
+		case err == nil:
 			lastFailure = fmt.Errorf("the status of site %s is %+v", site, status)
-		} else if ctx.Err() == nil || lastFailure == nil {
+		case ctx.Err() == nil || lastFailure == nil:
 			lastFailure = fmt.Errorf("get the status of site %s: %w", site, err)
 		}
 		if !Sleep(ctx, statusPollInterval) {

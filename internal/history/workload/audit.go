@@ -75,12 +75,20 @@ func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duratio
 	a := &auditor{recorder: recorder, timeout: timeout}
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
-	isAudited := map[string]bool{}
-	for _, operation := range recorder.GetHistory().Operations {
+	recorded := recorder.GetHistory()
+	operations, isAudited := recorded.Operations, map[string]bool{}
+	if len(sites) == 1 {
+		isAudited = findUndecidedPurges(operations)
+	}
+	for _, operation := range operations {
 		isNewEnvelope := operation.Result != nil && !isAudited[operation.EnvelopeID]
-		if isNewEnvelope {
+		switch {
+		case isNewEnvelope:
 			isAudited[operation.EnvelopeID] = true
-		} else if operation.Kind != history.Upload || !operation.IsSuccess() {
+		case operation.Kind != history.Upload || !operation.IsSuccess():
+			continue
+		case len(sites) == 1 && operation.Start+recorded.FileGracePeriod < recorder.GetTime()+timeout:
+			// Cleanup may delete it, which one site alone cannot confirm. If it is referenced, its envelope is audited.
 			continue
 		}
 		group.Go(func() error {
@@ -95,6 +103,23 @@ func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duratio
 		})
 	}
 	_ = group.Wait() // Failures are in the history.
+}
+
+// findUndecidedPurges returns the envelopes for which a purge may be waiting for the other site. One
+// site alone cannot answer for those.
+func findUndecidedPurges(operations []*history.Operation) map[string]bool {
+	isUndecided := map[string]bool{}
+	for _, operation := range operations {
+		if operation.Kind == history.Purge && operation.MayHaveApplied() {
+			isUndecided[operation.EnvelopeID] = true
+		}
+	}
+	for _, operation := range operations {
+		if operation.Code == client.CodePurged {
+			delete(isUndecided, operation.EnvelopeID)
+		}
+	}
+	return isUndecided
 }
 
 func (a *auditor) auditEnvelope(ctx context.Context, site, tenant, envelopeID string) {
