@@ -120,9 +120,24 @@ func (m *machine) selectSealer(keyID string) {
 // applyConfirmation trims the log. No entry up to a confirmed position is shipped or voided again.
 func (m *machine) applyConfirmation(position uint64) {
 	if protocol := m.header.Protocol; position > protocol.ConfirmedPosition {
-		m.batch.DeleteRange(makeLogKey(protocol.ConfirmedPosition+1), makeLogKey(position+1))
+		m.deleteLogEntries(protocol.ConfirmedPosition+1, position+1)
 		protocol.ConfirmedPosition = position
 		m.completeConfirmedPurges()
+	}
+}
+
+// maxPointDeleteCount bounds the batch of a confirmation that covers a backlog.
+const maxPointDeleteCount = 4096
+
+// deleteLogEntries avoids range tombstones, because after each one Pebble's next read sorts all those
+// in the memtable again (journal/real-machines.md).
+func (m *machine) deleteLogEntries(startPosition, endPosition uint64) {
+	if endPosition-startPosition > maxPointDeleteCount {
+		m.batch.DeleteRange(makeLogKey(startPosition), makeLogKey(endPosition))
+		return
+	}
+	for position := startPosition; position < endPosition; position++ {
+		m.batch.Delete(makeLogKey(position))
 	}
 }
 

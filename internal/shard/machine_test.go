@@ -55,3 +55,35 @@ func TestActionAtExpiryTimeExpiresTheEnvelope(t *testing.T) {
 		return true
 	})
 }
+
+type rangeCountingBatch struct {
+	*pebbleMachine
+	rangeCount int
+}
+
+func (b *rangeCountingBatch) DeleteRange(start, end []byte) {
+	b.rangeCount++
+	b.pebbleMachine.DeleteRange(start, end)
+}
+
+func TestOnlyLargeConfirmationWritesRangeTombstone(t *testing.T) {
+	sealer, err := envelope.NewSealer(newSealKey("test"))
+	require.NoError(t, err)
+	p := newPebbleMachine(t, sealer)
+	for expectedRangeCount, entryCount := range []uint64{3, maxPointDeleteCount + 1} {
+		p.batch = p.db.NewBatch()
+		firstPosition := p.machine.header.Protocol.ConfirmedPosition + 1
+		endPosition := firstPosition + entryCount
+		for position := firstPosition; position <= endPosition; position++ {
+			p.Set(makeLogKey(position), []byte{1})
+		}
+		batch := &rangeCountingBatch{pebbleMachine: p}
+		p.machine.batch = batch
+		p.machine.applyConfirmation(endPosition - 1)
+		require.NoError(t, p.batch.Commit(nil))
+		require.Equal(t, expectedRangeCount, batch.rangeCount)
+		require.Nil(t, p.Get(makeLogKey(firstPosition)))
+		require.Nil(t, p.Get(makeLogKey(endPosition-1)))
+		require.NotNil(t, p.Get(makeLogKey(endPosition)))
+	}
+}
