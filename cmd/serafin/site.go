@@ -1,34 +1,24 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/siteadmin"
 )
 
-const operatorTokenVariable = "SERAFIN_OPERATOR_TOKEN"
+const operatorTokenVariable = clusterclient.OperatorTokenVariable
 
 // siteFlags holds the flags that locate a site and authenticate the operator.
-type siteFlags struct {
-	clusterPath, token string
-	urls               []string
-}
+type siteFlags struct{ *clusterclient.OperatorFlags }
 
 func newSiteCommand() *cobra.Command {
-	flags := &siteFlags{}
 	command := &cobra.Command{Use: "site", Short: "Drain, resume, fence or give up on a site"}
-	command.PersistentFlags().StringVar(&flags.clusterPath, "cluster", "", "path of cluster.json")
-	command.PersistentFlags().StringSliceVar(&flags.urls, "url", nil, "base URLs of nodes of the site that receives the request, instead of those in --cluster")
-	command.PersistentFlags().StringVar(&flags.token, "token", "", "operator token (default: $"+operatorTokenVariable+", then the one in --cluster)")
+	flags := &siteFlags{clusterclient.AddOperatorFlags(command)}
 	command.AddCommand(
 		flags.newModeCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", siteadmin.Operator.DrainSite),
 		flags.newModeCommand("resume", "Return a drained or fenced site to normal operation", siteadmin.Operator.ResumeSite),
@@ -81,34 +71,12 @@ func (f *siteFlags) newDeclareDestroyedCommand() *cobra.Command {
 // newOperator returns an operator whose client reaches receivingSite.
 func (f *siteFlags) newOperator(command *cobra.Command, receivingSite string) (siteadmin.Operator, error) {
 	operator := siteadmin.Operator{Output: command.OutOrStdout()}
-	options, err := f.buildClientOptions(receivingSite)
+	options, err := f.BuildOptions(receivingSite)
 	if err != nil {
 		return operator, err
 	}
-	if operator.Client, err = client.New(options); err != nil || len(f.urls) == 0 {
+	if operator.Client, err = client.New(options); err != nil || !f.HasURLs() {
 		return operator, err
 	}
 	return operator, operator.CheckSiteIdentity(command.Context(), receivingSite)
-}
-
-func (f *siteFlags) buildClientOptions(receivingSite string) (options client.Options, err error) {
-	if f.clusterPath == "" && len(f.urls) == 0 {
-		return options, errors.New("either --cluster or --url is required")
-	}
-	cluster := &clusterfile.File{}
-	if f.clusterPath != "" {
-		if cluster, err = clusterfile.Read(f.clusterPath); err != nil {
-			return options, err
-		}
-	}
-	if options, err = clusterclient.NewOptions(cluster); err != nil {
-		return options, err
-	}
-	if len(f.urls) > 0 {
-		options.Sites = []client.Site{{Name: receivingSite, URLs: f.urls}}
-	}
-	if options.Token = cmp.Or(f.token, os.Getenv(operatorTokenVariable), cluster.OperatorToken); options.Token == "" {
-		return options, fmt.Errorf("no operator token: set --token, $%s, or operator_token in --cluster", operatorTokenVariable)
-	}
-	return options, nil
 }
