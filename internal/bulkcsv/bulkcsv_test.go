@@ -1,0 +1,231 @@
+package bulkcsv
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/unicode/norm"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/envelope"
+)
+
+func parseRows(t *testing.T, text string, options Options) (rows []client.BulkRow) {
+	t.Helper()
+	table, err := Parse(strings.NewReader(text), options)
+	require.NoError(t, err)
+	for _, row := range table.Rows {
+		rows = append(rows, row.BulkRow)
+	}
+	return rows
+}
+
+func readSample(t testing.TB, name string) string {
+	content, err := os.ReadFile("testdata/" + name)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func encodeText(t *testing.T, textEncoding encoding.Encoding, text string) string {
+	encoded, err := textEncoding.NewEncoder().String(text)
+	require.NoError(t, err)
+	return encoded
+}
+
+func newParty(id, name, email string, role client.Role, order int) client.Party {
+	return client.Party{ID: id, Name: name, Email: email, Role: role, Order: order}
+}
+
+func TestSample(t *testing.T) {
+	require.Equal(t, client.BulkRow{
+		Parties:  []client.Party{newParty("p1", "Zoë O'Neill", "zoe@example.org", client.RoleSigner, 2)},
+		Metadata: map[string]string{"department": `Sales; "North"`}, ExternalID: "E-0019", ExpiresAt: time.Date(2030, 3, 4, 12, 0, 0, 0, time.UTC),
+	}, parseRows(t, readSample(t, "staff.csv"), Options{})[2])
+}
+
+func TestSpreadsheetFormsGiveEqualRows(t *testing.T) {
+	const header, body = "Name,Email,Role,Order,Coût\n", "José Núñez,jose@example.com,signer,2,Légal\nAda,ada@example.com,,,\n"
+	const text = header + body
+	expected := []client.BulkRow{
+		{Parties: []client.Party{newParty("p1", "José Núñez", "jose@example.com", client.RoleSigner, 2)}, Metadata: map[string]string{"coût": "Légal"}},
+		{Parties: []client.Party{newParty("p1", "Ada", "ada@example.com", client.RoleSigner, 1)}},
+	}
+	replace := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(text) }
+	for name, variant := range map[string]string{
+		"plain":                text,
+		"semicolons":           replace(",", ";"),
+		"pipes":                replace(",", "|"),
+		"separator line":       "sep=;\r\n" + replace(",", ";"),
+		"byte order mark":      "\ufeff" + replace("Name", `"Name"`),
+		"UTF-16LE with tabs":   encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), replace(",", "\t", "\n", "\r\n")),
+		"UTF-16BE":             encodeText(t, unicode.UTF16(unicode.BigEndian, unicode.UseBOM), text),
+		"CR line ends":         replace("\n", "\r"),
+		"no final line end":    strings.TrimSpace(text),
+		"letter case":          strings.ToUpper(header) + strings.ReplaceAll(body, "signer", "Signer"),
+		"empty rows":           "\n,,,,\n" + replace("\n", "\n\n , ,\n"),
+		"title rows":           "Staff \"2030\"; all, by email,,,,\nRecipients' email\nExported by hr@example.com\n\n" + text,
+		"decomposed accents":   norm.NFD.String(text),
+		"spaces":               replace(",", "\u00a0 , ", "José ", "José  "),
+		"quoted after a space": replace(",Légal", `, "Légal"`),
+		"empty columns":        "," + replace("\n", ",,\n,"),
+		"short rows":           replace(",,,", ""),
+		"header synonyms":      "Full Name,E-mail Address,Role,Signing Order,Coût\n" + body,
+		"only email prefixed":  replace("Email", "Work Email"),
+		"decimal order":        replace(",2,", ",2.0,"),
+		"pasted addresses":     replace("jose@example.com", "mailto:jose@example.com\u200b", "Ada,ada@example.com", ",Ada <ada@example.com>"),
+		"split name":           "First Name,Last Name,Email,Role,Order,Coût\nJosé,Núñez,jose@example.com,signer,2,Légal\nAda,,ada@example.com\n",
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, expected, parseRows(t, variant, Options{})) })
+	}
+	require.Equal(t, expected, parseRows(t, encodeText(t, charmap.Windows1252, text), Options{Encoding: "windows-1252"}))
+	require.Equal(t, expected, parseRows(t, "\ufeff"+text, Options{Encoding: "windows-1252"}))
+	require.Equal(t, expected, parseRows(t, replace("Name,Email", "Nom,Courriel"), Options{RenamedColumns: map[string]string{"A": "name", "courriel": "email"}}))
+}
+
+func TestVendorHeaders(t *testing.T) {
+	for text, expectedIDs := range map[string][2]string{
+		"Tenant::Name,Tenant::Email,Land Lord::Name,Land Lord::Email\nA,a@example.com,B,b@example.com":                                               {"tenant", "land_lord"},
+		"Recipient_1:Email,Recipient_1:Role,Recipient_1:Auth_Type,Recipient_1:Name,Recipient_2:Email\na@example.com,SIGNER,NONE,A,B <b@example.com>": {"recipient_1", "recipient_2"},
+		"recipient_10_email,recipient_10_name,recipient_9_email,recipient_9_name\nb@example.com,B,a@example.com,A":                                   {"recipient_9", "recipient_10"},
+	} {
+		require.Equal(t, []client.BulkRow{{Parties: []client.Party{
+			newParty(expectedIDs[0], "A", "a@example.com", client.RoleSigner, 1), newParty(expectedIDs[1], "B", "b@example.com", client.RoleSigner, 2),
+		}}}, parseRows(t, text, Options{IsSequential: true}))
+	}
+	require.Equal(t, []client.BulkRow{{
+		Parties:  []client.Party{newParty("p1", "A", "a@example.com", client.RoleSigner, 1)},
+		Metadata: map[string]string{"company_field": "007", "company_name": "Acme", "Cost Center": "5"},
+	}}, parseRows(t, "name, email_address, pin, company_field, Company Name, metadata:Cost Center\nA, a@example.com, 1234, 007, Acme, 5", Options{IgnoredColumns: []string{"PIN"}}))
+}
+
+func TestOptionalAndFixedParties(t *testing.T) {
+	rows := parseRows(t, "Email,Witness::Email\na@example.com,w@example.com\nb@example.com,\n",
+		Options{OptionalParties: []string{"Witness"}, FixedParties: []client.Party{{Email: "hr@example.com", Role: client.RoleCC}}})
+	require.Len(t, rows[0].Parties, 3)
+	require.Equal(t, []client.Party{newParty("p1", "", "b@example.com", client.RoleSigner, 1), newParty("p3", "", "hr@example.com", client.RoleCC, 1)}, rows[1].Parties)
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	const valid = "Name,Email\nA,a@example.com\n"
+	for _, test := range []struct {
+		text, expected string
+		options        Options
+	}{
+		{text: "", expected: "is empty"},
+		{text: "Name,Email\n\n", expected: "no rows below the header"},
+		{text: "PK\x03\x04\x00", expected: "workbook"},
+		{text: "Name,Email\nJos\xe9,j@example.com", expected: "line 2 (\"Jos\ufffd,j@example.com\") has a damaged character, or is not in the encoding utf-8"},
+		{text: "\ufeffName,Email\nJos\xe9,j@example.com", expected: "line 2"},
+		{text: "E\x00m\x00", expected: "--encoding utf-16le"},
+		{text: "A,a@example.com\n", expected: "no header row"},
+		{text: "B,b@example.com\n" + valid, expected: "no header row"},
+		{text: "Nom;Courriel\nA;a@example.com", expected: "--column HEADER=email"},
+		{text: "Email,x;Email\n", expected: "separator is ambiguous"},
+		{text: valid + "B,no email\n", expected: `row 3, column B ("Email"): "no email" is not one email address`},
+		{text: valid + "B,b@example.com; c@example.com\n", expected: "not one email address"},
+		{text: valid + "B,b@example\n", expected: "not one email address"},
+		{text: valid + "B,b\u200b@example.com\n", expected: "not one email address"},
+		{text: valid + "Name,Email\n", expected: "row 3, column B"},
+		{text: valid + "Total\n", expected: "row 3, column B (\"Email\"): the email address is empty"},
+		{text: "Email,Name\na@example.com,Lovelace, Ada", expected: `row 2, column C: "Ada" is beyond the last header`},
+		{text: valid + "\"B,b@example.com\nC,c@example.com\n", expected: `row 3: extraneous or missing "`},
+		{text: "Name,Email\n\"A\nB\",a@example.com\n\nC,c\n", expected: "row 4, column B"},
+		{text: valid + "#N/A,b@example.com\n", expected: "formula error"},
+		{text: valid + "\x1b[2J,b@example.com\n", expected: `"\x1b[2J" has a control character`},
+		{text: valid + "Other,A@example.com\n", expected: "row 3: the row has the same addresses, external id and metadata as row 2"},
+		{text: ",Email\n0,a@example.com", expected: "--ignore-column A"},
+		{text: "Email,E-Mail\n", expected: "column A has the same meaning"},
+		{text: "Name,Email,Manager Email\n", expected: "--column C=manager::email"},
+		{text: "Name,A::Email,B::Email\n", expected: "the header names none"},
+		{text: "A::Email,B::Name\n", expected: `party "b" has no email column`},
+		{text: "A::Email,B::Email\na@example.com,", expected: "--optional-party b"},
+		{text: "Email,PIN\na@example.com,1234", expected: "does not authenticate"},
+		{text: "Email,Role\na@example.com,Engineer", expected: "--column B=metadata:role"},
+		{text: "Email,Role\na@example.com,cc", expected: "is a signer"},
+		{text: "Email;Order\na@example.com;1.000", expected: "not an integer"},
+		{text: "Email,Expires At\na@example.com,01/02/2030", expected: "UTC offset is required"},
+		{text: "Email,External ID\na@example.com,1.23457E+11", expected: "digits the spreadsheet has dropped"},
+		{text: "Email,Note\na@example.com," + strings.Repeat("x", 1025), expected: "1025 bytes"},
+		{text: valid, options: Options{IgnoredColumns: []string{"Salary"}}, expected: `"Salary" in --column or --ignore-column`},
+		{text: valid, options: Options{OptionalParties: []string{"x"}}, expected: "--optional-party"},
+		{text: valid, options: Options{Encoding: "ebcdic"}, expected: "--encoding"},
+		{text: valid, options: Options{Separator: '"'}, expected: "separator"},
+		{text: valid, options: Options{FixedParties: []client.Party{{ID: "p1"}}}, expected: "two parties"},
+	} {
+		_, err := Parse(strings.NewReader(test.text), test.options)
+		require.ErrorContains(t, err, test.expected, "%q", test.text)
+	}
+}
+
+func generateRows(rowCount int, emailFormat string) string {
+	var text strings.Builder
+	text.WriteString("Name,Email,Department\n")
+	for index := range rowCount {
+		fmt.Fprintf(&text, "Zoë %d,"+emailFormat+",Sales\n", index, index)
+	}
+	return text.String()
+}
+
+func TestRowAndErrorLimits(t *testing.T) {
+	_, err := Parse(strings.NewReader(generateRows(MaxRowCount+1, "%d@example.com")), Options{})
+	require.ErrorContains(t, err, "row 100002 exceeds the limit")
+	_, err = Parse(strings.NewReader(generateRows(2*maxErrorCount, "%d")), Options{})
+	cellErrors, _ := errors.AsType[CellErrors](err)
+	require.Len(t, cellErrors, maxErrorCount)
+	require.ErrorContains(t, err, "at least 1000 errors")
+}
+
+func TestColumnLetters(t *testing.T) {
+	for index, expected := range map[int]string{0: "A", 25: "Z", 26: "AA", 701: "ZZ", maxColumnCount - 1: "XFD"} {
+		require.Equal(t, expected, formatColumnLetter(index))
+	}
+}
+
+// FuzzParse checks that every accepted row passes the server's validation.
+func FuzzParse(f *testing.F) {
+	for _, text := range []string{readSample(f, "staff.csv"), readSample(f, "docusign.csv"), "sep=;\nTitle\n\nrecipient_2_email;recipient_1_email\na@b.c;d@e.f"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		table, err := Parse(strings.NewReader(text), Options{})
+		if err != nil {
+			return
+		}
+		previousNumber := table.HeaderRow
+		for _, row := range table.Rows {
+			require.Greater(t, row.Number, previousNumber)
+			previousNumber = row.Number
+			var parties []*envelope.Party
+			for _, party := range row.Parties {
+				role, isKnown := envelope.ParseRole(string(party.Role))
+				require.True(t, isKnown && party.Order > 0 && strings.Contains(party.Email, "@") && utf8.ValidString(party.ID+party.Name+party.Email))
+				parties = append(parties, &envelope.Party{Id: party.ID, Role: role})
+			}
+			require.Nil(t, envelope.ValidateParties(parties))
+			var metadata []*envelope.MetadataEntry
+			for key, value := range row.Metadata {
+				require.True(t, key != "" && utf8.ValidString(key+value))
+				metadata = append(metadata, &envelope.MetadataEntry{Key: key, Value: value})
+			}
+			require.Nil(t, envelope.ValidateMetadata(metadata))
+		}
+	})
+}
+
+func BenchmarkParse(b *testing.B) {
+	text := generateRows(MaxRowCount, "%d@example.com")
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := Parse(strings.NewReader(text), Options{})
+		require.NoError(b, err)
+	}
+}

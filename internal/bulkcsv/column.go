@@ -1,0 +1,138 @@
+package bulkcsv
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Field is the meaning of a column.
+type Field string
+
+const (
+	fieldEmail      Field = "email"
+	fieldName       Field = "name"
+	fieldFirstName  Field = "first_name"
+	fieldLastName   Field = "last_name"
+	fieldRole       Field = "role"
+	fieldOrder      Field = "order"
+	fieldExternalID Field = "external_id"
+	fieldExpiresAt  Field = "expires_at"
+	fieldMetadata   Field = "metadata"
+	fieldIgnored    Field = "ignored"
+	// The cells of these two must be empty, or say "none" for authentication.
+	fieldAuthentication Field = "authentication"
+	fieldUnnamed        Field = "unnamed"
+
+	// metadataPrefix starts a header whose remainder is a metadata key, with its spelling preserved.
+	metadataPrefix = "metadata:"
+	// maxFieldWordCount is the length of "e-mail address".
+	maxFieldWordCount = 3
+)
+
+// The keys of these maps are headers in lower case, without spaces and punctuation.
+var (
+	partyFields = map[string]Field{
+		"email": fieldEmail, "emailaddress": fieldEmail,
+		"name": fieldName, "fullname": fieldName,
+		"firstname": fieldFirstName, "givenname": fieldFirstName,
+		"lastname": fieldLastName, "familyname": fieldLastName, "surname": fieldLastName,
+		"role":  fieldRole,
+		"order": fieldOrder, "routingorder": fieldOrder, "signingorder": fieldOrder,
+		"pin": fieldAuthentication, "password": fieldAuthentication, "accesscode": fieldAuthentication,
+		"authtype": fieldAuthentication, "authvalue": fieldAuthentication,
+	}
+	envelopeFields = map[string]Field{"externalid": fieldExternalID, "expiresat": fieldExpiresAt}
+)
+
+// Column is a column of the sheet and its meaning.
+type Column struct {
+	Letter      string `json:"column"`
+	Header      string `json:"header"`
+	Field       Field  `json:"field"`
+	PartyID     string `json:"party_id,omitzero"`
+	MetadataKey string `json:"metadata_key,omitzero"`
+
+	// prefix holds the header's words before the field's name. It certainly names a party if
+	// isPartyExplicit: "Manager::Email" and "recipient_2_email" do, "Manager Email" and "Email 2" may not.
+	prefix          string
+	isPartyExplicit bool
+	partyIndex      int
+}
+
+func formatColumnLetter(index int) string {
+	const letterCount = 'Z' - 'A' + 1
+	letters := ""
+	for number := index + 1; number > 0; number = (number - 1) / letterCount {
+		letters = string(rune('A'+(number-1)%letterCount)) + letters
+	}
+	return letters
+}
+
+// splitWords returns the runs of letters and digits, in lower case.
+func splitWords(header string) []string {
+	return strings.FieldsFunc(strings.ToLower(norm.NFKC.String(header)), func(character rune) bool {
+		return !unicode.In(character, unicode.Letter, unicode.Mark, unicode.Digit)
+	})
+}
+
+// formatKey returns the spelling of a header that does not depend on letter case, spaces or punctuation.
+func formatKey(header string) string {
+	if words := splitWords(header); len(words) > 0 {
+		return strings.Join(words, "_")
+	}
+	return header
+}
+
+// matchesSelector reports whether a header or an upper-case column letter from the options selects the column.
+func (c *Column) matchesSelector(selector string) bool {
+	return selector == c.Letter || c.Header != "" && formatKey(selector) == formatKey(c.Header)
+}
+
+// newColumn classifies a column by its own header. newLayout then revises that in view of the other columns.
+func newColumn(index int, header string, options Options) Column {
+	column := Column{Letter: formatColumnLetter(index), Header: header}
+	for _, selector := range slices.Sorted(maps.Keys(options.RenamedColumns)) {
+		if column.matchesSelector(selector) {
+			header = options.RenamedColumns[selector]
+		}
+	}
+	words := splitWords(header)
+	switch envelopeField := envelopeFields[strings.Join(words, "")]; {
+	case slices.ContainsFunc(options.IgnoredColumns, column.matchesSelector):
+		column.Field = fieldIgnored
+	case header == "":
+		column.Field = fieldUnnamed
+	case len(header) > len(metadataPrefix) && strings.EqualFold(header[:len(metadataPrefix)], metadataPrefix):
+		column.Field, column.MetadataKey = fieldMetadata, strings.TrimSpace(header[len(metadataPrefix):])
+	case envelopeField != "":
+		column.Field = envelopeField
+	default:
+		column.Field, column.MetadataKey = fieldMetadata, formatKey(header)
+		column.matchPartyField(header, words)
+	}
+	return column
+}
+
+// matchPartyField finds the longest field name at the end of words. A final number, as in "Email 2", joins the prefix.
+func (c *Column) matchPartyField(header string, words []string) {
+	// Such a cell is a whole line that was split at the wrong separator.
+	if strings.ContainsAny(header, string(supportedSeparators)) {
+		return
+	}
+	var numberSuffix []string
+	if last := len(words) - 1; last > 0 && strings.TrimFunc(words[last], unicode.IsDigit) == "" {
+		words, numberSuffix = words[:last], words[last:]
+	}
+	for start := max(0, len(words)-maxFieldWordCount); start < len(words); start++ {
+		if field := partyFields[strings.Join(words[start:], "")]; field != "" {
+			c.Field, c.prefix = field, strings.Join(slices.Concat(words[:start], numberSuffix), "_")
+			hasNumber := strings.TrimRightFunc(c.prefix, unicode.IsDigit) != c.prefix
+			c.isPartyExplicit = c.prefix != "" && numberSuffix == nil && (hasNumber || strings.Contains(strings.TrimRight(header, ": "), ":"))
+			return
+		}
+	}
+}
