@@ -44,5 +44,6 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newWitnessCommand(),
 	)
+	addApplicationCommands(root)
 	return root
 }

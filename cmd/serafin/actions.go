@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/cli"
+	"serafin.example/store/internal/inputfield"
+)
+
+func newActionCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newActionCommand(client.StepView, "ENVELOPE PARTY", "Record that a party has viewed an envelope", requireArguments(2, 2)),
+		newActionCommand(client.StepSign, "ENVELOPE PARTY", "Sign as a party", requireArguments(2, 2)),
+		newActionCommand(client.StepApprove, "ENVELOPE PARTY", "Approve as a party", requireArguments(2, 2)),
+		newActionCommand(client.StepDecline, "ENVELOPE PARTY", "Decline as a party, which ends the envelope", requireArguments(2, 2)),
+		newActionCommand(client.StepReassign, "ENVELOPE PARTY ADDRESS", "Give a party another name and email address", requireArguments(3, 3)),
+		newActionCommand(client.StepVoid, "ENVELOPE", "End an envelope as its sender", requireArguments(1, 1)),
+		newActionCommand(client.StepSeal, "ENVELOPE DOCUMENT...", "Attach the final document to an envelope that awaits its seal", requireArguments(2, math.MaxInt)),
+	}
+}
+
+func newActionCommand(actionType client.StepType, usage, summary string, checkArguments cobra.PositionalArgs) *cobra.Command {
+	request := client.ActionRequest{Type: actionType}
+	command := &cobra.Command{Use: string(actionType) + " " + usage, Short: summary, Args: checkArguments}
+	hasParty := actionType != client.StepVoid && actionType != client.StepSeal
+	if hasParty {
+		command.Long = summary + ". PARTY is a party's id or email address."
+	}
+	filePaths := command.Flags().StringArray("file", nil, "attach the file at `PATH`")
+	command.Flags().IntVar(&request.ExpectedVersion, "expected-version", 0, "fail unless the envelope has this version")
+	addMapFlag(command, &request.Metadata, "metadata", "add the metadata entry `KEY=VALUE`")
+	addIdempotencyKeyFlag(command, &request.IdempotencyKey, "random")
+	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) (err error) {
+		if command.Flags().Changed("expected-version") && request.ExpectedVersion < 1 {
+			return errors.New("--expected-version must be at least 1")
+		}
+		if hasParty {
+			request.PartyID = arguments[1]
+		}
+		switch actionType {
+		case client.StepReassign:
+			if request.Name, request.Email, err = inputfield.ParseAddress(arguments[2]); err != nil {
+				return err
+			}
+		case client.StepSeal:
+			*filePaths = slices.Concat(arguments[1:], *filePaths)
+		}
+		return session.ApplyAction(ctx, arguments[0], request, *filePaths)
+	})
+	command.ValidArgsFunction = newEnvelopeCompleter(connection, client.StatusSent, hasParty)
+	if actionType == client.StepSeal {
+		command.ValidArgsFunction = func(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+			if len(arguments) > 0 {
+				return nil, cobra.ShellCompDirectiveDefault
+			}
+			return newEnvelopeCompleter(connection, client.StatusAwaitingSeal, false)(command, arguments, prefix)
+		}
+	}
+	return command
+}
+
+func newPurgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "purge ENVELOPE... --confirm-data-loss", Short: "Delete terminal envelopes and release their files", Args: requireArguments(1, math.MaxInt),
+	}
+	isConfirmed := command.Flags().Bool("confirm-data-loss", false, "confirm that the records are deleted at both sites")
+	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) error {
+		if !*isConfirmed {
+			return errors.New("a purge irreversibly deletes the record at both sites; add --confirm-data-loss to proceed")
+		}
+		return session.PurgeEnvelopes(ctx, arguments)
+	})
+	command.ValidArgsFunction = newEnvelopeCompleter(connection, "", false)
+	return command
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/archive"
+)
+
+// exportResult is the JSON output of ExportEnvelope.
+type exportResult struct {
+	Path       string                `json:"path"`
+	EnvelopeID string                `json:"envelope_id"`
+	Version    int                   `json:"version"`
+	Status     client.EnvelopeStatus `json:"status"`
+	IsSealed   bool                  `json:"sealed"`
+}
+
+// ExportEnvelope writes a ZIP file, by default ID.zip.
+func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath string) error {
+	record, err := s.Client.GetEnvelope(ctx, envelopeID)
+	if err != nil {
+		return err
+	}
+	keys, err := s.Client.GetKeys(ctx)
+	if err != nil {
+		return err
+	}
+	outputPath = cmp.Or(outputPath, archive.SanitizeName(envelopeID)+".zip")
+	copyFile, bar := s.newFileCopier(ctx, archive.ListFiles(record))
+	err = createFile(outputPath, func(output io.Writer) error { return archive.WriteExport(output, record, keys, copyFile) })
+	if bar.erase(); err != nil {
+		return err
+	}
+	s.printResult(exportResult{outputPath, record.ID, record.Version, record.Status, record.Seal != ""}, "%s", outputPath)
+	if record.Seal == "" {
+		s.printNote("The envelope has status %s and no seal, so the export cannot prove its origin.", record.Status)
+	}
+	return nil
+}
+
+// PrintKeys prints the public seal keys. The JSON form is the JWK set that VerifyExport takes.
+func (s Session) PrintKeys(ctx context.Context) error {
+	keys, err := s.Client.GetKeys(ctx)
+	if err != nil {
+		return err
+	}
+	if s.isJSON {
+		s.printJSON(keys)
+		return nil
+	}
+	rows := [][]string{{"KEY ID", "THUMBPRINT"}}
+	for _, key := range keys.Keys {
+		thumbprint, err := archive.ComputeThumbprint(key)
+		if err != nil {
+			return fmt.Errorf("key %q: %w", key.KeyID, err)
+		}
+		rows = append(rows, []string{key.KeyID, thumbprint})
+	}
+	s.printTable(rows)
+	return nil
+}
+
+// verifyResult is the JSON output of VerifyExport.
+type verifyResult struct {
+	EnvelopeID       string                `json:"envelope_id"`
+	Version          int                   `json:"version"`
+	Status           client.EnvelopeStatus `json:"status"`
+	IsOriginVerified bool                  `json:"origin_verified"`
+	KeySource        archive.KeySource     `json:"key_source"`
+	KeyID            string                `json:"key_id,omitzero"`
+	KeyThumbprint    string                `json:"key_thumbprint,omitzero"`
+	Files            []archive.File        `json:"files"`
+}
+
+// VerifyExport checks an export offline. keysPath, unless empty, is a JWK set that the user trusts.
+func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string) error {
+	var trustedKeys *client.KeySet
+	if keysPath != "" {
+		data, err := os.ReadFile(keysPath)
+		if err == nil {
+			trustedKeys, err = client.ParseKeySet(data)
+		}
+		if err != nil {
+			return fmt.Errorf("--keys must be the output of `serafin public-keys --json`: %w", err)
+		}
+	}
+	report, err := archive.VerifyExport(ctx, exportPath, trustedKeys)
+	if err != nil {
+		return fmt.Errorf("%s is NOT verified:\n%w", exportPath, err)
+	}
+	record := report.Record
+	if p.isJSON {
+		p.printJSON(verifyResult{
+			EnvelopeID: record.ID, Version: record.Version, Status: record.Status, IsOriginVerified: report.KeySource == archive.KeysTrusted,
+			KeySource: report.KeySource, KeyID: report.KeyID, KeyThumbprint: report.KeyThumbprint, Files: report.Files,
+		})
+		return nil
+	}
+	// The verdict comes last, below everything that the export's author can influence.
+	p.printRecord(record)
+	p.printLine("")
+	p.printLine("The hash chain is intact, and every file matches its SHA-256.")
+	switch report.KeySource {
+	case archive.KeysTrusted:
+		p.printLine("ORIGIN VERIFIED: the seal was made with a key that you trust through --keys (thumbprint %s).", report.KeyThumbprint)
+	case archive.KeysFromExport:
+		p.printLine("ORIGIN NOT VERIFIED: the seal matches a key that came with the export (thumbprint %s).", report.KeyThumbprint)
+		p.printLine("Anyone can make such an export. Get the public keys from the store's operator and pass them with --keys.")
+	default:
+		p.printLine("ORIGIN NOT VERIFIED: the envelope has no seal. Anyone can make such an export.")
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/archive"
+	"serafin.example/store/internal/atomicfile"
+)
+
+// maxPageSize is the API's limit for a page of a list or of the feed.
+const maxPageSize = 1000
+
+// PrintEnvelope prints a record of at least minVersion.
+func (s Session) PrintEnvelope(ctx context.Context, envelopeID string, minVersion int) error {
+	record, err := s.Client.GetEnvelopeAtLeast(ctx, envelopeID, minVersion)
+	if err != nil {
+		return err
+	}
+	if s.isJSON {
+		s.printJSON(record)
+	} else {
+		s.printRecord(record)
+	}
+	return nil
+}
+
+func formatMetadata(metadata map[string]string) string {
+	var entries []string
+	for _, key := range slices.Sorted(maps.Keys(metadata)) {
+		entries = append(entries, key+"="+metadata[key])
+	}
+	return strings.Join(entries, ", ")
+}
+
+func (p *Printer) printRecord(record *client.Record) {
+	summary := [][]string{{"Envelope", record.ID}, {"Title", record.Title}, {"Status", fmt.Sprintf("%s, version %d", record.Status, record.Version)}}
+	if record.ExternalID != "" {
+		summary = append(summary, []string{"External id", record.ExternalID})
+	}
+	if !record.ExpiresAt.IsZero() {
+		summary = append(summary, []string{"Expires", formatTime(record.ExpiresAt)})
+	}
+	parties := [][]string{{"PARTY", "ROLE", "ORDER", "STATUS", "ADDRESS"}}
+	for _, party := range record.Parties {
+		parties = append(parties, []string{party.ID, string(party.Role), strconv.Itoa(party.Order), string(party.Status), formatAddress(party.Party)})
+	}
+	steps := [][]string{{"STEP", "TIME", "SITE", "TYPE", "PARTY", "DETAILS"}}
+	for _, step := range record.Steps {
+		details := strings.TrimSpace(formatAddress(client.Party{Name: step.Name, Email: step.Email}) + " " + formatMetadata(step.Metadata))
+		steps = append(steps, []string{strconv.Itoa(step.Version), formatTime(step.Time), step.Site, string(step.Type), step.PartyID, details})
+	}
+	files := [][]string{{"FILE", "STEP", "BYTES", "NAME"}}
+	for _, file := range archive.ListFiles(record) {
+		files = append(files, []string{strconv.Itoa(file.Number), strconv.Itoa(file.Version), strconv.FormatInt(file.Size, 10), file.Name})
+	}
+	p.printTable(summary)
+	for _, table := range [][][]string{parties, steps, files} {
+		p.printLine("")
+		p.printTable(table)
+	}
+}
+
+// ListEnvelopes prints up to limit envelopes, or all if limit is 0. An incomplete list is an error, after its items.
+func (s Session) ListEnvelopes(ctx context.Context, query client.ListQuery, limit int) error {
+	if limit < 0 {
+		return fmt.Errorf("--limit %d is negative", limit)
+	}
+	printedCount, isComplete := 0, true
+	for {
+		if query.Limit = maxPageSize; limit > 0 {
+			query.Limit = min(limit-printedCount, maxPageSize)
+		}
+		page, err := s.Client.ListEnvelopes(ctx, query)
+		if err != nil {
+			return err
+		}
+		s.printSummaries(page.Envelopes, printedCount == 0)
+		if err := s.flushResults(); err != nil {
+			return err
+		}
+		printedCount, isComplete, query.Cursor = printedCount+len(page.Envelopes), isComplete && page.IsComplete, page.NextCursor
+		if query.Cursor == "" || limit > 0 && printedCount >= limit {
+			break
+		}
+	}
+	if query.Cursor != "" {
+		s.printNote("More envelopes may follow: pass --limit 0 for all, or --cursor %s", query.Cursor)
+	}
+	if !isComplete {
+		return client.ErrIncompleteList
+	}
+	if printedCount == 0 && !s.isJSON {
+		s.printNote("No envelope matches.")
+	}
+	return nil
+}
+
+// printSummaries uses fixed widths, so that pages line up without being held in memory.
+func (p *Printer) printSummaries(summaries []client.EnvelopeSummary, needsHeader bool) {
+	const format = "%-*s  %-20s  %-13s  %s"
+	if needsHeader && len(summaries) > 0 && !p.isJSON {
+		p.printLine(format, len(summaries[0].ID), "ENVELOPE", "CREATED", "STATUS", "TITLE")
+	}
+	for _, summary := range summaries {
+		var pending []string
+		for _, party := range summary.Parties {
+			if party.Status == client.PartyPending {
+				pending = append(pending, formatAddress(party.Party))
+			}
+		}
+		description := summary.Title
+		if len(pending) > 0 {
+			description += " (pending: " + strings.Join(pending, ", ") + ")"
+		}
+		p.printResult(summary, format, 0, summary.ID, formatTime(summary.CreatedAt), summary.Status, description)
+	}
+}
+
+// FeedOptions controls PrintFeed.
+type FeedOptions struct {
+	// Cursor is used unless the file at CursorPath exists.
+	Cursor string
+	// CursorPath is replaced after each page has been written, so an event can repeat but is never skipped.
+	CursorPath  string
+	IsFollowing bool
+}
+
+// PrintFeed prints the events after a cursor. With IsFollowing it waits for more until ctx ends.
+func (s Session) PrintFeed(ctx context.Context, options FeedOptions) error {
+	cursor, err := options.readCursor()
+	if err != nil {
+		return err
+	}
+	handlePage := func(page client.EventPage) error {
+		for _, event := range page.Events {
+			s.printResult(event, "%s  %s  version %d  %s  %s", formatTime(event.Time), event.EnvelopeID, event.Version, strings.TrimSpace(string(event.Type)+" "+event.PartyID), event.Status)
+		}
+		if err := s.flushResults(); err != nil {
+			return err
+		}
+		if cursor = page.Cursor; options.CursorPath == "" {
+			return nil
+		}
+		return atomicfile.Write(options.CursorPath, []byte(cursor+"\n"), atomicfile.Sync)
+	}
+	if options.IsFollowing {
+		if err = s.Client.FollowEvents(ctx, cursor, handlePage); errors.Is(err, context.Canceled) {
+			err = nil
+		}
+	} else {
+		for page := (client.EventPage{HasMore: true}); page.HasMore && err == nil; {
+			if page, err = s.Client.ReadEvents(ctx, client.EventQuery{Cursor: cursor, Limit: maxPageSize}); err == nil {
+				err = handlePage(page)
+			}
+		}
+	}
+	if options.CursorPath == "" && cursor != options.Cursor {
+		s.printNote("Continue with --cursor %s", cursor)
+	}
+	return err
+}
+
+func (o FeedOptions) readCursor() (string, error) {
+	if o.CursorPath == "" {
+		return o.Cursor, nil
+	}
+	content, err := os.ReadFile(o.CursorPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o.Cursor, nil
+	}
+	return strings.TrimSpace(string(content)), err
+}
