@@ -79,10 +79,14 @@ func (c *Coordinator) handleInBackground(method transport.Method, scope transpor
 	})
 }
 
-// checkNotFenced keeps a fenced site from accepting work that it could not replicate.
+// checkNotFenced keeps a fenced site, and a node that a partition has fenced off from its site, from
+// accepting work that it could not replicate.
 func (c *Coordinator) checkNotFenced() error {
 	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
 		return problem.Unavailablef(problem.ReasonFenced, "site %s is fenced; use site %s", c.site, c.site.GetPeer())
+	}
+	if c.options.Liveness.IsIsolated() {
+		return problem.Unavailablef(problem.ReasonNoQuorum, "node %s cannot reach most of site %s", c.options.Transport.GetSelf(), c.site)
 	}
 	return nil
 }
@@ -122,7 +126,7 @@ func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operat
 		if pending = repeated; len(pending) == 0 {
 			return results, nil
 		}
-		if time.Until(deadline) < 2*retryDelay {
+		if time.Until(deadline) < 2*retryDelay || c.options.Liveness.IsIsolated() {
 			return nil, problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site)
 		}
 		if err := sleep(ctx, retryDelay); err != nil {

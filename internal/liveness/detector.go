@@ -14,6 +14,8 @@ const (
 	// auditTicks is the interval of sweeps while a part of the peer site is unreachable. They find a
 	// majority that failed gradually, whose last members were nobody's partner.
 	auditTicks = 100
+	// isolationTicks is how long most of its own site must be silent before a node counts as isolated.
+	isolationTicks = 6
 )
 
 // timing holds the intervals for one size of site. A peer site is voted gone after up to
@@ -114,6 +116,12 @@ func (d *detector) isPeerSiteGone() bool {
 		}
 	}
 	return isMajority(voteCount, len(d.table))
+}
+
+// isIsolated reports whether the nodes that still answer this node are, with it, less than half of its site.
+func (d *detector) isIsolated() bool {
+	silentCount := d.site.countTargets(func(t *target) bool { return t.isUnreachable && t.awaitedTicks >= isolationTicks })
+	return isMajority(silentCount, len(d.table))
 }
 
 func isMajority(count, total int) bool { return 2*count > total }

@@ -94,6 +94,16 @@ func TestLostRouteOfWatcherIsRefuted(t *testing.T) {
 	})
 }
 
+func TestOnlyNodeCutFromItsSiteIsIsolated(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		cutNode := s.drawNodes(ids.SiteA, 1)[0]
+		s.isCut = func(r route) bool { return !isCrossSite(r) && (r.from == cutNode || r.to == cutNode) }
+		s.requireWithin(2*time.Second, ids.SiteA, func(node *simulatedNode) bool { return node.isIsolated() == (node.self == cutNode) })
+		s.healCuts()
+		s.requireWithin(5*time.Second, ids.SiteA, func(node *simulatedNode) bool { return !node.isIsolated() })
+	})
+}
+
 func TestSiteConvergesAfterPartitionAndLostBroadcasts(t *testing.T) {
 	runSeeds(t, startSimulation, func(s *simulation) {
 		s.broadcastLossRate = 0.5

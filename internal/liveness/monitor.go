@@ -54,6 +54,7 @@ type Monitor struct {
 	options        Options
 	states         map[ids.NodeID]*nodeState
 	isPeerSiteGone atomic.Bool
+	isIsolated     atomic.Bool
 
 	mutex       sync.Mutex
 	detector    *detector
@@ -111,6 +112,10 @@ func (m *Monitor) ReportFailure(node ids.NodeID) {
 	}
 }
 
+// IsIsolated reports whether most of this site has stopped answering this node. Such a node can reach
+// no quorum, so it also fails the peer site's heartbeats.
+func (m *Monitor) IsIsolated() bool { return m.isIsolated.Load() }
+
 // Subscribe registers a function that is called after any change of IsUp or IsPeerSiteGone. It must not
 // block, and may run concurrently with itself or inside a call of ReportFailure or SetReady.
 func (m *Monitor) Subscribe(onChange func()) {
@@ -162,7 +167,7 @@ func (m *Monitor) handleHeartbeat(request *transport.Request) {
 	isAnswered := false
 	m.updateDetector(func(d *detector) {
 		d.recordMessage(request.From)
-		isAnswered = d.isReady || m.isInSite(request.From)
+		isAnswered = d.isReady && !d.isIsolated() || m.isInSite(request.From)
 		if m.isInSite(request.From) && !bytes.Equal(request.Payload, encodeDigest(d.table)) {
 			reply = d.table.encode()
 		}
@@ -236,6 +241,9 @@ func (m *Monitor) publishState() (hasChanged bool) {
 			slog.Debug("node liveness changed", "node", node, "is_up", !isDown)
 			hasChanged = true
 		}
+	}
+	if isIsolated := m.detector.isIsolated(); isIsolated != m.isIsolated.Swap(isIsolated) {
+		slog.Warn("isolation from most of this site changed", "is_isolated", isIsolated)
 	}
 	if isGone := m.detector.isPeerSiteGone(); isGone != m.isPeerSiteGone.Swap(isGone) {
 		slog.Info("verdict on the peer site changed", "is_gone", isGone)

@@ -50,6 +50,7 @@ func New(ctx context.Context, options Options) *Host {
 	h := &Host{options: options, ctx: ctx}
 	h.router = newRouter(h)
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
+	options.Transport.Handle(methodRelay, transport.ScopeSite, h.handleRelay)
 	options.Liveness.Subscribe(func() {
 		h.router.checkCalls()
 		h.NotifyChange()

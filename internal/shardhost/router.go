@@ -45,6 +45,8 @@ type routedCall struct {
 	call     *shard.Call
 	deadline time.Time
 	done     func(*shard.Reply, error)
+	// isRelayed marks a call that this node makes for another node, which is not relayed again.
+	isRelayed bool
 
 	// Only the goroutine that has taken the call out of inFlight changes these.
 	encoded      []byte
@@ -123,15 +125,20 @@ func (r *router) sendCall(routed *routedCall, target ids.NodeID) {
 			return
 		}
 	}
+	r.transmitCall(routed, methodCall, nil)
+}
+
+// transmitCall sends header and the encoded call to routed.target.
+func (r *router) transmitCall(routed *routedCall, method transport.Method, header []byte) {
 	timeout := max(routed.deadline.Sub(routed.sendTime), time.Millisecond)
 	r.trackCall(routed)
-	r.host.options.Transport.StartCall(target, getChannel(routed.call), methodCall, timeout, func(payload []byte, err error) {
+	r.host.options.Transport.StartCall(routed.target, getChannel(routed.call), method, timeout, func(payload []byte, err error) {
 		var result response
 		if err == nil {
 			result, err = decodeResponse(payload)
 		}
 		r.handleResponse(routed, result, err)
-	}, routed.encoded)
+	}, header, routed.encoded)
 }
 
 func (r *router) handleResponse(routed *routedCall, result response, err error) {
@@ -153,6 +160,8 @@ func (r *router) handleResponse(routed *routedCall, result response, err error) 
 		routed.done(nil, err)
 	case isUsable && routed.attemptCount%(maxImmediateRedirects+1) != 0:
 		r.sendCall(routed, result.redirect)
+	case !isUsable && result.redirect != 0 && r.canRelay(routed):
+		r.relayCall(routed)
 	default:
 		r.retryCall(routed)
 	}

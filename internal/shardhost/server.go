@@ -14,6 +14,8 @@ import (
 // shard.Reply, or statusRedirected and a node id (4 bytes), which is 0 if no leader is known.
 const (
 	methodCall = transport.MethodBaseShard
+	// The payload of methodRelay is a timeout in milliseconds (4 bytes) and the payload of methodCall.
+	methodRelay = methodCall + 1
 
 	statusServed     = 0
 	statusRedirected = 1
@@ -37,26 +39,35 @@ func decodeResponse(payload []byte) (response, error) {
 	}
 }
 
-func (h *Host) handleRequest(request *transport.Request) {
+func (h *Host) decodeCall(payload []byte) (ids.Shard, *shard.Call, error) {
 	call := &shard.Call{}
-	if len(request.Payload) < 4 || int(binary.BigEndian.Uint32(request.Payload)) >= h.options.ShardCount {
-		request.Fail(errors.New("shard call names no shard of this cluster"))
-		return
+	if len(payload) < 4 || int(binary.BigEndian.Uint32(payload)) >= h.options.ShardCount {
+		return 0, nil, errors.New("shard call names no shard of this cluster")
 	}
-	if err := call.UnmarshalVT(request.Payload[4:]); err != nil {
-		request.Fail(fmt.Errorf("decode shard call: %w", err))
+	if err := call.UnmarshalVT(payload[4:]); err != nil {
+		return 0, nil, fmt.Errorf("decode shard call: %w", err)
+	}
+	return ids.Shard(binary.BigEndian.Uint32(payload)), call, nil
+}
+
+func sendResponse(request *transport.Request, result response) {
+	if result.reply == nil {
+		request.Reply(binary.BigEndian.AppendUint32([]byte{statusRedirected}, uint32(result.redirect)))
+	} else if encoded, err := result.reply.MarshalVT(); err != nil {
+		request.Fail(err)
+	} else {
+		request.Reply([]byte{statusServed}, encoded)
+	}
+}
+
+func (h *Host) handleRequest(request *transport.Request) {
+	id, call, err := h.decodeCall(request.Payload)
+	if err != nil {
+		request.Fail(err)
 		return
 	}
 	isFromPeer := request.From.GetSite() != h.options.Replica.Site
-	h.serveCall(ids.Shard(binary.BigEndian.Uint32(request.Payload)), call, isFromPeer, func(result response) {
-		if result.reply == nil {
-			request.Reply(binary.BigEndian.AppendUint32([]byte{statusRedirected}, uint32(result.redirect)))
-		} else if encoded, err := result.reply.MarshalVT(); err != nil {
-			request.Fail(err)
-		} else {
-			request.Reply([]byte{statusServed}, encoded)
-		}
-	})
+	h.serveCall(id, call, isFromPeer, func(result response) { sendResponse(request, result) })
 }
 
 // serveCall calls respond at most once, from any goroutine.
