@@ -52,6 +52,11 @@ the API's promise. It takes a second outage during catch-up, and a repeat of a r
 client never sends. Copies are now indexed by envelope, and such a repeat goes to the origin or gets 503.
 `TestCreateAcknowledgedAheadOfBacklogIsNotAcceptedTwice` fails without the fix.
 
+**The file backlog nearly stopped under CPU contention.** At a load average that rose from 120 to 420, three catch-up scenarios
+moved about 6 of 26 MB in 120 s over a 40 Mbit/s link with little other traffic. At 40 to 85 they took 4 to 6 s. The rate matches
+the pacer's floor, so the pacer probably takes scheduling delay for queueing on the link; its window was not logged. The pacer's own
+tests simulate the link, not a busy scheduler. Nothing was lost, and the scenarios are unchanged.
+
 ## Wrong expectations
 
 These failed at first, and the fault was in the test. Each is a limit that the guarantees now state.
@@ -60,7 +65,7 @@ These failed at first, and the fault was in the test. Each is a limit that the g
 | --- | --- |
 | A site alone answers for every envelope | A purge that was in flight may have been shown at the dead site. The audit of one site skips those envelopes |
 | An isolated site accepts a create that is retried with one key | Its first attempt came before the detach, so the other site may have taken it over. The test now uses a new key for each attempt |
-| With files held back, a returning site gets all records | Steps from the second before the detach are gated on their files. The tests now kill that site while it is idle |
+| With files held back, a returning site gets all records | Steps from the second before the detach are gated on their files. The tests now pause the load while that site dies and returns |
 | A download of a file with no intact copy anywhere gets 503 | Both sites are certain that they lack it. Its envelope does get 503 |
 | After a declaration, the survivor answers 404 for a lost envelope | Only an id's origin can be certain. The test asks after the rebuild |
 | A site alone answers for every old upload | Once collected, its absence needs both sites. The audit of one site skips uploads that may expire |

@@ -1,0 +1,52 @@
+package faults
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/history/trial"
+	"serafin.example/store/test/testcluster"
+)
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	options := trial.NewClusterOptions()
+	cluster := testcluster.Start(t, options)
+	recorded, err := trial.RunLocal(t.Context(), cluster.Directory, trial.Options{
+		Workload: getWorkloadOptions(), Duration: 25 * time.Second, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
+	})
+	require.NoError(t, err)
+	requireNoViolations(t, recorded)
+}
+
+func TestCheckCommandAcceptsRunningCluster(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, trial.NewClusterOptions())
+	cluster.ApplyFaults("kill a1")
+	check := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--duration=3s", "--rate=50", "--cluster", filepath.Join(cluster.Directory, clusterfile.Name))
+	var output strings.Builder
+	check.Stdout, check.Stderr = &output, &output
+	require.NoError(t, check.Start())
+	cluster.ApplyFaults("cut a b")
+	cluster.WaitForState("b", client.StateAlone)
+	cluster.ApplyFaults("heal", "start a1")
+	require.NoError(t, check.Wait(), "%s", &output)
+	require.Contains(t, output.String(), "violations: 0")
+}
+
+func TestCheckCommandFailsOnViolation(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "history.json.gz")
+	require.NoError(t, (&history.History{RecoveryErrors: []string{"timeout"}}).Save(path))
+	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--history", path).CombinedOutput()
+	require.ErrorContains(t, err, "exit status 1")
+	require.Contains(t, string(output), "convergence: timeout")
+}

@@ -1,0 +1,185 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+)
+
+// prefixLength is the part of a file that identifies it on a disk, whatever the format there.
+const prefixLength = 1024
+
+type diskLocation struct {
+	path   string
+	offset int64
+}
+
+// findCopies returns where the disk of node holds the intact start of file.
+func (s *scenario) findCopies(node string, file history.File) (locations []diskLocation) {
+	prefix := file.GetContent()[:prefixLength]
+	// Errors are ignored, because the node creates and removes files meanwhile.
+	_ = filepath.WalkDir(s.GetNode(node).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path)
+		if offset := bytes.Index(content, prefix); offset >= 0 {
+			locations = append(locations, diskLocation{path, int64(offset)})
+		}
+		return nil
+	})
+	return locations
+}
+
+func (s *scenario) waitForCopy(node string, file history.File, beforeSearch func()) (locations []diskLocation) {
+	s.t.Helper()
+	s.WaitUntil(node+" holds a copy", func() error {
+		beforeSearch()
+		if locations = s.findCopies(node, file); locations == nil {
+			return fmt.Errorf("file %s is not on its disk", file.Hash)
+		}
+		return nil
+	})
+	return locations
+}
+
+func corruptCopy(t *testing.T, location diskLocation) {
+	disk, err := os.OpenFile(location.path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer disk.Close()
+	_, err = disk.WriteAt([]byte("corrupted"), location.offset+prefixLength/2)
+	require.NoError(t, err)
+}
+
+// removeCopy suits only a large file, which has a disk file of its own.
+func removeCopy(t *testing.T, location diskLocation) { require.NoError(t, os.Remove(location.path)) }
+
+// damageCopies applies damage to the copies of file on nodes. No copy is repaired before all are damaged.
+func (s *scenario) damageCopies(file history.File, damage func(*testing.T, diskLocation), nodes ...string) {
+	s.t.Helper()
+	var locations []diskLocation
+	for _, node := range nodes {
+		locations = append(locations, s.waitForCopy(node, file, func() {})...)
+		s.recordFault(history.Damage, node)
+	}
+	for _, location := range locations {
+		damage(s.t, location)
+	}
+}
+
+// waitForRepairedCopies reads file through each node, because a read is what finds damage soonest.
+func (s *scenario) waitForRepairedCopies(file history.File, nodes ...string) {
+	s.t.Helper()
+	for _, node := range nodes {
+		s.waitForCopy(node, file, func() { s.waitForSuccess(node, s.newDownload(file)) })
+	}
+}
+
+// https://gitlab.com/gitlab-org/gitlab/-/issues/36752
+func TestDamagedCopiesAreNeverServedAndAreRepaired(t *testing.T) {
+	t.Parallel()
+	cases := map[string]struct {
+		fileSize int
+		damage   func(*testing.T, diskLocation)
+	}{
+		"corrupt_small": {smallFileSize, corruptCopy}, "corrupt_large": {largeFileSize, corruptCopy}, "remove_large": {largeFileSize, removeCopy},
+	}
+	nodes := []string{"a1", "a2", "a3"}
+	for name, current := range cases {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t)
+			for _, isCut := range []bool{false, true} {
+				var files []history.File
+				var ids []string
+				for index := range nodes {
+					files = append(files, history.NewFile(current.fileSize))
+					ids = append(ids, s.waitForSuccess("a", s.newCreate(files[index])).EnvelopeID)
+				}
+				if isCut {
+					s.injectFaults("cut a b")
+					s.waitForActions(client.SingleSite, "a")
+				}
+				for index, file := range files {
+					s.damageCopies(file, current.damage, nodes[:index+1]...)
+					if isCut && index+1 == len(nodes) {
+						s.requireRefusals("a", s.newRead(ids[index]), s.newDownload(file))
+						s.injectFaults("heal")
+					}
+					s.waitForSuccess("a", s.newRead(ids[index]))
+					s.waitForRepairedCopies(file, nodes...)
+				}
+			}
+			s.finishScenario()
+		})
+	}
+}
+
+// https://gitlab.com/gitlab-org/gitlab/-/issues/381809
+func TestNoSiteCommitsStepWhileItsFileIsHeldBack(t *testing.T) {
+	s := startScenario(t)
+	id := s.createEnvelope("a")
+	s.injectFaults("hold bulk")
+	sign := s.newAction(id, client.StepSign, history.NewFile(smallFileSize))
+	s.requireRefusals("a", sign, s.newCreate(history.NewFile(largeFileSize)), s.newUpload(history.NewFile(smallFileSize)))
+	s.injectFaults("kill a")
+	require.Equal(t, 1, s.waitForSuccess("b", s.newRead(id)).Result.Version)
+	s.auditSite("b")
+	s.injectFaults("heal", "start a")
+	s.finishScenario()
+}
+
+func TestHalfArrivedEnvelopeIsNotServed(t *testing.T) {
+	s := startScenario(t)
+	s.killIdleSiteB()
+	document := history.NewFile(smallFileSize)
+	id := s.waitForSuccess("a", s.newCreate(document)).EnvelopeID
+	s.startSiteBWithoutFiles()
+	s.requireRefusals("b", s.newRead(id), s.newDownload(document))
+	s.injectFaults("heal")
+	s.finishScenario()
+}
+
+// https://github.com/seaweedfs/seaweedfs/issues/3714
+func TestInterruptedTransferLeavesNoTruncatedFile(t *testing.T) {
+	// The file needs over 1 s of the link.
+	const bandwidthMbit, interruptionDelay = 20, 500 * time.Millisecond
+	s := startScenario(t, withBandwidthMbit(bandwidthMbit), withoutCleanup)
+	document := history.NewFile(largeFileSize)
+	create := s.newCreate(document)
+	attempts := make(chan *history.Operation)
+	go func() { attempts <- s.sendOnce("a", create) }()
+	time.Sleep(interruptionDelay)
+	s.injectFaults("kill a")
+	t.Log(<-attempts)
+	t.Log(s.sendOnce("b", s.newDownload(document)))
+	s.injectFaults("start a")
+	s.waitForSuccess("a", create)
+	s.finishCatchUp()
+}
+
+// https://github.com/seaweedfs/seaweedfs/issues/5795
+func TestLostFileHoldsUpNoOther(t *testing.T) {
+	s := startScenario(t)
+	s.killAndAwaitHandoff("b")
+	s.createBacklog("a", 50, smallFileSize)
+	document := history.NewFile(smallFileSize)
+	id := s.waitForSuccess("a", s.newCreate(document)).EnvelopeID
+	s.createBacklog("a", 50, smallFileSize)
+	s.damageCopies(document, corruptCopy, "a1", "a2", "a3")
+	s.injectFaults("start b")
+	s.WaitForStatus("b", "lacks only the lost file", func(status client.SiteStatus) bool {
+		require.NotEqual(t, client.StateInSync, status.State)
+		return status.ShardsUnavailable == 0 && status.RecordsOwed == 0 && status.FilesOwed == 1
+	})
+	s.waitForActions(client.TwoSite, "a", "b")
+	// The file itself is certainly at neither site, which allows 404 for a download.
+	s.requireRefusals("b", s.newRead(id))
+	s.waitForSuccess("a", s.newUpload(document))
+	s.finishScenario()
+}
