@@ -41,3 +41,12 @@ A create at the returning site takes two round trips until the peer attaches, be
 the peer for its idempotency key. A read there costs one round trip, and a second if it must fetch a file. Forwarding the
 whole create to the peer would save the first, but an interrupted forward followed by a local create would turn one
 request into two envelopes.
+
+## The pacer's floor was sticky
+
+With the load average above 120, three catch-up tests drained at 50 kB/s on an idle link. Scheduling delay counted as
+queueing, and at the floor a round had two to four samples, too few for the minimum to filter anything. A reduction now
+needs 12 samples. A delay that persists at the floor for a second is attributed to others, up to 30 ms, until the window
+is above 16 KiB again. The eleven simulated links stay within their limits. Counting twice the floor as the floor raised
+the added p99 of 40 nodes on 100 Mbit/s from 9.8 to 13.8 ms, and raising the tolerance 3 ms at a time could stop just at
+the target, where the window does not grow; neither was kept.

@@ -9,6 +9,13 @@ import (
 const (
 	// targetDelay is the standing queueing delay above which the window shrinks.
 	targetDelay = 3 * time.Millisecond
+	// A delay that persists at the floor for floorTimeout is not the backlog's doing; a host that is short
+	// of CPU causes one. The pacer then tolerates that delay, up to maxForeignDelay, and withdraws
+	// that tolerance while its window is above initialWindow.
+	floorTimeout    = time.Second
+	maxForeignDelay = 30 * time.Millisecond
+	// minReductionSamples keeps a small window, which has few samples per round, from mistaking noise for a queue.
+	minReductionSamples = 12
 	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
 	minWindow     = 2 << 10
 	initialWindow = 16 << 10
@@ -58,8 +65,11 @@ type Pacer struct {
 	// reductionTime is the last reduction of the window. Fragments sent before it do not show its effect.
 	reductionTime time.Duration
 	// roundDelay is the least round-trip time of the round, or 0 before its first sample.
-	roundDelay     time.Duration
-	roundStartTime time.Duration
+	roundDelay       time.Duration
+	roundStartTime   time.Duration
+	roundSampleCount int
+	// foreignDelay is the delay that the pacer attributes to others. floorTime is when it was last above the floor or raised it.
+	foreignDelay, floorTime time.Duration
 	// isLimited is true if the pacer delayed a fragment during the round, so that more window was of use.
 	isLimited bool
 }
@@ -110,10 +120,12 @@ func (p *Pacer) FinishFragment(now, sendTime time.Duration, size int, isReceived
 		return
 	}
 	if p.roundDelay == 0 {
-		p.roundDelay, p.roundStartTime = delay, now
+		p.roundDelay, p.roundStartTime, p.roundSampleCount = delay, now, 0
 	}
 	p.roundDelay = min(p.roundDelay, delay)
-	if now-p.roundStartTime >= roundLength*p.getBaseDelay() {
+	p.roundSampleCount++
+	isConclusive := p.getQueueDelay() <= targetDelay || p.roundSampleCount >= minReductionSamples
+	if isConclusive && now-p.roundStartTime >= roundLength*p.getBaseDelay() {
 		p.finishRound(now)
 	}
 }
@@ -127,8 +139,24 @@ func (p *Pacer) UpdateBaseDelay(now, delay time.Duration) {
 	p.baseDelays[0] = min(p.baseDelays[0], delay)
 }
 
+func (p *Pacer) getQueueDelay() time.Duration {
+	return max(p.roundDelay-p.getBaseDelay()-p.foreignDelay, 0)
+}
+
+func (p *Pacer) updateForeignDelay(now time.Duration) {
+	switch {
+	case p.window > initialWindow:
+		p.foreignDelay, p.floorTime = max(p.foreignDelay-targetDelay/8, 0), now
+	case p.window > minWindow:
+		p.floorTime = now
+	case now-p.floorTime >= floorTimeout:
+		p.foreignDelay, p.floorTime = min(p.foreignDelay+p.getQueueDelay(), maxForeignDelay), now
+	}
+}
+
 func (p *Pacer) finishRound(now time.Duration) {
-	switch queueDelay := p.roundDelay - p.getBaseDelay(); {
+	p.updateForeignDelay(now)
+	switch queueDelay := p.getQueueDelay(); {
 	case queueDelay > targetDelay:
 		p.window *= max(drainFactor*float64(p.getBaseDelay())/float64(p.roundDelay), minReduction)
 		p.growth, p.reductionTime = 0, now

@@ -212,3 +212,11 @@ func TestPacerKeepsItsFloorAndRecovers(t *testing.T) {
 	p.ReserveFragment(now+2*idleTimeout, MaxFragmentSize)
 	require.EqualValues(t, initialWindow, p.window)
 }
+
+func TestPacerLeavesItsFloorUnderDelayThatItDoesNotCause(t *testing.T) {
+	const baseDelay, hostDelay = 30 * time.Millisecond, 12 * time.Millisecond
+	p := NewPacer()
+	p.UpdateBaseDelay(0, baseDelay)
+	runRounds(p, 0, baseDelay+hostDelay, 400)
+	require.Greater(t, p.window, float64(4*minWindow))
+}

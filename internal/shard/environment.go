@@ -79,7 +79,8 @@ type Environment interface {
 	GetRandom() uint64
 	// ScheduleFlush requests a call of Flush after delay. It replaces the previous request.
 	ScheduleFlush(delay time.Duration)
-	// CallPeer calls the leader of the peer's group. The call may be lost, delayed or repeated.
+	// CallPeer calls the leader of the peer's group. The call may be lost or delayed. A forwarded
+	// write must not be repeated: the copy could apply after the original was rejected.
 	CallPeer(call *Call, timeout time.Duration, done func(*Reply, error))
 	RequestGrant(request witness.GrantRequest, done func(witness.Grant))
 	// IsPeerSiteGone returns the verdict of this whole site.
