@@ -18,7 +18,7 @@ const (
 	// siteReadTimeout is the wait for a node that answers probes but whose disk does not deliver.
 	siteReadTimeout = 2 * time.Second
 	// maxReadsPerConnection keeps replies of up to one chunk below the transport's queue limit, at
-	// which the sender would close the connection.
+	// which the sender would fail the call.
 	maxReadsPerConnection = 24
 )
 

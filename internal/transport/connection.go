@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -14,6 +13,8 @@ import (
 const (
 	// maxQueuedBytes bounds the write queue of a connection. One frame may exceed it.
 	maxQueuedBytes = 32 << 20
+	// Replies of up to maxSmallReplySize have another maxQueuedBytes once the queue is full.
+	maxSmallReplySize = 64 << 10
 	// maxRetainedBufferSize is the capacity above which an idle connection releases a write buffer.
 	maxRetainedBufferSize = 4 << 20
 )
@@ -62,6 +63,8 @@ type connection struct {
 	calls      map[uint32]*pendingCall
 	lastCallID uint32
 	failure    error
+	// excessBytes is the length of the replies that were added to a full queue.
+	excessBytes int
 }
 
 func newConnection(peer ids.NodeID) *connection {
@@ -76,9 +79,13 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 		c.lastCallID = max(c.lastCallID+1, 1)
 		callID = c.lastCallID
 	}
-	if err := c.enqueueLocked(frameRequest, method, callID, parts); err != nil {
-		return err
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case len(c.queue) > maxQueuedBytes:
+		return errQueueFull
 	}
+	c.enqueueLocked(frameRequest, method, callID, parts)
 	if call != nil {
 		call.connection, call.id, c.calls[callID] = c, callID, call
 		call.startTimer(timeout)
@@ -86,30 +93,35 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 	return nil
 }
 
-// enqueueReply closes the connection if the queue is full, which fails the caller's calls at once.
+// enqueueReply replaces a large reply that does not fit by a failure, so the other calls are unaffected.
+// It closes the connection only if the small replies do not fit either.
 func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte) {
 	c.mutex.Lock()
-	err := c.enqueueLocked(kind, 0, callID, parts)
+	isFull := len(c.queue) > maxQueuedBytes
+	if length := getTotalLength(parts); length > MaxPayloadSize || isFull && length > maxSmallReplySize {
+		kind, parts = frameFailure, [][]byte{fmt.Appendf(nil, "a reply of %d bytes does not fit in the write queue", length)}
+	}
+	if isFull {
+		c.excessBytes += frameHeaderSize + getTotalLength(parts)
+	}
+	hasOverflowed := c.excessBytes > maxQueuedBytes
+	if c.failure == nil {
+		c.enqueueLocked(kind, 0, callID, parts)
+	}
 	c.mutex.Unlock()
-	if errors.Is(err, errQueueFull) {
-		c.fail(err)
+	if hasOverflowed {
+		c.fail(errQueueFull)
 	}
 }
 
-func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte) error {
-	switch {
-	case c.failure != nil:
-		return c.failure
-	case len(c.queue) > maxQueuedBytes:
-		return errQueueFull
-	case len(c.queue) == 0:
+func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte) {
+	if len(c.queue) == 0 {
 		select {
 		case c.wakeWriter <- struct{}{}:
 		default:
 		}
 	}
 	c.queue = appendFrame(c.queue, kind, method, callID, parts)
-	return nil
 }
 
 func (c *connection) takeCall(id uint32) *pendingCall {
@@ -137,7 +149,7 @@ func (c *connection) runWriter(write func([]byte) error) {
 	var buffer []byte
 	for range c.wakeWriter {
 		c.mutex.Lock()
-		buffer, c.queue = c.queue, buffer[:0]
+		buffer, c.queue, c.excessBytes = c.queue, buffer[:0], 0
 		c.mutex.Unlock()
 		if len(buffer) == 0 {
 			continue

@@ -142,3 +142,39 @@ func BenchmarkCall(b *testing.B) {
 		}
 	})
 }
+
+func TestExcessiveRepliesFailOnlyTheirOwnCalls(t *testing.T) {
+	for name, test := range map[string]struct{ replySize, replyCount int }{
+		"full queue":   {16 << 20, 12},
+		"over the max": {transport.MaxPayloadSize + 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requests := make(chan *transport.Request, test.replyCount+1)
+			network, client, _ := startPair(t, func(request *transport.Request) { requests <- request })
+			largeResults, smallResult := make(chan error, test.replyCount), make(chan error, 1)
+			for range test.replyCount {
+				client.StartCall(a2, transport.ChannelRequest, testMethod, time.Minute, func(_ []byte, err error) { largeResults <- err })
+			}
+			client.StartCall(a2, transport.ChannelRequest, testMethod, time.Minute, func(_ []byte, err error) { smallResult <- err })
+			require.Eventually(t, func() bool { return len(requests) == cap(requests) }, time.Minute, time.Millisecond)
+
+			network.SetStalled(a2, true)
+			largeReply := make([]byte, test.replySize)
+			for range test.replyCount {
+				(<-requests).Reply(largeReply)
+			}
+			(<-requests).Reply([]byte("small"))
+			network.SetStalled(a2, false)
+
+			require.NoError(t, <-smallResult)
+			failureCount := 0
+			for range test.replyCount {
+				if err := <-largeResults; err != nil {
+					require.ErrorAs(t, err, new(*transport.RemoteError))
+					failureCount++
+				}
+			}
+			require.Positive(t, failureCount)
+		})
+	}
+}
