@@ -97,19 +97,23 @@ func (d *diskStates) getSeen(node ids.NodeID) DiskState {
 	return d.seen[node]
 }
 
-func (d *diskStates) recordSeen(node ids.NodeID, state DiskState) {
+func (d *diskStates) recordSeen(node ids.NodeID, state DiskState) (hasChanged bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if previous := d.seen[node]; state.StoreID != previous.StoreID || state.Counter > previous.Counter {
 		d.seen[node], d.unsaved[node] = state, struct{}{}
+		return true
 	}
+	return false
 }
 
 // commitSynced makes the writes of fill durable together with the next counter value and the states
 // seen since the previous call. Calls must not overlap.
 func (d *diskStates) commitSynced(fill func(*pebble.Batch) error) error {
+	next := d.getOwn()
+	next.Counter++
 	err := commitBatch(d.db, pebble.Sync, func(batch *pebble.Batch) error {
-		return errors.Join(fill(batch), d.putChanges(batch))
+		return errors.Join(fill(batch), d.putUnsaved(batch), putDiskState(batch, []byte(diskStateKey), next))
 	})
 	if err == nil {
 		d.mutex.Lock()
@@ -119,7 +123,11 @@ func (d *diskStates) commitSynced(fill func(*pebble.Batch) error) error {
 	return err
 }
 
-func (d *diskStates) putChanges(batch *pebble.Batch) error {
+// saveSeen makes the seen states durable. It leaves the counter unchanged, or idle nodes would make each
+// other write forever. It must not overlap with commitSynced.
+func (d *diskStates) saveSeen() error { return commitBatch(d.db, pebble.Sync, d.putUnsaved) }
+
+func (d *diskStates) putUnsaved(batch *pebble.Batch) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for node := range d.unsaved {
@@ -128,5 +136,5 @@ func (d *diskStates) putChanges(batch *pebble.Batch) error {
 		}
 	}
 	clear(d.unsaved)
-	return putDiskState(batch, []byte(diskStateKey), DiskState{d.own.StoreID, d.own.Counter + 1})
+	return nil
 }

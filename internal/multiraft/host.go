@@ -234,7 +234,7 @@ func (h *Host) NotifyLivenessChanged() {
 func (h *Host) GetDiskState() DiskState { return h.disk.getOwn() }
 
 // GetSeenDiskState returns the highest state seen of the disk that node used last, or the zero value.
-// It becomes durable with this node's next group commit.
+// It becomes durable with this node's next group commit, or after tickInterval.
 func (h *Host) GetSeenDiskState(node ids.NodeID) DiskState { return h.disk.getSeen(node) }
 
 // ResetDisk atomically removes all replicas and seen disk states, and assigns a new StoreID. It must be

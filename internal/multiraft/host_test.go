@@ -41,6 +41,21 @@ func TestDiskCounterRevealsRollback(t *testing.T) {
 	require.Error(t, host.ResetDisk())
 }
 
+func TestDiskCounterOfLastCommitSurvivesCrash(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.commitCommands(0, 1)
+	c.waitForReplicas(0, threeNodes...)
+	leader, expected := c.getProcess(node1), c.getProcess(node3).host.GetDiskState()
+	waitUntil(t, "node1 has stored the last counter of node3", func() bool {
+		var stored StoredDiskState
+		return getRecord(leader.db, encodeIDKey(seenDiskStatePrefix, node3), &stored) == nil && stored.Counter >= expected.Counter
+	})
+	// A write is readable before it is durable.
+	require.NoError(t, leader.host.writer.waitForWrites())
+	seen := c.openNode(node1, c.stopNode(node1)).host.GetSeenDiskState(node3)
+	require.GreaterOrEqual(t, seen.Counter, expected.Counter)
+}
+
 func TestCreateReplicaValidatesArguments(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,6 +41,8 @@ type logWriter struct {
 	outbox       outbox
 	keyBuffer    []byte
 
+	isSeenSaveScheduled, isSeenSaveDue atomic.Bool
+
 	// Every MsgApp of the node passes through appends, so that none overtakes another.
 	appendMutex sync.Mutex
 	appends     outbox
@@ -58,6 +61,18 @@ func (w *logWriter) submit(write *logWrite) {
 	w.queue = append(w.queue, write)
 	w.mutex.Unlock()
 	notify(w.notification)
+}
+
+// scheduleSeenSave stores the seen disk states even if no group commit follows. They are the only evidence
+// of a rollback of the last commit before an idle period.
+func (w *logWriter) scheduleSeenSave() {
+	if !w.isSeenSaveScheduled.Swap(true) {
+		time.AfterFunc(tickInterval, func() {
+			w.isSeenSaveScheduled.Store(false)
+			w.isSeenSaveDue.Store(true)
+			notify(w.notification)
+		})
+	}
 }
 
 // queueAppend holds a MsgApp until sendAppends, which precedes every group commit.
@@ -105,12 +120,16 @@ func (w *logWriter) run() {
 		writes, w.queue, isClosing = w.queue, writes, w.isClosing
 		w.mutex.Unlock()
 		w.sendAppends()
-		if isClosing || slices.ContainsFunc(writes, (*logWrite).hasData) {
+		var err error
+		if isSaveDue := w.isSeenSaveDue.Swap(false); isClosing || slices.ContainsFunc(writes, (*logWrite).hasData) {
 			nextSyncTime = readClock() + w.host.options.MinSyncInterval
-			if err := w.commitWrites(writes); err != nil {
-				w.host.options.OnFatal(fmt.Errorf("write the Raft log: %w", err))
-				return
-			}
+			err = w.commitWrites(writes)
+		} else if isSaveDue {
+			err = w.host.disk.saveSeen()
+		}
+		if err != nil {
+			w.host.options.OnFatal(fmt.Errorf("write the Raft log: %w", err))
+			return
 		}
 		w.deliverResponses(writes)
 	}
