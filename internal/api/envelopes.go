@@ -58,6 +58,12 @@ func (c *call) getEnvelope() error {
 	if err != nil {
 		return err
 	}
+	// The response stays in memory for as long as the client takes to read it.
+	if record.EncodedSize > maxUnchargedRecordSize {
+		if err := c.reservations.reserveAmount(&c.admission.recordBytes, record.EncodedSize); err != nil {
+			return err
+		}
+	}
 	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
 		return envelope.AppendRecordJSON(buffer, key.GetID(), record.HomeSite, record.Steps)
 	})

@@ -162,6 +162,9 @@ func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVer
 			return problem.Unavailablef(problem.ReasonVersionUnavailable, "the version is below %d", minVersion)
 		}
 		record.Steps = stored.steps
+		for _, step := range stored.steps {
+			record.EncodedSize += int64(step.SizeVT())
+		}
 		return nil
 	})
 	return record, err

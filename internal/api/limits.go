@@ -19,6 +19,9 @@ const (
 // storeBufferSize estimates the memory that the store holds for one streaming file: one chunk.
 const storeBufferSize = 1 << 20
 
+// maxUnchargedRecordSize exempts ordinary records from recordBytes, so that large ones cannot block them.
+const maxUnchargedRecordSize = 256 << 10
+
 // limits holds the timeouts and the admission capacities of one node.
 type limits struct {
 	// progressTimeout ends a request in which neither the store nor the request body advances.
@@ -28,7 +31,7 @@ type limits struct {
 
 	requestCount, bulkCount, pollCount int64
 	// The byte capacities are separate, so that files and bulk sends cannot starve signing.
-	jsonBytes, bulkBytes, fileBytes int64
+	jsonBytes, bulkBytes, fileBytes, recordBytes int64
 }
 
 var defaultLimits = limits{
@@ -44,11 +47,12 @@ var defaultLimits = limits{
 	jsonBytes:    128 << 20,
 	bulkBytes:    4 * maxBulkLength,
 	fileBytes:    1 << 30,
+	recordBytes:  512 << 20,
 }
 
 // admission holds the budgets that bound a node's concurrency and memory.
 type admission struct {
-	requestCount, bulkCount, pollCount, jsonBytes, bulkBytes, fileBytes budget
+	requestCount, bulkCount, pollCount, jsonBytes, bulkBytes, fileBytes, recordBytes budget
 }
 
 func newAdmission(l limits) *admission {
@@ -59,6 +63,7 @@ func newAdmission(l limits) *admission {
 		jsonBytes:    budget{capacity: l.jsonBytes, unit: "bytes of buffered JSON bodies"},
 		bulkBytes:    budget{capacity: l.bulkBytes, unit: "bytes of buffered bulk sends"},
 		fileBytes:    budget{capacity: l.fileBytes, unit: "bytes of file buffers"},
+		recordBytes:  budget{capacity: l.recordBytes, unit: "bytes of large records in responses"},
 	}
 }
 

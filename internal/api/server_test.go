@@ -184,6 +184,17 @@ func TestEarlyRefusalClosesStalledConnection(t *testing.T) {
 	connection.requireClosed()
 }
 
+func TestLargeRecordsShareABudget(t *testing.T) {
+	f := newFixture(t)
+	f.limits.recordBytes = 2 * maxUnchargedRecordSize
+	path := f.startServer().createEnvelope()
+	reassign := `{"type": "reassign", "party_id": "p1", "email": "p1@example.com", "name": "` + strings.Repeat("n", maxUnchargedRecordSize) + `"}`
+	f.sendRequest("POST", path+"/actions", reassign, nil).requireStatus(200)
+	f.sendRequest("GET", path, "", nil).requireStatus(200)
+	f.sendRequest("POST", path+"/actions", reassign, nil).requireStatus(200)
+	f.sendRequest("GET", path, "", nil).requireProblem(429, problem.Overloaded)
+}
+
 func TestAdmissionRefusesAndRecovers(t *testing.T) {
 	create, bulk := testRequest{"POST", "/v1/envelopes", createJSON, nil}, testRequest{"POST", "/v1/bulk-sends", bulkJSON, nil}
 	for name, test := range map[string]struct {

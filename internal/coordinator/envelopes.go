@@ -141,5 +141,6 @@ func (c *Coordinator) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minV
 	for _, step := range steps {
 		files = append(files, step.Request.GetFileInfos(key.GetTenant())...)
 	}
-	return service.Record{HomeSite: ids.Site(result.Record.HomeSite), Steps: steps}, c.options.Files.Check(ctx, files)
+	record := service.Record{HomeSite: ids.Site(result.Record.HomeSite), Steps: steps, EncodedSize: int64(result.Record.SizeVT())}
+	return record, c.options.Files.Check(ctx, files)
 }

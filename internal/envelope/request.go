@@ -17,6 +17,9 @@ const (
 	// MaxViewVersion is the last version that a view or a reassign can have. The versions up to
 	// MaxStepCount are reserved, so that every party can still sign.
 	MaxViewVersion = 1800
+	// MaxViewSize is the encoded size of all requests, in bytes, up to which a view or a reassign is accepted.
+	// With a further 1 MiB for each party's turn, a record still fits in one message between nodes.
+	MaxViewSize = 128 << 20
 	// MaxMetadataEntryCount applies to each step.
 	MaxMetadataEntryCount = 50
 	// MaxMetadataLength applies to each key and each value, in bytes.

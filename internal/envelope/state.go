@@ -21,6 +21,7 @@ type State struct {
 	version       uint32
 	status        Status
 	fileCount     int
+	requestBytes  int
 
 	// The remaining fields come from step 1.
 	createTimeMicro int64
@@ -150,6 +151,10 @@ func (s *State) checkLimits(request *Request) *problem.Error {
 	maxVersion := uint32(MaxStepCount)
 	if request.Type == StepType_STEP_TYPE_VIEW || request.Type == StepType_STEP_TYPE_REASSIGN {
 		maxVersion = MaxViewVersion
+		if size := s.requestBytes + request.SizeVT(); size > MaxViewSize {
+			return problem.Permanentf(problem.TooLarge,
+				"the envelope would have %d bytes; the limit for type %q is %d", size, request.Type.GetName(), MaxViewSize)
+		}
 	}
 	if s.version >= maxVersion {
 		return problem.Permanentf(problem.TooLarge,
@@ -244,5 +249,6 @@ func (s *State) ApplyStep(step *Step) error {
 	s.version = step.Version
 	s.status = step.Status
 	s.fileCount += len(request.Files)
+	s.requestBytes += request.SizeVT()
 	return nil
 }

@@ -224,3 +224,30 @@ func TestGetFileInfos(t *testing.T) {
 	info := ids.FileInfo{Key: ids.NewFileKey(tenant, ids.Hash(files[0].Sha256)), Size: files[0].Size}
 	require.Equal(t, []ids.FileInfo{info, info}, (&Request{Files: files}).GetFileInfos(tenant))
 }
+
+func TestRecordFitsInOneMessage(t *testing.T) {
+	const maxMessageSize = 256 << 20
+	var parties []*Party
+	for index := range MaxPartyCount {
+		parties = append(parties, newParty(fmt.Sprint("p", index), Role_ROLE_SIGNER, 1))
+	}
+	e, largeName := newTestEnvelope(t, newCreate(parties...)), strings.Repeat("n", 1<<20)
+	reassign := &Request{Type: StepType_STEP_TYPE_REASSIGN, PartyId: "p0", Email: "p0@example.com", Name: largeName}
+	recordSize := 0
+	// ApplyStep does not compute hashes, which keeps the test fast.
+	appendUnhashedStep := func(request *Request) {
+		step := &Step{Request: request, Version: e.version + 1, PreviousHash: e.lastHash[:], Hash: make([]byte, 32), Status: Status_STATUS_SENT}
+		require.NoError(t, e.ApplyStep(step))
+		recordSize += step.SizeVT()
+	}
+	for e.CheckRequest(reassign) == nil {
+		appendUnhashedStep(reassign)
+	}
+	require.Equal(t, problem.TooLarge, e.CheckRequest(reassign).Code)
+	for _, party := range parties {
+		sign := &Request{Type: StepType_STEP_TYPE_SIGN, PartyId: party.Id, Files: []*File{{Name: largeName}}}
+		require.Nil(t, e.CheckRequest(sign))
+		appendUnhashedStep(sign)
+	}
+	require.Less(t, recordSize, maxMessageSize)
+}

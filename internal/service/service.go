@@ -103,6 +103,8 @@ type RowResult struct {
 type Record struct {
 	HomeSite ids.Site
 	Steps    []*envelope.Step
+	// EncodedSize is the size of Steps as stored, in bytes.
+	EncodedSize int64
 }
 
 // SiteState summarizes replication between the sites.

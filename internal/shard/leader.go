@@ -53,6 +53,7 @@ type leader struct {
 	source     seedSource
 	expiry     expiryState
 	feed       feedState
+	readPacer  readPacer
 }
 
 func newLeader(environment Environment, state *machine, proposer *proposer) *leader {

@@ -1,9 +1,38 @@
 package shard
 
 import (
+	"time"
+
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/problem"
 )
+
+// A read of a large record costs its leader and its API node time and memory in proportion to its size.
+// Without a limit on their rate, the reads of one envelope delay every request on those nodes.
+const (
+	maxUnpacedRecordSize    = 256 << 10
+	largeReadBytesPerSecond = 256 << 20
+	// largeReadBurstDuration is how far reads may be ahead of that rate: 16 MiB, half of a connection's queue.
+	largeReadBurstDuration = time.Second / 16
+)
+
+// readPacer is a token bucket for the reads of large records.
+type readPacer struct {
+	// idleTime is when the admitted reads have been paid for.
+	idleTime time.Time
+}
+
+func (p *readPacer) admitRead(now time.Time, size int) bool {
+	if size <= maxUnpacedRecordSize {
+		return true
+	}
+	debt := max(p.idleTime.Sub(now), 0)
+	if debt >= largeReadBurstDuration {
+		return false
+	}
+	p.idleTime = now.Add(debt + time.Duration(size)*time.Second/largeReadBytesPerSecond)
+	return true
+}
 
 func (l *leader) evaluateRead(o *operation) {
 	target := l.machine.histories.getHistory(o.key)
@@ -15,7 +44,11 @@ func (l *leader) evaluateRead(o *operation) {
 		l.rejectOperation(o, target, newNotFoundError(o.key))
 		return
 	}
-	if l.ensureFreshness(o, target) {
+	switch {
+	case !l.ensureFreshness(o, target):
+	case !l.readPacer.admitRead(l.now, target.size):
+		l.parkOperation(o)
+	default:
 		// The read waits for the steps that it found, not for later ones.
 		record := &Record{HomeSite: uint32(l.protocol.GetHome(target.getBirth())), Steps: getEncodedSteps(target.steps)}
 		l.awaitFinality(o, target, target.getVersion(), func() { l.finishOperation(o, &Result{Record: record}) })
