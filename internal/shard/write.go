@@ -145,10 +145,14 @@ func (l *leader) evaluateUpload(o *operation) {
 	switch {
 	case !l.peer.isGone():
 		l.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s answers, but has not stored the file", l.machine.getPeerSite()))
-	case l.protocol.IsDetached:
-		l.queueAppend(o)
-	default:
+	case !l.protocol.IsDetached || l.environment.GetPinEpoch() < l.cleanupEpoch:
 		l.parkOperation(o)
+	case o.pinEpoch < l.cleanupEpoch:
+		// The peer would owe a file forever that a running cleanup round has deleted.
+		epoch := l.environment.GetPinEpoch()
+		l.environment.EnsureFiles(getDistinctFiles(o.StagedFiles), false, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
+	default:
+		l.queueAppend(o)
 	}
 }
 
