@@ -82,8 +82,12 @@ func (l *leader) isInSync() bool {
 }
 
 func (l *leader) handleCleanup(request *CleanupRequest, reply func(*Reply)) {
-	// The request counts as use, so an idle shard obtains a report from the peer.
-	l.lease.lastUseTime = l.now
+	// The request counts as use, so an idle shard obtains a report from the peer. Every round lists the
+	// released files, also when it has no work, so that alone does not wake a shard that is in sync.
+	isListing := request.Epoch == 0 && len(request.FileKeys) == 0 && len(request.SettledReleasedSequences) == 0
+	if !isListing || !l.isInSync() {
+		l.lease.lastUseTime = l.now
+	}
 	isMalformed := len(request.FileKeys) > MaxCleanupKeys || slices.ContainsFunc(request.FileKeys, func(key []byte) bool { return len(key) != ids.FileKeyLength })
 	if isMalformed || !l.isInSync() {
 		reply(&Reply{IsRefused: true})
@@ -102,6 +106,11 @@ func (l *leader) handleCleanup(request *CleanupRequest, reply func(*Reply)) {
 			result.Released = l.machine.readReleasedPage(*request.ReleasedAfter)
 		}
 		reply(&Reply{CleanupReply: result})
+	}
+	if isListing {
+		// A deposed leader's list is harmless: no file is deleted without an answer under an epoch.
+		answer()
+		return
 	}
 	if request.Epoch <= l.machine.header.CleanupEpoch && len(request.SettledReleasedSequences) == 0 {
 		l.proposer.runAsLeader(answer)
