@@ -43,7 +43,7 @@ show the cost of coordination, not of copying data. Three runs each.
 | One of 40 nodes wiped, 256 shards | 0.64 to 0.73 s | 9 |
 | One of 40 nodes stays away, after `ReplaceAfter`, 4 moves at a time | 0.54 to 0.68 s | 11 to 16 |
 
-## Not done
+## Later changes
 
-Replicas do not move back to a machine that returns after it was replaced. If no other rack has a live node, a
-replica moves to a rack that the group already uses, and stays there.
+At first replicas did not move back to a machine that returned, and one that had to share a rack stayed there.
+`rebalancing.md` describes the planner that now does both.

@@ -41,12 +41,13 @@ and a second start on DIR resumes with the same data.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory for configuration, data and logs (required)")
-	flags.IntVar(&options.NodesPerSite, "nodes-per-site", config.MinNodesPerSite, "nodes at each site; fixed by the first start")
+	flags.IntVar(&options.NodesPerSite, "nodes-per-site", config.MinNodesPerSite, "nodes at each site at the first start; 'serafin node add' adds more")
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard count; fixed by the first start (default 12, rising to 256 at 40 nodes per site)")
 	flags.DurationVar(&options.RTT, "rtt", 30*time.Millisecond, "round-trip time between sites and to the witness")
 	flags.IntVar(&options.WANBandwidthMbit, "wan-bandwidth-mbit", 0, "bandwidth cap of each direction in Mbit/s; 0 is no cap")
 	flags.IntVar(&options.BasePort, "base-port", provision.DefaultAPIPort, "API ports start at this port plus 1; 0 picks free ports")
 	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval)
+	addReplaceAfterFlag(command, &options.ReplaceAfter)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
 }

@@ -58,10 +58,15 @@ FILE has one line per machine: at least three for site a, three for site b, and 
 	flags.StringVar(&options.APICertificatePath, "api-certificate", "", "PEM certificate chain for the API ports (default: issued by the cluster's CA)")
 	flags.StringVar(&options.APIKeyPath, "api-key", "", "PEM private key of --api-certificate")
 	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval)
+	addReplaceAfterFlag(command, &options.ReplaceAfter)
 	command.MarkFlagsRequiredTogether("api-certificate", "api-key")
 	cobra.CheckErr(command.MarkFlagRequired("machines"))
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
+}
+
+func addReplaceAfterFlag(command *cobra.Command, replaceAfter *time.Duration) {
+	command.Flags().DurationVar(replaceAfter, "replace-after", config.DefaultReplaceAfter, "time for which a node is down before its replicas are re-created on others")
 }
 
 func addGCFlags(command *cobra.Command, gracePeriod, interval *time.Duration) {

@@ -14,8 +14,8 @@ func newNodeCommand() *cobra.Command {
 	var configDirectory, dataDirectory string
 	command := &cobra.Command{
 		Use:   "node --config DIR --data-dir DIR",
-		Short: "Run a storage node",
-		Long:  "Runs a storage node until SIGINT or SIGTERM. `serafin init` writes its configuration directory.",
+		Short: "Run a storage node, or add, list and remove nodes",
+		Long:  "Runs a storage node until SIGINT, SIGTERM or its decommission. `serafin init` or `serafin node add`\nwrites its configuration directory.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			process, err := config.LoadProcess(configDirectory)
@@ -29,6 +29,7 @@ func newNodeCommand() *cobra.Command {
 		},
 	}
 	addProcessFlags(command, &configDirectory, &dataDirectory)
+	command.AddCommand(newNodeSubcommands()...)
 	return command
 }
 
@@ -36,6 +37,7 @@ func newNodeCommand() *cobra.Command {
 func addProcessFlags(command *cobra.Command, configDirectory, dataDirectory *string) {
 	command.Flags().StringVar(configDirectory, "config", "", "configuration directory of this process")
 	command.Flags().StringVar(dataDirectory, "data-dir", "", "directory for this process's data; created if missing")
+	addLogFlags(command)
 	for _, name := range []string{"config", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 		cobra.CheckErr(command.MarkFlagDirname(name))

@@ -1,41 +1,90 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
+	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/keyadmin"
 	"serafin.example/store/internal/provision"
 )
 
 const defaultTokenLifetime = 90 * 24 * time.Hour
 
 func newTokenCommand() *cobra.Command {
-	var operatorDirectory string
 	var claims auth.Claims
 	var lifetime time.Duration
 	command := &cobra.Command{
 		Use:   "token --dir OPERATOR_DIR (--tenant NAME | --operator)",
-		Short: "Print a new bearer token for a tenant or an operator",
+		Short: "Issue, inspect or revoke a bearer token",
+		Long:  "Prints a new bearer token for a tenant or an operator. Its id, which revokes it, goes to standard error.",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			token, err := provision.IssueToken(operatorDirectory, claims, lifetime)
-			if err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), token)
+	}
+	directory := addOperatorDirectoryFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		token, err := provision.IssueToken(keyadmin.FindOperatorDirectory(*directory), claims, lifetime)
+		if err != nil {
 			return err
-		},
+		}
+		if _, err = fmt.Fprintln(command.OutOrStdout(), token); err != nil {
+			return err
+		}
+		return printTokenInfo(command.ErrOrStderr(), token, false)
 	}
 	flags := command.Flags()
-	flags.StringVar(&operatorDirectory, "dir", "", "operator directory from init, or DIR/config/operator from dev (required)")
 	flags.StringVar(&claims.TenantName, "tenant", "", "name of the tenant")
 	flags.BoolVar(&claims.IsOperator, "operator", false, "issue a token for the operator endpoints")
 	flags.DurationVar(&lifetime, "lifetime", defaultTokenLifetime, "time until the token expires")
 	command.MarkFlagsOneRequired("tenant", "operator")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator")
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	command.AddCommand(newTokenInspectCommand(), newTokenRevokeCommand())
+	return command
+}
+
+func newTokenInspectCommand() *cobra.Command {
+	command := &cobra.Command{Use: "inspect", Short: "Print the id and claims of the token on standard input, without verifying it", Args: cobra.NoArgs}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		input := bufio.NewScanner(command.InOrStdin())
+		if input.Scan(); input.Err() != nil {
+			return fmt.Errorf("read the token from standard input: %w", input.Err())
+		}
+		return printTokenInfo(command.OutOrStdout(), strings.TrimSpace(input.Text()), *isJSON)
+	}
+	return command
+}
+
+func printTokenInfo(output io.Writer, token string, isJSON bool) error {
+	info, err := auth.InspectToken(token)
+	if err != nil {
+		return err
+	}
+	expiryTime, bearer := info.ExpiresAt.UTC().Format(time.RFC3339), "tenant="+strconv.Quote(info.TenantName)
+	if isJSON {
+		return printJSONLine(output, map[string]any{"id": info.ID, "key_id": info.KeyID, "tenant": info.TenantName, "operator": info.IsOperator, "expires_at": expiryTime})
+	}
+	if info.IsOperator {
+		bearer = "operator=true"
+	}
+	_, err = fmt.Fprintf(output, "id=%s %s expires_at=%s key_id=%s\n", info.ID, bearer, expiryTime, info.KeyID)
+	return err
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke TOKEN_ID --dir OPERATOR_DIR", Short: "Permanently reject one token at both sites", Args: cobra.ExactArgs(1)}
+	directory := addOperatorDirectoryFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		administrator, err := keyadmin.Open(*directory, command.OutOrStdout())
+		if err != nil {
+			return err
+		}
+		return administrator.RevokeToken(command.Context(), arguments[0])
+	}
 	return command
 }

@@ -3,13 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/witness"
 )
 
@@ -37,13 +37,21 @@ func runWitness(ctx context.Context, configDirectory, dataDirectory string) erro
 	if process.Self != ids.Witness {
 		return fmt.Errorf("--config %s is the configuration of node %s, not of the witness", configDirectory, process.Self)
 	}
-	network, err := process.StartTransport()
+	members, err := membership.Open(&process.Cluster, process.Directory, dataDirectory)
+	if err != nil {
+		return err
+	}
+	network, err := process.StartTransport(members.FindNode)
 	if err != nil {
 		return err
 	}
 	defer network.Close()
+	members.Serve(network)
 	return witness.RunServer(ctx, witness.ServerOptions{
 		Transport: network, FS: vfs.Default, Directory: dataDirectory, ClusterID: process.ID, ShardCount: process.ShardCount,
-		Nodes: slices.Concat(process.GetNodeIDs(ids.SiteA), process.GetNodeIDs(ids.SiteB)),
+		Nodes: members.GetAllNodeIDs(),
+		WatchNodes: func(setNodes func([]ids.NodeID)) {
+			members.Subscribe(func() { setNodes(members.GetAllNodeIDs()) })
+		},
 	})
 }

@@ -80,7 +80,7 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	keys := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key}}
 	return &fixture{
-		t: t, store: store, limits: defaultLimits, options: Options{Store: store, Verifier: auth.NewVerifier(keys), SealKeys: keys},
+		t: t, store: store, limits: defaultLimits, options: Options{Store: store, Verifier: auth.NewVerifier(keys), GetSealKeys: func() jose.JSONWebKeySet { return keys }},
 		tenantToken: issueToken("demo"), otherToken: issueToken("other"), operatorToken: issueToken(""),
 	}
 }

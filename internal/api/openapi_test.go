@@ -25,6 +25,14 @@ func loadDocument(t *testing.T) *openapi3.T {
 	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
 	require.NoError(t, err)
 	require.NoError(t, document.Validate(t.Context()))
+	// Other packages serve the paths with this tag through Options.Routes, so tests on a cluster check them.
+	for path, item := range document.Paths.Map() {
+		for _, operation := range item.Operations() {
+			if slices.Contains(operation.Tags, "operator") {
+				document.Paths.Delete(path)
+			}
+		}
+	}
 	return document
 }
 

@@ -33,8 +33,9 @@ func (c *call) getOpenAPIDocument() error {
 }
 
 func (c *call) getKeys() error {
-	public := jose.JSONWebKeySet{Keys: make([]jose.JSONWebKey, len(c.SealKeys.Keys))}
-	for index, key := range c.SealKeys.Keys {
+	keys := c.GetSealKeys().Keys
+	public := jose.JSONWebKeySet{Keys: make([]jose.JSONWebKey, len(keys))}
+	for index, key := range keys {
 		public.Keys[index] = key.Public()
 	}
 	return c.writeValue(public)

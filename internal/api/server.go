@@ -27,8 +27,8 @@ const (
 type Options struct {
 	Store    service.Store
 	Verifier *auth.Verifier
-	// SealKeys is published at /v1/keys, without any private part.
-	SealKeys jose.JSONWebKeySet
+	// GetSealKeys returns the keys that /v1/keys publishes, without any private part.
+	GetSealKeys func() jose.JSONWebKeySet
 	// Routes are served in addition to the built-in ones.
 	Routes []Route
 	// ObserveRequest may be nil.

@@ -75,7 +75,28 @@ func TestInvalidTokensAreRejected(t *testing.T) {
 		_, err := verifier.VerifyToken(token)
 		require.ErrorContains(t, err, expected)
 	}
-	require.Zero(t, verifier.cache.Len())
+	require.Zero(t, verifier.policy.Load().cache.Len())
+}
+
+func TestPolicyChangeAppliesToCachedTokens(t *testing.T) {
+	key, verifier := newKeyAndVerifier(t)
+	revoked, other := issueForOneHour(t, key, Claims{TenantName: "demo"}), issueForOneHour(t, key, Claims{TenantName: "demo"})
+	info, err := InspectToken(revoked)
+	require.NoError(t, err)
+	require.True(t, IsTokenID(info.ID))
+	require.Equal(t, key.KeyID, info.KeyID)
+	_, err = verifier.VerifyToken(revoked)
+	require.NoError(t, err)
+
+	verifier.SetPolicy(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key.Public()}}, map[string]bool{info.ID: true})
+	_, err = verifier.VerifyToken(revoked)
+	require.ErrorContains(t, err, "revoked")
+	_, err = verifier.VerifyToken(other)
+	require.NoError(t, err)
+
+	verifier.SetPolicy(jose.JSONWebKeySet{}, nil)
+	_, err = verifier.VerifyToken(other)
+	require.ErrorContains(t, err, "retired")
 }
 
 func BenchmarkVerifyCachedToken(b *testing.B) {

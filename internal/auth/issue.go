@@ -4,9 +4,11 @@ package auth
 import (
 	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 	"unicode/utf8"
 
@@ -21,6 +23,12 @@ const (
 	maxTenantNameLength = 255
 )
 
+// tokenIDPattern matches the result of rand.Text.
+var tokenIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+
+// IsTokenID reports whether text has the form of a token's id.
+func IsTokenID(text string) bool { return tokenIDPattern.MatchString(text) }
+
 // Claims describes a token to issue. Exactly one of TenantName and IsOperator is set.
 type Claims struct {
 	TenantName string
@@ -32,6 +40,10 @@ type Claims struct {
 type payload struct {
 	jwt.Claims
 	Role string `json:"role"`
+}
+
+func (p payload) getClaims() Claims {
+	return Claims{TenantName: p.Subject, IsOperator: p.Role == roleOperator, ExpiresAt: p.Expiry.Time()}
 }
 
 func (c Claims) validate() error {
@@ -63,7 +75,7 @@ func NewSigningKey() (jose.JSONWebKey, error) {
 	return key, nil
 }
 
-// IssueToken signs claims with the private key.
+// IssueToken signs claims with the private key. The token gets a random id, by which it can be revoked.
 func IssueToken(key jose.JSONWebKey, claims Claims) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
@@ -73,7 +85,7 @@ func IssueToken(key jose.JSONWebKey, claims Claims) (string, error) {
 		return "", fmt.Errorf("create signer for key %q: %w", key.KeyID, err)
 	}
 	content := payload{
-		Claims: jwt.Claims{Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
+		Claims: jwt.Claims{ID: rand.Text(), Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
 		Role:   roleTenant,
 	}
 	if claims.IsOperator {

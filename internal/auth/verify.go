@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -31,28 +32,40 @@ type verifiedToken struct {
 	expiresAt time.Time
 }
 
-// Verifier checks tokens against public keys. It is safe for concurrent use.
-type Verifier struct {
-	keys jose.JSONWebKeySet
+// Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
+type Verifier struct{ policy atomic.Pointer[policy] }
+
+// policy is replaced together with its cache, so a cache hit needs no check for revocation.
+type policy struct {
+	keys       jose.JSONWebKeySet
+	revokedIDs map[string]bool
 	// cache holds only tokens with a valid signature, so invalid tokens evict nothing.
 	cache *lru.Cache[string, verifiedToken]
 }
 
 // NewVerifier returns a Verifier that accepts tokens signed by any of keys.
 func NewVerifier(keys jose.JSONWebKeySet) *Verifier {
+	v := &Verifier{}
+	v.SetPolicy(keys, nil)
+	return v
+}
+
+// SetPolicy replaces the accepted keys and the ids of revoked tokens. The caller must not modify either afterwards.
+func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revokedIDs map[string]bool) {
 	cache, _ := lru.New[string, verifiedToken](cacheCapacity) // Fails only for a capacity below 1.
-	return &Verifier{keys: keys, cache: cache}
+	v.policy.Store(&policy{keys: keys, revokedIDs: revokedIDs, cache: cache})
 }
 
 // VerifyToken returns the identity in token. The error never contains the token.
 func (v *Verifier) VerifyToken(token string) (Identity, error) {
-	verified, isCached := v.cache.Get(token)
+	current := v.policy.Load()
+	verified, isCached := current.cache.Get(token)
 	if !isCached {
 		var err error
-		if verified, err = v.parseToken(token); err != nil {
+		if verified, err = current.checkToken(token); err != nil {
 			return Identity{}, err
 		}
-		v.cache.Add(strings.Clone(token), verified)
+		current.cache.Add(strings.Clone(token), verified)
 	}
 	if !time.Now().Before(verified.expiresAt) {
 		return Identity{}, fmt.Errorf("token expired at %s", verified.expiresAt.UTC().Format(time.RFC3339))
@@ -60,18 +73,26 @@ func (v *Verifier) VerifyToken(token string) (Identity, error) {
 	return verified.identity, nil
 }
 
-// parseToken checks everything except the expiry time.
-func (v *Verifier) parseToken(token string) (verifiedToken, error) {
+func parseToken(token string) (*jwt.JSONWebToken, error) {
 	if len(token) > maxTokenLength {
-		return verifiedToken{}, fmt.Errorf("token length %d exceeds %d", len(token), maxTokenLength)
+		return nil, fmt.Errorf("token length %d exceeds %d", len(token), maxTokenLength)
 	}
 	parsed, err := jwt.ParseSigned(token, []jose.SignatureAlgorithm{jose.EdDSA})
 	if err != nil {
-		return verifiedToken{}, errors.New("token is not a JWT signed with EdDSA")
+		return nil, errors.New("token is not a JWT signed with EdDSA")
 	}
-	keys := v.keys.Key(parsed.Headers[0].KeyID)
+	return parsed, nil
+}
+
+// checkToken checks everything except the expiry time.
+func (p *policy) checkToken(token string) (verifiedToken, error) {
+	parsed, err := parseToken(token)
+	if err != nil {
+		return verifiedToken{}, err
+	}
+	keys := p.keys.Key(parsed.Headers[0].KeyID)
 	if len(keys) == 0 {
-		return verifiedToken{}, errors.New("token was signed with a key that this cluster does not have")
+		return verifiedToken{}, errors.New("token was signed with a key that this cluster does not have, or has retired")
 	}
 	var content payload
 	if err := parsed.Claims(keys[0].Public(), &content); err != nil {
@@ -80,7 +101,10 @@ func (v *Verifier) parseToken(token string) (verifiedToken, error) {
 	if !content.Audience.Contains(audience) || content.Role != roleTenant && content.Role != roleOperator {
 		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q or %q", audience, roleTenant, roleOperator)
 	}
-	claims := Claims{TenantName: content.Subject, IsOperator: content.Role == roleOperator, ExpiresAt: content.Expiry.Time()}
+	if p.revokedIDs[content.ID] {
+		return verifiedToken{}, fmt.Errorf("token with id %s is revoked", content.ID)
+	}
+	claims := content.getClaims()
 	if err := claims.validate(); err != nil {
 		return verifiedToken{}, err
 	}
@@ -89,4 +113,23 @@ func (v *Verifier) parseToken(token string) (verifiedToken, error) {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}
 	return verifiedToken{identity: identity, expiresAt: claims.ExpiresAt}, nil
+}
+
+// TokenInfo is what a token states about itself.
+type TokenInfo struct {
+	Claims
+	ID, KeyID string
+}
+
+// InspectToken decodes token without verifying it.
+func InspectToken(token string) (TokenInfo, error) {
+	parsed, err := parseToken(token)
+	if err != nil {
+		return TokenInfo{}, err
+	}
+	var content payload
+	if err := parsed.UnsafeClaimsWithoutVerification(&content); err != nil {
+		return TokenInfo{}, errors.New("token has an invalid claims set")
+	}
+	return TokenInfo{Claims: content.getClaims(), ID: content.ID, KeyID: parsed.Headers[0].KeyID}, nil
 }

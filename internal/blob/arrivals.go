@@ -76,7 +76,7 @@ func (s *Service) startLocalLookup(request lookup, done func([]answer, error)) {
 	}
 	err := s.startTask(func(context.Context) {
 		answers := s.lookUpLocal(request)
-		if request.waitMilliseconds == 0 || slices.Min(answers).isHeld() {
+		if lowest := slices.Min(answers); request.waitMilliseconds == 0 || lowest.isHeld() || lowest == answerOtherPlacement {
 			done(answers, nil)
 			return
 		}

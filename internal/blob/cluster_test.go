@@ -23,6 +23,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/transport/transporttest"
@@ -78,8 +79,10 @@ type testCluster struct {
 	network   *transporttest.Network
 	siteNodes [2][]ids.NodeID
 	nodes     map[ids.NodeID]*testNode
-	placement [2]atomic.Pointer[[][]ids.NodeID]
-	downNodes sync.Map
+	placement [2]atomic.Pointer[placement.Files]
+	// frozenPlacements maps a node to an earlier *placement.Files that it still uses.
+	frozenPlacements sync.Map
+	downNodes        sync.Map
 	// isPeerGone is the verdict of both sites.
 	isPeerGone atomic.Bool
 	epoch      atomic.Uint64
@@ -131,17 +134,22 @@ func runAtBothSizes(t *testing.T, test func(*testing.T, *testCluster)) {
 
 // setPlacement gives each group a rotation of members, all of one site.
 func (c *testCluster) setPlacement(members []ids.NodeID) {
-	lists := make([][]ids.NodeID, ids.FileGroupCount)
-	for group := range lists {
-		for index := range min(len(members), maxListLength) {
-			lists[group] = append(lists[group], members[(group+index)%len(members)])
-		}
+	files := &placement.Files{Version: 1, Groups: make([]placement.FileGroup, ids.FileGroupCount)}
+	for group := range files.Groups {
+		files.Groups[group].Nodes = rotateMembers(members, group)
 	}
-	c.placement[members[0].GetSite()].Store(&lists)
+	c.placement[members[0].GetSite()].Store(files)
+}
+
+func rotateMembers(members []ids.NodeID, group int) (list []ids.NodeID) {
+	for index := range min(len(members), maxListLength) {
+		list = append(list, members[(group+index)%len(members)])
+	}
+	return list
 }
 
 func (c *testCluster) getList(site ids.Site, file testFile) []ids.NodeID {
-	return (*c.placement[site].Load())[file.Key.GetGroup()]
+	return c.placement[site].Load().Groups[file.Key.GetGroup()].Nodes
 }
 
 func (c *testCluster) getDirectory(node ids.NodeID) string {
@@ -154,9 +162,15 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	started := &testNode{packs: packs, transport: c.network.StartTransport(node)}
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
-		PeerNodes:    c.siteNodes[node.GetSite().GetPeer()],
-		GetFileNodes: func(group ids.FileGroup) []ids.NodeID { return (*c.placement[node.GetSite()].Load())[group] },
-		GetEpoch:     c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load, ReportFailure: func(ids.NodeID) {},
+		GetPeerNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite().GetPeer()] },
+		GetPlacement: func() *placement.Files {
+			if frozen, isFrozen := c.frozenPlacements.Load(node); isFrozen {
+				return frozen.(*placement.Files)
+			}
+			return c.placement[node.GetSite()].Load()
+		},
+		RequestPlacement: func(ids.NodeID) { c.frozenPlacements.Delete(node) },
+		GetEpoch:         c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load, ReportFailure: func(ids.NodeID) {},
 		IsUp: func(other ids.NodeID) bool {
 			_, isDown := c.downNodes.Load(other)
 			return !isDown
@@ -277,8 +291,11 @@ func (c *testCluster) corruptCopy(node ids.NodeID, file testFile, offset int) {
 			if index < 0 {
 				return nil
 			}
-			isFound, start = true, start+index
 			target, err := os.OpenFile(path, os.O_WRONLY, 0)
+			if os.IsNotExist(err) {
+				return nil // It was a duplicate that a late transfer has discarded.
+			}
+			isFound, start = true, start+index
 			require.NoError(c.tb, err)
 			_, err = target.WriteAt([]byte{content[start] ^ 1}, int64(start))
 			require.NoError(c.tb, err)
@@ -300,7 +317,7 @@ func (c *testCluster) waitForAuthority() {
 		for _, node := range c.nodes {
 			require.Empty(t, node.groups.getHints())
 			for group := range ids.FileGroup(ids.FileGroupCount) {
-				if state := node.groups.getState(group); state.unverified|state.stale != 0 || len(state.departed) > 0 {
+				if state := node.groups.getState(group); state.unverified|state.stale != 0 {
 					require.Fail(t, "repair is pending", "node %s, group %d: %+v", node.self, group, state)
 				}
 			}

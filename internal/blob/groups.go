@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 )
 
 // nodeMask is a set of indexes into a group's list.
@@ -16,23 +17,28 @@ const replicaMask nodeMask = 1<<replicaCount - 1
 
 // groupState is what this node knows about its standing in one placement group.
 type groupState struct {
+	placement *placement.FileGroup
+	// list is placement.Nodes.
 	list   []ids.NodeID
 	upMask nodeMask
 	// unverified holds the members with which this node must compare before it may answer answerAbsent.
-	// After a start, a change of list or the loss of a copy, that is all of them.
+	// After a start or the loss of a copy, that is all of them.
 	unverified nodeMask
 	// stale holds the members that may have files which this replica never received.
 	stale nodeMask
 	// The versions rise whenever the masks gain a reason, which voids comparisons that have begun.
 	unverifiedVersion, staleVersion uint64
-	// departed holds former members until they are empty or down. Enough of them can be a write quorum.
-	departed []ids.NodeID
+	// isUnverifiable is set if authority was revoked during a move. The other holder of a lost copy may
+	// be outside the list, so comparisons within it prove nothing until the move is complete.
+	isUnverifiable bool
+	// copiedFrom holds the members from which this target replica has copied in the current phase of a move.
+	copiedFrom []ids.NodeID
 }
 
 // groupTable tracks authority and pending repair work. It does no I/O.
 type groupTable struct {
 	self         ids.NodeID
-	getFileNodes func(ids.FileGroup) []ids.NodeID
+	getPlacement func() *placement.Files
 	isUp         func(ids.NodeID) bool
 	// workAdded wakes the repair loop.
 	workAdded chan struct{}
@@ -45,9 +51,9 @@ type groupTable struct {
 	hints map[ids.NodeID]map[ids.FileGroup]uint64
 }
 
-func newGroupTable(self ids.NodeID, getFileNodes func(ids.FileGroup) []ids.NodeID, isUp func(ids.NodeID) bool) *groupTable {
+func newGroupTable(self ids.NodeID, getPlacement func() *placement.Files, isUp func(ids.NodeID) bool) *groupTable {
 	return &groupTable{
-		self: self, getFileNodes: getFileNodes, isUp: isUp,
+		self: self, getPlacement: getPlacement, isUp: isUp,
 		workAdded: make(chan struct{}, 1), hints: map[ids.NodeID]map[ids.FileGroup]uint64{},
 	}
 }
@@ -70,14 +76,11 @@ func (t *groupTable) getOtherMembers(list []ids.NodeID) nodeMask {
 
 // refreshLocked brings a group's state up to date with placement and liveness.
 func (t *groupTable) refreshLocked(group ids.FileGroup) *groupState {
-	state, list := &t.states[group], t.getFileNodes(group)
-	if !slices.Equal(state.list, list) {
-		state.departed = slices.DeleteFunc(slices.Concat(state.departed, state.list), func(node ids.NodeID) bool {
-			return slices.Contains(list, node) || !slices.Contains(list, t.self)
-		})
-		state.list, state.stale = list, 0
-		t.revokeLocked(state)
+	state := &t.states[group]
+	if current := &t.getPlacement().Groups[group]; state.placement == nil || state.placement.Version != current.Version {
+		t.changePlacementLocked(state, current)
 	}
+	list := state.list
 	if !isReplica(list, t.self) {
 		return state
 	}
@@ -95,7 +98,32 @@ func (t *groupTable) refreshLocked(group ids.FileGroup) *groupState {
 	return state
 }
 
+// changePlacementLocked keeps the authority of a node that has lost no copy which it acknowledged.
+func (t *groupTable) changePlacementLocked(state *groupState, current *placement.FileGroup) {
+	hasAuthority := state.placement != nil && state.hasAuthority() && (isMember(state.placement, t.self) || isJoining(current, t.self))
+	state.placement, state.copiedFrom = current, nil
+	if !slices.Equal(state.list, current.Nodes) {
+		state.list, state.unverified, state.stale = current.Nodes, 0, 0
+		state.unverifiedVersion++
+		t.markStaleLocked(state)
+	}
+	if !hasAuthority {
+		t.revokeLocked(state)
+	}
+}
+
+func isMember(group *placement.FileGroup, node ids.NodeID) bool {
+	return slices.Contains(group.Nodes, node) || slices.Contains(group.Next, node) || slices.Contains(group.Former, node)
+}
+
+func (g *groupState) hasAuthority() bool { return g.unverified == 0 && !g.isUnverifiable }
+
+func (t *groupTable) getFileNodes(group ids.FileGroup) []ids.NodeID {
+	return t.getPlacement().Groups[group].Nodes
+}
+
 func (t *groupTable) revokeLocked(state *groupState) {
+	state.isUnverifiable = state.placement.IsMoving() && isMember(state.placement, t.self)
 	state.unverified = t.getOtherMembers(state.list)
 	state.unverifiedVersion++
 	t.wakeRepair()
@@ -137,9 +165,9 @@ func (t *groupTable) getNegativeAnswer(group ids.FileGroup) answer {
 	isReading := t.readCounts[group].Load() > 0
 	state := t.getState(group)
 	switch {
-	case !slices.Contains(state.list, t.self) || len(state.departed) >= writeQuorum:
+	case !isMember(state.placement, t.self):
 		return answerUnknown
-	case isReading || state.unverified != 0 || len(state.departed) > 0:
+	case isReading || !state.hasAuthority():
 		return answerMissing
 	default:
 		return answerAbsent
@@ -160,22 +188,12 @@ func (t *groupTable) recordComparison(group ids.FileGroup, before *groupState, m
 	}
 }
 
-// removeDeparted forgets a former member. Its files may have reached the list only now, so the
-// comparisons start again.
-func (t *groupTable) removeDeparted(group ids.FileGroup, node ids.NodeID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	state := &t.states[group]
-	state.departed = slices.DeleteFunc(slices.Clone(state.departed), func(other ids.NodeID) bool { return other == node })
-	t.revokeLocked(state)
-}
-
 // needsRepair reports whether this node knows of a replica, possibly itself, that may lack files.
 func (t *groupTable) needsRepair(group ids.FileGroup) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := t.refreshLocked(group)
-	if isReplica(state.list, t.self) && (state.unverified|state.stale)&(replicaMask|state.upMask) != 0 {
+	if isReplica(state.list, t.self) && (state.unverified|state.stale)&(replicaMask|state.upMask) != 0 || t.isInLastPass(state) {
 		return true
 	}
 	return slices.ContainsFunc(getReplicas(state.list), func(node ids.NodeID) bool { return t.hints[node][group] != 0 })

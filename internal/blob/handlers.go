@@ -15,7 +15,7 @@ import (
 const maxInlineHashSize = 32 << 10
 
 func (s *Service) handleWrite(request *transport.Request) {
-	key, epoch, data, err := decodeWrite(request.Payload)
+	key, sent, data, err := decodeWrite(request.Payload)
 	if err != nil {
 		request.Fail(err)
 		return
@@ -35,7 +35,7 @@ func (s *Service) handleWrite(request *transport.Request) {
 		sendResult(isNew, err)
 	}
 	if !s.isPeer(request.From) {
-		s.putLocal(key, data, epoch, finish)
+		s.putLocal(key, data, sent, finish)
 		return
 	}
 	verifyAndWrite := func(context.Context) {
@@ -104,13 +104,13 @@ func (s *Service) serveReads(ctx context.Context, payload []byte, isSiteWide boo
 }
 
 func (s *Service) openSink(from ids.NodeID, description []byte) (transfer.Sink, error) {
-	key, epoch, _, err := decodeWrite(description)
+	key, sent, _, err := decodeWrite(description)
 	switch {
 	case err != nil:
 		return nil, err
 	case s.isPeer(from):
 		return newVerifyingSink(key, s.openSiteStream(transport.ChannelBulkStream, key)), nil
 	default:
-		return s.newLocalSink(key, epoch), nil
+		return s.newLocalSink(key, sent), nil
 	}
 }

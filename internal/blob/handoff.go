@@ -25,13 +25,14 @@ type handoff struct {
 }
 
 // handOffGroups reports whether this node holds surplus copies. While a replica is down they are the
-// third copy, and stay.
+// third copy, and stay. So do the copies of a group that moves.
 func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 	var groups []ids.FileGroup
 	var handoffs []handoff
+	sent, current := r.getStamp()
 	for group := range ids.FileGroup(ids.FileGroupCount) {
-		replicas := getReplicas(r.options.GetFileNodes(group))
-		if len(replicas) == 0 || slices.Contains(replicas, r.self) || r.options.Packs.GetGroupSummary(group).FileCount == 0 {
+		replicas := getReplicas(current.Groups[group].Nodes)
+		if current.Groups[group].IsMoving() || slices.Contains(replicas, r.self) || r.options.Packs.GetGroupSummary(group).FileCount == 0 {
 			delete(r.handoffs, group)
 			continue
 		}
@@ -46,7 +47,7 @@ func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 		}
 	}
 	forEachGroup(ctx, len(groups), func(index int) {
-		if err := r.handOffGroup(ctx, groups[index], &handoffs[index]); err != nil {
+		if err := r.handOffGroup(ctx, groups[index], &handoffs[index], sent); err != nil {
 			slog.Debug("file handoff failed", "group", groups[index], "error", err)
 		}
 	})
@@ -57,16 +58,15 @@ func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 }
 
 // handOffGroup deletes the files of state that the replicas still hold, and hands off the next batch.
-func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff) error {
-	epoch := r.options.GetEpoch()
-	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, state.files, epoch)
+func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff, sent stamp) error {
+	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, state.files, sent)
 	state.files = nil
 	if err != nil {
 		return err
 	}
 	for _, file := range evictable {
 		// A pin at a later epoch has not been passed on to the replicas, and keeps the copy for now.
-		if err := r.deleteLocal(file.Key, epoch+1); err != nil {
+		if err := r.deleteLocal(file.Key, sent.epoch+1); err != nil {
 			return err
 		}
 	}
@@ -75,7 +75,7 @@ func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if err != nil {
 		return err
 	}
-	confirmed, missing, err := r.pinOnReplicas(ctx, state.replicas, files, epoch)
+	confirmed, missing, err := r.pinOnReplicas(ctx, state.replicas, files, sent)
 	if err != nil {
 		return err
 	}
@@ -97,15 +97,18 @@ func (s *Service) pullFromSelf(ctx context.Context, reads []*chunkRead) error {
 }
 
 // pinOnReplicas splits files into those that all replicas hold, and the others.
-func (r *repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, epoch uint64) (confirmed, missing []ids.FileInfo, err error) {
+func (r *repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, sent stamp) (confirmed, missing []ids.FileInfo, err error) {
 	confirmed = files
 	for _, node := range replicas {
 		if len(confirmed) == 0 {
 			break
 		}
-		answers, err := r.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, epoch: epoch, keys: getKeys(confirmed)})
+		answers, err := r.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, stamp: sent, keys: getKeys(confirmed)})
 		if err != nil {
 			return nil, nil, err
+		}
+		if slices.Contains(answers, answerOtherPlacement) {
+			return nil, nil, errPlacementChanged
 		}
 		candidates := confirmed
 		confirmed = nil

@@ -60,16 +60,20 @@ func (s *Service) serveList(payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := ListReply{NegativeAnswer: int64(min(answerBefore, s.groups.getNegativeAnswer(start.GetGroup())))}
+	if s.hasMovedSince(start.GetGroup(), stamp{placementVersion: request.PlacementVersion}) {
+		reply.NegativeAnswer = int64(answerOtherPlacement)
+	}
 	for _, file := range files {
 		reply.Keys, reply.Sizes = append(reply.Keys, file.Key[:]...), append(reply.Sizes, file.Size)
 	}
 	return reply.MarshalVT()
 }
 
-// listFromNode returns a node's files, and its answer for the keys that it does not list.
-func (s *Service) listFromNode(ctx context.Context, node ids.NodeID, keys keyRange, limit int) ([]ids.FileInfo, answer, error) {
+// listFromNode returns a node's files, and its answer for the keys that it does not list
+// under placementVersion.
+func (s *Service) listFromNode(ctx context.Context, node ids.NodeID, keys keyRange, limit int, placementVersion uint64) ([]ids.FileInfo, answer, error) {
 	var reply ListReply
-	request := &ListRequest{Start: keys.start[:], End: keys.end[:], Limit: uint32(limit)}
+	request := &ListRequest{Start: keys.start[:], End: keys.end[:], Limit: uint32(limit), PlacementVersion: placementVersion}
 	if err := s.callNode(ctx, node, transport.ChannelBulkBacklog, methodList, request, &reply); err != nil {
 		return nil, answerUnknown, err
 	}
@@ -93,14 +97,15 @@ func (s *Service) ListGroup(ctx context.Context, group ids.FileGroup, after *ids
 	if after != nil && !keys.skipThrough(*after) {
 		return nil, nil
 	}
-	order := s.orderNodes(group)
+	current := s.options.GetPlacement()
+	order := s.orderNodes(current.Groups[group].GetMembers())
 	unlisted := tally{listLength: order.length}
 	var union []ids.FileInfo
 	var mutex sync.Mutex
 	var running sync.WaitGroup
 	for _, node := range order.nodes[:order.upCount] {
 		running.Go(func() {
-			files, negativeAnswer, _ := s.listFromNode(ctx, node, keys, limit)
+			files, negativeAnswer, _ := s.listFromNode(ctx, node, keys, limit, current.Version)
 			mutex.Lock()
 			defer mutex.Unlock()
 			union = append(union, files...)

@@ -20,23 +20,16 @@ const (
 	peerCallTimeout = 20 * time.Second
 )
 
-// orderPartners starts at the peer node with this node's number, so that partners are spread evenly.
-func orderPartners(self ids.NodeID, peerNodes []ids.NodeID) []ids.NodeID {
-	if len(peerNodes) == 0 {
-		return nil
-	}
-	sorted := slices.Sorted(slices.Values(peerNodes))
-	firstIndex := (int(self.GetNumber()) - 1) % len(sorted)
-	return slices.Concat(sorted[firstIndex:], sorted[:firstIndex])
-}
-
 // selectPartner returns the first healthy partner that is not excluded, or else the first suspect one.
+// It starts at the peer node with this node's number, so that partners are spread evenly.
 func (s *Service) selectPartner(excluded []ids.NodeID) (ids.NodeID, error) {
 	if s.options.IsPeerSiteGone() {
 		return 0, ErrPeerGone
 	}
 	var fallback ids.NodeID
-	for _, node := range s.partners {
+	partners := s.options.GetPeerNodes()
+	for offset := range partners {
+		node := partners[(int(s.self.GetNumber())-1+offset)%len(partners)]
 		switch {
 		case slices.Contains(excluded, node):
 		case !s.links.IsSuspect(node):
@@ -67,7 +60,7 @@ func (s *Service) tryPartners(ctx context.Context, attempt func(ids.NodeID) erro
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if tried = append(tried, partner); len(tried) == min(maxPartnerAttempts, len(s.partners)) {
+		if tried = append(tried, partner); len(tried) >= min(maxPartnerAttempts, len(s.options.GetPeerNodes())) {
 			if !errors.Is(failure, transfer.ErrUnresponsive) || time.Since(startTime) > peerSilenceTimeout {
 				break
 			}
@@ -92,7 +85,7 @@ func (s *Service) beginPeerWrite(ctx context.Context, partner ids.NodeID, key id
 		}
 	}
 	message := transfer.Message{Node: partner, Channel: transport.ChannelBulk, Method: methodWrite, Timeout: peerCallTimeout, IsWrite: true}
-	return s.links.BeginCall(message, appendWriteHeader(make([]byte, 0, writeHeaderSize), key, 0), data), nil
+	return s.links.BeginCall(message, appendWriteHeader(make([]byte, 0, writeHeaderSize), key, stamp{}), data), nil
 }
 
 // beginFirstPeerWrite returns a nil call and no error if no partner can take the write.
@@ -106,9 +99,9 @@ func (s *Service) beginFirstPeerWrite(ctx context.Context, key ids.FileKey, data
 	return call, err
 }
 
-// openPeerStream sends epoch 0, since the partner pins at its own site's epoch.
+// openPeerStream sends no stamp, since the partner uses that of its own site.
 func (s *Service) openPeerStream(partner ids.NodeID, key ids.FileKey) *transfer.Stream {
-	return s.links.OpenStream(partner, transport.ChannelBulkStream, appendWriteHeader(nil, key, 0))
+	return s.links.OpenStream(partner, transport.ChannelBulkStream, appendWriteHeader(nil, key, stamp{}))
 }
 
 // readFromPeer sets the result of read. An error leaves it unknown.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (s *Service) pullGroup(ctx context.Context, source ids.NodeID, group ids.Fi
 	}
 	for _, keys := range findDifferingRanges(group, local, remote.Summaries) {
 		for hasMore := true; hasMore; {
-			files, _, err := s.listFromNode(ctx, source, keys, maxBatchFiles)
+			files, _, err := s.listFromNode(ctx, source, keys, maxBatchFiles, 0)
 			if err != nil {
 				return false, err
 			}
@@ -82,13 +83,14 @@ func (s *Service) pullGroup(ctx context.Context, source ids.NodeID, group ids.Fi
 // pullBatch copies a batch of splitBatches from source to this node. If source has lost some files,
 // it stores the others and fails.
 func (s *Service) pullBatch(ctx context.Context, source ids.NodeID, batch []ids.FileInfo) error {
-	epoch := s.options.GetEpoch()
+	// A copy counts for no quorum, so it is valid under any placement.
+	sent := stamp{epoch: s.options.GetEpoch(), placementVersion: math.MaxUint64}
 	if file := batch[0]; file.Size > pack.ChunkSize {
 		readChunk := func(ctx context.Context, read *chunkRead) error {
 			return s.readFromNode(ctx, source, transport.ChannelBulkBacklog, []*chunkRead{read})
 		}
 		return runThrottled(ctx, func() error {
-			return s.copyLargeFile(ctx, file, readChunk, func() transfer.Sink { return s.newLocalSink(file.Key, epoch) })
+			return s.copyLargeFile(ctx, file, readChunk, func() transfer.Sink { return s.newLocalSink(file.Key, sent) })
 		})
 	}
 	return runThrottled(ctx, func() error {
@@ -99,7 +101,7 @@ func (s *Service) pullBatch(ctx context.Context, source ids.NodeID, batch []ids.
 		results := make(chan error, len(reads))
 		for _, read := range reads {
 			if read.answer.isHeld() && read.answer <= pack.ChunkSize {
-				s.putLocal(read.key, read.data, epoch, func(_ bool, err error) { results <- err })
+				s.putLocal(read.key, read.data, sent, func(_ bool, err error) { results <- err })
 			} else {
 				results <- fmt.Errorf("node %s cannot read a file that it listed", source)
 			}

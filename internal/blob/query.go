@@ -25,6 +25,8 @@ type queryOptions struct {
 	excludedNodes []ids.NodeID
 	// isBlocking lets startQuery access the local disk on the caller's goroutine.
 	isBlocking bool
+	// repeatedFor is the time spent on earlier attempts that met another placement.
+	repeatedFor time.Duration
 }
 
 // location is the state of the search for one file.
@@ -40,7 +42,7 @@ type location struct {
 type query struct {
 	queryOptions
 	service   *Service
-	epoch     uint64
+	stamp     stamp
 	startTime time.Time
 	done      func([]location)
 
@@ -60,20 +62,26 @@ type queryBatch struct {
 	isAnswered bool
 }
 
-// startQuery calls done once, within about queryTimeout plus arrivalWait. done must not block.
+// startQuery calls done once, within about queryTimeout plus arrivalWait, unless the placement changes. done must not block.
 func (s *Service) startQuery(options queryOptions, done func([]location)) {
+	sent, files := s.getStamp()
 	q := &query{
-		queryOptions: options, service: s, epoch: s.options.GetEpoch(), startTime: time.Now(), done: done,
+		queryOptions: options, service: s, stamp: sent, startTime: time.Now(), done: done,
 		locations: make([]location, len(options.keys)),
 	}
 	for index, key := range options.keys {
 		state := &q.locations[index]
-		state.order = s.orderNodes(key.GetGroup())
+		// During a move a copy can be on any member, but only the list's copies are sure to be kept.
+		if group := &files.Groups[key.GetGroup()]; options.mode == modePin {
+			state.order = s.orderNodes(group.Nodes)
+		} else {
+			state.order = s.orderNodes(group.GetMembers())
+		}
 		state.listLength = state.order.length
 		if options.mode != modePin {
 			continue
 		}
-		if size, isFound := s.sitePins.getSize(key, q.epoch); isFound {
+		if size, isFound := s.sitePins.getSize(key, sent.epoch); isFound {
 			state.size, state.holderCount = size, writeQuorum
 		}
 	}
@@ -180,14 +188,18 @@ func (q *query) finishAndUnlock() {
 	for index := range q.locations {
 		// A file that came from sitePins was not asked for, and must not extend its own entry.
 		if state := &q.locations[index]; q.mode == modePin && state.isDurable() && state.askedCount > 0 {
-			q.service.sitePins.addFile(ids.FileInfo{Key: q.keys[index], Size: state.size}, q.epoch)
+			q.service.sitePins.addFile(ids.FileInfo{Key: q.keys[index], Size: state.size}, q.stamp.epoch)
 		}
 	}
-	q.done(q.locations)
+	if q.needsRepetition() {
+		q.repeatQuery()
+	} else {
+		q.done(q.locations)
+	}
 }
 
 func (q *query) buildLookup(batch *queryBatch) lookup {
-	request := lookup{mode: q.mode, epoch: q.epoch, keys: q.keys}
+	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys}
 	request.waitMilliseconds = uint16(max(q.arrivalWait-batch.startTime.Sub(q.startTime), 0).Milliseconds())
 	if len(batch.keyIndexes) < len(q.keys) {
 		request.keys = make([]ids.FileKey, len(batch.keyIndexes))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 )
 
 const (
@@ -32,6 +33,8 @@ const (
 	answerMissing answer = -2
 	// answerUnknown carries no information.
 	answerUnknown answer = -3
+	// answerOtherPlacement is answerUnknown from a node whose placement of the file differs from the sender's.
+	answerOtherPlacement answer = -4
 )
 
 func (a answer) isHeld() bool { return a >= 0 }
@@ -47,6 +50,8 @@ type tally struct {
 	// size and holder are valid if holderCount is above 0. holder is the first to answer.
 	size   int64
 	holder ids.NodeID
+	// disagreeingNode has answered answerOtherPlacement, or is 0.
+	disagreeingNode ids.NodeID
 }
 
 func (t *tally) addAnswer(node ids.NodeID, value answer) {
@@ -63,6 +68,8 @@ func (t *tally) addAnswer(node ids.NodeID, value answer) {
 		t.lackingCount++
 	case value == answerMissing:
 		t.lackingCount++
+	case value == answerOtherPlacement:
+		t.disagreeingNode = node
 	}
 }
 
@@ -84,21 +91,20 @@ func (t *tally) isAbsent() bool {
 
 // nodeOrder is a group's list in order of preference.
 type nodeOrder struct {
-	nodes [maxListLength]ids.NodeID
+	nodes [placement.MaxFileMemberCount]ids.NodeID
 	// nodes[:healthyCount] answer, nodes[healthyCount:upCount] are suspect, nodes[upCount:length] are down.
 	healthyCount, upCount, length int
 }
 
 // orderNodes puts healthy replicas before healthy substitutes, and this node first among the
 // replicas. Other nodes start at different replicas, which spreads the reads of a popular file.
-func (s *Service) orderNodes(group ids.FileGroup) (order nodeOrder) {
-	list := s.options.GetFileNodes(group)
+func (s *Service) orderNodes(list []ids.NodeID) (order nodeOrder) {
 	replicas := getReplicas(list)
 	firstIndex := slices.Index(replicas, s.self)
 	if firstIndex < 0 {
 		firstIndex = int(s.self.GetNumber())
 	}
-	for index, node := range list[:min(len(list), maxListLength)] {
+	for index, node := range list[:min(len(list), len(order.nodes))] {
 		if index < len(replicas) {
 			node = replicas[(firstIndex+index)%len(replicas)]
 		}

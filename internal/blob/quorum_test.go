@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 )
 
@@ -49,7 +50,7 @@ func TestQueryAsksFurtherNodesOnlyWhenNeeded(t *testing.T) {
 	}
 	newQuery := func(options queryOptions) *query {
 		// Node 4 is suspect and node 5 is down.
-		state := location{tally: tally{listLength: 5}, order: nodeOrder{[...]ids.NodeID{1, 2, 3, 4, 5}, 3, 4, 5}}
+		state := location{tally: tally{listLength: 5}, order: nodeOrder{[placement.MaxFileMemberCount]ids.NodeID{1, 2, 3, 4, 5}, 3, 4, 5}}
 		return &query{queryOptions: options, locations: []location{state, state}}
 	}
 	require.Equal(t, []ids.NodeID{1}, planNodes(newQuery(queryOptions{mode: modeVerify})))
@@ -77,8 +78,8 @@ func TestOnlyDifferingBucketsAreListed(t *testing.T) {
 }
 
 func TestRevocationVoidsRunningComparison(t *testing.T) {
-	list := []ids.NodeID{1, 2, 3}
-	table := newGroupTable(1, func(ids.FileGroup) []ids.NodeID { return list }, func(ids.NodeID) bool { return true })
+	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: []ids.NodeID{1, 2, 3}}}}
+	table := newGroupTable(1, func() *placement.Files { return files }, func(ids.NodeID) bool { return true })
 	before := table.getState(0)
 	require.Equal(t, answerMissing, table.getNegativeAnswer(0))
 	table.revokeAuthority(0)
@@ -90,20 +91,20 @@ func TestRevocationVoidsRunningComparison(t *testing.T) {
 	table.beginRead(0)
 	require.Equal(t, answerMissing, table.getNegativeAnswer(0))
 	table.endRead(0)
-	list = []ids.NodeID{1, 4, 5}
+	files = &placement.Files{Groups: []placement.FileGroup{{Version: 1, Nodes: []ids.NodeID{2, 3, 4}}}}
 	require.Equal(t, answerUnknown, table.getNegativeAnswer(0))
 }
 
 // FuzzDecoders checks that whatever a decoder accepts is encoded to the same bytes.
 func FuzzDecoders(f *testing.F) {
 	file := newTestFile(1, 10)
-	f.Add(append(appendWriteHeader(nil, file.Key, 1), file.data...))
-	f.Add(encodeLookup(lookup{mode: modePin, epoch: 2, waitMilliseconds: 3, keys: []ids.FileKey{file.Key}}))
+	f.Add(append(appendWriteHeader(nil, file.Key, stamp{1, 2}), file.data...))
+	f.Add(encodeLookup(lookup{mode: modePin, stamp: stamp{2, 3}, waitMilliseconds: 3, keys: []ids.FileKey{file.Key}}))
 	f.Add(encodeReads(transport.ChannelBulk, []*chunkRead{newChunkRead(file.Key, 4)}))
 	f.Add(append(encodeAnswers(answerAbsent, answer(file.Size)), file.data...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if key, epoch, data, err := decodeWrite(payload); err == nil {
-			require.Equal(t, payload, append(appendWriteHeader(nil, key, epoch), data...))
+		if key, sent, data, err := decodeWrite(payload); err == nil {
+			require.Equal(t, payload, append(appendWriteHeader(nil, key, sent), data...))
 		}
 		if request, err := decodeLookup(payload); err == nil {
 			require.Equal(t, payload, encodeLookup(request))

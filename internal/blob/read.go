@@ -81,7 +81,7 @@ func (s *Service) readFromNode(ctx context.Context, node ids.NodeID, channel tra
 func (s *Service) readFromSite(ctx context.Context, channel transport.Channel, reads []*chunkRead) {
 	plan := make(map[ids.NodeID][]*chunkRead, 1)
 	for _, read := range reads {
-		if order := s.orderNodes(read.key.GetGroup()); order.length > 0 {
+		if order := s.orderNodes(s.getFileNodes(read.key.GetGroup())); order.length > 0 {
 			plan[order.nodes[0]] = append(plan[order.nodes[0]], read)
 		}
 	}

@@ -25,6 +25,9 @@ const readAheadCount = 2
 func (s *Service) Open(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error) {
 	requestTime, first := time.Now(), newChunkRead(key, 0)
 	s.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first})
+	if reader, size := s.openCollected(ctx, first); reader != nil {
+		return reader, size, nil
+	}
 	if !first.answer.isHeld() {
 		err := s.fetchForRequest(key, requestTime, func(state *flight) error { return state.copyFirstChunk(ctx, first) })
 		if errors.Is(err, errAbsent) {

@@ -84,7 +84,6 @@ func (s *Service) runRepair(ctx context.Context) {
 func (r *repairer) runRound(ctx context.Context) bool {
 	hasHints := r.deliverHints(ctx)
 	comparisons, hasComparisons := r.planComparisons()
-	r.releaseDeparted(ctx, comparisons)
 	r.pullDifferences(ctx, r.findDifferences(ctx, comparisons))
 	hasHandoffs := r.handOffGroups(ctx)
 	return hasHints || hasComparisons || hasHandoffs
@@ -113,7 +112,7 @@ func (r *repairer) planComparisons() (comparisons []*comparison, hasWork bool) {
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		c := comparison{group: group, state: r.groups.getState(group)}
 		pending := c.state.unverified | c.state.stale
-		hasWork = hasWork || pending != 0 || len(c.state.departed) > 0
+		hasWork = hasWork || pending != 0
 		for _, index := range c.getMembers(pending) {
 			if !r.links.IsSuspect(c.state.list[index]) {
 				c.members |= 1 << index
@@ -126,7 +125,7 @@ func (r *repairer) planComparisons() (comparisons []*comparison, hasWork bool) {
 			// A substitute needs one sample of all members.
 			c.members = 0
 		}
-		if c.members |= c.audited; c.members != 0 || len(c.state.departed) > 0 {
+		if c.members |= c.audited; c.members != 0 {
 			comparisons = append(comparisons, new(c))
 		}
 	}
@@ -140,7 +139,7 @@ func (r *repairer) selectAuditedNode() ids.NodeID {
 	}
 	var next ids.NodeID
 	for group := range ids.FileGroup(ids.FileGroupCount) {
-		replicas := getReplicas(r.options.GetFileNodes(group))
+		replicas := getReplicas(r.getFileNodes(group))
 		if !slices.Contains(replicas, r.self) {
 			continue
 		}
@@ -153,25 +152,6 @@ func (r *repairer) selectAuditedNode() ids.NodeID {
 	}
 	r.auditTime, r.auditedNode = time.Now(), next
 	return next
-}
-
-// releaseDeparted forgets the former members that are down or have handed off their files.
-func (r *repairer) releaseDeparted(ctx context.Context, comparisons []*comparison) {
-	plan := map[ids.NodeID][]ids.FileGroup{}
-	for _, c := range comparisons {
-		for _, node := range c.state.departed {
-			if r.isUp(node) {
-				plan[node] = append(plan[node], c.group)
-			} else {
-				r.groups.removeDeparted(c.group, node)
-			}
-		}
-	}
-	for key, found := range r.sampleGroups(ctx, transport.ChannelBulkBacklog, plan) {
-		if found.remote.FileCount == 0 {
-			r.groups.removeDeparted(key.group, key.node)
-		}
-	}
 }
 
 // findDifferences settles what summaries can settle, and returns the comparisons that need a pull.

@@ -122,9 +122,11 @@ type SetSummary struct {
 	DigestHigh uint64 `protobuf:"fixed64,2,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
 	DigestLow  uint64 `protobuf:"fixed64,3,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	// For a group: the node knows of a replica, possibly itself, that may lack files.
-	NeedsRepair   bool `protobuf:"varint,4,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsRepair bool `protobuf:"varint,4,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`
+	// For a group: its version on the node, from before the files were counted.
+	PlacementVersion uint64 `protobuf:"varint,5,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetSummary) Reset() {
@@ -185,14 +187,23 @@ func (x *SetSummary) GetNeedsRepair() bool {
 	return false
 }
 
+func (x *SetSummary) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
 // ListRequest asks for the files with start <= key <= end, which lie in one group.
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The sender's placement, to which negative_answer refers.
+	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -242,6 +253,13 @@ func (x *ListRequest) GetEnd() []byte {
 func (x *ListRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListRequest) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
 	}
 	return 0
 }
@@ -317,7 +335,7 @@ const file_internal_blob_repair_proto_rawDesc = "" +
 	"\tGroupList\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"H\n" +
 	"\vSummaryList\x129\n" +
-	"\tsummaries\x18\x01 \x03(\v2\x1b.serafin.blob.v1.SetSummaryR\tsummaries\"\x8e\x01\n" +
+	"\tsummaries\x18\x01 \x03(\v2\x1b.serafin.blob.v1.SetSummaryR\tsummaries\"\xbb\x01\n" +
 	"\n" +
 	"SetSummary\x12\x1d\n" +
 	"\n" +
@@ -326,11 +344,13 @@ const file_internal_blob_repair_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x03 \x01(\x06R\tdigestLow\x12!\n" +
-	"\fneeds_repair\x18\x04 \x01(\bR\vneedsRepair\"K\n" +
+	"\fneeds_repair\x18\x04 \x01(\bR\vneedsRepair\x12+\n" +
+	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\"x\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"^\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"^\n" +
 	"\tListReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12'\n" +

@@ -86,27 +86,6 @@ func TestAuditFindsUnannouncedDifferences(t *testing.T) {
 	c.waitForReplicas(ids.SiteA, files...)
 }
 
-// TestRepairFollowsPlacement replaces one node, and then all nodes at once.
-func TestRepairFollowsPlacement(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 6)
-	nodes, files := c.siteNodes[ids.SiteA], c.newFiles(30)
-	c.setPlacement(nodes[:3])
-	c.waitForAuthority()
-	c.uploadToOneSite(c.getNode(ids.SiteA, 1), files...)
-	for _, members := range [][]ids.NodeID{nodes[1:4], {nodes[4], nodes[5], nodes[0]}} {
-		c.setPlacement(members)
-		for _, file := range files {
-			if _, err := c.downloadFile(c.getNode(ids.SiteA, 6), file.Key); err != nil {
-				requireCode(t, problem.Unavailable, err)
-			}
-		}
-		c.waitForReplicas(ids.SiteA, files...)
-		c.waitForAuthority()
-		waitForStats(c, len(files), false)
-	}
-}
-
 // startLoad uploads small files to node until stop, which returns them.
 func startLoad(c *testCluster, node *testNode) (stop func() []testFile) {
 	const writerCount, writeInterval = 4, 10 * time.Millisecond

@@ -16,10 +16,10 @@ import (
 )
 
 // putLocal stores and pins a small file. It does not block, and done must not block.
-func (s *Service) putLocal(key ids.FileKey, data []byte, epoch uint64, done func(isNew bool, err error)) {
-	s.options.Packs.Put(key, data, time.Now(), func(isNew bool, err error) {
+func (s *Service) putLocal(key ids.FileKey, data []byte, sent stamp, done func(isNew bool, err error)) {
+	s.options.Packs.Put(key, data, s.options.Packs.GetTime(), func(isNew bool, err error) {
 		if err == nil {
-			err = s.recordArrival(key, epoch)
+			err = s.checkPlacement(key, sent, s.recordArrival(key, sent.epoch))
 		} else if !errors.Is(err, pack.ErrBusy) {
 			// Put may have dropped a corrupt copy before it failed.
 			s.groups.revokeAuthority(key.GetGroup())
@@ -65,7 +65,7 @@ func (s *Service) lookUpLocal(request lookup) []answer {
 		}
 		answers[index] = s.getAnswer(key, info, err)
 	}
-	return answers
+	return s.checkAnswers(request, answers)
 }
 
 // lookUpRecent answers a modePin lookup from memory, or returns nil.
@@ -81,7 +81,7 @@ func (s *Service) lookUpRecent(request lookup) []answer {
 		}
 		answers[index] = answer(size)
 	}
-	return answers
+	return s.checkAnswers(request, answers)
 }
 
 func (s *Service) getAnswer(key ids.FileKey, info pack.Info, err error) answer {
@@ -107,6 +107,7 @@ func (s *Service) readGuarded(key ids.FileKey, read func() error) error {
 		s.localPins.removeFile(key)
 		s.sitePins.removeFile(key)
 		s.groups.revokeAuthority(group)
+		s.cleanup.lostFiles.addKey(key)
 	}
 	return err
 }
@@ -135,7 +136,7 @@ func (s *Service) readLocal(reads []*chunkRead) {
 
 // deleteLocal removes this node's copy whatever its upload time, unless it is pinned at epoch or later.
 func (s *Service) deleteLocal(key ids.FileKey, epoch uint64) error {
-	_, err := s.options.Packs.Delete(key, epoch, time.Now().AddDate(1, 0, 0))
+	_, err := s.options.Packs.Delete(key, epoch, s.options.Packs.GetTime().Add(time.Hour))
 	s.localPins.removeFile(key)
 	return err
 }
@@ -144,20 +145,20 @@ func (s *Service) deleteLocal(key ids.FileKey, epoch uint64) error {
 type localSink struct {
 	service *Service
 	key     ids.FileKey
-	epoch   uint64
+	stamp   stamp
 	writer  *pack.Writer
 }
 
-func (s *Service) newLocalSink(key ids.FileKey, epoch uint64) *localSink {
-	return &localSink{s, key, epoch, s.options.Packs.NewWriter(key)}
+func (s *Service) newLocalSink(key ids.FileKey, sent stamp) *localSink {
+	return &localSink{s, key, sent, s.options.Packs.NewWriter(key)}
 }
 
 func (l *localSink) WriteChunk(_ context.Context, chunk []byte) error { return l.writer.Write(chunk) }
 
 func (l *localSink) Commit(context.Context) ([]byte, error) {
-	isNew, err := l.writer.Commit(time.Now())
+	isNew, err := l.writer.Commit(l.service.options.Packs.GetTime())
 	if err == nil {
-		err = l.service.recordArrival(l.key, l.epoch)
+		err = l.service.checkPlacement(l.key, l.stamp, l.service.recordArrival(l.key, l.stamp.epoch))
 	}
 	return encodeWriteResult(isNew, err)
 }

@@ -4,7 +4,7 @@
 // write in place of a dead or slow replica. A file is durable at a site once any two nodes of its list
 // hold it. Across sites a node talks to one partner, which verifies SHA-256 and applies its own site's
 // placement. So every handler acts on the local disk for a sender of this site, and on the whole
-// site for a sender of the peer site.
+// site for a sender of the peer site. placement.FileGroup describes how a group changes its list.
 package blob
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
@@ -46,29 +47,33 @@ type Options struct {
 	Packs     *pack.Store
 	// SpoolDirectory holds large uploads whose hash is not known in advance. New empties it.
 	SpoolDirectory string
-	PeerNodes      []ids.NodeID
-	// GetFileNodes returns a group's list, replicas first. The slice must never change afterwards.
-	GetFileNodes   func(ids.FileGroup) []ids.NodeID
-	GetEpoch       func() uint64
-	IsUp           func(ids.NodeID) bool
-	ReportFailure  func(ids.NodeID)
-	IsPeerSiteGone func() bool
+	// GetPeerNodes returns the members of the peer site in ascending order.
+	GetPeerNodes func() []ids.NodeID
+	// GetPlacement returns the newest placement that is on this node's disk. Call NotifyPlacementChanged after a change.
+	GetPlacement func() *placement.Files
+	// RequestPlacement asks to fetch the placement of a node that may have a newer one. It must not block.
+	RequestPlacement func(ids.NodeID)
+	GetEpoch         func() uint64
+	IsUp             func(ids.NodeID) bool
+	ReportFailure    func(ids.NodeID)
+	IsPeerSiteGone   func() bool
 }
 
 // Service is one node's part of file replication. Its methods are safe for concurrent use.
 type Service struct {
-	options Options
-	self    ids.NodeID
-	// partners is PeerNodes in this node's order of preference.
-	partners []ids.NodeID
+	options  Options
+	self     ids.NodeID
 	links    *transfer.Links
 	backlog  *transfer.Backlog
 	groups   *groupTable
 	arrivals arrivalTable
 	fetches  flightTable
 	pushes   flightTable
+	cleanup  cleanupState
 
-	drainClaims claimTable
+	// placementChanged wakes runMoves.
+	placementChanged chan struct{}
+	drainClaims      claimTable
 	// readSlots maps a connectionKey to its *semaphore.Weighted.
 	readSlots sync.Map
 
@@ -84,7 +89,7 @@ type Service struct {
 	drainBatches, drainWrites                                                     *semaphore.Weighted
 }
 
-// New registers the handlers and starts repair. GetFileNodes and GetEpoch must already be current.
+// New registers the handlers and starts repair. GetPlacement and GetEpoch must already be current.
 func New(options Options) (*Service, error) {
 	if err := errors.Join(os.RemoveAll(options.SpoolDirectory), os.MkdirAll(options.SpoolDirectory, 0o700)); err != nil {
 		return nil, fmt.Errorf("empty spool directory %q: %w", options.SpoolDirectory, err)
@@ -103,8 +108,8 @@ func New(options Options) (*Service, error) {
 	// Pins do not survive a restart, so no cleanup round that has already begun may delete a file.
 	options.Packs.SetEpochFloor(options.GetEpoch() + 1)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.partners = orderPartners(s.self, options.PeerNodes)
-	s.groups = newGroupTable(s.self, options.GetFileNodes, s.isUp)
+	s.placementChanged = make(chan struct{}, 1)
+	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
 	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure})
 	s.backlog = transfer.NewBacklog(s.links, s.prepareBacklog)
 	transfer.NewReceiver(transfer.ReceiverOptions{
@@ -114,7 +119,7 @@ func New(options Options) (*Service, error) {
 	options.Transport.Handle(methodLookUp, transport.ScopeCluster, s.handleLookUp)
 	options.Transport.Handle(methodRead, transport.ScopeCluster, s.handleRead)
 	s.registerRepairHandlers()
-	return s, s.startTask(s.runRepair)
+	return s, errors.Join(s.startCleanup(), s.startTask(s.runRepair), s.startTask(s.runMoves))
 }
 
 // Close stops all background work and waits for it. The pack store may be closed afterwards.

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"slices"
 
@@ -17,17 +18,18 @@ import (
 type siteStream struct {
 	service    *Service
 	file       ids.FileInfo
-	epoch      uint64
+	stamp      stamp
 	listLength int
 	streams    []*transfer.Stream
 	outcome    writeOutcome
 }
 
 func (s *Service) openSiteStream(channel transport.Channel, key ids.FileKey) *siteStream {
-	order := s.orderNodes(key.GetGroup())
-	w := &siteStream{service: s, file: ids.FileInfo{Key: key}, epoch: s.options.GetEpoch(), listLength: order.length}
+	sent, files := s.getStamp()
+	order := s.orderNodes(files.Groups[key.GetGroup()].Nodes)
+	w := &siteStream{service: s, file: ids.FileInfo{Key: key}, stamp: sent, listLength: order.length}
 	for _, node := range order.nodes[:order.getWriteTargetCount()] {
-		w.streams = append(w.streams, s.links.OpenStream(node, channel, appendWriteHeader(nil, key, w.epoch)))
+		w.streams = append(w.streams, s.links.OpenStream(node, channel, appendWriteHeader(nil, key, w.stamp)))
 	}
 	return w
 }
@@ -70,7 +72,7 @@ func (w *siteStream) commitToQuorum(ctx context.Context) (isNew bool, err error)
 		err   error
 	}
 	group, results := w.file.Key.GetGroup(), make(chan result, len(w.streams))
-	omittedNodes := slices.Clone(w.service.options.GetFileNodes(group))
+	omittedNodes := slices.Clone(w.service.getFileNodes(group))
 	for _, stream := range w.streams {
 		omittedNodes = slices.DeleteFunc(omittedNodes, func(node ids.NodeID) bool { return node == stream.GetNode() })
 		stream.StartCommit(func(reply []byte, err error) {
@@ -87,19 +89,26 @@ func (w *siteStream) commitToQuorum(ctx context.Context) (isNew bool, err error)
 			w.service.groups.addHint(group, node)
 		}
 	}()
+	var refusingNode ids.NodeID
 	for range w.streams {
 		select {
 		case received := <-results:
 			if w.outcome.addResult(received.isNew, received.err); received.err != nil {
 				omittedNodes = append(omittedNodes, received.node)
 			}
+			if errors.Is(received.err, errPlacementChanged) {
+				refusingNode = received.node
+			}
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
 		if w.outcome.storedCount >= getWriteQuorum(w.listLength) {
-			w.service.sitePins.addFile(w.file, w.epoch)
-			break
+			w.service.sitePins.addFile(w.file, w.stamp.epoch)
+			return !w.outcome.isRenewal, nil
 		}
+	}
+	if refusingNode != 0 {
+		return !w.outcome.isRenewal, w.repeatStream(ctx, refusingNode)
 	}
 	return !w.outcome.isRenewal, w.outcome.getError(w.listLength)
 }

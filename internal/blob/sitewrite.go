@@ -36,7 +36,7 @@ type siteWrite struct {
 	channel transport.Channel
 	key     ids.FileKey
 	data    []byte
-	epoch   uint64
+	stamp   stamp
 	order   nodeOrder
 	done    func(isNew bool, err error)
 	release func()
@@ -60,12 +60,13 @@ type writeOutcome struct {
 }
 
 func (o *writeOutcome) addResult(isNew bool, err error) {
-	if err != nil {
-		o.failure = errors.Join(o.failure, err)
-		return
+	if err == nil || errors.Is(err, errPlacementChanged) {
+		o.isRenewal = o.isRenewal || !isNew
 	}
-	o.storedCount++
-	o.isRenewal = o.isRenewal || !isNew
+	if err == nil {
+		o.storedCount++
+	}
+	o.failure = errors.Join(o.failure, err)
 }
 
 // getError returns nil if a write quorum has stored the file.
@@ -84,9 +85,10 @@ func (o *writeOutcome) getError(listLength int) error {
 // startSiteWrite makes a small file durable and pinned at this site. It does not block. It calls done
 // once, and release once when it no longer uses data; neither may block.
 func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, data []byte, done func(isNew bool, err error), release func()) {
+	sent, files := s.getStamp()
 	w := &siteWrite{
-		service: s, channel: channel, key: key, data: data, epoch: s.options.GetEpoch(),
-		order: s.orderNodes(key.GetGroup()), done: done, release: release, referenceCount: 1,
+		service: s, channel: channel, key: key, data: data, stamp: sent,
+		order: s.orderNodes(files.Groups[key.GetGroup()].Nodes), done: done, release: release, referenceCount: 1,
 	}
 	targetCount := w.order.getWriteTargetCount()
 	w.mutex.Lock()
@@ -126,11 +128,11 @@ func (w *siteWrite) sendAndUnlock(start, end int) {
 		}
 	}
 	w.mutex.Unlock()
-	header := appendWriteHeader(make([]byte, 0, writeHeaderSize), w.key, w.epoch)
+	header := appendWriteHeader(make([]byte, 0, writeHeaderSize), w.key, w.stamp)
 	for index := start; index < end; index++ {
 		node := w.order.nodes[index]
 		if node == w.service.self {
-			w.service.putLocal(w.key, w.data, w.epoch, func(isNew bool, err error) {
+			w.service.putLocal(w.key, w.data, w.stamp, func(isNew bool, err error) {
 				w.receiveResult(index, isNew, err)
 				w.dropReference()
 			})
@@ -175,6 +177,9 @@ func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
 	switch {
 	case w.outcome.storedCount >= getWriteQuorum(w.order.length):
 		w.finishAndUnlock()
+	case errors.Is(err, errPlacementChanged):
+		w.stopAndUnlock()
+		w.repeatWrite(w.order.nodes[index])
 	case err != nil && spareIndex >= 0:
 		w.sendAndUnlock(spareIndex, spareIndex+1)
 	case !slices.Contains(w.states[:], targetPending):
@@ -184,12 +189,16 @@ func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
 	}
 }
 
-func (w *siteWrite) finishAndUnlock() {
+func (w *siteWrite) stopAndUnlock() {
 	w.isFinished = true
 	if w.timer != nil {
 		w.timer.Stop()
 	}
 	w.mutex.Unlock()
+}
+
+func (w *siteWrite) finishAndUnlock() {
+	w.stopAndUnlock()
 	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
 	for index, node := range w.order.nodes[:w.order.length] {
 		if w.states[index] == targetUnused || w.states[index] == targetFailed {
@@ -198,7 +207,7 @@ func (w *siteWrite) finishAndUnlock() {
 	}
 	err := w.outcome.getError(w.order.length)
 	if err == nil {
-		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.epoch)
+		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.stamp.epoch)
 	}
 	w.done(!w.outcome.isRenewal, err)
 	w.dropReference()

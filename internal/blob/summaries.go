@@ -89,9 +89,9 @@ func (s *Service) getLocalSummaries(groups []ids.FileGroup) *SummaryList {
 	list := &SummaryList{Summaries: make([]*SetSummary, len(groups))}
 	for index, group := range groups {
 		// The flag is read first: a repair that ends in between must not pair a cleared flag with an old count.
-		needsRepair := s.groups.needsRepair(group)
+		version, needsRepair := s.options.GetPlacement().Groups[group].Version, s.groups.needsRepair(group)
 		list.Summaries[index] = newSetSummary(s.options.Packs.GetGroupSummary(group))
-		list.Summaries[index].NeedsRepair = needsRepair
+		list.Summaries[index].NeedsRepair, list.Summaries[index].PlacementVersion = needsRepair, version
 	}
 	return list
 }

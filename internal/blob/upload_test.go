@@ -52,7 +52,7 @@ func requireNoReservations(c *testCluster) {
 			}{
 				{node.uploadBudget, maxUploadBytes}, {node.downloadBudget, maxDownloadBytes}, {node.inboundBudget, maxInboundBytes},
 				{node.fetchBudget, maxFetchBytes}, {node.largeUploads, maxLargeUploads}, {node.drainWrites, maxDrainWriteBytes},
-				{node.tasks, maxTaskCount - 1}, // The repair loop is one task.
+				{node.tasks, maxTaskCount - 4}, // The loops of repair, moves, the scrub and lost files are tasks.
 			} {
 				require.True(t, budget.semaphore.TryAcquire(budget.size), "node %s, budget of size %d", id, budget.size)
 				budget.semaphore.Release(budget.size)

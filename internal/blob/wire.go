@@ -25,22 +25,30 @@ const (
 )
 
 const (
-	epochSize       = 8
+	stampSize       = 16
 	answerSize      = 8
 	chunkIndexSize  = 4
-	writeHeaderSize = ids.FileKeyLength + epochSize
+	writeHeaderSize = ids.FileKeyLength + stampSize
 )
 
-// appendWriteHeader encodes the key and the pin epoch of a small write or a stream.
-func appendWriteHeader(buffer []byte, key ids.FileKey, epoch uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, key[:]...), epoch)
+func appendStamp(buffer []byte, sent stamp) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, sent.epoch), sent.placementVersion)
 }
 
-func decodeWrite(payload []byte) (key ids.FileKey, epoch uint64, data []byte, err error) {
+func decodeStamp(payload []byte) stamp {
+	return stamp{binary.BigEndian.Uint64(payload), binary.BigEndian.Uint64(payload[stampSize/2:])}
+}
+
+// appendWriteHeader encodes the key and the stamp of a small write or a stream.
+func appendWriteHeader(buffer []byte, key ids.FileKey, sent stamp) []byte {
+	return appendStamp(append(buffer, key[:]...), sent)
+}
+
+func decodeWrite(payload []byte) (key ids.FileKey, sent stamp, data []byte, err error) {
 	if len(payload) < writeHeaderSize || len(payload) > writeHeaderSize+pack.ChunkSize {
-		return key, 0, nil, fmt.Errorf("write has invalid length %d", len(payload))
+		return key, sent, nil, fmt.Errorf("write has invalid length %d", len(payload))
 	}
-	return ids.FileKey(payload), binary.BigEndian.Uint64(payload[ids.FileKeyLength:]), payload[writeHeaderSize:], nil
+	return ids.FileKey(payload), decodeStamp(payload[ids.FileKeyLength:]), payload[writeHeaderSize:], nil
 }
 
 // writeStatus is the reply to a write. Other failures are transport errors.
@@ -49,6 +57,9 @@ type writeStatus byte
 const (
 	statusCreated writeStatus = iota
 	statusRenewed
+	// These two are statusCreated and statusRenewed with errPlacementChanged.
+	statusCreatedButMoved
+	statusRenewedButMoved
 	statusDiskFull
 )
 
@@ -56,6 +67,10 @@ func encodeWriteResult(isNew bool, err error) ([]byte, error) {
 	switch {
 	case errors.Is(err, pack.ErrDiskFull):
 		return []byte{byte(statusDiskFull)}, nil
+	case errors.Is(err, errPlacementChanged) && isNew:
+		return []byte{byte(statusCreatedButMoved)}, nil
+	case errors.Is(err, errPlacementChanged):
+		return []byte{byte(statusRenewedButMoved)}, nil
 	case err != nil:
 		return nil, err
 	case isNew:
@@ -73,6 +88,8 @@ func decodeWriteResult(reply []byte, err error) (bool, error) {
 		return false, fmt.Errorf("write reply %.8x is no status", reply)
 	case writeStatus(reply[0]) == statusDiskFull:
 		return false, pack.ErrDiskFull
+	case writeStatus(reply[0]) >= statusCreatedButMoved:
+		return writeStatus(reply[0]) == statusCreatedButMoved, errPlacementChanged
 	default:
 		return writeStatus(reply[0]) == statusCreated, nil
 	}
@@ -92,18 +109,18 @@ const (
 
 // lookup asks one node about files.
 type lookup struct {
-	mode  lookupMode
-	epoch uint64
+	mode lookupMode
+	stamp
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
 	waitMilliseconds uint16
 	keys             []ids.FileKey
 }
 
-const lookupHeaderSize = 1 + epochSize + 2
+const lookupHeaderSize = 1 + stampSize + 2
 
 func encodeLookup(request lookup) []byte {
 	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength), byte(request.mode))
-	payload = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(payload, request.epoch), request.waitMilliseconds)
+	payload = binary.BigEndian.AppendUint16(appendStamp(payload, request.stamp), request.waitMilliseconds)
 	for index := range request.keys {
 		payload = append(payload, request.keys[index][:]...)
 	}
@@ -115,8 +132,8 @@ func decodeLookup(payload []byte) (lookup, error) {
 		return lookup{}, fmt.Errorf("lookup of length %d has an invalid length or mode", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0]), epoch: binary.BigEndian.Uint64(payload[1:]),
-		waitMilliseconds: binary.BigEndian.Uint16(payload[1+epochSize:]),
+		mode: lookupMode(payload[0]), stamp: decodeStamp(payload[1:]),
+		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
 	}
 	for index := range request.keys {

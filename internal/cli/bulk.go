@@ -224,6 +224,8 @@ func (t *bulkTally) addReceipt(receipt client.Receipt) {
 
 // describeStart shows whether this run was a repeat, which a receipt does not. It is empty if the record cannot be read.
 func (s Session) describeStart(ctx context.Context, receipt client.Receipt) string {
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer cancel()
 	record, err := s.Client.GetEnvelope(ctx, receipt.EnvelopeID)
 	if err != nil || len(record.Steps) == 0 {
 		return ""

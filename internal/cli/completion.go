@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// completionTimeout keeps the shell responsive when the cluster does not answer.
-	completionTimeout  = 2 * time.Second
-	completionPageSize = 100
+	// optionalReadTimeout limits a read that only adds convenience, such as a completion.
+	optionalReadTimeout = 2 * time.Second
+	completionPageSize  = 100
 )
 
 // appendCompletion adds "value<tab>description". It omits a value that would need quoting, because shells evaluate completions.
@@ -25,7 +25,7 @@ func appendCompletion(completions []string, prefix, value, description string) [
 
 // CompleteEnvelopeID returns the newest envelopes whose id starts with prefix. An empty status selects all.
 func CompleteEnvelopeID(ctx context.Context, api *client.Client, status client.EnvelopeStatus, prefix string) (completions []string) {
-	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
 	page, _ := api.ListEnvelopes(ctx, client.ListQuery{Status: status, Limit: completionPageSize}) // An error completes nothing.
 	for _, summary := range page.Envelopes {
@@ -36,7 +36,7 @@ func CompleteEnvelopeID(ctx context.Context, api *client.Client, status client.E
 
 // CompletePartyID returns the parties of an envelope whose id starts with prefix.
 func CompletePartyID(ctx context.Context, api *client.Client, envelopeID, prefix string) (completions []string) {
-	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
 	record, err := api.GetEnvelope(ctx, envelopeID)
 	if err != nil {

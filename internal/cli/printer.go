@@ -3,6 +3,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -136,6 +137,9 @@ type errorResult struct {
 func (p *Printer) Finish(err error) error {
 	if err == nil {
 		return p.flushResults()
+	}
+	if errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("interrupted: %w", err)
 	}
 	message := strings.ToValidUTF8(err.Error(), "\ufffd")
 	if p.isJSON {

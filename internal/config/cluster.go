@@ -24,6 +24,8 @@ const (
 	DefaultFileGracePeriod = 24 * time.Hour
 	// DefaultGCInterval is the default of Cluster.GCInterval.
 	DefaultGCInterval = time.Hour
+	// DefaultReplaceAfter is the default of Cluster.ReplaceAfter. It is long enough for a machine to reboot.
+	DefaultReplaceAfter = 5 * time.Minute
 )
 
 // Node describes a storage node. Addresses have the form host:port.
@@ -56,6 +58,8 @@ type Cluster struct {
 	FileGracePeriod time.Duration `json:"-"`
 	// GCInterval is the time between rounds of file garbage collection.
 	GCInterval time.Duration `json:"-"`
+	// ReplaceAfter is the time for which a node is down before its replicas are re-created on others. 0 selects the default.
+	ReplaceAfter time.Duration `json:"-"`
 }
 
 // clusterDocument is the JSON form of a Cluster, with durations such as "24h".
@@ -63,10 +67,11 @@ type clusterDocument struct {
 	*Cluster
 	FileGracePeriod *duration `json:"file_grace_period"`
 	GCInterval      *duration `json:"gc_interval"`
+	ReplaceAfter    *duration `json:"replace_after"`
 }
 
 func (c *Cluster) newDocument() *clusterDocument {
-	return &clusterDocument{c, (*duration)(&c.FileGracePeriod), (*duration)(&c.GCInterval)}
+	return &clusterDocument{c, (*duration)(&c.FileGracePeriod), (*duration)(&c.GCInterval), (*duration)(&c.ReplaceAfter)}
 }
 
 type duration time.Duration
@@ -101,17 +106,6 @@ func (c *Cluster) FindNode(id ids.NodeID) (Node, bool) {
 	return Node{}, false
 }
 
-// GetRacks returns the rack of every node of site. A node without a rack has the empty string.
-func (c *Cluster) GetRacks(site ids.Site) map[ids.NodeID]string {
-	racks := map[ids.NodeID]string{}
-	for _, node := range c.Nodes {
-		if node.ID.GetSite() == site {
-			racks[node.ID] = node.Rack
-		}
-	}
-	return racks
-}
-
 // Validate returns an error for the first invalid field.
 func (c *Cluster) Validate() error {
 	switch {
@@ -125,6 +119,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("file grace period %s is negative", c.FileGracePeriod)
 	case c.GCInterval <= 0:
 		return fmt.Errorf("GC interval %s is not positive", c.GCInterval)
+	case c.ReplaceAfter < 0:
+		return fmt.Errorf("replace_after %s is negative", c.ReplaceAfter)
 	}
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
 		if nodeCount := len(c.GetNodeIDs(site)); nodeCount < MinNodesPerSite {

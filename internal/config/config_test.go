@@ -46,11 +46,18 @@ func TestLoadProcess(t *testing.T) {
 	require.Equal(t, time.Minute, process.FileGracePeriod)
 	require.Equal(t, time.Second, process.GCInterval)
 	require.Equal(t, []ids.NodeID{a1, a2, a3}, process.GetNodeIDs(ids.SiteA))
-	require.Equal(t, map[ids.NodeID]string{a1: "r1", a2: "r2", a3: ""}, process.GetRacks(ids.SiteA))
+	require.Equal(t, "r2", process.Nodes[1].Rack)
+	require.Equal(t, config.DefaultReplaceAfter, process.ReplaceAfter)
 	require.NotNil(t, process.APITLS)
-	require.Subset(t, process.GetDialAddresses(), map[ids.NodeID]string{a2: "a2.example:7200", b1: "b1.nat.example:7200", ids.Witness: "w.example:7200"})
+	getAddresses := func() (addresses []string) {
+		for _, id := range []ids.NodeID{a2, b1, ids.Witness} {
+			addresses = append(addresses, process.GetDialAddress(id, process.FindNode))
+		}
+		return addresses
+	}
+	require.Equal(t, []string{"a2.example:7200", "b1.nat.example:7200", "w.example:7200"}, getAddresses())
 	process.GatewayAddress = "gateway.example:1"
-	require.Subset(t, process.GetDialAddresses(), map[ids.NodeID]string{a2: "a2.example:7200", b1: "gateway.example:1", ids.Witness: "gateway.example:1"})
+	require.Equal(t, []string{"a2.example:7200", "gateway.example:1", "gateway.example:1"}, getAddresses())
 }
 
 func TestInvalidFieldIsNamed(t *testing.T) {

@@ -39,9 +39,14 @@ func ReadCluster(directory string) (*Cluster, error) {
 	return &cluster, nil
 }
 
+// WriteCluster replaces the topology file in directory.
+func WriteCluster(directory string, cluster *Cluster) error {
+	return atomicfile.WriteJSON(filepath.Join(directory, TopologyFileName), cluster.newDocument(), atomicfile.Sync)
+}
+
 // WriteProcess replaces the topology file and the settings file in directory.
 func WriteProcess(directory string, cluster *Cluster, settings Settings) error {
-	if err := atomicfile.WriteJSON(filepath.Join(directory, TopologyFileName), cluster.newDocument(), atomicfile.Sync); err != nil {
+	if err := WriteCluster(directory, cluster); err != nil {
 		return err
 	}
 	return atomicfile.WriteJSON(filepath.Join(directory, SettingsFileName), settings, atomicfile.Sync)

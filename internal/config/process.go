@@ -42,6 +42,8 @@ func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseI
 type Process struct {
 	Cluster
 	Settings
+	// Directory is the configuration directory.
+	Directory string
 	// Certificate and Roots authenticate connections between processes.
 	Certificate tls.Certificate
 	Roots       *x509.CertPool
@@ -61,7 +63,7 @@ func LoadProcess(directory string) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load configuration: %w", err)
 	}
-	process := &Process{Cluster: *cluster}
+	process := &Process{Cluster: *cluster, Directory: directory}
 	loaders := []func(string) error{process.loadSettings, process.loadPeerCertificate, process.loadAPICertificate, process.loadKeys}
 	for _, load := range loaders {
 		if err := load(directory); err != nil {
@@ -169,32 +171,32 @@ func readPublicKeys(path string, keys *jose.JSONWebKeySet) error {
 	return nil
 }
 
-// GetDialAddresses returns the address at which this process dials each process.
-func (p *Process) GetDialAddresses() map[ids.NodeID]string {
-	addresses := map[ids.NodeID]string{ids.Witness: p.Witness.Address}
-	for _, node := range p.Nodes {
-		addresses[node.ID] = node.getAddressFrom(p.Self.GetSite())
+// NodeFinder returns the storage node with the given id, and whether it is known.
+type NodeFinder func(ids.NodeID) (Node, bool)
+
+// GetDialAddress returns the address at which this process dials another, or "" for an unknown node.
+func (p *Process) GetDialAddress(id ids.NodeID, findNode NodeFinder) string {
+	switch {
+	case p.GatewayAddress != "" && id.GetSite() != p.Self.GetSite():
+		return p.GatewayAddress
+	case id == ids.Witness:
+		return p.Witness.Address
 	}
-	for id := range addresses {
-		if p.GatewayAddress != "" && id.GetSite() != p.Self.GetSite() {
-			addresses[id] = p.GatewayAddress
-		}
-	}
-	return addresses
+	node, _ := findNode(id)
+	return node.getAddressFrom(p.Self.GetSite())
 }
 
 // StartTransport listens on PeerListenAddress and returns the process's transport.
-func (p *Process) StartTransport() (*transport.Transport, error) {
+func (p *Process) StartTransport(findNode NodeFinder) (*transport.Transport, error) {
 	listener, err := net.Listen("tcp", p.PeerListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("open the peer port of %s: %w", p.Self, err)
 	}
-	addresses := p.GetDialAddresses()
 	return transport.New(transport.Options{
 		Self:        p.Self,
 		Listener:    listener,
 		Certificate: p.Certificate,
 		Roots:       p.Roots,
-		GetAddress:  func(id ids.NodeID) string { return addresses[id] },
+		GetAddress:  func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
 	}), nil
 }

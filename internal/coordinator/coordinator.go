@@ -39,13 +39,14 @@ const (
 type Options struct {
 	ClusterID  string
 	ShardCount int
-	PeerNodes  []ids.NodeID
-	Transport  *transport.Transport
-	Liveness   *liveness.Monitor
-	SiteMap    *sitemap.Manager
-	Shards     *shardhost.Host
-	Files      *blob.Service
-	Witness    *witness.Client
+	// GetPeerNodes returns the current members of the peer site.
+	GetPeerNodes func() []ids.NodeID
+	Transport    *transport.Transport
+	Liveness     *liveness.Monitor
+	SiteMap      *sitemap.Manager
+	Shards       *shardhost.Host
+	Files        *blob.Service
+	Witness      *witness.Client
 }
 
 // Coordinator is safe for concurrent use.

@@ -33,6 +33,7 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 		status := computeStatus(local, peer, c.options.ShardCount)
 		status.Site, status.Node = c.site.String(), c.options.Transport.GetSelf().String()
 		status.Mode, status.NodesTotal = siteMap.GetSiteMode(), len(siteMap.GetNodes())
+		status.GCRoundsCompleted = int64(siteMap.GetCleanupRoundCount())
 		return status, nil
 	})
 	return shared.(service.Status), nil
@@ -118,7 +119,7 @@ func (c *Coordinator) serveSiteSummary([]byte) ([]byte, error) {
 
 // fetchPeerSummary returns nil if the peer site does not answer.
 func (c *Coordinator) fetchPeerSummary() *Summary {
-	candidates := slices.DeleteFunc(slices.Clone(c.options.PeerNodes), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
+	candidates := slices.DeleteFunc(slices.Clone(c.options.GetPeerNodes()), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
 	deadline := time.Now().Add(peerSummaryTimeout)
 	summaries := make(chan *Summary, len(candidates))
 	for index := 0; time.Now().Before(deadline) && !c.options.Liveness.IsPeerSiteGone(); index++ {

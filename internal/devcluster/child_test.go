@@ -57,7 +57,7 @@ func runFakeChild(configDirectory, dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	network, err := process.StartTransport()
+	network, err := process.StartTransport(process.FindNode)
 	if err != nil {
 		return err
 	}

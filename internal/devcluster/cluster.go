@@ -25,19 +25,28 @@ import (
 // shutdownTimeout is the time between SIGTERM and SIGKILL.
 const shutdownTimeout = 3 * time.Second
 
+var errStopped = errors.New("the cluster has stopped")
+
 // Cluster is a running local cluster.
 type Cluster struct {
 	options Options
 	lock    *os.File
 	ports   portReservations
 	proxy   *linkproxy.Proxy
-	// members holds the nodes of site a, those of site b, and the witness.
+	// members holds the nodes of site a, those of site b, and the witness. mutex guards it and topology.
 	members []*member
+	// topology also keeps the nodes that were decommissioned during this run.
+	topology config.Cluster
 	// credentials holds the tokens that were issued at the first start.
 	credentials *clusterfile.File
 	control     *controlServer
 	// failStartup has no effect once Start has returned.
 	failStartup context.CancelCauseFunc
+	// lifetime ends with Stop.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// additionMutex serializes addNode, which waits for the cluster without holding mutex.
+	additionMutex sync.Mutex
 
 	// mutex serializes faults, the handling of exits, and Stop.
 	mutex                sync.Mutex
@@ -56,6 +65,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c := &Cluster{options: options, lock: lock, failStartup: cancel}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	for _, step := range []func(context.Context) error{c.configureMembers, c.launchMembers, c.waitUntilInSync, c.publishCluster} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, c.Stop())
@@ -96,7 +106,8 @@ func (c *Cluster) configureMembers(context.Context) error {
 		}
 		c.members = append(c.members, added)
 	}
-	return nil
+	c.topology = layout.Cluster
+	return c.saveTopology()
 }
 
 func (c *Cluster) launchMembers(context.Context) error {
@@ -111,7 +122,7 @@ func (c *Cluster) publishCluster(ctx context.Context) (err error) {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if c.control, err = startControlServer(c.options.Directory, c.applyFault); err != nil {
+	if c.control, err = startControlServer(c.options.Directory, c.serveCommand); err != nil {
 		return err
 	}
 	c.isPublished = true
@@ -119,8 +130,10 @@ func (c *Cluster) publishCluster(ctx context.Context) (err error) {
 }
 
 // writeClusterFile requires c.mutex.
-func (c *Cluster) writeClusterFile() error {
-	file := clusterfile.File{Tokens: c.credentials.Tokens, OperatorToken: c.credentials.OperatorToken, ProxyPID: os.Getpid()}
+func (c *Cluster) writeClusterFile() error { return c.newClusterFile().Write(c.GetFilePath()) }
+
+func (c *Cluster) newClusterFile() *clusterfile.File {
+	file := &clusterfile.File{Tokens: c.credentials.Tokens, OperatorToken: c.credentials.OperatorToken, ProxyPID: os.Getpid()}
 	for _, m := range c.members {
 		if m.Self == ids.Witness {
 			file.Witness = clusterfile.Witness{PID: m.getPID(), DataDirectory: m.dataDirectory}
@@ -130,12 +143,12 @@ func (c *Cluster) writeClusterFile() error {
 			Name: m.Self.String(), Site: m.Self.GetSite().String(), URL: m.getURL(), PID: m.getPID(), DataDirectory: m.dataDirectory,
 		})
 	}
-	return file.Write(c.GetFilePath())
+	return file
 }
 
 // startMembers starts those of members that are down. It requires c.mutex.
 func (c *Cluster) startMembers(members []*member) error {
-	environment := getChildEnvironment(2 * c.options.NodesPerSite)
+	environment := getChildEnvironment(len(c.members) - 1)
 	for _, m := range members {
 		if m.process != nil && m.process.hasExited() {
 			c.recordExit(m, m.process)
@@ -167,11 +180,17 @@ func (c *Cluster) recordExit(m *member, child *process) {
 	}
 	m.process = nil
 	c.proxy.SetDown(true, m.Self)
-	if !c.isPublished {
+	switch {
+	case c.isRemoved(m):
+		c.dropMember(m)
+	case !c.isPublished:
 		c.failStartup(fmt.Errorf("a process exited during start-up: %s", m.describeExit(child)))
+	default:
+		slog.Warn("process exited and stays down", "name", m.Self, "status", child.command.ProcessState.String(), "log", m.logPath)
+	}
+	if !c.isPublished {
 		return
 	}
-	slog.Warn("process exited and stays down", "name", m.Self, "status", child.command.ProcessState.String(), "log", m.logPath)
 	if err := c.writeClusterFile(); err != nil {
 		slog.Error("cannot update the cluster file", "error", err)
 	}
@@ -195,6 +214,7 @@ func (c *Cluster) Stop() error {
 		return nil
 	}
 	c.isEnded = true
+	c.endLifetime()
 	err := removeIfPresent(c.GetFilePath())
 	if c.control != nil {
 		err = errors.Join(err, c.control.stopServer())

@@ -10,7 +10,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/provision"
 )
 
 const (
@@ -19,8 +23,32 @@ const (
 	acceptRetryDelay  = 100 * time.Millisecond
 )
 
-// controlServer receives faults. A connection carries one JSON array of arguments, and is answered with one
-// JSON string: the error message, or the empty string.
+// controlCommand is a fault unless NewNode or RemovedNode is set.
+type controlCommand struct {
+	Fault       []string           `json:"fault,omitempty"`
+	NewNode     *provision.Machine `json:"new_node,omitempty"`
+	RemovedNode ids.NodeID         `json:"removed_node,omitzero"`
+}
+
+type controlReply struct {
+	Error     string     `json:"error,omitempty"`
+	AddedNode ids.NodeID `json:"added_node,omitzero"`
+}
+
+func (c *Cluster) serveCommand(command controlCommand) (addedNode ids.NodeID, err error) {
+	switch {
+	case command.NewNode != nil:
+		return c.addNode(command.NewNode.Site, command.NewNode.Rack)
+	case command.RemovedNode != 0:
+		return 0, c.removeNode(command.RemovedNode)
+	default:
+		return 0, c.applyFault(command.Fault)
+	}
+}
+
+type commandHandler func(controlCommand) (addedNode ids.NodeID, err error)
+
+// controlServer answers one controlCommand per connection with one controlReply, both as JSON.
 type controlServer struct {
 	listener *net.UnixListener
 	path     string
@@ -37,7 +65,7 @@ func withSocketPath(directory string, use func(path string) error) error {
 	return use(fmt.Sprintf("/proc/self/fd/%d/%s", handle.Fd(), controlSocketName))
 }
 
-func startControlServer(directory string, applyFault func(arguments []string) error) (*controlServer, error) {
+func startControlServer(directory string, handle commandHandler) (*controlServer, error) {
 	server := &controlServer{path: filepath.Join(directory, controlSocketName)}
 	if err := removeIfPresent(server.path); err != nil {
 		return nil, err
@@ -50,11 +78,11 @@ func startControlServer(directory string, applyFault func(arguments []string) er
 		return nil, fmt.Errorf("listen on %s: %w", server.path, err)
 	}
 	server.listener.SetUnlinkOnClose(false)
-	go server.acceptRequests(applyFault)
+	go server.acceptRequests(handle)
 	return server, nil
 }
 
-func (s *controlServer) acceptRequests(applyFault func([]string) error) {
+func (s *controlServer) acceptRequests(handle commandHandler) {
 	for {
 		connection, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -65,22 +93,22 @@ func (s *controlServer) acceptRequests(applyFault func([]string) error) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go serveRequest(connection, applyFault)
+		go serveRequest(connection, handle)
 	}
 }
 
-func serveRequest(connection net.Conn, applyFault func([]string) error) {
+func serveRequest(connection net.Conn, handle commandHandler) {
 	defer connection.Close()
-	var arguments []string
-	err := json.NewDecoder(io.LimitReader(connection, maxRequestSize)).Decode(&arguments)
+	var command controlCommand
+	var reply controlReply
+	err := json.NewDecoder(io.LimitReader(connection, maxRequestSize)).Decode(&command)
 	if err == nil {
-		err = applyFault(arguments)
+		reply.AddedNode, err = handle(command)
 	}
-	var message string
 	if err != nil {
-		message = err.Error()
+		reply.Error = err.Error()
 	}
-	_ = json.NewEncoder(connection).Encode(message) // The client reports a missing reply.
+	_ = json.NewEncoder(connection).Encode(reply) // The client reports a missing reply.
 }
 
 func (s *controlServer) stopServer() error {
@@ -89,25 +117,50 @@ func (s *controlServer) stopServer() error {
 
 // ApplyFault sends the arguments of `serafin fault` to the cluster in directory, and returns once the fault is in force.
 func ApplyFault(ctx context.Context, directory string, arguments ...string) error {
+	_, err := sendCommand(ctx, directory, controlCommand{Fault: arguments})
+	return err
+}
+
+// AddNode starts a further node in the cluster in directory, and returns once it serves. arguments
+// are the site and, optionally, "rack=NAME".
+func AddNode(ctx context.Context, directory string, arguments ...string) (ids.NodeID, error) {
+	host := loopbackAddress.String()
+	machine, err := provision.ParseStorageMachine(slices.Insert(slices.Clone(arguments), min(1, len(arguments)), host))
+	if err == nil && machine != (provision.Machine{Site: machine.Site, Host: host, Rack: machine.Rack}) {
+		err = errors.New("the supervisor chooses the addresses")
+	}
+	if err != nil {
+		return 0, fmt.Errorf("a node of a local cluster is described by SITE [rack=NAME]: %w", err)
+	}
+	return sendCommand(ctx, directory, controlCommand{NewNode: &machine})
+}
+
+// RemoveNode returns once a node that has been decommissioned has ended and is not in cluster.json.
+func RemoveNode(ctx context.Context, directory string, node ids.NodeID) error {
+	_, err := sendCommand(ctx, directory, controlCommand{RemovedNode: node})
+	return err
+}
+
+func sendCommand(ctx context.Context, directory string, command controlCommand) (addedNode ids.NodeID, err error) {
 	var connection net.Conn
-	err := withSocketPath(directory, func(path string) (err error) {
+	err = withSocketPath(directory, func(path string) (err error) {
 		connection, err = new(net.Dialer).DialContext(ctx, "unix", path)
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("no local cluster is ready in %s: %w", directory, err)
+		return 0, fmt.Errorf("no local cluster is ready in %s: %w", directory, err)
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	var message string
-	if err = json.NewEncoder(connection).Encode(arguments); err == nil {
-		err = json.NewDecoder(connection).Decode(&message)
+	var reply controlReply
+	if err = json.NewEncoder(connection).Encode(command); err == nil {
+		err = json.NewDecoder(connection).Decode(&reply)
 	}
 	switch {
 	case err != nil:
-		return fmt.Errorf("the local cluster in %s did not confirm the fault: %w", directory, errors.Join(context.Cause(ctx), err))
-	case message != "":
-		return errors.New(message)
+		return 0, fmt.Errorf("the local cluster in %s did not confirm the command: %w", directory, errors.Join(context.Cause(ctx), err))
+	case reply.Error != "":
+		return 0, errors.New(reply.Error)
 	}
-	return nil
+	return reply.AddedNode, nil
 }

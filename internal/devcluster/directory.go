@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,7 +59,7 @@ func lockDirectory(ctx context.Context, directory string) (*os.File, error) {
 func prepareLayout(options *Options, ports *portReservations) (*provision.Layout, error) {
 	var existing *config.Cluster
 	if _, err := os.Stat(options.getConfigDirectory("")); !errors.Is(err, fs.ErrNotExist) {
-		if existing, err = config.ReadCluster(options.getConfigDirectory(ids.Witness.String())); err != nil {
+		if existing, err = readPreviousCluster(options); err != nil {
 			return nil, fmt.Errorf("resume the cluster in %s: %w", options.Directory, err)
 		}
 	}
@@ -70,7 +71,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		return nil, err
 	}
 	if existing != nil {
-		existing.FileGracePeriod, existing.GCInterval = options.FileGracePeriod, options.GCInterval
+		existing.FileGracePeriod, existing.GCInterval, existing.ReplaceAfter = options.FileGracePeriod, options.GCInterval, options.ReplaceAfter
 		return provision.NewLayout(*existing, machines)
 	}
 	return provision.CreateCluster(options.getConfigDirectory(""), provision.Options{
@@ -78,9 +79,28 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		ShardCount:      options.ShardCount,
 		FileGracePeriod: options.FileGracePeriod,
 		GCInterval:      options.GCInterval,
+		ReplaceAfter:    options.ReplaceAfter,
 		TenantNames:     tenantNames,
 		TokenLifetime:   tokenLifetime,
 	})
+}
+
+// readPreviousCluster returns the nodes of the previous run, without those that were decommissioned.
+func readPreviousCluster(options *Options) (*config.Cluster, error) {
+	cluster, err := config.ReadCluster(options.getConfigDirectory(ids.Witness.String()))
+	if err != nil {
+		return nil, err
+	}
+	rosters, err := readRosters(options, cluster)
+	if err != nil {
+		return nil, err
+	}
+	cluster.Nodes = slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool { return rosters.IsRemoved(node.ID) })
+	options.hasMembershipChanged = len(cluster.GetNodeIDs(ids.SiteA)) != len(cluster.GetNodeIDs(ids.SiteB))
+	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
+		options.hasMembershipChanged = options.hasMembershipChanged || rosters.GetRoster(site).Version > 0
+	}
+	return cluster, nil
 }
 
 // reserveMachines returns the nodes of site a, those of site b, and the witness. It reserves the API
@@ -88,10 +108,14 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 func reserveMachines(options *Options, previous *config.Cluster, ports *portReservations) (machines []provision.Machine, err error) {
 	var previousPeerAddresses []string
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
-		for index := range options.NodesPerSite {
-			node, _ := previous.FindNode(ids.NewNodeID(site, uint16(index+1)))
-			machine := provision.Machine{Site: site, Host: loopbackAddress.String()}
-			if options.BasePort == 0 {
+		nodeIDs := previous.GetNodeIDs(site)
+		for len(previous.Nodes) == 0 && len(nodeIDs) < options.NodesPerSite {
+			nodeIDs = append(nodeIDs, ids.NewNodeID(site, uint16(len(nodeIDs)+1)))
+		}
+		for _, id := range nodeIDs {
+			node, _ := previous.FindNode(id)
+			machine := provision.Machine{Site: site, Number: id.GetNumber(), Host: loopbackAddress.String(), Rack: node.Rack}
+			if options.BasePort == 0 || options.hasMembershipChanged {
 				machine.APIPort, err = ports.reservePreferredPort(node.APIAddress)
 			} else if machine.APIPort, err = ports.reservePort(options.BasePort + len(machines) + 1); err != nil {
 				err = fmt.Errorf("%w (choose another --base-port, or 0 for free ports)", err)

@@ -30,7 +30,7 @@ func (c *Cluster) applyFault(arguments []string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isEnded {
-		return errors.New("the cluster has stopped")
+		return errStopped
 	}
 	words := slices.DeleteFunc(slices.Clone(arguments), func(word string) bool { return word == OneWayFlag })
 	isOneWay := len(words) < len(arguments)
@@ -64,7 +64,7 @@ func (c *Cluster) findMembers(target string) ([]*member, error) {
 		}
 	}
 	if members == nil {
-		return nil, fmt.Errorf("target %q is not a, b, witness, or a node from a1 to a%[2]d or b1 to b%[2]d", target, c.options.NodesPerSite)
+		return nil, fmt.Errorf("target %q is not a, b, witness, or the name of a node in %s", target, c.GetFilePath())
 	}
 	return members, nil
 }

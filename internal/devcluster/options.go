@@ -28,6 +28,7 @@ type Options struct {
 	// Executable is the serafin program. The default is the running program.
 	Executable string
 	// NodesPerSite and ShardCount are fixed by the first start on Directory. 0 selects the directory's value or the default.
+	// Once a node has been added or removed, NodesPerSite is ignored, and nodes keep their ports whatever BasePort is.
 	NodesPerSite, ShardCount int
 	// BasePort plus 1 is the API port of a1. 0 selects free ports.
 	BasePort int
@@ -35,8 +36,10 @@ type Options struct {
 	WANBandwidthMbit int
 	// RTT is the round-trip time between sites. 0 is no delay.
 	RTT time.Duration
-	// FileGracePeriod and GCInterval select the default if they are 0.
-	FileGracePeriod, GCInterval time.Duration
+	// FileGracePeriod, GCInterval and ReplaceAfter select the default if they are 0.
+	FileGracePeriod, GCInterval, ReplaceAfter time.Duration
+
+	hasMembershipChanged bool
 }
 
 // resolvePaths makes Directory absolute, and sets Executable.
@@ -54,7 +57,7 @@ func (o *Options) resolvePaths() (err error) {
 func (o *Options) resolveDefaults(existing *config.Cluster) error {
 	if existing != nil {
 		nodeCount := len(existing.GetNodeIDs(ids.SiteA))
-		if o.NodesPerSite != 0 && o.NodesPerSite != nodeCount {
+		if o.NodesPerSite != 0 && o.NodesPerSite != nodeCount && !o.hasMembershipChanged {
 			return fmt.Errorf("--nodes-per-site is %d, but %s was created with %d; omit the flag or use a new directory", o.NodesPerSite, o.Directory, nodeCount)
 		}
 		if o.ShardCount != 0 && o.ShardCount != existing.ShardCount {
@@ -66,6 +69,7 @@ func (o *Options) resolveDefaults(existing *config.Cluster) error {
 	o.ShardCount = cmp.Or(o.ShardCount, getDefaultShardCount(o.NodesPerSite))
 	o.FileGracePeriod = cmp.Or(o.FileGracePeriod, config.DefaultFileGracePeriod)
 	o.GCInterval = cmp.Or(o.GCInterval, config.DefaultGCInterval)
+	o.ReplaceAfter = cmp.Or(o.ReplaceAfter, config.DefaultReplaceAfter)
 	switch maxBasePort := math.MaxUint16 - 2*o.NodesPerSite; {
 	case o.NodesPerSite < config.MinNodesPerSite || o.NodesPerSite > maxNodesPerSite:
 		return fmt.Errorf("--nodes-per-site %d is not between %d and %d", o.NodesPerSite, config.MinNodesPerSite, maxNodesPerSite)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -43,14 +44,20 @@ func (c *Cluster) waitUntilInSync(ctx context.Context) error {
 }
 
 func (c *Cluster) checkReadiness(ctx context.Context, client *http.Client) error {
-	for _, m := range c.members {
+	c.mutex.Lock()
+	members := slices.Clone(c.members)
+	c.mutex.Unlock()
+	var siteMembers [2][]*member
+	for _, m := range members {
 		if m.Self != ids.Witness {
+			siteMembers[m.Self.GetSite()] = append(siteMembers[m.Self.GetSite()], m)
 			if _, err := c.fetchBody(ctx, client, m, "/readyz"); err != nil {
 				return err
 			}
 		}
 	}
-	for _, first := range []*member{c.members[0], c.members[c.options.NodesPerSite]} {
+	for _, nodes := range siteMembers {
+		first := nodes[0]
 		body, err := c.fetchBody(ctx, client, first, "/v1/status")
 		if err != nil {
 			return err
@@ -59,7 +66,7 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *http.Client) error
 			State   string `json:"state"`
 			NodesUp int    `json:"nodes_up"`
 		}
-		if json.Unmarshal(body, &status) != nil || status.State != "in_sync" || status.NodesUp != c.options.NodesPerSite {
+		if json.Unmarshal(body, &status) != nil || status.State != "in_sync" || status.NodesUp != len(nodes) {
 			return fmt.Errorf("the status of %s is %s", first.Self, body)
 		}
 	}

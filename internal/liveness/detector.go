@@ -67,24 +67,43 @@ type detector struct {
 // newDetector takes a firstVersion that should exceed the versions of the node's earlier processes. If it
 // does not, the node raises it when it receives a table.
 func newDetector(self ids.NodeID, siteNodes, peerNodes []ids.NodeID, firstVersion uint64) *detector {
-	d := &detector{self: self, indexes: map[ids.NodeID]int{}, isClaimed: map[ids.NodeID]bool{}, remainingGraceTicks: startGraceTicks}
-	siteNodes = slices.Compact(slices.Sorted(slices.Values(append([]ids.NodeID{self}, siteNodes...))))
-	for index, node := range siteNodes {
-		d.table, d.indexes[node] = append(d.table, tableEntry{node: node}), index
-	}
-	selfIndex, intervals := d.indexes[self], smallSiteTiming
-	if len(siteNodes) > maxSmallSiteSize {
-		intervals = largeSiteTiming
-	}
-	d.site = newProber(intervals.site, slices.Delete(siteNodes, selfIndex, selfIndex+1), selfIndex, &d.output)
-	d.peer = newProber(intervals.peer, slices.Sorted(slices.Values(peerNodes)), selfIndex, &d.output)
-	d.peer.tickCount = selfIndex * intervals.peer.heartbeatTicks // Spreads the retries of the site's nodes over the retry interval.
+	d := &detector{self: self, isClaimed: map[ids.NodeID]bool{}, remainingGraceTicks: startGraceTicks}
+	d.site, d.peer = &prober{output: &d.output}, &prober{output: &d.output, roundTripTicks: maxRoundTripTicks}
+	d.setNodes(siteNodes, peerNodes)
+	selfIndex := d.indexes[self]
+	d.peer.tickCount = selfIndex * d.peer.config.heartbeatTicks // Spreads the retries of the site's nodes over the retry interval.
 	d.table[selfIndex].record = record(firstVersion) * versionUnit
 	d.publishOwnRecord()
 	if partner := d.site.getPartner(); partner != nil {
 		d.site.sendProbe(partner) // The reply brings the site's table.
 	}
 	return d
+}
+
+// setNodes keeps what is known about the nodes that remain. This node is always a member of its site.
+func (d *detector) setNodes(siteNodes, peerNodes []ids.NodeID) {
+	siteNodes = slices.Compact(slices.Sorted(slices.Values(append([]ids.NodeID{d.self}, siteNodes...))))
+	entries, indexes := make(table, len(siteNodes)), map[ids.NodeID]int{}
+	for index, node := range siteNodes {
+		entries[index].node, indexes[node] = node, index
+		if previousIndex, isKnown := d.indexes[node]; isKnown {
+			entries[index] = d.table[previousIndex]
+		}
+	}
+	d.table, d.indexes = entries, indexes
+	selfIndex, intervals := indexes[d.self], smallSiteTiming
+	if len(siteNodes) > maxSmallSiteSize {
+		intervals = largeSiteTiming
+	}
+	d.site.setTargets(intervals.site, slices.Delete(siteNodes, selfIndex, selfIndex+1), selfIndex)
+	d.peer.setTargets(intervals.peer, slices.Sorted(slices.Values(peerNodes)), selfIndex)
+	if d.isVoting {
+		d.peer.startSweep() // A new member of the peer site that was never probed would count as reachable.
+	}
+}
+
+func (d *detector) isMember(node ids.NodeID) bool {
+	return node == d.self || d.getProber(node).byNode[node] != nil
 }
 
 func (d *detector) takeEffects() effects {

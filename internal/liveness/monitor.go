@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,7 +40,7 @@ var errNotReady = errors.New("node is not ready")
 // Options configures a Monitor.
 type Options struct {
 	Transport *transport.Transport
-	// SiteNodes and PeerNodes are the configured nodes of this site and of the peer site.
+	// SiteNodes and PeerNodes are the nodes of this site and of the peer site, until SetNodes is called.
 	SiteNodes, PeerNodes []ids.NodeID
 }
 
@@ -51,8 +52,9 @@ type nodeState struct {
 
 // Monitor runs the failure detector of one node. Its methods are safe for concurrent use and do not block.
 type Monitor struct {
-	options        Options
-	states         map[ids.NodeID]*nodeState
+	options Options
+	// states is replaced, never modified. It keeps former members, which are down.
+	states         atomic.Pointer[map[ids.NodeID]*nodeState]
 	isPeerSiteGone atomic.Bool
 	isIsolated     atomic.Bool
 
@@ -69,17 +71,36 @@ type Monitor struct {
 func New(options Options) *Monitor {
 	self := options.Transport.GetSelf()
 	m := &Monitor{
-		options: options, states: map[ids.NodeID]*nodeState{self: {}},
+		options:  options,
 		detector: newDetector(self, options.SiteNodes, options.PeerNodes, uint64(time.Now().UnixMicro())),
 	}
-	for _, node := range slices.Concat(options.SiteNodes, options.PeerNodes) {
-		m.states[node] = &nodeState{}
-	}
+	m.states.Store(&map[ids.NodeID]*nodeState{self: {}})
+	m.addStates(slices.Concat(options.SiteNodes, options.PeerNodes))
 	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, m.handleHeartbeat)
 	options.Transport.Handle(methodTable, transport.ScopeSite, m.handleTable)
 	options.Transport.SetFailureObserver(m.probeNode)
 	m.updateDetector(func(*detector) {})
 	return m
+}
+
+// SetNodes replaces the members of both sites. Verdicts count only these, and a former member is down.
+func (m *Monitor) SetNodes(siteNodes, peerNodes []ids.NodeID) {
+	m.updateDetector(func(d *detector) {
+		m.addStates(slices.Concat(siteNodes, peerNodes))
+		d.setNodes(siteNodes, peerNodes)
+	})
+}
+
+func (m *Monitor) getStates() map[ids.NodeID]*nodeState { return *m.states.Load() }
+
+func (m *Monitor) addStates(nodes []ids.NodeID) {
+	states := maps.Clone(m.getStates())
+	for _, node := range nodes {
+		if states[node] == nil {
+			states[node] = &nodeState{}
+		}
+	}
+	m.states.Store(&states)
 }
 
 // Close stops the Monitor. Other nodes then find this node down.
@@ -97,17 +118,17 @@ func (m *Monitor) SetReady() { m.updateDetector((*detector).setReady) }
 // IsUp reports whether a node of either site is usable from this node. It is true unless there is evidence.
 // For a node of the peer site it is only a routing hint.
 func (m *Monitor) IsUp(node ids.NodeID) bool {
-	state := m.states[node]
+	state := m.getStates()[node]
 	return state == nil || !state.isDown.Load()
 }
 
-// IsPeerSiteGone reports whether a majority of this site's configured nodes each find that most of the
+// IsPeerSiteGone reports whether a majority of this site's nodes each find that most of the
 // peer site's nodes do not answer.
 func (m *Monitor) IsPeerSiteGone() bool { return m.isPeerSiteGone.Load() }
 
 // ReportFailure probes a node to which a call has failed or is slow. Repeated reports cost an atomic load.
 func (m *Monitor) ReportFailure(node ids.NodeID) {
-	if state := m.states[node]; state != nil && !state.isReported.Load() && !state.isReported.Swap(true) {
+	if state := m.getStates()[node]; state != nil && !state.isReported.Load() && !state.isReported.Swap(true) {
 		m.probeNode(node)
 	}
 }
@@ -129,7 +150,7 @@ func (m *Monitor) probeNode(node ids.NodeID) {
 }
 
 func (m *Monitor) advanceTick() {
-	for _, state := range m.states {
+	for _, state := range m.getStates() {
 		state.isReported.Store(false)
 	}
 	m.updateDetector(func(d *detector) {
@@ -199,6 +220,9 @@ func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []b
 		received, err = decodeTable(payload)
 	}
 	m.updateDetector(func(d *detector) {
+		if !d.isMember(sent.node) {
+			return
+		}
 		if err != nil {
 			d.recordError(sent)
 			return
@@ -235,8 +259,8 @@ func (m *Monitor) updateDetector(applyEvent func(*detector)) {
 
 // publishState copies the detector's results to the lock-free fields and reports whether any has changed.
 func (m *Monitor) publishState() (hasChanged bool) {
-	for node, state := range m.states {
-		if isDown := !m.detector.isUp(node); isDown != state.isDown.Load() {
+	for node, state := range m.getStates() {
+		if isDown := !m.detector.isMember(node) || !m.detector.isUp(node); isDown != state.isDown.Load() {
 			state.isDown.Store(isDown)
 			slog.Debug("node liveness changed", "node", node, "is_up", !isDown)
 			hasChanged = true

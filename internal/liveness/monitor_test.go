@@ -148,3 +148,23 @@ func TestReturnOfPeerNodeResetsDataConnections(t *testing.T) {
 	}
 	require.ErrorIs(t, <-results, transport.ErrConnectionLost)
 }
+
+func TestVerdictCountsOnlyCurrentMembers(t *testing.T) {
+	c := startCluster(t)
+	b4, b5 := ids.NewNodeID(ids.SiteB, 4), ids.NewNodeID(ids.SiteB, 5)
+	members := [2][]ids.NodeID{sites[ids.SiteA], {b3, b4, b5}}
+	c.startNode(b4).SetReady()
+	c.startNode(b5).SetReady()
+	for node, monitor := range c.monitors {
+		monitor.SetNodes(members[node.GetSite()], members[node.GetSite().GetPeer()])
+	}
+	c.waitForLiveness(b1, false, a1, b3)
+	for _, node := range []ids.NodeID{b1, b2, b3} {
+		c.stopNode(node)
+	}
+	c.monitors[a1].ReportFailure(b3)
+	c.waitForLiveness(b3, false, a1, b4)
+	require.Never(t, c.monitors[a1].IsPeerSiteGone, 2*time.Second, pollInterval)
+	c.stopNode(b4)
+	c.waitForVerdict(true, a1, a2, a3)
+}

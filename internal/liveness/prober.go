@@ -1,6 +1,10 @@
 package liveness
 
-import "serafin.example/store/internal/ids"
+import (
+	"cmp"
+
+	"serafin.example/store/internal/ids"
+)
 
 const (
 	// maxRoundTripTicks caps the round trip estimate, which late replies of a paused node would inflate.
@@ -60,17 +64,15 @@ type prober struct {
 	retryIndex               int
 }
 
-// newProber orders nodes as a ring that starts at firstIndex.
-func newProber(config proberConfig, nodes []ids.NodeID, firstIndex int, output *effects) *prober {
-	p := &prober{config: config, output: output, byNode: map[ids.NodeID]*target{}}
+// setTargets orders nodes as a ring that starts at firstIndex. A node that was a target keeps its state.
+func (p *prober) setTargets(config proberConfig, nodes []ids.NodeID, firstIndex int) {
+	previous := p.byNode
+	p.config, p.targets, p.byNode = config, nil, map[ids.NodeID]*target{}
 	for offset := range nodes {
-		added := &target{node: nodes[(firstIndex+offset)%len(nodes)]}
-		p.targets, p.byNode[added.node] = append(p.targets, added), added
+		node := nodes[(firstIndex+offset)%len(nodes)]
+		added := cmp.Or(previous[node], &target{node: node})
+		p.targets, p.byNode[node] = append(p.targets, added), added
 	}
-	if config.isRemote {
-		p.roundTripTicks = maxRoundTripTicks
-	}
-	return p
 }
 
 func (p *prober) getPartner() *target {

@@ -12,19 +12,20 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/api"
-	"serafin.example/store/internal/auth"
 	"serafin.example/store/internal/blob"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/coordinator"
-	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/keyring"
 	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
@@ -55,8 +56,10 @@ type node struct {
 	// cleanups run in reverse order when the node stops.
 	cleanups []func()
 
+	members   *membership.Directory
 	transport *transport.Transport
 	liveness  *liveness.Monitor
+	keys      *keyring.Exchanger
 	records   *pebble.DB
 	packs     *pack.Store
 	raft      *multiraft.Host
@@ -66,7 +69,7 @@ type node struct {
 	witness   *witness.Client
 }
 
-// Run serves until ctx ends, and then stops gracefully. A storage failure ends the process.
+// Run serves until ctx ends or the node is decommissioned, and then stops gracefully. A storage failure ends the process.
 func Run(ctx context.Context, process *config.Process, dataDirectory string) error {
 	n := &node{process: process, dataDirectory: dataDirectory}
 	defer func() {
@@ -77,12 +80,22 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) err
 	if err := n.openStorage(); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if err := n.connectToCluster(stop); err != nil {
+		return err
+	}
+	if err := n.openKeys(); err != nil {
+		return err
+	}
 	if err := n.joinSite(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
 		return err
 	}
+	n.startFileCleanup()
+	n.keys.FetchChanges()
 	return n.serveAPI(ctx)
 }
 
@@ -115,23 +128,55 @@ func (n *node) openStorage() (err error) {
 	return nil
 }
 
-// joinSite returns once the site has admitted this node and its replicas run.
-func (n *node) joinSite(ctx context.Context) (err error) {
+// connectToCluster starts the transport and the failure detector, which follow the members of both
+// sites. It calls stop once this node has been decommissioned.
+func (n *node) connectToCluster(stop func()) (err error) {
 	process, site := n.process, n.process.Self.GetSite()
-	if n.transport, err = process.StartTransport(); err != nil {
+	if n.members, err = membership.Open(&process.Cluster, process.Directory, n.dataDirectory); err != nil {
+		return err
+	}
+	if n.transport, err = process.StartTransport(n.members.FindNode); err != nil {
 		return err
 	}
 	n.closeOnStop(n.transport)
-	n.liveness = liveness.New(liveness.Options{Transport: n.transport, SiteNodes: process.GetNodeIDs(site), PeerNodes: process.GetNodeIDs(site.GetPeer())})
-	n.cleanups = append(n.cleanups, n.liveness.Close)
+	n.liveness = liveness.New(liveness.Options{Transport: n.transport, SiteNodes: n.members.GetNodeIDs(site), PeerNodes: n.getPeerNodes()})
+	n.members.Subscribe(func() {
+		n.liveness.SetNodes(n.members.GetNodeIDs(site), n.getPeerNodes())
+		if n.members.IsRemoved(process.Self) {
+			slog.Info("stopping, because this node has been decommissioned", "node", process.Self)
+			stop()
+		}
+	})
+	n.members.Serve(n.transport)
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	var exchanges sync.WaitGroup
+	exchanges.Go(func() { n.members.RunExchanges(lifetime, n.transport, n.liveness.IsUp) })
+	n.cleanups = append(n.cleanups, n.liveness.Close, exchanges.Wait, endLifetime)
+	return nil
+}
+
+func (n *node) getPeerNodes() []ids.NodeID {
+	return n.members.GetNodeIDs(n.process.Self.GetSite().GetPeer())
+}
+
+// joinSite returns once the site has admitted this node and its replicas run.
+func (n *node) joinSite(ctx context.Context) (err error) {
+	process := n.process
+	// The services need the map, and the replicas need the services. Both become available inside siteMap.Start.
+	startServices := sync.OnceValue(n.startServices)
 	n.siteMap, err = sitemap.New(sitemap.Options{
-		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Racks: process.GetRacks(site), ShardCount: process.ShardCount,
+		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Members: n.members, ShardCount: process.ShardCount,
+		ReplaceAfter: process.ReplaceAfter,
+		GetFileProgress: func(isComplete bool) []placement.FileProgress {
+			if startServices() != nil {
+				return nil
+			}
+			return n.files.GetProgress(isComplete)
+		},
 	})
 	if err != nil {
 		return err
 	}
-	// The services need the map, and the replicas need the services. Both become available inside siteMap.Start.
-	startServices := sync.OnceValue(n.startServices)
 	n.raft, err = multiraft.NewHost(multiraft.Options{
 		DB: n.records, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
 		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: stopProcess,
@@ -159,35 +204,35 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	return err
 }
 
-func (n *node) startServices() error {
+func (n *node) startServices() (err error) {
 	process, site := n.process, n.process.Self.GetSite()
-	sealer, err := envelope.NewSealer(process.SealKey)
-	if err != nil {
-		return err
-	}
-	peerNodes := process.GetNodeIDs(site.GetPeer())
 	n.applySiteMode()
 	n.files, err = blob.New(blob.Options{
-		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), PeerNodes: peerNodes,
-		GetFileNodes: func(group ids.FileGroup) []ids.NodeID { return n.siteMap.GetMap().GetFileNodes(group) },
-		GetEpoch:     func() uint64 { return n.siteMap.GetMap().GetEpoch() },
-		IsUp:         n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetPeerNodes: n.getPeerNodes,
+		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
+		GetEpoch: func() uint64 { return n.siteMap.GetMap().GetEpoch() },
+		IsUp:     n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
 	})
 	if err != nil {
 		return err
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	n.cleanups = append(n.cleanups, n.files.Close, endLifetime)
-	peerPlacement := placement.GetInitialShardNodes(process.GetRacks(site.GetPeer()), process.ShardCount)
+	// The guess is exact until the peer site moves a replica. After that its nodes redirect.
+	var peerPlacement atomic.Pointer[[][]ids.NodeID]
+	n.members.Subscribe(func() {
+		peerPlacement.Store(new(placement.GetInitialShardNodes(n.members.GetRoster(site.GetPeer()).GetRacks(), process.ShardCount)))
+	})
 	n.shards = shardhost.New(lifetime, shardhost.Options{
-		Replica: getReplicaOptions(process, sealer), ShardCount: process.ShardCount, PeerNodes: peerNodes, GetMap: n.siteMap.GetMap,
-		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return peerPlacement[id] },
+		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
+		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return (*peerPlacement.Load())[id] },
 		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files,
 		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
 	})
 	n.siteMap.Subscribe(func() {
 		n.applySiteMode()
 		n.shards.NotifyChange()
+		n.files.NotifyPlacementChanged()
 	})
 	n.witness, err = witness.NewClient(witness.ClientOptions{Transport: n.transport, DB: n.records, ShardCount: process.ShardCount, GetReport: n.shards.GetWitnessReport})
 	if err != nil {
@@ -201,9 +246,9 @@ func (n *node) applySiteMode() {
 	n.transport.SetIsolated(n.siteMap.GetMap().GetSiteMode() == service.ModeFenced)
 }
 
-func getReplicaOptions(process *config.Process, sealer *envelope.Sealer) shard.Options {
+func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.SealKeys) shard.Options {
 	site := process.Self.GetSite()
-	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/len(process.GetNodeIDs(site)), 1)
+	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
 	options := shard.Options{Site: site, Sealer: sealer, CacheSize: envelopeCacheSize / replicasPerNode}
 	if process.ShardCount > maxAlwaysLeasedShards {
 		options.LeaseIdleTimeout = leaseIdleTimeout
@@ -214,7 +259,7 @@ func getReplicaOptions(process *config.Process, sealer *envelope.Sealer) shard.O
 func (n *node) serveAPI(ctx context.Context) error {
 	process := n.process
 	store := coordinator.New(coordinator.Options{
-		ShardCount: process.ShardCount, PeerNodes: process.GetNodeIDs(process.Self.GetSite().GetPeer()),
+		ClusterID: process.ID, ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes,
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
 	})
 	go store.RunFenceMonitor(ctx)
@@ -223,7 +268,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		return fmt.Errorf("listen on the API address: %w", err)
 	}
 	listener = rawsocket.WrapListener(listener)
-	server := api.NewServer(api.Options{Store: store, Verifier: auth.NewVerifier(process.TokenKeys), SealKeys: process.SealKeys})
+	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: memberStore{store, n}, Routes: n.getMembershipRoutes()}))
 	served := make(chan error, 1)
 	go func() {
 		if server.TLSConfig = process.APITLS; server.TLSConfig != nil {

@@ -24,7 +24,7 @@ const (
 // is the preferred leader.
 func GetInitialShardNodes(racks map[ids.NodeID]string, shardCount int) [][]ids.NodeID {
 	groups := newRing(racks, shardCount).getReplicaSets()
-	balanceLeaders(groups)
+	BalanceLeaders(groups)
 	return groups
 }
 
@@ -67,8 +67,8 @@ func GetSortedNodes(racks map[ids.NodeID]string) []ids.NodeID {
 	return slices.Sorted(maps.Keys(racks))
 }
 
-// balanceLeaders reorders replicas until no leader leads two groups more than one of its followers.
-func balanceLeaders(groups [][]ids.NodeID) {
+// BalanceLeaders reorders replicas until no leader leads two groups more than one of its followers.
+func BalanceLeaders(groups [][]ids.NodeID) {
 	leaderCounts := map[ids.NodeID]int{}
 	for _, nodes := range groups {
 		leaderCounts[nodes[0]]++

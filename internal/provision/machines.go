@@ -31,6 +31,19 @@ type Machine struct {
 	APIHost, RemoteHost string
 	Rack                string
 	APIPort, PeerPort   int
+	// Number is the number in the node's name. 0 selects the one after the site's previous machine.
+	Number uint16
+}
+
+func (m Machine) getPeerPort() string { return strconv.Itoa(cmp.Or(m.PeerPort, DefaultPeerPort)) }
+
+// ParseStorageMachine parses the fields of one line of ParseMachines that describes a storage node.
+func ParseStorageMachine(fields []string) (Machine, error) {
+	machine, err := parseMachine(fields)
+	if err == nil && machine.Site == ids.SiteWitness {
+		return Machine{}, errors.New("the site of a storage node is a or b, not witness")
+	}
+	return machine, err
 }
 
 // ParseMachines parses lines of the form "SITE HOST [KEY=VALUE ...]". A "#" starts a comment.
@@ -118,20 +131,19 @@ type Layout struct {
 func NewLayout(base config.Cluster, machines []Machine) (*Layout, error) {
 	layout := &Layout{Cluster: base}
 	layout.Cluster.FormatVersion, layout.Cluster.Nodes = config.FormatVersion, nil
-	machineCounts := map[ids.Site]uint16{}
+	lastNumbers := map[ids.Site]uint16{}
 	for _, machine := range machines {
-		machineCounts[machine.Site]++
-		layout.addProcess(ids.NewNodeID(machine.Site, machineCounts[machine.Site]), machine)
+		lastNumbers[machine.Site] = cmp.Or(machine.Number, lastNumbers[machine.Site]+1)
+		layout.addProcess(ids.NewNodeID(machine.Site, lastNumbers[machine.Site]), machine)
 	}
-	if witnessCount := machineCounts[ids.SiteWitness]; witnessCount != 1 {
+	if witnessCount := lastNumbers[ids.SiteWitness]; witnessCount != 1 {
 		return nil, fmt.Errorf("the list of machines has %d witnesses, but needs exactly 1", witnessCount)
 	}
 	return layout, layout.Cluster.Validate()
 }
 
 func (l *Layout) addProcess(id ids.NodeID, machine Machine) {
-	peerPort := strconv.Itoa(cmp.Or(machine.PeerPort, DefaultPeerPort))
-	peerAddress := net.JoinHostPort(machine.Host, peerPort)
+	peerPort, peerAddress := machine.getPeerPort(), machine.GetPeerAddress()
 	settings := config.Settings{Self: id, PeerListenAddress: getListenAddress(machine.Host, peerPort)}
 	if machine.Site == ids.SiteWitness {
 		l.Cluster.Witness.Address = peerAddress

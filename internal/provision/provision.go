@@ -2,6 +2,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 const (
 	// DefaultShardCount lets a site grow to about 40 nodes.
 	DefaultShardCount = 256
-	// OperatorDirectoryName is the subdirectory with the private keys that no process needs.
+	// OperatorDirectoryName is the subdirectory with the keys that issue tokens and the directories of further nodes.
 	OperatorDirectoryName = "operator"
 
 	authorityKeyFileName = "ca-key.pem"
@@ -34,6 +35,7 @@ type Options struct {
 	Machines                    []Machine
 	ShardCount                  int
 	FileGracePeriod, GCInterval time.Duration
+	ReplaceAfter                time.Duration
 	// TenantNames lists the tenants that get a token.
 	TenantNames   []string
 	TokenLifetime time.Duration
@@ -52,6 +54,7 @@ func CreateCluster(outputDirectory string, options Options) (*Layout, error) {
 	}
 	layout, err := NewLayout(config.Cluster{
 		ID: rand.Text(), ShardCount: options.ShardCount, FileGracePeriod: options.FileGracePeriod, GCInterval: options.GCInterval,
+		ReplaceAfter: cmp.Or(options.ReplaceAfter, config.DefaultReplaceAfter),
 	}, options.Machines)
 	if err != nil {
 		return nil, err
@@ -73,7 +76,7 @@ func CreateCluster(outputDirectory string, options Options) (*Layout, error) {
 				return err
 			}
 		}
-		return keys.writeOperatorDirectory(filepath.Join(root, OperatorDirectoryName), clientFile)
+		return keys.writeOperatorDirectory(filepath.Join(root, OperatorDirectoryName), &layout.Cluster, clientFile)
 	})
 }
 
@@ -93,11 +96,10 @@ func newClusterFile(layout *Layout, keys *secrets, options Options) (*clusterfil
 		if !isNode {
 			continue
 		}
-		scheme := "http://"
 		if settings.NeedsAPITLS() {
-			scheme, file.CAPEM = "https://", keys.getAPITrustAnchor()
+			file.CAPEM = keys.getAPITrustAnchor()
 		}
-		file.Nodes = append(file.Nodes, clusterfile.Node{Name: node.ID.String(), Site: node.ID.GetSite().String(), URL: scheme + node.APIAddress})
+		file.Nodes = append(file.Nodes, newClientNode(node, settings))
 	}
 	if keys.apiCertificate != nil && file.CAPEM == "" {
 		return nil, errors.New("an API certificate was given, but no node serves TLS: all listen on loopback or are behind a TLS proxy")
@@ -124,6 +126,9 @@ func signToken(key jose.JSONWebKey, claims auth.Claims, lifetime time.Duration) 
 
 // createAtomically passes a temporary directory to populate, and then durably renames it to path.
 func createAtomically(path string, populate func(root string) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s already exists", path)
+	}
 	parent := filepath.Dir(path)
 	if err := os.MkdirAll(parent, directoryMode); err != nil {
 		return err

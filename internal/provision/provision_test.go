@@ -84,7 +84,7 @@ func TestPrivateKeysHaveMinimalDistribution(t *testing.T) {
 	}))
 	require.Equal(t, []string{OperatorDirectoryName}, holders[authorityKeyFileName])
 	require.Equal(t, []string{OperatorDirectoryName}, holders[tokenKeyFileName])
-	require.Equal(t, []string{"a1", "a2", "a3", "b1", "b2", "b3"}, holders[config.SealKeyFileName])
+	require.Equal(t, []string{"a1", "a2", "a3", "b1", "b2", "b3", OperatorDirectoryName}, holders[config.SealKeyFileName])
 }
 
 func TestSuppliedAPICertificateIsServed(t *testing.T) {

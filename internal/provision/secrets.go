@@ -32,14 +32,20 @@ func generateSecrets(options Options) (*secrets, error) {
 	tokenKey, tokenErr := auth.NewSigningKey()
 	sealKey, sealErr := auth.NewSigningKey()
 	keys := &secrets{authority: authority, tokenKey: tokenKey, sealKey: sealKey}
-	if options.APICertificatePath != "" || options.APIKeyPath != "" {
-		certificate, err := tls.LoadX509KeyPair(options.APICertificatePath, options.APIKeyPath)
-		if err != nil {
-			return nil, fmt.Errorf("load API certificate %q with key %q: %w", options.APICertificatePath, options.APIKeyPath, err)
-		}
-		keys.apiCertificate = &certificate
+	return keys, errors.Join(authorityErr, tokenErr, sealErr, keys.loadAPICertificate(options.APICertificatePath, options.APIKeyPath))
+}
+
+// loadAPICertificate has no effect if both paths are empty.
+func (s *secrets) loadAPICertificate(certificatePath, keyPath string) error {
+	if certificatePath == "" && keyPath == "" {
+		return nil
 	}
-	return keys, errors.Join(authorityErr, tokenErr, sealErr)
+	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return fmt.Errorf("load API certificate %q with key %q: %w", certificatePath, keyPath, err)
+	}
+	s.apiCertificate = &certificate
+	return nil
 }
 
 // getAPITrustAnchor returns, as PEM, a certificate with which a client can verify every API port.
@@ -51,36 +57,43 @@ func (s *secrets) getAPITrustAnchor() string {
 	return string(encodeChain(chain[len(chain)-1:]))
 }
 
-func (s *secrets) writeOperatorDirectory(directory string, clientFile *clusterfile.File) error {
+func (s *secrets) writeOperatorDirectory(directory string, cluster *config.Cluster, clientFile *clusterfile.File) error {
 	if err := os.Mkdir(directory, directoryMode); err != nil {
 		return err
 	}
 	return errors.Join(
 		writeKeyPair(directory, config.AuthorityFileName, authorityKeyFileName, s.authority),
 		writeJSON(directory, tokenKeyFileName, s.tokenKey),
+		s.writeNodeKeys(directory),
+		config.WriteCluster(directory, cluster),
 		writeJSON(directory, clusterfile.Name, clientFile))
 }
 
 func (s *secrets) writeProcessDirectory(directory string, cluster *config.Cluster, settings config.Settings) error {
+	if err := os.Mkdir(directory, directoryMode); err != nil {
+		return err
+	}
+	err := errors.Join(s.writeIdentity(directory, cluster, settings), writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)))
+	if _, isNode := cluster.FindNode(settings.Self); err != nil || !isNode {
+		return err
+	}
+	return s.writeNodeKeys(directory)
+}
+
+// writeIdentity writes the files that differ between processes, and the topology.
+func (s *secrets) writeIdentity(directory string, cluster *config.Cluster, settings config.Settings) error {
 	certificate, err := pki.IssueCertificate(s.authority, settings.Self.GetCertificateName())
 	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(directory, directoryMode); err != nil {
-		return err
-	}
-	err = errors.Join(
-		config.WriteProcess(directory, cluster, settings),
-		writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)),
-		writeKeyPair(directory, config.CertificateFileName, config.KeyFileName, certificate))
-	node, isNode := cluster.FindNode(settings.Self)
-	if err != nil || !isNode {
-		return err
-	}
-	if settings.NeedsAPITLS() {
+	if node, isNode := cluster.FindNode(settings.Self); isNode && settings.NeedsAPITLS() {
 		err = s.writeAPICertificate(directory, node)
 	}
-	return errors.Join(err,
+	return errors.Join(err, config.WriteProcess(directory, cluster, settings), writeKeyPair(directory, config.CertificateFileName, config.KeyFileName, certificate))
+}
+
+func (s *secrets) writeNodeKeys(directory string) error {
+	return errors.Join(
 		writeJSON(directory, config.TokenKeysFileName, newPublicKeySet(s.tokenKey)),
 		writeJSON(directory, config.SealKeysFileName, newPublicKeySet(s.sealKey)),
 		writeJSON(directory, config.SealKeyFileName, s.sealKey))

@@ -89,11 +89,19 @@ type Environment interface {
 	IsDraining() bool
 }
 
+// SealKeys holds the node's seal keys, which may change while it runs. An *envelope.Sealer is a fixed set.
+type SealKeys interface {
+	// GetKeyID returns the id of the key for new seals.
+	GetKeyID() string
+	// SelectKey returns nil if the named key cannot be obtained.
+	SelectKey(keyID string) *envelope.Sealer
+}
+
 // Options configures a Replica.
 type Options struct {
 	Site   ids.Site
 	Shard  ids.Shard
-	Sealer *envelope.Sealer
+	Sealer SealKeys
 	// CacheSize is the approximate limit for cached envelopes, in bytes.
 	CacheSize int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the

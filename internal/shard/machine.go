@@ -110,10 +110,11 @@ func (m *machine) applyParts(command *Command) {
 
 // selectSealer stops the process if it lacks the key, because any other seal would differ from its group's.
 func (m *machine) selectSealer(keyID string) {
-	if m.sealer = m.options.Sealer; keyID != "" {
-		if m.sealer = m.sealer.SelectKey(keyID); m.sealer == nil {
-			panic(fmt.Errorf("shard %d seals with key %q, which this node lacks; add that private key to the node's configuration", m.options.Shard, keyID))
-		}
+	if keyID == "" {
+		keyID = m.options.Sealer.GetKeyID()
+	}
+	if m.sealer = m.options.Sealer.SelectKey(keyID); m.sealer == nil {
+		panic(fmt.Errorf("shard %d seals with key %q, which this node lacks and no other node has supplied", m.options.Shard, keyID))
 	}
 }
 

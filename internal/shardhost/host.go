@@ -25,9 +25,9 @@ type Options struct {
 	// Replica applies to every shard; its Shard field is ignored.
 	Replica    shard.Options
 	ShardCount int
-	// GetPeerShardNodes guesses where the peer site keeps a shard, and PeerNodes lists all its nodes.
+	// GetPeerShardNodes guesses where the peer site keeps a shard, and GetPeerNodes lists its current members.
 	GetPeerShardNodes func(ids.Shard) []ids.NodeID
-	PeerNodes         []ids.NodeID
+	GetPeerNodes      func() []ids.NodeID
 	GetMap            func() *sitemap.Map
 	DB                *pebble.DB
 	Raft              *multiraft.Host
@@ -93,10 +93,11 @@ func (h *Host) listReplicas() (replicas []*hostedReplica) {
 	return replicas
 }
 
-// AreReplicasSeeded reports whether every replica on this node has state to serve from.
+// AreReplicasSeeded reports whether every replica on this node has state to serve from. A replica
+// that is moving here does not count: the shard is served by its other replicas meanwhile.
 func (h *Host) AreReplicasSeeded() bool {
 	for _, hosted := range h.listReplicas() {
-		if !hosted.isSeeded.Load() {
+		if !hosted.isSeeded.Load() && !h.options.GetMap().IsShardMoving(hosted.shard) {
 			return false
 		}
 	}

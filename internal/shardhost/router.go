@@ -83,7 +83,8 @@ func (r *router) chooseNode(site ids.Site, id ids.Shard, attemptCount int) ids.N
 	var candidates []ids.NodeID
 	if site != r.self.GetSite() {
 		// The peer may have moved the shard. Any of its nodes can say where.
-		candidates = append(slices.Clone(options.GetPeerShardNodes(id)), options.PeerNodes[(int(id)+attemptCount)%len(options.PeerNodes)])
+		peerNodes := options.GetPeerNodes()
+		candidates = append(slices.Clone(options.GetPeerShardNodes(id)), peerNodes[(int(id)+attemptCount)%len(peerNodes)])
 	} else if siteMap := options.GetMap(); siteMap != nil {
 		candidates = slices.Clone(siteMap.GetShardNodes(id))
 	}
@@ -219,6 +220,8 @@ func (r *router) checkCalls() {
 		case routed.target == r.self:
 		case !monitor.IsUp(routed.target):
 			failed[routed] = errTargetDown
+		case routed.call.FeedRequest.GetMode() == shard.FeedMode_FEED_MODE_WATCH:
+			// A leader holds a watch for seconds, which is no sign of a failure.
 		case now.Sub(routed.sendTime) > slowCallTime:
 			slowTargets[routed.target] = true
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -58,7 +59,7 @@ func (m *Manager) waitForAdmission(ctx context.Context) error {
 }
 
 func (m *Manager) getSurveyInterval() time.Duration {
-	return time.Duration(len(m.nodes)) * surveyIntervalPerNode
+	return time.Duration(len(m.getSurveyedNodes())) * surveyIntervalPerNode
 }
 
 func (a *admission) resetDisk() error {
@@ -71,6 +72,7 @@ func (a *admission) resetDisk() error {
 
 // requestAdmission makes one attempt. Its error wraps errNotAdmitted if another attempt can succeed.
 func (a *admission) requestAdmission(ctx context.Context) error {
+	surveyedNodes := a.getSurveyedNodes()
 	replies, surveyErr := a.surveySite(ctx, 0)
 	hasWaitExpired := time.Since(a.startTime) >= fullSurveyTimeout
 	ownID := a.cache.getRecord().GetBootstrapId()
@@ -87,8 +89,11 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errNotAdmitted, err)
 	}
 	newest := a.cache.getRecord()
-	if newest != nil && newest.findMember(a.self) == nil {
-		return fmt.Errorf("node %s is not a member of its site, which was bootstrapped with nodes %v", a.self, a.cache.getMap().GetNodes())
+	if newest != nil && newest.findMember(a.self) == nil && findNode(newest.Invited, a.self) == nil {
+		return fmt.Errorf("%w: node %s has not been added to its site, whose members are %v", errNotAdmitted, a.self, a.cache.getMap().GetNodes())
+	}
+	if !slices.Equal(surveyedNodes, a.getSurveyedNodes()) {
+		return fmt.Errorf("%w: the members have changed since the survey began", errNotAdmitted)
 	}
 
 	disk := a.host.GetDiskState()

@@ -16,6 +16,17 @@ type survey struct {
 
 func (s survey) isComplete() bool { return len(s.states) == s.nodeCount }
 
+func (s survey) hasAllNodes(nodes []ids.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node] == nil })
+}
+
+func (s survey) getHighestMembersVersion() (version uint64) {
+	for _, state := range s.states {
+		version = max(version, state.MembersVersion)
+	}
+	return version
+}
+
 func (s survey) getStoreIDs() map[ids.NodeID]uint64 {
 	storeIDs := make(map[ids.NodeID]uint64, len(s.states))
 	for node, state := range s.states {

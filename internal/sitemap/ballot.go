@@ -40,8 +40,12 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 	}
 	var record *MapRecord
 	if holder, _ := promises.findNewestMap(); holder == 0 {
-		record = newInitialMap(m.options.Racks, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
-		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(m.nodes))
+		roster := m.getRoster()
+		if !promises.hasAllNodes(roster.GetNodeIDs()) || promises.getHighestMembersVersion() > roster.Version {
+			return fmt.Errorf("ballot %d: a node has a newer roster than the one that was surveyed", ballot)
+		}
+		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
+		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(roster.Nodes))
 	} else {
 		newest, err := m.fetchMap(ctx, holder)
 		if err != nil {
@@ -50,7 +54,12 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		if getBallot(newest.Version) >= ballot {
 			return fmt.Errorf("ballot %d was preempted by ballot %d", ballot, getBallot(newest.Version))
 		}
+		if roster := newest.getRoster(); !promises.hasAllNodes(roster.GetNodeIDs()) {
+			m.options.Members.InstallRoster(m.self.GetSite(), roster)
+			return fmt.Errorf("ballot %d: the newest map has members that have not promised", ballot)
+		}
 		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot)
+		record.MembersVersion = max(record.MembersVersion, promises.getHighestMembersVersion()+1)
 		m.logger.Warn("re-creating the site map's group from the newest cached map", "ballot", ballot, "source_node", holder, "map_version", newest.Version)
 	}
 	if err := m.cache.installMap(record); err != nil {
@@ -58,7 +67,7 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 	}
 	// A node that misses this message has an unfinished ballot, so it queries the site by itself.
 	payload := encodeMessage(record)
-	for _, node := range m.nodes {
+	for _, node := range m.getSurveyedNodes() {
 		m.pushMap(node, payload, func(error) {})
 	}
 	return nil

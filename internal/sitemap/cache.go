@@ -35,7 +35,7 @@ func openCache(db *pebble.DB, identity *Identity, onChange func()) (*cache, erro
 	case err != nil:
 		return nil, fmt.Errorf("read the site map cache: %w", err)
 	case !isFound:
-		return c, c.writeRecord(0, nil)
+		return c, c.storeRecord(0, nil)
 	case stored.FormatVersion != formatVersion:
 		return nil, fmt.Errorf("site map cache has format version %d, expected %d", stored.FormatVersion, formatVersion)
 	}
@@ -88,10 +88,17 @@ func (c *cache) getRecord() *MapRecord {
 
 func (c *cache) getPromisedBallot() uint32 { return c.promisedBallot.Load() }
 
-func (c *cache) writeRecord(promisedBallot uint32, record *MapRecord) error {
+func (c *cache) storeRecord(promisedBallot uint32, record *MapRecord) error {
 	stored := &CacheRecord{FormatVersion: formatVersion, Identity: c.identity, PromisedBallot: promisedBallot, Map: record}
 	if err := c.db.Set(cacheKey, encodeMessage(stored), pebble.Sync); err != nil {
 		return fmt.Errorf("write the site map cache: %w", err)
+	}
+	return nil
+}
+
+func (c *cache) writeRecord(promisedBallot uint32, record *MapRecord) error {
+	if err := c.storeRecord(promisedBallot, record); err != nil {
+		return err
 	}
 	if record == nil {
 		c.current.Store(nil)

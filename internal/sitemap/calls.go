@@ -51,13 +51,14 @@ func (m *Manager) callNodes(ctx context.Context, nodes []ids.NodeID, method tran
 // surveySite queries all nodes, and asks them to promise ballot unless it is 0. It returns the
 // replies, and the first error if the survey is incomplete.
 func (m *Manager) surveySite(ctx context.Context, ballot uint32) (result survey, firstErr error) {
-	result = survey{nodeCount: len(m.nodes), states: map[ids.NodeID]*NodeState{}}
+	nodes := m.getSurveyedNodes()
+	result = survey{nodeCount: len(nodes), states: map[ids.NodeID]*NodeState{}}
 	payload := encodeMessage(&NodeStateRequest{Sender: m.cache.identity, Ballot: ballot})
 	timeout := fullSurveyTimeout
 	if ballot != 0 {
 		timeout = promiseTimeout
 	}
-	for reply := range m.callNodes(ctx, m.nodes, methodGetNodeState, timeout, func(ids.NodeID) []byte { return payload }) {
+	for reply := range m.callNodes(ctx, nodes, methodGetNodeState, timeout, func(ids.NodeID) []byte { return payload }) {
 		state := new(NodeState)
 		if err := errors.Join(reply.err, state.UnmarshalVT(reply.payload)); err == nil {
 			result.states[reply.node] = state
@@ -90,6 +91,24 @@ func (m *Manager) installNewestMap(ctx context.Context, replies survey) error {
 		return err
 	}
 	return m.cache.installMap(record)
+}
+
+// RequestMap fetches the map of node, which has shown that it has a newer one. It does not block, and
+// does nothing while an earlier fetch runs. It serves a node that the site map's leader cannot reach.
+func (m *Manager) RequestMap(node ids.NodeID) {
+	if m.isFetchingMap.Swap(true) {
+		return
+	}
+	m.startTask(func() {
+		defer m.isFetchingMap.Store(false)
+		record, err := m.fetchMap(m.lifetime, node)
+		if err == nil {
+			err = m.cache.installMap(record)
+		}
+		if err != nil {
+			m.logger.Debug("a newer site map was not installed", "error", err)
+		}
+	})
 }
 
 // pushMap sends an encoded, committed map to node. done must not block.

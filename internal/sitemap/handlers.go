@@ -23,6 +23,8 @@ const (
 	methodProposeMap
 	// methodGetReplicaStates takes a ReplicaStatesRequest and returns ReplicaStates.
 	methodGetReplicaStates
+	// methodGetReport takes a ReportRequest and returns a Report.
+	methodGetReport
 )
 
 // callTimeout bounds each call, each handler and each change of a Raft configuration.
@@ -41,6 +43,7 @@ func (m *Manager) registerHandlers() {
 		methodInstallMap:       m.handleInstallMap,
 		methodProposeMap:       m.handleProposeMap,
 		methodGetReplicaStates: m.handleGetReplicaStates,
+		methodGetReport:        m.handleGetReport,
 	} {
 		m.options.Transport.Handle(method, transport.ScopeSite, func(request *transport.Request) {
 			isStarted := m.startTask(func() {
@@ -85,6 +88,7 @@ func (m *Manager) handleGetNodeState(_ context.Context, request *transport.Reque
 		IsRegistered:   record.isRegistered(m.self, storeID),
 		SeenStoreId:    seen.StoreID,
 		SeenCounter:    seen.Counter,
+		MembersVersion: m.getRoster().Version,
 	}), nil
 }
 

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -34,7 +35,10 @@ type ledGroup struct {
 	// verifiedVersion is the map version whose target the configuration has matched.
 	verifiedVersion uint64
 	preferredLeader ids.NodeID
-	preferredSince  time.Time
+	// transferTime is the earliest time for a transfer to preferredLeader.
+	transferTime time.Time
+	// configurationIndex is at or after the last change of the configuration, or 0 if it is unknown.
+	configurationIndex uint64
 }
 
 // iterateHostedGroups yields this node's replicas that record lists.
@@ -114,9 +118,11 @@ func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Gr
 			if target.isTarget(status.Voters) {
 				state.verifiedVersion = record.Version
 			}
-			g.transferLeadership(group, choosePreferredLeader(target, status, g.getExcludedLeader()), state)
+			state.configurationIndex = cmp.Or(state.configurationIndex, status.AppliedIndex)
+			g.transferLeadership(ctx, group, record, choosePreferredLeader(target, status, g.getExcludedLeader()), state)
 			return nil
 		}
+		state.configurationIndex = 0
 		if err := applyConfigurationChange(ctx, group, change); err != nil {
 			return fmt.Errorf("change member %v of group %d: %w", change.member, group.GetID(), err)
 		}
@@ -134,14 +140,31 @@ func applyConfigurationChange(ctx context.Context, group *multiraft.Group, chang
 	}
 }
 
-func (g *groupMaintainer) transferLeadership(group *multiraft.Group, preferredLeader ids.NodeID, state *ledGroup) {
+func (g *groupMaintainer) transferLeadership(ctx context.Context, group *multiraft.Group, record *MapRecord, preferredLeader ids.NodeID, state *ledGroup) {
+	target := record.getGroup(group.GetID())
 	if preferredLeader != state.preferredLeader {
-		state.preferredLeader, state.preferredSince = preferredLeader, time.Now()
+		state.preferredLeader, state.transferTime = preferredLeader, time.Now()
+		// The move of a departing replica waits for the transfer, so that one has no delay.
+		if slices.Contains(target.getTargetNodes(), g.self) {
+			state.transferTime = state.transferTime.Add(leaderReturnDelay)
+		}
 	}
-	if preferredLeader != 0 && preferredLeader != g.self && (g.isHandingOver.Load() || time.Since(state.preferredSince) >= leaderReturnDelay) {
-		group.TransferLeadership(preferredLeader)
-		state.preferredSince = time.Now() // A transfer stalls the group, so one that fails is not repeated at once.
+	if preferredLeader == 0 || preferredLeader == g.self {
+		return
 	}
+	if !g.isHandingOver.Load() {
+		if time.Now().Before(state.transferTime) {
+			return
+		}
+		// A replica cannot campaign before it has applied the configuration, and the group would stall meanwhile.
+		queried := &GroupRecord{Replicas: []*ReplicaRecord{{Node: uint32(preferredLeader)}}}
+		states := g.queryReplicaStates(ctx, record.Version, map[multiraft.GroupID]*GroupRecord{group.GetID(): queried})
+		if states[group.GetID()][preferredLeader].GetAppliedIndex() < state.configurationIndex {
+			return
+		}
+	}
+	group.TransferLeadership(preferredLeader)
+	state.transferTime = time.Now().Add(leaderReturnDelay) // A transfer stalls the group, so one that fails is not repeated at once.
 }
 
 // HandOverLeadership prepares a graceful stop: from now on this node transfers every leadership that

@@ -21,8 +21,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/service"
@@ -31,9 +33,6 @@ import (
 
 // GroupID is the id of the site map's Raft group.
 const GroupID multiraft.GroupID = 1 << 31
-
-// DefaultReplaceAfter is long enough for a machine to reboot.
-const DefaultReplaceAfter = 5 * time.Minute
 
 var errClosed = errors.New("site map manager is closed")
 
@@ -44,28 +43,29 @@ type Options struct {
 	DB        *pebble.DB
 	Liveness  *liveness.Monitor
 	ClusterID string
-	// Racks maps each configured node of this site to its rack.
-	Racks      map[ids.NodeID]string
+	// Members gives the nodes that bootstrap the site, and receives the roster of every later map.
+	Members    *membership.Directory
 	ShardCount int
-	// ReplaceAfter is how long a node must be down before its Raft replicas are re-created on other
-	// nodes. Zero means DefaultReplaceAfter.
+	// ReplaceAfter is how long a node must be down before its replicas are re-created on other
+	// nodes. Zero means config.DefaultReplaceAfter.
 	ReplaceAfter time.Duration
+	// GetFileProgress describes this node's file replicas, or only those that move. It is called after admission.
+	GetFileProgress func(isComplete bool) []placement.FileProgress
 }
 
 // Manager is one node's part of the site map. Its methods are safe for concurrent use.
 type Manager struct {
 	options Options
 	self    ids.NodeID
-	// nodes are the configured nodes of the site.
-	nodes  []ids.NodeID
-	logger *slog.Logger
-	cache  *cache
+	logger  *slog.Logger
+	cache   *cache
 	// host is set by Start, before any handler or loop runs.
 	host *multiraft.Host
 
 	isAdmitted    atomic.Bool
 	isMapLeader   atomic.Bool
 	isHandingOver atomic.Bool
+	isFetchingMap atomic.Bool
 	// reconciledVersion is the version of the last map that the host's replicas have matched.
 	reconciledVersion atomic.Uint64
 
@@ -82,19 +82,17 @@ type Manager struct {
 // New reads the cached map. It fails if DB belongs to another cluster, node or shard count.
 func New(options Options) (*Manager, error) {
 	self := options.Transport.GetSelf()
-	if _, isConfigured := options.Racks[self]; !isConfigured {
-		return nil, fmt.Errorf("node %s is not in Options.Racks", self)
-	}
 	if options.ShardCount < 1 {
 		return nil, fmt.Errorf("shard count is %d, expected at least 1", options.ShardCount)
 	}
-	options.ReplaceAfter = cmp.Or(options.ReplaceAfter, DefaultReplaceAfter)
-	m := &Manager{options: options, self: self, nodes: placement.GetSortedNodes(options.Racks), logger: slog.With("node", self)}
+	options.ReplaceAfter = cmp.Or(options.ReplaceAfter, config.DefaultReplaceAfter)
+	m := &Manager{options: options, self: self, logger: slog.With("node", self)}
 	identity := &Identity{ClusterId: options.ClusterID, Node: uint32(self), ShardCount: uint32(options.ShardCount)}
 	var err error
-	if m.cache, err = openCache(options.DB, identity, m.wakeLoops); err != nil {
+	if m.cache, err = openCache(options.DB, identity, m.handleCacheChange); err != nil {
 		return nil, err
 	}
+	m.publishRoster()
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
 	return m, nil
 }
@@ -183,19 +181,29 @@ func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error 
 	if err := validateSiteMode(mode); err != nil {
 		return err
 	}
+	return m.changeMap(ctx, fmt.Sprintf("set site mode %q", mode), func(successor *MapRecord) error {
+		successor.Mode = string(mode)
+		return nil
+	})
+}
+
+// changeMap applies change to the newest map until the result is committed, change fails or ctx ends.
+// A change without effect is committed too, because the cached map may be obsolete.
+func (m *Manager) changeMap(ctx context.Context, description string, change func(successor *MapRecord) error) error {
 	if !m.isAdmitted.Load() {
 		return errNotAdmitted
 	}
 	for m.lifetime.Err() == nil {
-		// An equal mode is committed too, because the cached map may be obsolete.
 		successor := m.cache.getRecord().newSuccessor()
-		successor.Mode = string(mode)
+		if err := change(successor); err != nil {
+			return err
+		}
 		err := m.commitMap(ctx, successor)
 		if err == nil {
 			return nil
 		}
 		if !waitForWake(ctx, nil, m.getRetryDelay()) {
-			return fmt.Errorf("set site mode %q: %w: %w", mode, ctx.Err(), err)
+			return fmt.Errorf("%s: %w: %w", description, ctx.Err(), err)
 		}
 	}
 	return errClosed

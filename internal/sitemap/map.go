@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/service"
 )
 
@@ -25,19 +26,16 @@ type Map struct {
 	record     *MapRecord
 	nodes      []ids.NodeID
 	shardNodes [][]ids.NodeID
-	fileNodes  [][]ids.NodeID
+	files      *placement.Files
 }
 
 func newMap(record *MapRecord) *Map {
-	result := &Map{record: record}
+	result := &Map{record: record, files: record.Files.decode()}
 	for _, member := range record.Members {
 		result.nodes = append(result.nodes, ids.NodeID(member.Node))
 	}
 	for _, shard := range record.Shards {
 		result.shardNodes = append(result.shardNodes, shard.getNodes())
-	}
-	for _, group := range record.Files.Groups {
-		result.fileNodes = append(result.fileNodes, convertNodes[ids.NodeID](group.Nodes))
 	}
 	return result
 }
@@ -46,8 +44,11 @@ func newMap(record *MapRecord) *Map {
 // While a replica moves, both its old and its new node are included.
 func (m *Map) GetShardNodes(shard ids.Shard) []ids.NodeID { return m.shardNodes[shard] }
 
-// GetFileNodes returns the preference list of a file group: its replicas, then their substitutes.
-func (m *Map) GetFileNodes(group ids.FileGroup) []ids.NodeID { return m.fileNodes[group] }
+// IsShardMoving reports whether a replica of shard is moving to another node.
+func (m *Map) IsShardMoving(shard ids.Shard) bool { return len(m.record.Shards[shard].Departing) > 0 }
+
+// GetFilePlacement returns the placement of all file groups, with the moves that are in progress.
+func (m *Map) GetFilePlacement() *placement.Files { return m.files }
 
 // GetNodes returns the nodes of the site in ascending order.
 func (m *Map) GetNodes() []ids.NodeID { return m.nodes }
@@ -59,6 +60,9 @@ func (m *Map) GetEpoch() uint64 { return m.record.Epoch }
 func (m *Map) GetSiteMode() service.SiteMode { return service.SiteMode(m.record.Mode) }
 
 func convertNodes[To, From ~uint32](nodes []From) []To {
+	if len(nodes) == 0 {
+		return nil
+	}
 	converted := make([]To, len(nodes))
 	for index, node := range nodes {
 		converted[index] = To(node)
@@ -125,8 +129,10 @@ func (r *MapRecord) getGroup(id multiraft.GroupID) *GroupRecord {
 }
 
 // findMember returns nil if r is nil or node is not a member.
-func (r *MapRecord) findMember(node ids.NodeID) *MemberRecord {
-	for _, member := range r.GetMembers() {
+func (r *MapRecord) findMember(node ids.NodeID) *MemberRecord { return findNode(r.GetMembers(), node) }
+
+func findNode(members []*MemberRecord, node ids.NodeID) *MemberRecord {
+	for _, member := range members {
 		if ids.NodeID(member.Node) == node {
 			return member
 		}

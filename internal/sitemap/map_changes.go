@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/service"
 )
@@ -17,10 +18,12 @@ const (
 	// recoveryIncarnationGap skips the incarnations of map versions that were lost with the site
 	// map's majority. They may still be in the Raft configuration of a shard.
 	recoveryIncarnationGap = 1 << 16
+	// recoveryVersionGap does the same for versions of the roster and of the file placement.
+	recoveryVersionGap = 1 << 16
 )
 
 // newInitialMap returns the first map of a site whose nodes have the given stores.
-func newInitialMap(racks map[ids.NodeID]string, shardCount int, storeIDs map[ids.NodeID]uint64, bootstrapID uint64, ballot uint32) *MapRecord {
+func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.NodeID]uint64, bootstrapID uint64, ballot uint32) *MapRecord {
 	record := &MapRecord{
 		FormatVersion: formatVersion,
 		BootstrapId:   bootstrapID,
@@ -29,25 +32,30 @@ func newInitialMap(racks map[ids.NodeID]string, shardCount int, storeIDs map[ids
 		Epoch:         1,
 		Mode:          string(service.ModeActive),
 	}
-	for _, node := range placement.GetSortedNodes(racks) {
-		record.Members = append(record.Members, &MemberRecord{Node: uint32(node), StoreId: storeIDs[node], Rack: racks[node]})
+	for _, node := range roster.Nodes {
+		record.insertMember(newMemberRecord(node), storeIDs[node.ID])
 	}
+	record.MembersVersion, record.RemovedNodes = roster.Version, convertNodes[uint32](roster.Removed)
+	racks := record.getRacks()
 	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(racks))
 	for _, nodes := range placement.GetInitialShardNodes(racks, shardCount) {
 		record.Shards = append(record.Shards, newGroup(record.Version, nodes))
 	}
 	for _, nodes := range placement.GetInitialFileNodes(racks) {
-		record.Files.Groups = append(record.Files.Groups, &NodeList{Nodes: convertNodes[uint32](nodes)})
+		record.Files.Groups = append(record.Files.Groups, &FileGroupRecord{Nodes: convertNodes[uint32](nodes)})
 	}
 	return record
 }
 
-func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
-	size := min(placement.ReplicaCount, len(racks))
-	if len(racks) >= largeSiteNodeCount {
-		size = largeMapGroupSize
+func getMapGroupSize(nodeCount int) int {
+	if nodeCount >= largeSiteNodeCount {
+		return largeMapGroupSize
 	}
-	for range size {
+	return min(placement.ReplicaCount, nodeCount)
+}
+
+func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
+	for range getMapGroupSize(len(racks)) {
 		chosen = append(chosen, placement.ChooseAdditionalNode(racks, chosen, placement.GetSortedNodes(racks), nil))
 	}
 	return chosen
@@ -60,14 +68,19 @@ func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot u
 	for _, shard := range record.Shards {
 		shard.NextIncarnation += recoveryIncarnationGap
 	}
+	record.MembersVersion += recoveryVersionGap
+	record.Files.Version += recoveryVersionGap
+	record.Epoch += recoveryEpochGap
 	record.replaceStores(storeIDs)
 	record.MapGroup = record.MapGroup.newGeneration(record.Version)
 	return record
 }
 
 // replaceStores records the disk of each given member. The replicas of a disk that was replaced are
-// no longer listed, and the target replicas among them get successors on the new disk.
+// no longer listed, and the target replicas among them get successors on the new disk. An invited
+// node becomes a member.
 func (r *MapRecord) replaceStores(storeIDs map[ids.NodeID]uint64) {
+	r.admitInvitedNodes(storeIDs)
 	for _, member := range r.Members {
 		storeID, isGiven := storeIDs[ids.NodeID(member.Node)]
 		if !isGiven || storeID == member.StoreId {
@@ -112,8 +125,13 @@ func (g *GroupRecord) replaceReplica(index int, node ids.NodeID) {
 	}
 }
 
-// moveReplica is replaceReplica for a replica whose disk still exists.
+// moveReplica is replaceReplica for a replica whose disk still exists. A move to the node of a
+// departing replica undoes that replica's move.
 func (g *GroupRecord) moveReplica(index int, node ids.NodeID) {
+	if returning := slices.IndexFunc(g.Departing, func(replica *ReplicaRecord) bool { return replica.Node == uint32(node) }); returning >= 0 {
+		g.Replicas[index], g.Departing[returning] = g.Departing[returning], g.Replicas[index]
+		return
+	}
 	g.Departing = append(g.Departing, g.Replicas[index])
 	g.replaceReplica(index, node)
 }

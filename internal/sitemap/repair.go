@@ -33,6 +33,8 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		}
 	}
 	input.states = r.queryReplicaStates(ctx, input.current.Version, unstable)
+	copyingNodes := input.current.getCopyingNodes()
+	input.reports = r.collectReports(ctx, copyingNodes, false)
 	r.confirmLosses(&input)
 	successor := planRepair(input)
 	if successor != nil {
@@ -42,7 +44,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 			r.logRepairs(input.current, successor)
 		}
 	}
-	if successor != nil || len(unstable) > 0 {
+	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 {
 		return r.getRetryDelay()
 	}
 	return timeout
@@ -86,6 +88,12 @@ func (r *repairer) confirmLosses(input *repairInput) {
 }
 
 func (r *repairer) logRepairs(previous, current *MapRecord) {
+	for _, node := range current.RemovedNodes[len(previous.RemovedNodes):] {
+		r.logger.Info("removed a decommissioned node", "removed_node", ids.NodeID(node))
+	}
+	if isMoving := len(current.getCopyingNodes()) > 0; isMoving != (len(previous.getCopyingNodes()) > 0) {
+		r.logger.Info("file groups started or stopped moving", "is_moving", isMoving, "placement_version", current.Files.Version)
+	}
 	for id, group := range current.iterateGroups() {
 		switch before := previous.getGroup(id); {
 		case group.State == GroupState_GROUP_STATE_LOST && before.State != group.State:
@@ -93,7 +101,7 @@ func (r *repairer) logRepairs(previous, current *MapRecord) {
 		case group.Generation != before.Generation:
 			r.logger.Warn("re-created a lost shard as an empty group", "shard", id, "generation", group.Generation)
 		case group.NextIncarnation != before.NextIncarnation:
-			r.logger.Info("moving a replica from a node that is down", "group", id, "old_nodes", before.getNodes(), "new_nodes", group.getNodes())
+			r.logger.Info("moving a replica", "group", id, "old_nodes", before.getNodes(), "new_nodes", group.getNodes())
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"serafin.example/store/internal/placement"
 )
 
-// maxConcurrentMoves bounds the snapshots that the replacement of a machine sends at one time.
+// maxConcurrentMoves bounds the snapshots that repair and rebalancing send at one time.
 const maxConcurrentMoves = 4
 
 // replicaStates holds the replies of a group's nodes. The value is nil if the node has no replica.
@@ -65,7 +65,9 @@ type repairInput struct {
 	states map[multiraft.GroupID]replicaStates
 	// isLossConfirmed is true for the groups of which isMajorityLost has held for lossConfirmationDelay.
 	isLossConfirmed map[multiraft.GroupID]bool
-	upNodes         []ids.NodeID
+	// reports has the replies of the nodes that copy file groups.
+	reports reports
+	upNodes []ids.NodeID
 	// expiredNodes have been down for Options.ReplaceAfter.
 	expiredNodes []ids.NodeID
 }
@@ -87,41 +89,113 @@ func planRepair(input repairInput) *MapRecord {
 		}
 		hasChanged = true
 	}
-	if hasMoved := moveExpiredReplicas(successor, input.upNodes, input.expiredNodes); hasMoved || hasChanged {
+	site := input.getSite()
+	changes := []bool{
+		hasChanged,
+		resizeMapGroup(successor.MapGroup, site),
+		moveRaftReplicas(successor, site, input.upNodes),
+		moveFileGroups(successor, site, input),
+		successor.removeVacatedNodes(),
+	}
+	if slices.Contains(changes, true) {
 		return successor
 	}
 	return nil
 }
 
-// moveExpiredReplicas moves replicas from expiredNodes to upNodes, and reports whether it moved any.
-func moveExpiredReplicas(record *MapRecord, upNodes, expiredNodes []ids.NodeID) (hasMoved bool) {
-	isDown := func(node ids.NodeID) bool { return !slices.Contains(upNodes, node) }
-	racks, replicaCounts, moveCount := record.getRacks(), map[ids.NodeID]int{}, 0
-	for _, group := range record.iterateGroups() {
-		targetNodes := group.getTargetNodes()
-		for _, node := range targetNodes {
-			replicaCounts[node]++
+func (input repairInput) getSite() placement.Site {
+	site := placement.Site{Racks: input.current.getRacks(), Failed: input.expiredNodes}
+	for _, member := range input.current.Members {
+		switch node := ids.NodeID(member.Node); {
+		case slices.Contains(input.expiredNodes, node):
+		case member.IsDecommissioning:
+			site.Leaving = append(site.Leaving, node)
+		case slices.Contains(input.upNodes, node):
+			site.Candidates = append(site.Candidates, node)
 		}
+	}
+	return site
+}
+
+// countNodesIn returns how many of nodes are in set.
+func countNodesIn(nodes, set []ids.NodeID) (count int) {
+	for _, node := range nodes {
+		if slices.Contains(set, node) {
+			count++
+		}
+	}
+	return count
+}
+
+func areAllIn(nodes, set []ids.NodeID) bool { return countNodesIn(nodes, set) == len(nodes) }
+
+// resizeMapGroup adds or removes one replica of the site map's group if the site's size calls for it.
+func resizeMapGroup(group *GroupRecord, site placement.Site) (hasChanged bool) {
+	nodes, size := group.getTargetNodes(), getMapGroupSize(len(site.Racks)-len(site.Leaving))
+	if group.State != GroupState_GROUP_STATE_STABLE || len(nodes) == size || !site.IsSettled() {
+		return false
+	}
+	if len(nodes) > size {
+		index := slices.IndexFunc(nodes, site.IsEvicted)
+		if index < 0 {
+			index = len(nodes) - 1
+		}
+		group.Departing = append(group.Departing, group.Replicas[index])
+		group.Replicas = slices.Delete(group.Replicas, index, index+1)
+	} else if node := placement.ChooseAdditionalNode(site.Racks, nodes, site.Candidates, nil); node != 0 {
+		group.Replicas = append(group.Replicas, group.allocateReplica(node))
+	} else {
+		return false
+	}
+	group.State = GroupState_GROUP_STATE_RECONFIGURING
+	return true
+}
+
+// moveRaftReplicas starts the next moves of the site map's group and the shards. When there are none,
+// it balances the preferred leaders.
+func moveRaftReplicas(record *MapRecord, site placement.Site, upNodes []ids.NodeID) (hasChanged bool) {
+	limit, isStable := maxConcurrentMoves, true
+	for _, group := range record.iterateGroups() {
 		// A move that waits for a node does not count, so that it cannot block the others.
-		if len(group.Departing) > 0 && !slices.ContainsFunc(targetNodes, isDown) {
-			moveCount++
+		if len(group.Departing) > 0 && areAllIn(group.getTargetNodes(), upNodes) {
+			limit--
+		}
+		isStable = isStable && group.State == GroupState_GROUP_STATE_STABLE
+	}
+	for _, groups := range [][]*GroupRecord{{record.MapGroup}, record.Shards} {
+		targets := getTargetLists(groups)
+		isMovable := func(index int) bool {
+			nodes, state := targets[index], groups[index].State
+			if countNodesIn(nodes, site.Failed) > 0 {
+				return state != GroupState_GROUP_STATE_LOST && isMajority(countNodesIn(nodes, upNodes), len(nodes))
+			}
+			return state == GroupState_GROUP_STATE_STABLE && areAllIn(nodes, upNodes)
+		}
+		for _, move := range placement.PlanMoves(site, targets, isMovable, limit) {
+			groups[move.Group].moveReplica(move.Index, move.Node)
+			limit--
+			hasChanged = true
 		}
 	}
-	for _, group := range record.iterateGroups() {
-		targetNodes := group.getTargetNodes()
-		index := slices.IndexFunc(targetNodes, func(node ids.NodeID) bool { return slices.Contains(expiredNodes, node) })
-		liveCount := len(slices.DeleteFunc(slices.Clone(targetNodes), isDown))
-		if index < 0 || moveCount >= maxConcurrentMoves || group.State == GroupState_GROUP_STATE_LOST || !isMajority(liveCount, len(targetNodes)) {
-			continue
-		}
-		listedNodes := group.getNodes()
-		candidates := slices.DeleteFunc(slices.Clone(upNodes), func(node ids.NodeID) bool { return slices.Contains(listedNodes, node) })
-		if node := placement.ChooseAdditionalNode(racks, slices.Delete(targetNodes, index, index+1), candidates, replicaCounts); node != 0 {
-			group.moveReplica(index, node)
-			replicaCounts[node]++
-			moveCount++
-			hasMoved = true
+	return hasChanged || isStable && site.IsSettled() && balanceLeaders(record.Shards)
+}
+
+func getTargetLists(groups []*GroupRecord) [][]ids.NodeID {
+	lists := make([][]ids.NodeID, len(groups))
+	for index, group := range groups {
+		lists[index] = group.getTargetNodes()
+	}
+	return lists
+}
+
+func balanceLeaders(shards []*GroupRecord) (hasChanged bool) {
+	lists := getTargetLists(shards)
+	placement.BalanceLeaders(lists)
+	for shard, group := range shards {
+		if index := slices.Index(group.getTargetNodes(), lists[shard][0]); index > 0 {
+			group.Replicas[0], group.Replicas[index] = group.Replicas[index], group.Replicas[0]
+			hasChanged = true
 		}
 	}
-	return hasMoved
+	return hasChanged
 }

@@ -155,7 +155,7 @@ func TestAbsentNodeIsReplaced(t *testing.T) {
 
 	site.startNodes(1)
 	site.waitUntilHealthy()
-	require.Empty(t, site.nodes[1].host.ListGroups())
+	site.waitUntil(site.checkBalance)
 	site.crashNodes(2)
 	site.writeValue()
 }

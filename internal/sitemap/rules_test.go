@@ -18,7 +18,7 @@ func newTestMap() *MapRecord {
 	for node := range racks {
 		storeIDs[node] = uint64(node)
 	}
-	return newInitialMap(racks, testShardCount, storeIDs, testBootstrapID, 1)
+	return newInitialMap(newTestRoster(racks), testShardCount, storeIDs, testBootstrapID, 1)
 }
 
 func TestDecideAdmission(t *testing.T) {
@@ -181,7 +181,7 @@ func TestPlanRepairMovesFewReplicasAtATime(t *testing.T) {
 	input := repairInput{current: newTestMap(), upNodes: []ids.NodeID{2, 3}, expiredNodes: []ids.NodeID{1}}
 	require.Nil(t, planRepair(input), "no spare node")
 
-	input.current, input.upNodes = newInitialMap(newTestRacks(4), 40, nil, testBootstrapID, 1), []ids.NodeID{4}
+	input.current, input.upNodes = newInitialMap(newTestRoster(newTestRacks(4)), 40, nil, testBootstrapID, 1), []ids.NodeID{4}
 	require.Nil(t, planRepair(input), "no group has a live majority")
 	input.upNodes = []ids.NodeID{2, 3, 4}
 	input.current = planRepair(input)

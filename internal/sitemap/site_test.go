@@ -12,8 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport/transporttest"
@@ -70,6 +72,22 @@ func newTestRacks(nodeCount int) map[ids.NodeID]string {
 	return racks
 }
 
+func newTestRoster(racks map[ids.NodeID]string) *membership.Roster {
+	roster := new(membership.Roster)
+	for _, node := range placement.GetSortedNodes(racks) {
+		roster.Nodes = append(roster.Nodes, config.Node{ID: node, Rack: racks[node]})
+	}
+	return roster
+}
+
+// reportCopiedFiles describes a node that has no files to copy.
+func reportCopiedFiles(manager *Manager) (progress []placement.FileProgress) {
+	for index, group := range manager.GetMap().GetFilePlacement().Groups {
+		progress = append(progress, placement.FileProgress{Group: ids.FileGroup(index), Version: group.Version, IsCurrent: true, CopiedFrom: group.GetMembers()})
+	}
+	return progress
+}
+
 // startHealthySite returns a bootstrapped site in which every shard holds a value.
 func startHealthySite(t *testing.T, nodeCount int) *testSite {
 	site := newTestSite(t, nodeCount)
@@ -88,10 +106,14 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		var err error
 		node.db, err = multiraft.OpenDB(s.disks[id], "records")
 		require.NoError(s.t, err)
+		members, err := membership.Open(&config.Cluster{ID: "test", Nodes: newTestRoster(s.racks).Nodes})
+		require.NoError(s.t, err)
 		node.monitor = liveness.New(liveness.Options{Transport: endpoint, SiteNodes: s.getAllNodes()})
+		members.Subscribe(func() { node.monitor.SetNodes(members.GetNodeIDs(ids.SiteA), nil) })
 		node.manager, err = New(Options{
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
-			ClusterID: "test", Racks: s.racks, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
+			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
+			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
 		})
 		require.NoError(s.t, err)
 		node.host, err = multiraft.NewHost(multiraft.Options{

@@ -90,7 +90,13 @@ type MapRecord struct {
 	// The epoch of file cleanup, from 1.
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A service.SiteMode.
-	Mode          string `protobuf:"bytes,9,opt,name=mode,proto3" json:"mode,omitempty"`
+	Mode              string `protobuf:"bytes,9,opt,name=mode,proto3" json:"mode,omitempty"`
+	CleanupRoundCount uint64 `protobuf:"varint,10,opt,name=cleanup_round_count,json=cleanupRoundCount,proto3" json:"cleanup_round_count,omitempty"`
+	// The membership.Roster.Version of members and removed_nodes.
+	MembersVersion uint64 `protobuf:"varint,20,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	// Nodes that an operator has added. Each becomes a member when it registers its disk.
+	Invited       []*MemberRecord `protobuf:"bytes,21,rep,name=invited,proto3" json:"invited,omitempty"`
+	RemovedNodes  []uint32        `protobuf:"varint,22,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,13 +194,46 @@ func (x *MapRecord) GetMode() string {
 	return ""
 }
 
+func (x *MapRecord) GetCleanupRoundCount() uint64 {
+	if x != nil {
+		return x.CleanupRoundCount
+	}
+	return 0
+}
+
+func (x *MapRecord) GetMembersVersion() uint64 {
+	if x != nil {
+		return x.MembersVersion
+	}
+	return 0
+}
+
+func (x *MapRecord) GetInvited() []*MemberRecord {
+	if x != nil {
+		return x.Invited
+	}
+	return nil
+}
+
+func (x *MapRecord) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
 type MemberRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ApiAddress    string                 `protobuf:"bytes,4,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	PeerAddress   string                 `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	RemoteAddress string                 `protobuf:"bytes,6,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
+	// The node is removed once it has no replica.
+	IsDecommissioning bool `protobuf:"varint,7,opt,name=is_decommissioning,json=isDecommissioning,proto3" json:"is_decommissioning,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -246,6 +285,34 @@ func (x *MemberRecord) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+func (x *MemberRecord) GetApiAddress() string {
+	if x != nil {
+		return x.ApiAddress
+	}
+	return ""
+}
+
+func (x *MemberRecord) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *MemberRecord) GetRemoteAddress() string {
+	if x != nil {
+		return x.RemoteAddress
+	}
+	return ""
+}
+
+func (x *MemberRecord) GetIsDecommissioning() bool {
+	if x != nil {
+		return x.IsDecommissioning
+	}
+	return false
 }
 
 // GroupRecord is the target configuration of a Raft group. A replica is listed only while its disk
@@ -396,7 +463,7 @@ type FilePlacement struct {
 	// Rises with every change of groups, from 1.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Indexed by file group.
-	Groups        []*NodeList `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups        []*FileGroupRecord `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,34 +505,39 @@ func (x *FilePlacement) GetVersion() uint64 {
 	return 0
 }
 
-func (x *FilePlacement) GetGroups() []*NodeList {
+func (x *FilePlacement) GetGroups() []*FileGroupRecord {
 	if x != nil {
 		return x.Groups
 	}
 	return nil
 }
 
-type NodeList struct {
+// FileGroupRecord is a placement.FileGroup.
+type FileGroupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Next          []uint32               `protobuf:"varint,3,rep,packed,name=next,proto3" json:"next,omitempty"`
+	Former        []uint32               `protobuf:"varint,4,rep,packed,name=former,proto3" json:"former,omitempty"`
+	IsSwitched    bool                   `protobuf:"varint,5,opt,name=is_switched,json=isSwitched,proto3" json:"is_switched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *NodeList) Reset() {
-	*x = NodeList{}
+func (x *FileGroupRecord) Reset() {
+	*x = FileGroupRecord{}
 	mi := &file_internal_sitemap_sitemap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *NodeList) String() string {
+func (x *FileGroupRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*NodeList) ProtoMessage() {}
+func (*FileGroupRecord) ProtoMessage() {}
 
-func (x *NodeList) ProtoReflect() protoreflect.Message {
+func (x *FileGroupRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_sitemap_sitemap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -477,16 +549,44 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
-func (*NodeList) Descriptor() ([]byte, []int) {
+// Deprecated: Use FileGroupRecord.ProtoReflect.Descriptor instead.
+func (*FileGroupRecord) Descriptor() ([]byte, []int) {
 	return file_internal_sitemap_sitemap_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *NodeList) GetNodes() []uint32 {
+func (x *FileGroupRecord) GetNodes() []uint32 {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *FileGroupRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FileGroupRecord) GetNext() []uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *FileGroupRecord) GetFormer() []uint32 {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *FileGroupRecord) GetIsSwitched() bool {
+	if x != nil {
+		return x.IsSwitched
+	}
+	return false
 }
 
 // Identity is what a data directory belongs to.
@@ -683,10 +783,12 @@ type NodeState struct {
 	// The node's map lists store_id.
 	IsRegistered bool `protobuf:"varint,5,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
 	// The newest state of the sender's disk that the node has seen on a Raft message.
-	SeenStoreId   uint64 `protobuf:"fixed64,6,opt,name=seen_store_id,json=seenStoreId,proto3" json:"seen_store_id,omitempty"`
-	SeenCounter   uint64 `protobuf:"varint,7,opt,name=seen_counter,json=seenCounter,proto3" json:"seen_counter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenStoreId uint64 `protobuf:"fixed64,6,opt,name=seen_store_id,json=seenStoreId,proto3" json:"seen_store_id,omitempty"`
+	SeenCounter uint64 `protobuf:"varint,7,opt,name=seen_counter,json=seenCounter,proto3" json:"seen_counter,omitempty"`
+	// The version of the node's roster of its own site.
+	MembersVersion uint64 `protobuf:"varint,8,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -764,6 +866,13 @@ func (x *NodeState) GetSeenStoreId() uint64 {
 func (x *NodeState) GetSeenCounter() uint64 {
 	if x != nil {
 		return x.SeenCounter
+	}
+	return 0
+}
+
+func (x *NodeState) GetMembersVersion() uint64 {
+	if x != nil {
+		return x.MembersVersion
 	}
 	return 0
 }
@@ -919,11 +1028,232 @@ func (x *ReplicaState) GetAppliedIndex() uint64 {
 	return 0
 }
 
+type ReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If false, the report has only the file groups that are moving.
+	IsComplete    bool `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_sitemap_sitemap_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReportRequest) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+// Report describes the replicas of one node.
+type Report struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*FileProgressRecord  `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// The Raft groups that the node leads, by group id.
+	LedGroups     map[uint32]*LedGroup `protobuf:"bytes,2,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_internal_sitemap_sitemap_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Report) GetFiles() []*FileProgressRecord {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Report) GetLedGroups() map[uint32]*LedGroup {
+	if x != nil {
+		return x.LedGroups
+	}
+	return nil
+}
+
+// FileProgressRecord is a placement.FileProgress.
+type FileProgressRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	IsCurrent     bool                   `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	CopiedFrom    []uint32               `protobuf:"varint,4,rep,packed,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileProgressRecord) Reset() {
+	*x = FileProgressRecord{}
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileProgressRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileProgressRecord) ProtoMessage() {}
+
+func (x *FileProgressRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileProgressRecord.ProtoReflect.Descriptor instead.
+func (*FileProgressRecord) Descriptor() ([]byte, []int) {
+	return file_internal_sitemap_sitemap_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FileProgressRecord) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *FileProgressRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FileProgressRecord) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
+func (x *FileProgressRecord) GetCopiedFrom() []uint32 {
+	if x != nil {
+		return x.CopiedFrom
+	}
+	return nil
+}
+
+type LedGroup struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Voters []uint32               `protobuf:"varint,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The voters that are up and replicate without lag.
+	CurrentVoters []uint32 `protobuf:"varint,2,rep,packed,name=current_voters,json=currentVoters,proto3" json:"current_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedGroup) Reset() {
+	*x = LedGroup{}
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedGroup) ProtoMessage() {}
+
+func (x *LedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
+func (*LedGroup) Descriptor() ([]byte, []int) {
+	return file_internal_sitemap_sitemap_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LedGroup) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *LedGroup) GetCurrentVoters() []uint32 {
+	if x != nil {
+		return x.CurrentVoters
+	}
+	return nil
+}
+
 var File_internal_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\x85\x03\n" +
+	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xbf\x04\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -933,11 +1263,21 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x1f.serafin.sitemap.v1.GroupRecordR\x06shards\x127\n" +
 	"\x05files\x18\a \x01(\v2!.serafin.sitemap.v1.FilePlacementR\x05files\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04mode\x18\t \x01(\tR\x04mode\"Q\n" +
+	"\x04mode\x18\t \x01(\tR\x04mode\x12.\n" +
+	"\x13cleanup_round_count\x18\n" +
+	" \x01(\x04R\x11cleanupRoundCount\x12'\n" +
+	"\x0fmembers_version\x18\x14 \x01(\x04R\x0emembersVersion\x12:\n" +
+	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
+	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\"\xeb\x01\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack\"\xdc\x02\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x1f\n" +
+	"\vapi_address\x18\x04 \x01(\tR\n" +
+	"apiAddress\x12!\n" +
+	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12%\n" +
+	"\x0eremote_address\x18\x06 \x01(\tR\rremoteAddress\x12-\n" +
+	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\"\xdc\x02\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -949,12 +1289,17 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x10next_incarnation\x18\x06 \x01(\rR\x0fnextIncarnation\"E\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"_\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"f\n" +
 	"\rFilePlacement\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1c.serafin.sitemap.v1.NodeListR\x06groups\" \n" +
-	"\bNodeList\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"^\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12;\n" +
+	"\x06groups\x18\x02 \x03(\v2#.serafin.sitemap.v1.FileGroupRecordR\x06groups\"\x8e\x01\n" +
+	"\x0fFileGroupRecord\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04next\x18\x03 \x03(\rR\x04next\x12\x16\n" +
+	"\x06former\x18\x04 \x03(\rR\x06former\x12\x1f\n" +
+	"\vis_switched\x18\x05 \x01(\bR\n" +
+	"isSwitched\"^\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -968,7 +1313,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xff\x01\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xa8\x02\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
@@ -977,7 +1322,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"mapVersion\x12#\n" +
 	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12\"\n" +
 	"\rseen_store_id\x18\x06 \x01(\x06R\vseenStoreId\x12!\n" +
-	"\fseen_counter\x18\a \x01(\x04R\vseenCounter\"O\n" +
+	"\fseen_counter\x18\a \x01(\x04R\vseenCounter\x12'\n" +
+	"\x0fmembers_version\x18\b \x01(\x04R\x0emembersVersion\"O\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +
@@ -989,7 +1335,27 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"n\n" +
 	"\fReplicaState\x129\n" +
 	"\x06voters\x18\x01 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x06voters\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex*Y\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"0\n" +
+	"\rReportRequest\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\"\xec\x01\n" +
+	"\x06Report\x12<\n" +
+	"\x05files\x18\x01 \x03(\v2&.serafin.sitemap.v1.FileProgressRecordR\x05files\x12H\n" +
+	"\n" +
+	"led_groups\x18\x02 \x03(\v2).serafin.sitemap.v1.Report.LedGroupsEntryR\tledGroups\x1aZ\n" +
+	"\x0eLedGroupsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x12FileProgressRecord\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\x12\x1f\n" +
+	"\vcopied_from\x18\x04 \x03(\rR\n" +
+	"copiedFrom\"I\n" +
+	"\bLedGroup\x12\x16\n" +
+	"\x06voters\x18\x01 \x03(\rR\x06voters\x12%\n" +
+	"\x0ecurrent_voters\x18\x02 \x03(\rR\rcurrentVoters*Y\n" +
 	"\n" +
 	"GroupState\x12\x16\n" +
 	"\x12GROUP_STATE_STABLE\x10\x00\x12\x1d\n" +
@@ -1009,7 +1375,7 @@ func file_internal_sitemap_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sitemap_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_sitemap_sitemap_proto_goTypes = []any{
 	(GroupState)(0),              // 0: serafin.sitemap.v1.GroupState
 	(*MapRecord)(nil),            // 1: serafin.sitemap.v1.MapRecord
@@ -1017,7 +1383,7 @@ var file_internal_sitemap_sitemap_proto_goTypes = []any{
 	(*GroupRecord)(nil),          // 3: serafin.sitemap.v1.GroupRecord
 	(*ReplicaRecord)(nil),        // 4: serafin.sitemap.v1.ReplicaRecord
 	(*FilePlacement)(nil),        // 5: serafin.sitemap.v1.FilePlacement
-	(*NodeList)(nil),             // 6: serafin.sitemap.v1.NodeList
+	(*FileGroupRecord)(nil),      // 6: serafin.sitemap.v1.FileGroupRecord
 	(*Identity)(nil),             // 7: serafin.sitemap.v1.Identity
 	(*CacheRecord)(nil),          // 8: serafin.sitemap.v1.CacheRecord
 	(*NodeStateRequest)(nil),     // 9: serafin.sitemap.v1.NodeStateRequest
@@ -1025,29 +1391,38 @@ var file_internal_sitemap_sitemap_proto_goTypes = []any{
 	(*ReplicaStatesRequest)(nil), // 11: serafin.sitemap.v1.ReplicaStatesRequest
 	(*ReplicaStates)(nil),        // 12: serafin.sitemap.v1.ReplicaStates
 	(*ReplicaState)(nil),         // 13: serafin.sitemap.v1.ReplicaState
-	nil,                          // 14: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	(*ReportRequest)(nil),        // 14: serafin.sitemap.v1.ReportRequest
+	(*Report)(nil),               // 15: serafin.sitemap.v1.Report
+	(*FileProgressRecord)(nil),   // 16: serafin.sitemap.v1.FileProgressRecord
+	(*LedGroup)(nil),             // 17: serafin.sitemap.v1.LedGroup
+	nil,                          // 18: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	nil,                          // 19: serafin.sitemap.v1.Report.LedGroupsEntry
 }
 var file_internal_sitemap_sitemap_proto_depIdxs = []int32{
 	2,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
 	3,  // 1: serafin.sitemap.v1.MapRecord.map_group:type_name -> serafin.sitemap.v1.GroupRecord
 	3,  // 2: serafin.sitemap.v1.MapRecord.shards:type_name -> serafin.sitemap.v1.GroupRecord
 	5,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
-	0,  // 4: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
-	4,  // 5: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 6: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 7: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	6,  // 8: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.NodeList
-	7,  // 9: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
-	1,  // 10: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
-	7,  // 11: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
-	14, // 12: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	4,  // 13: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
-	13, // 14: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 4: serafin.sitemap.v1.MapRecord.invited:type_name -> serafin.sitemap.v1.MemberRecord
+	0,  // 5: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
+	4,  // 6: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	4,  // 7: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
+	4,  // 8: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	6,  // 9: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
+	7,  // 10: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
+	1,  // 11: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
+	7,  // 12: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
+	18, // 13: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	4,  // 14: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
+	16, // 15: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
+	19, // 16: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
+	13, // 17: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
+	17, // 18: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_sitemap_sitemap_proto_init() }
@@ -1061,7 +1436,7 @@ func file_internal_sitemap_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sitemap_sitemap_proto_rawDesc), len(file_internal_sitemap_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

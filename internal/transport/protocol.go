@@ -53,6 +53,8 @@ const (
 	MethodBaseBlob        Method = 0x60
 	MethodBaseShard       Method = 0x80
 	MethodBaseCoordinator Method = 0x90
+	MethodBaseKeyring     Method = 0xc0
+	MethodBaseDiagnostics Method = 0xd0
 )
 
 // Scope is the set of processes that may invoke a method.

@@ -183,3 +183,15 @@ func TestTakeoverExcludesEveryGrantOfPeer(t *testing.T) {
 	}
 	require.Positive(t, takeoverCount)
 }
+
+func TestPresenceCountsOnlyCurrentMembers(t *testing.T) {
+	a := &arbiter{ledger: newRecoveredLedger(), presence: newPresence(allNodes)}
+	runTicks(a, 1, allNodes...)
+	added := []ids.NodeID{ids.NewNodeID(siteB, 4), ids.NewNodeID(siteB, 5), ids.NewNodeID(siteB, 6)}
+	a.presence.setNodes(slices.Concat(nodesA, added))
+	require.False(t, a.presence.isGone(siteB))
+	runTicks(a, 100, slices.Concat(nodesA, added)...)
+	require.False(t, a.presence.isGone(siteB))
+	runTicks(a, silenceTicks, allNodes...)
+	require.True(t, a.presence.isGone(siteB))
+}

@@ -16,7 +16,7 @@ const (
 
 // presence decides which site is gone. It counts the witness's own ticks, so a pause is no evidence.
 type presence struct {
-	// silentTicks holds the ticks since the last heartbeat of each configured node, up to silenceTicks.
+	// silentTicks holds the ticks since the last heartbeat of each member, up to silenceTicks.
 	silentTicks [2]map[ids.NodeID]int
 	// remainingReconnectTicks is positive while a silent site may only be slower to reconnect than its peer:
 	// after a start, and after a time in which both were silent.
@@ -31,8 +31,22 @@ func newPresence(nodes []ids.NodeID) *presence {
 	return p
 }
 
+// setNodes replaces the members of both sites. A new member counts as heard, because it has just
+// joined its site, unless that site is silent.
+func (p *presence) setNodes(nodes []ids.NodeID) {
+	silentTicks := [2]map[ids.NodeID]int{{}, {}}
+	for _, node := range nodes {
+		tickCount, isKnown := p.silentTicks[node.GetSite()][node]
+		if !isKnown && p.isSilent(node.GetSite()) {
+			tickCount = silenceTicks
+		}
+		silentTicks[node.GetSite()][node] = tickCount
+	}
+	p.silentTicks = silentTicks
+}
+
 func (p *presence) recordHeartbeat(node ids.NodeID) {
-	if _, isConfigured := p.silentTicks[node.GetSite()][node]; isConfigured {
+	if _, isMember := p.silentTicks[node.GetSite()][node]; isMember {
 		p.silentTicks[node.GetSite()][node] = 0
 	}
 }

@@ -26,8 +26,10 @@ type ServerOptions struct {
 	FS        vfs.FS
 	Directory string
 	ClusterID string
-	// Nodes are the configured nodes of both sites.
-	Nodes      []ids.NodeID
+	// Nodes are the members of both sites at the start.
+	Nodes []ids.NodeID
+	// WatchNodes, unless nil, is called once with a function that replaces Nodes.
+	WatchNodes func(setNodes func([]ids.NodeID))
 	ShardCount int
 }
 
@@ -64,6 +66,9 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.stopServing()
+	if options.WatchNodes != nil {
+		options.WatchNodes(s.setNodes)
+	}
 	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, s.handleHeartbeat)
 	go runTicker(ctx, tickInterval, s.advanceTick)
 	for {
@@ -76,6 +81,12 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 		case <-s.wakeWriter:
 		}
 	}
+}
+
+func (s *server) setNodes(nodes []ids.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.arbiter.presence.setNodes(nodes)
 }
 
 func (s *server) stopServing() {

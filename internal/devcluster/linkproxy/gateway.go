@@ -63,8 +63,8 @@ func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error 
 		return err
 	}
 	target, err := ids.ParseNodeID(strings.TrimSuffix(hello.ServerName, ids.CertificateNameSuffix))
-	address, isKnown := p.options.Targets[target]
-	if err != nil || !isKnown {
+	destination := p.findTarget(target)
+	if err != nil || destination == nil {
 		return fmt.Errorf("TLS server name %q names no process of the cluster", hello.ServerName)
 	}
 	isBulk := slices.ContainsFunc(hello.SupportedProtos, func(name string) bool { return strings.HasPrefix(name, bulkProtocolPrefix) })
@@ -77,7 +77,7 @@ func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error 
 		loops = p.bulkLoops
 	}
 	loop := loops[p.connectionCount.Add(1)%uint32(len(loops))]
-	loop.postTask(func() { loop.addConnection(descriptor, route{source, target, address, isBulk, helloBytes}) })
+	loop.postTask(func() { loop.addConnection(descriptor, route{source, target, destination.address, isBulk, helloBytes}) })
 	return nil
 }
 

@@ -39,36 +39,53 @@ type Options struct {
 // Proxy forwards connections between processes. Its methods are safe for concurrent use, and those that
 // change a fault return once it is in force.
 type Proxy struct {
-	options  Options
-	gateways map[ids.NodeID]net.Listener
-	loops    []*eventLoop
+	options Options
+	// targets maps each ids.NodeID to its *target.
+	targets sync.Map
+	loops   []*eventLoop
 	// Bulk connections have their own loops, so that copying their bytes does not delay small messages.
 	messageLoops, bulkLoops []*eventLoop
 	connectionCount         atomic.Uint32
+	lifetime                context.Context
 	stopAccepting           context.CancelFunc
 	acceptors               sync.WaitGroup
-	// mutex orders fault changes and Close.
+	// mutex orders fault changes, AddTarget and Close.
 	mutex sync.Mutex
+}
+
+type target struct {
+	address netip.AddrPort
+	gateway net.Listener
 }
 
 // Start opens a gateway on a free loopback port for each of options.Targets.
 func Start(options Options) (*Proxy, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Proxy{options: options, gateways: map[ids.NodeID]net.Listener{}, stopAccepting: cancel}
+	p := &Proxy{options: options, lifetime: ctx, stopAccepting: cancel}
 	if err := p.startLoops(); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("start proxy event loop: %w", err)
 	}
-	for source := range options.Targets {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
+	for id, address := range options.Targets {
+		if err := p.AddTarget(id, address); err != nil {
 			p.Close()
-			return nil, fmt.Errorf("open proxy gateway for %s: %w", source, err)
+			return nil, err
 		}
-		p.gateways[source] = listener
-		p.acceptors.Go(func() { p.acceptConnections(ctx, source, listener) })
 	}
 	return p, nil
+}
+
+// AddTarget opens the gateway of a further process, which listens on address.
+func (p *Proxy) AddTarget(id ids.NodeID, address netip.AddrPort) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return fmt.Errorf("open proxy gateway for %s: %w", id, err)
+	}
+	p.targets.Store(id, &target{address, listener})
+	p.acceptors.Go(func() { p.acceptConnections(p.lifetime, id, listener) })
+	return nil
 }
 
 func (p *Proxy) startLoops() error {
@@ -91,7 +108,14 @@ func (p *Proxy) startLoops() error {
 
 // GetGatewayAddress returns the address that source dials to reach any process outside its site.
 func (p *Proxy) GetGatewayAddress(source ids.NodeID) string {
-	return p.gateways[source].Addr().String()
+	return p.findTarget(source).gateway.Addr().String()
+}
+
+// findTarget returns nil for an unknown process.
+func (p *Proxy) findTarget(id ids.NodeID) *target {
+	found, _ := p.targets.Load(id)
+	known, _ := found.(*target)
+	return known
 }
 
 // SetDown makes processes silent, like machines without power, or ends that state. When it ends, the
@@ -142,8 +166,8 @@ func (p *Proxy) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.stopAccepting()
-	for _, listener := range p.gateways {
-		_ = listener.Close()
+	for _, found := range p.targets.Range {
+		_ = found.(*target).gateway.Close()
 	}
 	p.acceptors.Wait()
 	for _, loop := range p.loops {

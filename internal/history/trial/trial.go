@@ -98,7 +98,7 @@ func AuditAlone(ctx context.Context, recorder *history.Recorder, faults *injecto
 	return nil
 }
 
-// NewClusterOptions returns a local cluster on which file cleanup races with the workload.
+// NewClusterOptions returns a local cluster on which file cleanup and the replacement of absent nodes race with the workload.
 func NewClusterOptions() devcluster.Options {
-	return devcluster.Options{RTT: 30 * time.Millisecond, FileGracePeriod: 3 * time.Second, GCInterval: time.Second}
+	return devcluster.Options{RTT: 30 * time.Millisecond, FileGracePeriod: 3 * time.Second, GCInterval: time.Second, ReplaceAfter: 3 * time.Second}
 }

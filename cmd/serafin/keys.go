@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/keyadmin"
+)
+
+func newKeysCommand() *cobra.Command {
+	command := &cobra.Command{Use: "keys", Short: "List and rotate the keys that sign tokens and seals"}
+	command.AddCommand(
+		newKeysListCommand(),
+		newKeyProcedureCommand("rotate-seal-key", "Seal with a new key; old seals still verify", (*keyadmin.Administrator).RotateSealKey),
+		newKeyProcedureCommand("rotate-token-key", "Sign tokens with a new key; old tokens stay valid", (*keyadmin.Administrator).RotateTokenKey),
+		newKeyProcedureCommand("retire-token-keys", "Permanently reject the tokens of all keys but the current one", (*keyadmin.Administrator).RetireTokenKeys),
+	)
+	return command
+}
+
+func addOperatorDirectoryFlag(command *cobra.Command) *string {
+	directory := command.Flags().String("dir", "", "operator directory from init, or the directory of a dev cluster (required)")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	cobra.CheckErr(command.MarkFlagDirname("dir"))
+	return directory
+}
+
+func newKeyProcedureCommand(name, summary string, run func(*keyadmin.Administrator, context.Context) error) *cobra.Command {
+	command := &cobra.Command{Use: name + " --dir OPERATOR_DIR", Short: summary, Args: cobra.NoArgs}
+	directory := addOperatorDirectoryFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		administrator, err := keyadmin.Open(*directory, command.OutOrStdout())
+		if err != nil {
+			return err
+		}
+		return run(administrator, command.Context())
+	}
+	return command
+}
+
+func newKeysListCommand() (command *cobra.Command) {
+	var isJSON bool
+	command = newKeyProcedureCommand("list", "Print the keys and the revoked tokens", func(administrator *keyadmin.Administrator, ctx context.Context) error {
+		result, err := administrator.QueryNodes(ctx)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			return printJSONLine(command.OutOrStdout(), result)
+		}
+		return printKeys(command.OutOrStdout(), result, administrator.GetTokenKeyID())
+	})
+	command.Flags().BoolVar(&isJSON, "json", false, "print the keys of each node as JSON")
+	return command
+}
+
+func printKeys(output io.Writer, result *keyadmin.Result, currentTokenKeyID string) error {
+	table, newest := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), result.Newest
+	printRows := func(kind string, rowIDs []string, currentID, state string) {
+		for _, id := range rowIDs {
+			if id == currentID {
+				fmt.Fprintf(table, "%s\t%s\tcurrent\n", kind, id)
+			} else {
+				fmt.Fprintf(table, "%s\t%s\t%s\n", kind, id, state)
+			}
+		}
+	}
+	fmt.Fprintln(table, "KIND\tID\tSTATE")
+	printRows("seal key", newest.SealKeyIDs, newest.CurrentSealKeyID, "published")
+	printRows("token key", newest.TokenKeyIDs, currentTokenKeyID, "accepted")
+	printRows("token key", newest.RetiredTokenKeyIDs, "", "retired")
+	printRows("token", newest.RevokedTokenIDs, "", "revoked")
+	for _, summary := range result.Summaries {
+		if summary.ChangeCount < newest.ChangeCount {
+			fmt.Fprintf(table, "Node %s has only %d of %d changes.\n", summary.Node, summary.ChangeCount, newest.ChangeCount)
+		}
+	}
+	if len(result.MissingNodes) > 0 {
+		fmt.Fprintf(table, "Nodes %v did not answer.\n", result.MissingNodes)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,244 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/provision"
+)
+
+// nodeFlags holds the flags that the subcommands of `node` share.
+type nodeFlags struct {
+	directory, token string
+	isJSON           bool
+}
+
+func newNodeSubcommands() []*cobra.Command {
+	flags := &nodeFlags{}
+	commands := []*cobra.Command{flags.newAddCommand(), flags.newDecommissionCommand(), flags.newSafeToStopCommand(), flags.newListCommand()}
+	for _, command := range commands {
+		command.Flags().StringVar(&flags.directory, "dir", "", "operator directory from init, or the directory of a running dev cluster (required)")
+		command.Flags().StringVar(&flags.token, "token", "", "operator token (default: $"+operatorTokenVariable+", then the one in --dir)")
+		command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON, one object per line")
+		cobra.CheckErr(command.MarkFlagRequired("dir"))
+		cobra.CheckErr(command.MarkFlagDirname("dir"))
+	}
+	return commands
+}
+
+// connect reads cluster.json, which both kinds of directory have.
+func (f *nodeFlags) connect() (client *nodeadmin.Client, isLocal bool, err error) {
+	cluster, err := clusterfile.Read(filepath.Join(f.directory, clusterfile.Name))
+	if err != nil {
+		return nil, false, fmt.Errorf("--dir %s is neither an operator directory nor that of a running local cluster: %w", f.directory, err)
+	}
+	cluster.OperatorToken = cmp.Or(f.token, os.Getenv(operatorTokenVariable), cluster.OperatorToken)
+	client, err = nodeadmin.NewClient(cluster)
+	return client, cluster.ProxyPID != 0, err
+}
+
+// printResult prints value with --json, and otherwise the formatted text.
+func (f *nodeFlags) printResult(command *cobra.Command, value any, format string, arguments ...any) {
+	if f.isJSON {
+		_ = json.NewEncoder(command.OutOrStdout()).Encode(value) // Like Fprintf, it fails only if the output is closed.
+	} else {
+		fmt.Fprintf(command.OutOrStdout(), format, arguments...)
+	}
+}
+
+func parseStorageNode(name string) (ids.NodeID, error) {
+	node, err := ids.ParseNodeID(name)
+	if node == ids.Witness {
+		return 0, fmt.Errorf("%q is not a storage node", name)
+	}
+	return node, err
+}
+
+// addedNode is the JSON output of `node add`.
+type addedNode struct {
+	Node ids.NodeID `json:"node"`
+	// ConfigDirectory is empty for a local cluster, whose supervisor has started the node.
+	ConfigDirectory string `json:"config_dir,omitempty"`
+}
+
+func (f *nodeFlags) newAddCommand() *cobra.Command {
+	var parentDirectory, certificatePath, keyPath string
+	command := &cobra.Command{
+		Use:   "add --dir DIR SITE [HOST] [KEY=VALUE ...]",
+		Short: "Add a storage node to a running site",
+		Long: `Register a new node with its site and issue its configuration directory. The arguments are one line of the
+machines file of init. The node joins when its process starts, and the site then moves replicas to it.
+
+For a local cluster, omit HOST: the only option is rack=NAME, and the node is started at once.`,
+		Example: "  serafin node add --dir cluster/operator a 10.0.1.4 rack=r1\n  serafin node add --dir /tmp/dev b",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			client, isLocal, err := f.connect()
+			if err != nil {
+				return err
+			}
+			if isLocal {
+				node, err := devcluster.AddNode(command.Context(), f.directory, arguments...)
+				if err == nil {
+					f.printResult(command, addedNode{Node: node}, "Node %s is running, and replicas are moving to it.\n", node)
+				}
+				return err
+			}
+			machine, err := provision.ParseStorageMachine(arguments)
+			if err != nil {
+				return err
+			}
+			operator, err := provision.OpenOperator(f.directory)
+			if err == nil {
+				err = operator.UseAPICertificate(certificatePath, keyPath)
+			}
+			if err != nil {
+				return err
+			}
+			plan, err := client.InviteMachine(command.Context(), operator, machine)
+			if err != nil {
+				return err
+			}
+			added := addedNode{plan.Node.ID, filepath.Join(cmp.Or(parentDirectory, filepath.Join(f.directory, "..")), plan.Node.ID.String())}
+			if err := operator.IssueNode(added.ConfigDirectory, plan); err != nil {
+				return err
+			}
+			f.printResult(command, added, "Node %s is registered. Copy %s to %s and run `serafin node` there.\n", added.Node, added.ConfigDirectory, machine.Host)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&parentDirectory, "output-dir", "", "directory in which the node's directory is created (default: the parent of --dir)")
+	command.Flags().StringVar(&certificatePath, "api-certificate", "", "PEM certificate chain for the API port (default: issued by the cluster's CA)")
+	command.Flags().StringVar(&keyPath, "api-key", "", "PEM private key of --api-certificate")
+	command.MarkFlagsRequiredTogether("api-certificate", "api-key")
+	return command
+}
+
+// newNamedNodeCommand returns a subcommand whose argument is the name of a node.
+func (f *nodeFlags) newNamedNodeCommand(name, summary string, run func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, isLocal bool) error) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " --dir DIR NAME", Short: summary, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			node, err := parseStorageNode(arguments[0])
+			if err != nil {
+				return err
+			}
+			client, isLocal, err := f.connect()
+			if err != nil {
+				return err
+			}
+			return run(command, client, node, isLocal)
+		},
+	}
+}
+
+func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
+	var isRackLossAllowed, isCanceling bool
+	command := f.newNamedNodeCommand("decommission", "Move all replicas off a node, and then remove it",
+		func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, isLocal bool) error {
+			if isCanceling {
+				err := client.CancelDecommission(command.Context(), node)
+				if err == nil {
+					f.printResult(command, map[string]any{"node": node, "canceled": true}, "Node %s stays a member.\n", node)
+				}
+				return err
+			}
+			if err := client.DecommissionNode(command.Context(), node, isRackLossAllowed, f.newProgressPrinter(command)); err != nil {
+				return err
+			}
+			if isLocal {
+				return devcluster.RemoveNode(command.Context(), f.directory, node)
+			}
+			operator, err := provision.OpenOperator(f.directory)
+			if err != nil {
+				return err
+			}
+			return operator.ForgetNode(node)
+		})
+	command.Long = command.Short + `. The node's process then exits with status 0.
+The site continues if this command is interrupted; repeat it to follow the progress.`
+	command.Flags().BoolVar(&isRackLossAllowed, "allow-rack-loss", false, "proceed although replicas would then be spread over fewer racks")
+	command.Flags().BoolVar(&isCanceling, "cancel", false, "end a decommission that has not completed")
+	command.MarkFlagsMutuallyExclusive("allow-rack-loss", "cancel")
+	return command
+}
+
+// newProgressPrinter returns a function that prints each change.
+func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(nodeadmin.Progress) {
+	var previous nodeadmin.Progress
+	return func(progress nodeadmin.Progress) {
+		const remaining = "Node %s is still in %d shards and %d file groups."
+		switch {
+		case reflect.DeepEqual(progress, previous):
+		case progress.IsRemoved:
+			f.printResult(command, progress, "Node %s is removed.\n", progress.Node)
+		case len(progress.DownNodes) > 0:
+			f.printResult(command, progress, remaining+" Nodes that are down: %v.\n", progress.Node, progress.ShardCount, progress.FileGroupCount, progress.DownNodes)
+		default:
+			f.printResult(command, progress, remaining+"\n", progress.Node, progress.ShardCount, progress.FileGroupCount)
+		}
+		previous = progress
+	}
+}
+
+func (f *nodeFlags) newSafeToStopCommand() *cobra.Command {
+	return f.newNamedNodeCommand("safe-to-stop", "Exit with status 0 if stopping a node leaves every group a quorum and two current copies",
+		func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, _ bool) error {
+			verdict, err := client.CheckStop(command.Context(), node)
+			if err != nil {
+				return err
+			}
+			if verdict.IsSafe {
+				f.printResult(command, verdict, "Node %s is safe to stop.\n", node)
+				return nil
+			}
+			var text string
+			for _, reason := range verdict.Reasons {
+				text += "- " + reason + "\n"
+			}
+			f.printResult(command, verdict, "%s", text)
+			return fmt.Errorf("node %s is not safe to stop", node)
+		})
+}
+
+func (f *nodeFlags) newListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "list --dir DIR SITE", Short: "List the nodes of a site, their replicas and the moves in progress",
+		ValidArgs: []string{"a", "b"}, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			site, err := ids.ParseSite(arguments[0])
+			if err != nil {
+				return err
+			}
+			client, _, err := f.connect()
+			if err != nil {
+				return err
+			}
+			listed, err := client.ListNodes(command.Context(), site)
+			if err != nil {
+				return err
+			}
+			if !f.isJSON {
+				table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+				fmt.Fprintln(table, "NAME\tSTATE\tUP\tRACK\tSHARD REPLICAS\tFILE REPLICAS\tAPI ADDRESS")
+				for _, node := range listed.Nodes {
+					fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%d\t%d\t%s\n", node.ID, node.State, node.IsUp, node.Rack, node.ShardCount, node.FileReplicaCount, node.APIAddress)
+				}
+				err = table.Flush()
+			}
+			f.printResult(command, listed, "%d shards and %d file groups are moving.\n", listed.MovingShards, listed.MovingFileGroups)
+			return err
+		},
+	}
+}

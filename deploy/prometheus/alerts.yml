@@ -1,0 +1,154 @@
+# Each runbook annotation names a section of docs/runbook.md.
+groups:
+  - name: serafin
+    rules:
+      - alert: SerafinNodeDown
+        expr: up{job="serafin"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or refuses the token of Prometheus."
+          runbook: runbook.md#machine
+
+      - alert: SerafinNodeUnresponsive
+        expr: serafin_sample_succeeded == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The shards or the disk of {{ $labels.node }} do not answer."
+          runbook: runbook.md#disk
+
+      - alert: SerafinShardsWithoutLeader
+        expr: sum by (site) (serafin_shards_led) < max by (site) (serafin_shards_configured)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some shards have no leader at site {{ $labels.site }}."
+          runbook: runbook.md#machine
+
+      - alert: SerafinUnderReplicated
+        expr: sum by (site) (serafin_under_replicated_groups) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards and file groups have fewer than three copies at site {{ $labels.site }}."
+          runbook: runbook.md#machine
+
+      - alert: SerafinDiskNearlyFull
+        expr: serafin_disk_free_bytes / serafin_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 10% of the disk of {{ $labels.node }} is free."
+          runbook: runbook.md#full-disk
+
+      - alert: SerafinDiskFillsSoon
+        expr: predict_linear(serafin_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At the current rate, the disk of {{ $labels.node }} is full within a day."
+          runbook: runbook.md#full-disk
+
+      - alert: SerafinSiteAlone
+        expr: max by (site) (serafin_peer_site_reachable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} cannot reach the other site, so writes are stored at one site only."
+          runbook: runbook.md#site
+
+      - alert: SerafinNoGrant
+        expr: >-
+          sum by (site) (serafin_shards_detached - serafin_shards_granted) > 0
+          and on (site) max by (site) (serafin_peer_site_reachable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Open envelopes of {{ $value }} shards answer 503 at site {{ $labels.site }}."
+          runbook: runbook.md#link
+
+      - alert: SerafinCatchUpStalled
+        expr: >-
+          sum by (site) (serafin_owed_files) > 0
+          and sum by (site) (serafin_owed_files) >= sum by (site) (serafin_owed_files offset 10m)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The files that site {{ $labels.site }} lacks are not decreasing."
+          runbook: runbook.md#site
+
+      - alert: SerafinRecordBacklogStalled
+        expr: >-
+          sum by (site) (serafin_unconfirmed_log_entries) > 0
+          and sum by (site) (serafin_unconfirmed_log_entries) >= sum by (site) (serafin_unconfirmed_log_entries offset 10m)
+          and max by (site) (serafin_peer_site_reachable) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The records that only site {{ $labels.site }} has are not decreasing, although the link is up."
+          runbook: runbook.md#site
+
+      - alert: SerafinWitnessUnavailable
+        expr: avg by (site) (serafin_witness_reachable - serafin_witness_recovering) <= 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} could not take over, because the witness is unreachable or recovering."
+          runbook: runbook.md#witness
+
+      - alert: SerafinShardHalted
+        expr: sum by (site) (serafin_shards_halted) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have halted at site {{ $labels.site }}."
+          runbook: runbook.md#halted-shard
+
+      - alert: SerafinShardsEmpty
+        expr: sum by (site) (serafin_shards_empty) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards are still empty at site {{ $labels.site }}."
+          runbook: runbook.md#rebuild
+
+      - alert: SerafinSiteFenced
+        expr: max by (site) (serafin_site_mode{mode="fenced"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} is fenced and refuses requests."
+          runbook: runbook.md#fenced-site
+
+      - alert: SerafinHighErrorRate
+        expr: >-
+          sum by (site) (rate(serafin_http_requests_total{route=~"/v1/.*", code=~"429|5.."}[5m]))
+          / sum by (site) (rate(serafin_http_requests_total{route=~"/v1/.*"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of the requests at site {{ $labels.site }} fail."
+          runbook: runbook.md#first-steps
+
+      - alert: SerafinSlowActions
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(serafin_http_request_duration_seconds_bucket{route="/v1/envelopes/{id}/actions"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of actions at site {{ $labels.site }} exceeds 500 ms."
+          runbook: runbook.md#first-steps
+
+      - alert: SerafinKeysDiffer
+        expr: max(serafin_key_changes) != min(serafin_key_changes)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A key change or a revocation has not reached all nodes."
+          runbook: runbook.md#link
+
+      - alert: SerafinCleanupStalled
+        expr: max by (site) (increase(serafin_gc_rounds_total[1d])) == 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} completes no round of file cleanup."
+          runbook: runbook.md#full-disk

@@ -1,0 +1,111 @@
+// Package adminclient calls the operator endpoints of chosen nodes.
+package adminclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"serafin.example/store/internal/clusterfile"
+)
+
+const (
+	// requestTimeout exceeds the time for which a node waits for unresponsive nodes of both sites.
+	requestTimeout = 8 * time.Second
+	// hedgeDelay is the wait before another node is asked as well.
+	hedgeDelay = 1500 * time.Millisecond
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	http  *http.Client
+	token string
+}
+
+// New returns a client that trusts the certificates of cluster and sends token.
+func New(cluster *clusterfile.File, token string) (*Client, error) {
+	tlsConfig, err := cluster.NewTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	return &Client{http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: token}, nil
+}
+
+// RefusalError is a problem document that is not retryable.
+type RefusalError struct{ Detail string }
+
+func (e *RefusalError) Error() string { return e.Detail }
+
+// CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
+func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body any) (*T, error) {
+	method, payload := http.MethodGet, &bytes.Buffer{}
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(payload).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, payload)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		result := new(T)
+		if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+			return nil, fmt.Errorf("decode the response of %s: %w", baseURL, err)
+		}
+		return result, nil
+	}
+	var document struct {
+		Detail      string `json:"detail"`
+		IsRetryable bool   `json:"retryable"`
+	}
+	if json.NewDecoder(response.Body).Decode(&document) == nil && !document.IsRetryable && document.Detail != "" {
+		return nil, &RefusalError{document.Detail}
+	}
+	return nil, fmt.Errorf("%s answered %s: %s", baseURL, response.Status, document.Detail)
+}
+
+// GetFromAnyNode returns the first response or refusal. It asks the next node when one fails or is slow.
+func GetFromAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, path string) (*T, error) {
+	type outcome struct {
+		result *T
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(baseURLs))
+	lastErr := errors.New("no node is listed")
+	for startedCount, failedCount := 0, 0; failedCount < len(baseURLs); {
+		if startedCount < len(baseURLs) {
+			baseURL := baseURLs[startedCount]
+			startedCount++
+			go func() {
+				result, err := CallNode[T](ctx, c, baseURL, path, nil)
+				outcomes <- outcome{result, err}
+			}()
+		}
+		select {
+		case finished := <-outcomes:
+			if _, isRefusal := errors.AsType[*RefusalError](finished.err); finished.err == nil || isRefusal {
+				return finished.result, finished.err
+			}
+			failedCount, lastErr = failedCount+1, finished.err
+		case <-time.After(hedgeDelay):
+		}
+	}
+	return nil, fmt.Errorf("none of %d nodes answered: %w", len(baseURLs), lastErr)
+}

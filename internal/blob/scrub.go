@@ -1,0 +1,100 @@
+package blob
+
+// A damaged copy, found by the scrub or by any read, leaves the index, and repair pulls it from another
+// replica. Repair compares replicas only with each other, so this file covers the loss of all copies.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transfer"
+)
+
+const (
+	// maxLostFiles bounds the files that wait for a check. A read of its envelope still fetches an omitted one.
+	maxLostFiles = 1 << 18
+	// restoreDelay precedes each attempt to restore the lost files.
+	restoreDelay = time.Second
+)
+
+// lostFileSet holds the files of which this node has lost its copy, until the site is known to have one.
+type lostFileSet struct {
+	// added wakes the loop that restores the files.
+	added chan struct{}
+	mutex sync.Mutex
+	keys  map[ids.FileKey]struct{}
+}
+
+func (l *lostFileSet) addKey(key ids.FileKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.keys == nil {
+		l.keys = map[ids.FileKey]struct{}{}
+	}
+	if len(l.keys) < maxLostFiles {
+		l.keys[key] = struct{}{}
+	}
+	select {
+	case l.added <- struct{}{}:
+	default:
+	}
+}
+
+func (l *lostFileSet) takeKeys() []ids.FileKey {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	keys := slices.Collect(maps.Keys(l.keys))
+	l.keys = nil
+	return keys
+}
+
+func (s *Service) startScrub() error {
+	s.cleanup.lostFiles.added = make(chan struct{}, 1)
+	return errors.Join(s.startTask(func(ctx context.Context) { s.options.Packs.RunScrub(ctx, s.readGuarded) }), s.startTask(s.restoreLostFiles))
+}
+
+func (s *Service) restoreLostFiles(ctx context.Context) {
+	lost := &s.cleanup.lostFiles
+	for {
+		select {
+		case <-lost.added:
+		case <-ctx.Done():
+		}
+		if transfer.Sleep(ctx, restoreDelay) != nil {
+			return
+		}
+		for keys := range slices.Chunk(lost.takeKeys(), maxFlightsPerCall) {
+			_ = runThrottled(ctx, func() error { // fails only if ctx ends
+				for _, key := range s.restoreFiles(ctx, keys) {
+					lost.addKey(key)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// restoreFiles fetches the files of which this site has no intact copy, and returns those to try again.
+func (s *Service) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed []ids.FileKey) {
+	locations, err := s.runQuery(ctx, queryOptions{mode: modeVerify, keys: keys})
+	if err != nil {
+		return keys
+	}
+	var missing []ids.FileInfo
+	for index, key := range keys {
+		if locations[index].holderCount == 0 {
+			missing = append(missing, ids.FileInfo{Key: key, Size: unknownSize})
+		}
+	}
+	for index, err := range runFlights(ctx, missing, s.startFetch) {
+		if err != nil && !errors.Is(err, errAbsent) {
+			failed = append(failed, missing[index].Key)
+		}
+	}
+	return failed
+}

@@ -1,0 +1,117 @@
+package diagnostics
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/service"
+)
+
+// A disk is nearly full below 1/minFreeDiskDivisor of free space.
+const minFreeDiskDivisor = 10
+
+// The actions that the findings on the cluster and on an envelope share.
+const (
+	actionRestoreQuorum = "Start the site's nodes that are down. Until then, send requests to the other site; if this lasts, run 'serafin site fence %s'."
+	actionHaltedShard   = "Nothing was overwritten. Keep the data directories of both sites, and follow \"Halted shard\" in the runbook."
+	actionEmptyShard    = "Wait for the rebuild. If it does not start, the other site still lacks files of the lost disks: follow \"Destroyed site\" in the runbook."
+	actionResumeSite    = "Once the cause is removed, run 'serafin site resume %s'."
+	actionRestoreSite   = "Restore the site or the link. Only if its disks are lost for good, run 'serafin site declare-destroyed %s'."
+)
+
+type findingList []Finding
+
+func (l *findingList) addFinding(severity Severity, code, action, summaryFormat string, arguments ...any) {
+	*l = append(*l, Finding{Severity: severity, Code: code, Summary: fmt.Sprintf(summaryFormat, arguments...), Action: action})
+}
+
+// sortBySeverity never returns nil, which would be encoded as null.
+func (l findingList) sortBySeverity() []Finding {
+	sorted := append([]Finding{}, l...)
+	slices.SortStableFunc(sorted, func(a, b Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
+	return sorted
+}
+
+func listClusterFindings(report *Report) []Finding {
+	var findings findingList
+	a, b := &report.Sites[ids.SiteA], &report.Sites[ids.SiteB]
+	if a.State == service.Alone && b.State == service.Alone && a.Mode != service.ModeFenced && b.Mode != service.ModeFenced {
+		findings.addFinding(SeverityWarning, "link_down", "Restore the link. The sites then catch up by themselves.",
+			"Both sites run, but cannot reach each other. Writes are stored at one site only.")
+	}
+	for _, site := range []*SiteReport{a, b} {
+		switch {
+		case site.State == StateUnreachable:
+			findings.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionRestoreSite, site.Site),
+				"Site %s does not answer. Writes are stored at one site only.", site.Site)
+		case site.Mode == service.ModeFenced:
+			findings.addFinding(SeverityCritical, "site_fenced", fmt.Sprintf(actionResumeSite, site.Site), "Site %s is fenced and refuses requests.", site.Site)
+			findings.addNodeFindings(site)
+		default:
+			findings.addShardFindings(site, report.ShardCount)
+			findings.addNodeFindings(site)
+			findings.addSiteFindings(site)
+		}
+	}
+	if a.State == service.CatchingUp && len(findings) == 0 {
+		findings.addFinding(SeverityWarning, "catching_up", "None.", "The sites are resuming synchronous replication.")
+	}
+	return findings.sortBySeverity()
+}
+
+func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
+	shards := site.Shards
+	if shards.Led < shardCount {
+		l.addFinding(SeverityCritical, "no_leader", fmt.Sprintf(actionRestoreQuorum, site.Site), "%d of %d shards have no leader at site %s.", shardCount-shards.Led, shardCount, site.Site)
+	}
+	if shards.Halted > 0 {
+		first := site.HaltedShards[0]
+		l.addFinding(SeverityCritical, "shard_halted", actionHaltedShard, "%d of %d shards have halted at site %s. Shard %d: %s.", shards.Halted, shardCount, site.Site, first.Shard, first.Reason)
+	}
+	if shards.Empty > 0 {
+		l.addFinding(SeverityCritical, "shard_empty", actionEmptyShard, "%d of %d shards are empty at site %s, and await a copy from the other site.", shards.Empty, shardCount, site.Site)
+	}
+	if site.State == service.Alone && shards.Granted < shards.Detached {
+		l.addFinding(SeverityCritical, "no_grant", "Restore the link, the other site or the witness. If the other site runs and has the grants, send requests there.",
+			"%d of %d shards at site %s have no grant from the witness. There, envelopes that were open before the outage answer 503.", shards.Detached-shards.Granted, shardCount, site.Site)
+	}
+}
+
+func (l *findingList) addNodeFindings(site *SiteReport) {
+	var downNodes, fullNodes []string
+	for _, node := range site.Nodes {
+		if !node.IsUp() {
+			downNodes = append(downNodes, node.Name.String())
+		} else if node.DiskFreeBytes < node.DiskTotalBytes/minFreeDiskDivisor {
+			fullNodes = append(fullNodes, node.Name.String())
+		}
+	}
+	if len(downNodes) > 0 {
+		l.addFinding(SeverityWarning, "node_down", "Start the node, on an empty data directory if its disk is lost.", "Down at site %s: %s.", site.Site, strings.Join(downNodes, ", "))
+	}
+	if len(fullNodes) > 0 {
+		l.addFinding(SeverityWarning, "disk_nearly_full", "Enlarge the disk, or add nodes with 'serafin node add'.",
+			"Less than %d%% of the disk is free on %s.", 100/minFreeDiskDivisor, strings.Join(fullNodes, ", "))
+	}
+}
+
+func (l *findingList) addSiteFindings(site *SiteReport) {
+	switch site.Witness {
+	case WitnessUnreachable:
+		l.addFinding(SeverityWarning, "witness_unreachable", "Start the witness, or restore the route to it.", "Site %s cannot reach the witness, so it cannot take over from the other site.", site.Site)
+	case WitnessRecovering:
+		l.addFinding(SeverityWarning, "witness_recovering", "None, if both sites can reach the witness.", "The witness has restarted, and cannot grant site %s a handoff yet.", site.Site)
+	}
+	if site.Mode == service.ModeDraining {
+		l.addFinding(SeverityWarning, "site_draining", fmt.Sprintf("After the maintenance, run 'serafin site resume %s'.", site.Site), "Site %s is draining.", site.Site)
+	}
+	if site.Owed != (Backlog{}) {
+		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
+	}
+	if site.UnderReplicated > 0 {
+		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself. Stop no further node of the site until it ends.",
+			"%d shards and file groups have fewer than three current copies at site %s.", site.UnderReplicated, site.Site)
+	}
+}

@@ -1,0 +1,156 @@
+package diagnostics
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/coordinator"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/version"
+)
+
+// NodeSample is what one node knows about itself and its share of the site. The shares of all live
+// nodes add up to the site's figures.
+type NodeSample struct {
+	NodeReport
+	// Conditions has one element per shard that the node leads.
+	Conditions      []shard.Condition
+	FilesStored     int64
+	UnderReplicated int
+
+	// The remaining fields are this node's view of its site.
+	Mode                           service.SiteMode
+	IsPeerSiteGone                 bool
+	SiteNodeCount, SiteNodeUpCount int
+	GCRoundsCompleted              uint64
+}
+
+// siteSample holds the samples of the nodes of one site that answered.
+type siteSample struct {
+	Nodes                          []*NodeSample
+	Mode                           service.SiteMode
+	MovingShards, MovingFileGroups int
+	GCRoundsCompleted              uint64
+}
+
+// SampleNode asks only the nodes with which this one shares file groups. It blocks for about a second at most.
+func (s *Service) SampleNode() (*NodeSample, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
+	defer cancel()
+	options, siteMap := &s.options, s.options.SiteMap.GetMap()
+	conditions, err := options.Shards.GetConditions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(options.DataDirectory, &disk); err != nil {
+		return nil, err
+	}
+	stats := options.Files.GetStats()
+	sample := &NodeSample{
+		NodeReport: NodeReport{
+			Name: s.self, State: NodeReady, Version: version.GetVersion(), UptimeSeconds: int64(time.Since(s.startTime).Seconds()),
+			Witness: getWitnessState(options.Witness.IsReachable(), options.Witness.IsRecovering()), ShardsLed: len(conditions),
+			DiskFreeBytes: disk.Bavail * uint64(disk.Bsize), DiskTotalBytes: disk.Blocks * uint64(disk.Bsize), KeyChangeCount: options.GetKeyChangeCount(),
+		},
+		Conditions: conditions, FilesStored: stats.FilesStored, UnderReplicated: stats.UnderReplicatedGroups + options.SiteMap.CountUnderReplicated(ctx),
+		Mode: siteMap.GetSiteMode(), IsPeerSiteGone: options.Liveness.IsPeerSiteGone(), SiteNodeCount: len(siteMap.GetNodes()),
+		GCRoundsCompleted: siteMap.GetCleanupRoundCount(),
+	}
+	for _, node := range siteMap.GetNodes() {
+		if options.Liveness.IsUp(node) {
+			sample.SiteNodeUpCount++
+		}
+	}
+	if refusal, isRefused := errors.AsType[*problem.Error](options.Store.CheckReadiness()); isRefused {
+		sample.State, sample.NotReadyReason = NodeNotReady, refusal.Detail
+	}
+	return sample, nil
+}
+
+func getWitnessState(isReachable, isRecovering bool) WitnessState {
+	switch {
+	case !isReachable:
+		return WitnessUnreachable
+	case isRecovering:
+		return WitnessRecovering
+	default:
+		return WitnessReachable
+	}
+}
+
+func (s *Service) sampleSite() *siteSample {
+	siteMap := s.options.SiteMap.GetMap()
+	sample := &siteSample{
+		Nodes: callSiteNodes[NodeSample](s, siteMap.GetNodes(), methodSampleNode, struct{}{}),
+		Mode:  siteMap.GetSiteMode(), GCRoundsCompleted: siteMap.GetCleanupRoundCount(),
+	}
+	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
+	return sample
+}
+
+// CountShards classifies conditions. A shard that a deposed leader also reports counts once.
+func CountShards(conditions []shard.Condition) (counts ShardCounts, halted []HaltedShard) {
+	isCounted := map[uint32]bool{}
+	countIf := func(count *int, condition bool) {
+		if condition {
+			*count++
+		}
+	}
+	for _, condition := range conditions {
+		if isCounted[condition.Summary.Shard] {
+			continue
+		}
+		isCounted[condition.Summary.Shard] = true
+		protocol := condition.Summary.GetHeader().GetProtocol()
+		if condition.HaltReason != "" {
+			halted = append(halted, HaltedShard{Shard: condition.Summary.Shard, Reason: condition.HaltReason})
+		}
+		countIf(&counts.Empty, protocol == nil && condition.HaltReason == "")
+		countIf(&counts.Detached, protocol.GetIsDetached())
+		countIf(&counts.Granted, protocol.GetHasSoloGrant())
+		countIf(&counts.HandedOff, protocol.GetOwnWatermark() != 0)
+		countIf(&counts.TakenOver, protocol.GetPeerWatermark() != 0)
+		if protocol.GetIsDetached() {
+			// Re-seeding the peer skips positions, up to LogFloor.
+			counts.UnconfirmedEntries += protocol.LogPosition - min(protocol.LogPosition, max(protocol.ConfirmedPosition, protocol.LogFloor))
+		}
+	}
+	counts.Led, counts.Halted = len(isCounted), len(halted)
+	return counts, halted
+}
+
+// listSummaries converts the samples to the input of the status rules. s may be nil.
+func (s *siteSample) listSummaries() (summaries []*coordinator.Summary) {
+	if s == nil {
+		return nil
+	}
+	for _, node := range s.Nodes {
+		summary := &coordinator.Summary{
+			NodeCount: 1, IsWitnessRecovering: node.Witness == WitnessRecovering, FilesStored: node.FilesStored, UnderReplicated: int32(node.UnderReplicated),
+		}
+		if node.Witness != WitnessUnreachable {
+			summary.WitnessReachableCount = 1
+		}
+		for _, condition := range node.Conditions {
+			summary.Shards = append(summary.Shards, condition.Summary)
+		}
+		summaries = append(summaries, summary)
+	}
+	return summaries
+}
+
+func (s *siteSample) findNode(id ids.NodeID) *NodeSample {
+	for _, node := range s.Nodes {
+		if node.Name == id {
+			return node
+		}
+	}
+	return nil
+}

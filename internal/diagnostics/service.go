@@ -1,0 +1,209 @@
+package diagnostics
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"serafin.example/store/internal/api"
+	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shardhost"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/witness"
+)
+
+// StatusPath returns a Report.
+const StatusPath = "/v1/admin/status"
+
+const (
+	methodSampleNode = transport.MethodBaseDiagnostics + iota
+	methodSampleSite
+	methodDiagnoseReplica
+	methodDiagnoseSite
+)
+
+const (
+	nodeCallTimeout = 1200 * time.Millisecond
+	// wideAreaMargin is added to the time that a node of the peer site needs to ask its own site.
+	wideAreaMargin = 800 * time.Millisecond
+	// hedgeDelay is the wait before another node of the peer site is asked as well.
+	hedgeDelay = 500 * time.Millisecond
+)
+
+// Options configures a Service.
+type Options struct {
+	ShardCount    int
+	DataDirectory string
+	Transport     *transport.Transport
+	Liveness      *liveness.Monitor
+	Members       *membership.Directory
+	SiteMap       *sitemap.Manager
+	Shards        *shardhost.Host
+	Files         *blob.Service
+	Witness       *witness.Client
+	Store         service.Store
+
+	GetKeyChangeCount func() int
+}
+
+// Service works only on request, so it costs nothing while no operator is looking.
+type Service struct {
+	options   Options
+	self      ids.NodeID
+	startTime time.Time
+	// reportCalls lets concurrent requests share one query of the cluster, and guards histories.
+	reportCalls singleflight.Group
+	histories   [2]backlogHistory
+}
+
+// New registers the handlers for other nodes.
+func New(options Options) *Service {
+	s := &Service{options: options, self: options.Transport.GetSelf(), startTime: time.Now()}
+	handleMethod(s, methodSampleNode, transport.ScopeSite, func(struct{}) (*NodeSample, error) { return s.SampleNode() })
+	handleMethod(s, methodSampleSite, transport.ScopeCluster, func(struct{}) (*siteSample, error) { return s.sampleSite(), nil })
+	handleMethod(s, methodDiagnoseReplica, transport.ScopeSite, s.diagnoseReplica)
+	handleMethod(s, methodDiagnoseSite, transport.ScopeCluster, func(key ids.EnvelopeKey) (*SiteDiagnosis, error) { return s.diagnoseSite(key), nil })
+	return s
+}
+
+// GetRoutes returns the operator's endpoints.
+func (s *Service) GetRoutes() []api.Route {
+	return []api.Route{
+		{Pattern: StatusPath, Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: s.serveReport}},
+		{Pattern: "/v1/admin/envelopes/{id}/explanation", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: s.serveExplanation}},
+	}
+}
+
+func (s *Service) serveReport(writer http.ResponseWriter, request *http.Request) error {
+	return writeResult(writer, request, s.getReport)
+}
+
+func (s *Service) serveExplanation(writer http.ResponseWriter, request *http.Request) error {
+	id, err := ids.ParseEnvelopeID(request.PathValue("id"))
+	if err != nil {
+		return problem.Errorf(problem.InvalidRequest, "%.80q is not an envelope id", request.PathValue("id"))
+	}
+	tenantName := request.URL.Query().Get("tenant")
+	if tenantName == "" {
+		return problem.Errorf(problem.InvalidRequest, "query parameter tenant is required")
+	}
+	return writeResult(writer, request, func() *Explanation { return s.explainEnvelope(ids.NewEnvelopeKey(ids.NewTenant(tenantName), id)) })
+}
+
+// writeResult keeps the request alive while compute, which has its own timeouts, waits for unresponsive
+// nodes. compute runs on the request's goroutine, where a panic fails only that request.
+func writeResult[T any](writer http.ResponseWriter, request *http.Request, compute func() T) error {
+	go func() {
+		for ctx := request.Context(); ctx.Err() == nil; time.Sleep(time.Second) {
+			progress.Report(ctx)
+		}
+	}()
+	return api.WriteJSON(writer, compute())
+}
+
+// handleMethod serves a method whose argument and result are JSON. The traffic is too light to need protobuf.
+func handleMethod[Argument, Result any](s *Service, method transport.Method, scope transport.Scope, serve func(Argument) (Result, error)) {
+	s.options.Transport.Handle(method, scope, func(request *transport.Request) {
+		go func() {
+			// Clients repeat a query at other nodes, so a panic could otherwise stop a whole site.
+			defer func() {
+				if cause := recover(); cause != nil {
+					slog.Error("a diagnostic query panicked", "cause", cause, "stack", string(debug.Stack()))
+					request.Fail(errors.New("internal error"))
+				}
+			}()
+			var argument Argument
+			if err := json.Unmarshal(request.Payload, &argument); err != nil {
+				request.Fail(err)
+				return
+			}
+			result, serveErr := serve(argument)
+			reply, encodeErr := json.Marshal(result)
+			if err := errors.Join(serveErr, encodeErr); err != nil {
+				request.Fail(err)
+				return
+			}
+			request.Reply(reply)
+		}()
+	})
+}
+
+// callNode returns nil if the call fails.
+func callNode[Result any](ctx context.Context, s *Service, node ids.NodeID, method transport.Method, argument any) *Result {
+	payload, _ := json.Marshal(argument) // The arguments are byte arrays and empty structs.
+	reply, err := s.options.Transport.Call(ctx, node, transport.ChannelRequest, method, payload)
+	result := new(Result)
+	if err != nil || json.Unmarshal(reply, result) != nil {
+		return nil
+	}
+	return result
+}
+
+// callSiteNodes returns the results of the live nodes that answered in time, in the order of nodes.
+func callSiteNodes[Result any](s *Service, nodes []ids.NodeID, method transport.Method, argument any) []*Result {
+	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
+	defer cancel()
+	results := make([]*Result, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		if s.options.Liveness.IsUp(node) {
+			calls.Go(func() { results[index] = callNode[Result](ctx, s, node, method, argument) })
+		}
+	}
+	calls.Wait()
+	return slices.DeleteFunc(results, func(result *Result) bool { return result == nil })
+}
+
+// callBothSites runs serveLocally while one node of the peer site serves method, which takes it at most
+// serveTimeout. The result is indexed by site, and nil for a peer that does not answer.
+func callBothSites[Result any](s *Service, method transport.Method, argument any, serveTimeout time.Duration, serveLocally func() *Result) (results [2]*Result) {
+	site := s.self.GetSite()
+	var peerCall sync.WaitGroup
+	peerCall.Go(func() {
+		results[site.GetPeer()] = callPeerSite[Result](s, method, argument, serveTimeout+wideAreaMargin)
+	})
+	results[site] = serveLocally()
+	peerCall.Wait()
+	return results
+}
+
+func callPeerSite[Result any](s *Service, method transport.Method, argument any, timeout time.Duration) *Result {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	monitor := s.options.Liveness
+	candidates := slices.DeleteFunc(slices.Clone(s.options.Members.GetNodeIDs(s.self.GetSite().GetPeer())), func(node ids.NodeID) bool { return !monitor.IsUp(node) })
+	results := make(chan *Result, len(candidates))
+	for startedCount, failedCount := 0, 0; failedCount < len(candidates) && !monitor.IsPeerSiteGone(); {
+		if startedCount < len(candidates) && ctx.Err() == nil {
+			node := candidates[(startedCount+int(s.self.GetNumber()))%len(candidates)]
+			startedCount++
+			go func() { results <- callNode[Result](ctx, s, node, method, argument) }()
+		}
+		select {
+		case result := <-results:
+			if result != nil {
+				return result
+			}
+			failedCount++
+		case <-time.After(hedgeDelay):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}

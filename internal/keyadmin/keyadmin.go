@@ -1,0 +1,182 @@
+// Package keyadmin implements the operator's procedures on keys and tokens. Each is safe to repeat.
+package keyadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/adminclient"
+	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/provision"
+)
+
+// A new key stays in one of these files until its rotation is complete, so a repeat uses the same key.
+const (
+	pendingTokenKeyFileName = "pending-token-key.json"
+	pendingSealKeyFileName  = "pending-seal-key.json"
+)
+
+// commandTokenLifetime is that of the operator token which each command issues for itself.
+const commandTokenLifetime = 10 * time.Minute
+
+// Administrator runs procedures with the keys of an operator directory, and prints their results.
+type Administrator struct {
+	directory  string
+	operator   *provision.Operator
+	nodes      []clusterfile.Node
+	client     *adminclient.Client
+	tokenKeyID string
+	output     io.Writer
+}
+
+// FindOperatorDirectory returns the operator directory of the local cluster in directory, or else directory itself.
+func FindOperatorDirectory(directory string) string {
+	nested := filepath.Join(directory, "config", provision.OperatorDirectoryName)
+	if _, err := os.Stat(nested); err == nil {
+		return nested
+	}
+	return directory
+}
+
+// Open takes an operator directory, or the directory of a running local cluster.
+func Open(directory string, output io.Writer) (_ *Administrator, err error) {
+	a := &Administrator{directory: FindOperatorDirectory(directory), output: output}
+	if a.operator, err = provision.OpenOperator(a.directory); err != nil {
+		return nil, err
+	}
+	cluster, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
+	if err != nil {
+		return nil, err
+	}
+	token, err := provision.IssueToken(a.directory, auth.Claims{IsOperator: true}, commandTokenLifetime)
+	if err != nil {
+		return nil, err
+	}
+	info, err := auth.InspectToken(token)
+	if err != nil {
+		return nil, err
+	}
+	a.nodes, a.tokenKeyID = cluster.Nodes, info.KeyID
+	a.client, err = adminclient.New(cluster, token)
+	return a, err
+}
+
+// GetTokenKeyID returns the id of the key with which the operator directory signs tokens.
+func (a *Administrator) GetTokenKeyID() string { return a.tokenKeyID }
+
+// RevokeToken makes every node reject the token with the given id.
+func (a *Administrator) RevokeToken(ctx context.Context, tokenID string) error {
+	if !auth.IsTokenID(tokenID) {
+		return errors.New("the argument is not a token id of 26 capital letters and digits; 'serafin token inspect' prints the id of a token")
+	}
+	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.RevokeToken, ID: tokenID})
+	if err == nil {
+		a.printResult(result, "Token %s is revoked", tokenID)
+	}
+	return err
+}
+
+// RotateTokenKey adds a token key, and signs all further tokens with it. Earlier tokens stay valid.
+func (a *Administrator) RotateTokenKey(ctx context.Context) error {
+	key, err := a.loadPendingKey(pendingTokenKeyFileName)
+	if err != nil {
+		return err
+	}
+	known, err := a.QueryNodes(ctx)
+	if err != nil {
+		return err
+	}
+	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: new(key.Public()), Sequence: known.getNextSequence()})
+	if err != nil {
+		return err
+	}
+	if err := a.operator.ReplaceTokenKey(key, func(id string) bool { return slices.Contains(result.Newest.RevokedTokenIDs, id) }); err != nil {
+		return err
+	}
+	a.printResult(result, "Token key %s is accepted", key.KeyID)
+	fmt.Fprintf(a.output, "It signs new tokens, and those in %s.\nOnce all clients have new tokens, run 'serafin keys retire-token-keys'.\n",
+		filepath.Join(a.directory, clusterfile.Name))
+	return os.Remove(filepath.Join(a.directory, pendingTokenKeyFileName))
+}
+
+// RetireTokenKeys makes every node reject the tokens of all keys but that of the operator directory.
+func (a *Administrator) RetireTokenKeys(ctx context.Context) error {
+	known, err := a.QueryNodes(ctx)
+	if err != nil {
+		return err
+	}
+	if newestID := known.Newest.NewestTokenKeyID; newestID != "" && newestID != a.tokenKeyID {
+		return fmt.Errorf("%s has token key %s, but the newest is %s: the directory is an outdated copy, or 'serafin keys rotate-token-key' must be repeated",
+			a.directory, a.tokenKeyID, newestID)
+	}
+	// A key that only some nodes have retired is included, so that a repeat completes an interrupted run.
+	var keyIDs []string
+	for _, summary := range known.Summaries {
+		keyIDs = append(keyIDs, summary.TokenKeyIDs...)
+	}
+	keyIDs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keyIDs))), func(id string) bool { return id == a.tokenKeyID })
+	if len(keyIDs) == 0 {
+		fmt.Fprintf(a.output, "Only the current token key %s is accepted.\n", a.tokenKeyID)
+	}
+	for _, keyID := range keyIDs {
+		result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.RetireTokenKey, ID: keyID})
+		if err != nil {
+			return err
+		}
+		a.printResult(result, "Token key %s is retired", keyID)
+	}
+	return nil
+}
+
+// RotateSealKey distributes a new seal key, and activates it once every node has stored and published it.
+func (a *Administrator) RotateSealKey(ctx context.Context) error {
+	key, err := a.loadPendingKey(pendingSealKeyFileName)
+	if err != nil {
+		return err
+	}
+	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddSealKey, Key: &key})
+	if err != nil {
+		return err
+	}
+	if len(result.MissingNodes) > 0 {
+		return fmt.Errorf("seal key %s is not activated, because nodes %v have not confirmed it; repeat this command when they are up or decommissioned: %w",
+			key.KeyID, result.MissingNodes, result.Failure)
+	}
+	if result, err = a.publishChange(ctx, keyring.Change{Kind: keyring.ActivateSealKey, ID: key.KeyID, Sequence: result.getNextSequence()}); err != nil {
+		return err
+	}
+	a.printResult(result, "Seal key %s is current", key.KeyID)
+	return os.Remove(filepath.Join(a.directory, pendingSealKeyFileName))
+}
+
+// loadPendingKey returns the key of an interrupted rotation, or stores and returns a new one.
+func (a *Administrator) loadPendingKey(fileName string) (key jose.JSONWebKey, err error) {
+	path := filepath.Join(a.directory, fileName)
+	if err = config.ReadJSON(path, &key); !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if key, err = auth.NewSigningKey(); err != nil {
+		return key, err
+	}
+	return key, atomicfile.WriteJSON(path, key, atomicfile.Sync)
+}
+
+func (a *Administrator) printResult(result *Result, format string, arguments ...any) {
+	fmt.Fprintf(a.output, "%s on %d of %d nodes.\n", fmt.Sprintf(format, arguments...), len(result.Newest.Members)-len(result.MissingNodes), len(result.Newest.Members))
+	if len(result.MissingNodes) > 0 {
+		fmt.Fprintf(a.output, "Nodes %v did not confirm. Each applies the change as soon as it reaches one that did.\n", result.MissingNodes)
+	}
+}

@@ -1,0 +1,185 @@
+package keyring
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
+)
+
+const (
+	// methodGetDigest returns the digest of the receiver's changes.
+	methodGetDigest = transport.MethodBaseKeyring + iota
+	// methodMerge takes the sender's changes and returns the receiver's.
+	methodMerge
+)
+
+const (
+	exchangeTimeout  = 5 * time.Second
+	exchangeInterval = 5 * time.Second
+	// fetchTimeout is how long a starting node waits for silent nodes, unless they are at a peer site that is up.
+	fetchTimeout = 1500 * time.Millisecond
+	// missingKeyTimeout is how long a replica waits for a seal key that its leader has used.
+	missingKeyTimeout    = 30 * time.Second
+	missingKeyRetryDelay = 100 * time.Millisecond
+)
+
+// ExchangeOptions configures an Exchanger.
+type ExchangeOptions struct {
+	Transport *transport.Transport
+	// GetNodes returns the members of a site in ascending order.
+	GetNodes       func(ids.Site) []ids.NodeID
+	IsUp           func(ids.NodeID) bool
+	IsPeerSiteGone func() bool
+}
+
+// Exchanger merges a Ring with those of the other nodes.
+type Exchanger struct {
+	*Ring
+	options ExchangeOptions
+	ctx     context.Context
+	cancel  context.CancelFunc
+	loop    sync.WaitGroup
+}
+
+// StartExchanger answers other nodes, and regularly calls one partner at each site. It makes no such
+// calls in a cluster whose keys have never changed.
+func StartExchanger(ring *Ring, options ExchangeOptions) *Exchanger {
+	e := &Exchanger{Ring: ring, options: options}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	options.Transport.Handle(methodGetDigest, transport.ScopeCluster, func(request *transport.Request) {
+		request.Reply(ring.current.Load().digest[:])
+	})
+	options.Transport.Handle(methodMerge, transport.ScopeCluster, func(request *transport.Request) {
+		go func() {
+			e.mergeChanges(request.From, request.Payload)
+			request.Reply(ring.current.Load().encoded)
+		}()
+	})
+	e.loop.Go(e.runExchanges)
+	return e
+}
+
+// Close stops the regular calls.
+func (e *Exchanger) Close() {
+	e.cancel()
+	e.loop.Wait()
+}
+
+// NotifyLivenessChanged updates a returned node without waiting for the next interval. It does not block.
+func (e *Exchanger) NotifyLivenessChanged() { e.wakeExchanger() }
+
+func (e *Exchanger) runExchanges() {
+	self := e.options.Transport.GetSelf()
+	for {
+		var nextRound <-chan time.Time
+		if e.GetChangeCount() > 0 {
+			if err := e.storeChanges(); err != nil {
+				slog.Warn("key changes are in effect but not durable", "error", err)
+			}
+			var calls sync.WaitGroup
+			for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
+				if partner := choosePartner(self, e.options.GetNodes(site), e.options.IsUp); partner != 0 {
+					calls.Go(func() { e.exchangeChanges(partner) })
+				}
+			}
+			calls.Wait()
+			nextRound = time.After(exchangeInterval)
+		}
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.wakeSignal:
+		case <-nextRound:
+		}
+	}
+}
+
+// choosePartner returns the live node with the next higher number, wrapping around, or 0 if there is
+// none. The partners within a site form a cycle, along which a change reaches every live node.
+func choosePartner(self ids.NodeID, nodes []ids.NodeID, isUp func(ids.NodeID) bool) ids.NodeID {
+	start := max(slices.IndexFunc(nodes, func(node ids.NodeID) bool { return node.GetNumber() > self.GetNumber() }), 0)
+	for offset := range nodes {
+		if node := nodes[(start+offset)%len(nodes)]; node != self && isUp(node) {
+			return node
+		}
+	}
+	return 0
+}
+
+// exchangeChanges reports whether this node now has all changes of node.
+func (e *Exchanger) exchangeChanges(node ids.NodeID) bool {
+	ctx, cancel := context.WithTimeout(e.ctx, exchangeTimeout)
+	defer cancel()
+	reply, err := e.options.Transport.Call(ctx, node, transport.ChannelControl, methodGetDigest)
+	if own := e.current.Load(); err == nil && !bytes.Equal(reply, own.digest[:]) {
+		// The changes can be large, so they must not share a connection with heartbeats.
+		if reply, err = e.options.Transport.Call(ctx, node, transport.ChannelRequest, methodMerge, own.encoded); err == nil {
+			e.mergeChanges(node, reply)
+		}
+	}
+	if err != nil {
+		slog.Debug("exchange of key changes failed", "peer", node, "error", err)
+	}
+	return err == nil
+}
+
+func (e *Exchanger) mergeChanges(sender ids.NodeID, encoded []byte) {
+	if err := e.applyChanges(encoded); err != nil {
+		slog.Warn("skipped invalid key changes", "peer", sender, "error", err)
+	}
+}
+
+// FetchChanges calls all nodes, and returns once a majority of each site has answered or cannot answer.
+// An operator's change is stored by a majority of one site, so a node that then starts to serve has it
+// unless that site is unreachable.
+func (e *Exchanger) FetchChanges() {
+	var sites sync.WaitGroup
+	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
+		sites.Go(func() { e.fetchFromMajority(site) })
+	}
+	sites.Wait()
+}
+
+func (e *Exchanger) fetchFromMajority(site ids.Site) {
+	self, nodes := e.options.Transport.GetSelf(), e.options.GetNodes(site)
+	results := make(chan bool, len(nodes))
+	for _, node := range nodes {
+		// This node does not count, because it may have lost its disk.
+		go func() { results <- node != self && e.exchangeChanges(node) }()
+	}
+	for resultCount, successCount := 0, 0; resultCount < len(nodes) && 2*successCount <= len(nodes); {
+		select {
+		case isSuccess := <-results:
+			if resultCount++; isSuccess {
+				successCount++
+			}
+		case <-time.After(fetchTimeout):
+			if site == self.GetSite() || e.options.IsPeerSiteGone() {
+				return
+			}
+		}
+	}
+}
+
+// GetKeyID returns the id of the key for new seals.
+func (e *Exchanger) GetKeyID() string { return e.current.Load().sealer.GetKeyID() }
+
+// SelectKey returns the sealer of the named key. A node with an empty or outdated disk may lack a key
+// that its leader has used, and then fetches it. The result is nil if no node supplies it in time.
+func (e *Exchanger) SelectKey(keyID string) *envelope.Sealer {
+	findSealer := func() *envelope.Sealer { return e.current.Load().sealer.SelectKey(keyID) }
+	if sealer := findSealer(); sealer != nil {
+		return sealer
+	}
+	for deadline := time.Now().Add(missingKeyTimeout); findSealer() == nil && time.Now().Before(deadline); time.Sleep(missingKeyRetryDelay) {
+		e.FetchChanges()
+	}
+	return findSealer()
+}

@@ -1,0 +1,69 @@
+package membership_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/transport/transporttest"
+)
+
+var (
+	a1, a2, b1 = ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 2), ids.NewNodeID(ids.SiteB, 1)
+	cluster    = &config.Cluster{ID: "test", Nodes: []config.Node{{ID: a1, PeerAddress: "topology:1"}, {ID: b1}}}
+	grown      = membership.Roster{Version: 2, Nodes: []config.Node{{ID: a1, PeerAddress: "roster:1"}, {ID: a2, PeerAddress: "roster:2"}}}
+)
+
+func openDirectory(t *testing.T, directories ...string) *membership.Directory {
+	directory, err := membership.Open(cluster, directories...)
+	require.NoError(t, err)
+	return directory
+}
+
+func TestNewestRosterOutlivesEitherDirectory(t *testing.T) {
+	configDirectory, dataDirectory := t.TempDir(), t.TempDir()
+	first := openDirectory(t, configDirectory, dataDirectory)
+	first.InstallRoster(ids.SiteA, grown)
+	first.InstallRoster(ids.SiteA, membership.Roster{Version: 1, Nodes: grown.Nodes[:1]})
+	for _, reopened := range []*membership.Directory{first, openDirectory(t, configDirectory, t.TempDir()), openDirectory(t, t.TempDir(), dataDirectory)} {
+		require.Equal(t, []ids.NodeID{a1, a2, b1}, reopened.GetAllNodeIDs())
+		for id, expected := range map[ids.NodeID]string{a1: "topology:1", a2: "roster:2", ids.Witness: ""} {
+			node, _ := reopened.FindNode(id)
+			require.Equal(t, expected, node.PeerAddress)
+		}
+	}
+	_, err := membership.Open(&config.Cluster{ID: "other"}, dataDirectory)
+	require.ErrorContains(t, err, `cluster "test"`)
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, membership.FileName), []byte("{"), 0o600))
+	_, err = membership.Open(cluster, dataDirectory)
+	require.ErrorContains(t, err, membership.FileName)
+}
+
+func TestRosterReachesProcessesThatStartLater(t *testing.T) {
+	network := transporttest.NewNetwork(t)
+	startProcess := func(id ids.NodeID) *membership.Directory {
+		directory, endpoint := openDirectory(t), network.StartTransport(id)
+		directory.Serve(endpoint)
+		if id != ids.Witness {
+			ctx, cancel := context.WithCancel(t.Context())
+			var exchanges sync.WaitGroup
+			exchanges.Go(func() { directory.RunExchanges(ctx, endpoint, func(ids.NodeID) bool { return true }) })
+			t.Cleanup(exchanges.Wait)
+			t.Cleanup(cancel)
+		}
+		return directory
+	}
+	startProcess(a1).InstallRoster(ids.SiteA, grown)
+	for _, id := range []ids.NodeID{b1, ids.Witness} {
+		directory := startProcess(id)
+		require.Eventually(t, func() bool { return directory.GetRoster(ids.SiteA).Version == grown.Version }, time.Minute, 10*time.Millisecond, id)
+	}
+}

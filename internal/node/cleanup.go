@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/gc"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
+)
+
+// cleanupStore is the pack store, with deletes that also reach the caches and the repair of files.
+type cleanupStore struct {
+	*pack.Store
+	files *blob.Service
+}
+
+func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) ([]bool, error) {
+	return s.files.DeleteFiles(keys, condition)
+}
+
+// startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.
+func (n *node) startFileCleanup() {
+	process := n.process
+	collector := gc.New(gc.Options{
+		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Store: cleanupStore{n.packs, n.files},
+		GetPeerNodes: n.getPeerNodes, ShardCount: process.ShardCount,
+		GracePeriod: process.FileGracePeriod, Interval: process.GCInterval,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var compaction sync.WaitGroup
+	compaction.Go(func() { n.packs.RunCompaction(ctx) })
+	n.cleanups = append(n.cleanups, compaction.Wait, cancel, collector.Close)
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+
+	"serafin.example/store/internal/api"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/diagnostics"
+	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/metrics"
+	"serafin.example/store/internal/statuspage"
+)
+
+// openKeys loads the token and seal keys, and starts to exchange their changes with the other nodes.
+func (n *node) openKeys() error {
+	process := n.process
+	authorityPEM, err := os.ReadFile(filepath.Join(process.Directory, config.AuthorityFileName))
+	if err != nil {
+		return err
+	}
+	ring, err := keyring.Open(keyring.Options{
+		InitialKeys:  keyring.InitialKeys{TokenKeys: process.TokenKeys, SealKeys: process.SealKeys, SealKey: process.SealKey},
+		AuthorityPEM: authorityPEM, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
+	})
+	if err != nil {
+		return err
+	}
+	n.keys = keyring.StartExchanger(ring, keyring.ExchangeOptions{
+		Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+	})
+	n.liveness.Subscribe(n.keys.NotifyLivenessChanged)
+	n.cleanups = append(n.cleanups, n.keys.Close)
+	return nil
+}
+
+// addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
+func (n *node) addOperatorFeatures(options api.Options) api.Options {
+	diagnosis := diagnostics.New(diagnostics.Options{
+		ShardCount: n.process.ShardCount, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Members: n.members,
+		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Store: options.Store, GetKeyChangeCount: n.keys.GetChangeCount,
+	})
+	registry := metrics.New(metrics.Options{Node: n.process.Self, ShardCount: n.process.ShardCount, SampleNode: diagnosis.SampleNode})
+	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
+	options.Routes = append(append(options.Routes, diagnosis.GetRoutes()...), n.keys.GetRoute(), registry.GetRoute(), statuspage.NewRoute())
+	return options
+}

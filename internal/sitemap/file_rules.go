@@ -1,0 +1,177 @@
+package sitemap
+
+// This file moves file groups through the phases that placement.FileGroup describes.
+
+import (
+	"slices"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+)
+
+const (
+	// maxConcurrentFileMoves bounds the groups whose searches include additional nodes. The rate of
+	// copying does not depend on it: each target replica paces itself.
+	maxConcurrentFileMoves = 256
+	// fileWriteQuorum is the number of nodes of a list that hold an acknowledged file.
+	fileWriteQuorum = 2
+)
+
+func (p *FilePlacement) decode() *placement.Files {
+	files := &placement.Files{Version: p.Version, Groups: make([]placement.FileGroup, len(p.Groups))}
+	for index, group := range p.Groups {
+		files.Groups[index] = placement.FileGroup{
+			Version: group.Version, IsSwitched: group.IsSwitched,
+			Nodes: convertNodes[ids.NodeID](group.Nodes), Next: convertNodes[ids.NodeID](group.Next), Former: convertNodes[ids.NodeID](group.Former),
+		}
+	}
+	return files
+}
+
+func encodeFileGroup(group *placement.FileGroup) *FileGroupRecord {
+	return &FileGroupRecord{
+		Version: group.Version, IsSwitched: group.IsSwitched,
+		Nodes: convertNodes[uint32](group.Nodes), Next: convertNodes[uint32](group.Next), Former: convertNodes[uint32](group.Former),
+	}
+}
+
+// getCopyingNodes returns the target replicas of the file groups that are moving.
+func (r *MapRecord) getCopyingNodes() (nodes []ids.NodeID) {
+	for _, group := range r.Files.decode().Groups {
+		for _, node := range placement.GetReplicas(group.GetTarget()) {
+			if group.IsMoving() && !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
+// fileMover computes the next version of the file placement.
+type fileMover struct {
+	site    placement.Site
+	upNodes []ids.NodeID
+	// lostNodes have failed and are being decommissioned: the operator has given up their files.
+	lostNodes []ids.NodeID
+	files     *placement.Files
+}
+
+// moveFileGroups advances the moves whose phase is complete, and announces further ones.
+func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (hasChanged bool) {
+	m := &fileMover{site: site, upNodes: input.upNodes, files: record.Files.decode()}
+	for _, node := range site.Failed {
+		if record.findMember(node).GetIsDecommissioning() {
+			m.lostNodes = append(m.lostNodes, node)
+		}
+	}
+	m.files.Version++
+	for index := range m.files.Groups {
+		if group := &m.files.Groups[index]; group.IsMoving() && m.isPhaseComplete(group, input.reports.findCopiedSources(ids.FileGroup(index), group)) {
+			*group = advanceMove(group, m.files.Version)
+		}
+	}
+	m.announceMoves()
+	for index := range m.files.Groups {
+		if group := &m.files.Groups[index]; group.Version == m.files.Version {
+			record.Files.Version, record.Files.Groups[index], hasChanged = m.files.Version, encodeFileGroup(group), true
+		}
+	}
+	return hasChanged
+}
+
+// isPhaseComplete takes the members from which all target replicas have copied. Only a failed node
+// may be missing there, and only as many as the phase can do without.
+func (m *fileMover) isPhaseComplete(group *placement.FileGroup, copiedSources []ids.NodeID) bool {
+	missing := slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(copiedSources, node) })
+	return len(copiedSources) > 0 && areAllIn(missing, m.site.Failed) && m.canCompleteWithout(group, missing)
+}
+
+func (m *fileMover) canCompleteWithout(group *placement.FileGroup, missing []ids.NodeID) bool {
+	missing = slices.DeleteFunc(slices.Clone(missing), func(node ids.NodeID) bool { return slices.Contains(m.lostNodes, node) })
+	if len(group.Next) > 0 {
+		// A search of the old list alone can report absence with one answer missing, so two must refuse it.
+		return len(group.Nodes)-countNodesIn(group.Nodes, missing) >= fileWriteQuorum
+	}
+	// Otherwise a file may be acknowledged by nodes that were not copied.
+	return len(missing) < fileWriteQuorum
+}
+
+// advanceMove switches an announced group, and completes a switched one.
+func advanceMove(group *placement.FileGroup, version uint64) placement.FileGroup {
+	advanced := placement.FileGroup{Version: version, Nodes: group.GetTarget(), IsSwitched: len(group.Next) > 0}
+	if advanced.IsSwitched {
+		advanced.Former = slices.DeleteFunc(slices.Concat(group.Nodes, group.Former), func(node ids.NodeID) bool { return slices.Contains(group.Next, node) })
+	}
+	return advanced
+}
+
+// countRunningMoves leaves out the moves that wait for a node, so that they cannot block the others.
+func (m *fileMover) countRunningMoves() (count int) {
+	for index := range m.files.Groups {
+		group := &m.files.Groups[index]
+		if !group.IsMoving() {
+			continue
+		}
+		down := slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(m.upNodes, node) })
+		if areAllIn(down, m.site.Failed) && m.canCompleteWithout(group, down) && areAllIn(placement.GetReplicas(group.GetTarget()), m.upNodes) {
+			count++
+		}
+	}
+	return count
+}
+
+// isMovable is true for a moving group only if the failure of a node requires another target.
+func (m *fileMover) isMovable(index int) bool {
+	group := &m.files.Groups[index]
+	target := group.GetTarget()
+	replicas := placement.GetReplicas(target)
+	if countNodesIn(replicas, m.upNodes)+countNodesIn(replicas, m.site.Failed) < len(replicas) {
+		return false
+	}
+	return !group.IsMoving() || countNodesIn(replicas, m.site.Failed) > 0
+}
+
+func (m *fileMover) announceMoves() {
+	limit := maxConcurrentFileMoves - m.countRunningMoves()
+	replicaSets, substituteCounts := make([][]ids.NodeID, len(m.files.Groups)), map[ids.NodeID]int{}
+	for index := range m.files.Groups {
+		target := m.files.Groups[index].GetTarget()
+		replicaSets[index] = slices.Clone(placement.GetReplicas(target))
+		for _, node := range target[len(replicaSets[index]):] {
+			substituteCounts[node]++
+		}
+	}
+	// A move replaces all failed replicas, since it could not complete with one. It replaces only one live
+	// replica, so that a node which has renewed a file's upload time during the move remains.
+	isMoved, isMovable := make([]bool, len(replicaSets)), m.isMovable
+	for range placement.ReplicaCount {
+		for _, move := range placement.PlanMoves(m.site, replicaSets, isMovable, limit) {
+			replicaSets[move.Group][move.Index], isMoved[move.Group] = move.Node, true
+		}
+		isMovable = func(index int) bool {
+			return isMoved[index] && countNodesIn(replicaSets[index], m.site.Failed) > 0
+		}
+	}
+	// Groups whose replicas stay come second: they can only change their substitutes.
+	for _, hasNewReplica := range []bool{true, false} {
+		for index, replicas := range replicaSets {
+			if limit > 0 && isMoved[index] == hasNewReplica && m.isMovable(index) && m.announceMove(&m.files.Groups[index], replicas, substituteCounts) {
+				limit--
+			}
+		}
+	}
+}
+
+func (m *fileMover) announceMove(group *placement.FileGroup, replicas []ids.NodeID, substituteCounts map[ids.NodeID]int) (isAnnounced bool) {
+	if !areAllIn(replicas, m.upNodes) {
+		return false
+	}
+	// The nodes of an earlier Next have received no writes, so they are dropped.
+	announced := *group
+	announced.Version, announced.Next = m.files.Version, placement.ChooseFileNodes(m.site, replicas, group.GetTarget(), substituteCounts)
+	if slices.Equal(announced.Next, group.GetTarget()) || len(announced.GetMembers()) > placement.MaxFileMemberCount {
+		return false
+	}
+	*group = announced
+	return true
+}

@@ -1,0 +1,118 @@
+package sitemap
+
+import (
+	"context"
+	"slices"
+
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/membership"
+)
+
+func (m *Manager) getRoster() *membership.Roster {
+	return m.options.Members.GetRoster(m.self.GetSite())
+}
+
+// getSurveyedNodes returns the members of the site and this node, which may only be invited.
+func (m *Manager) getSurveyedNodes() []ids.NodeID {
+	nodes := m.options.Members.GetNodeIDs(m.self.GetSite())
+	if slices.Contains(nodes, m.self) {
+		return nodes
+	}
+	return append(slices.Clip(nodes), m.self)
+}
+
+func (m *Manager) handleCacheChange() {
+	m.publishRoster()
+	m.wakeLoops()
+}
+
+func (m *Manager) publishRoster() {
+	if record := m.cache.getRecord(); record.GetMembersVersion() > m.getRoster().Version {
+		m.options.Members.InstallRoster(m.self.GetSite(), record.getRoster())
+	}
+}
+
+// AddNode invites node. It becomes a member when its process has registered a disk, so a machine that
+// is not running yet counts in no majority. A refusal is a *problem.Error.
+func (m *Manager) AddNode(ctx context.Context, node config.Node) error {
+	return m.changeMap(ctx, "add node "+node.ID.String(), func(successor *MapRecord) error { return successor.inviteNode(node) })
+}
+
+// StartDecommission starts to move all replicas away from node, which is removed once it has none.
+// A refusal is a *problem.Error.
+func (m *Manager) StartDecommission(ctx context.Context, node ids.NodeID, isRackLossAllowed bool) error {
+	return m.changeMap(ctx, "decommission node "+node.String(), func(successor *MapRecord) error {
+		return successor.startDecommission(node, isRackLossAllowed)
+	})
+}
+
+// CancelDecommission makes node an ordinary member again, unless it has been removed.
+func (m *Manager) CancelDecommission(ctx context.Context, node ids.NodeID) error {
+	return m.changeMap(ctx, "cancel the decommission of node "+node.String(), func(successor *MapRecord) error {
+		return successor.cancelDecommission(node)
+	})
+}
+
+// MemberState is the stage of a node's membership.
+type MemberState string
+
+// The states, in the order in which a node has them.
+const (
+	StateInvited         MemberState = "invited"
+	StateActive          MemberState = "active"
+	StateDecommissioning MemberState = "decommissioning"
+)
+
+// Member describes a member or an invited node. The counts include replicas that are moving to or from it.
+type Member struct {
+	config.Node
+	State MemberState `json:"state"`
+	// ShardCount includes a replica of the site map.
+	ShardCount int `json:"shard_replicas"`
+	// FileReplicaCount counts the file groups of which it is a replica, and FileGroupCount all in which it has a role.
+	FileReplicaCount int `json:"file_replicas"`
+	FileGroupCount   int `json:"file_groups"`
+}
+
+// GetMembers returns the members, and then the invited nodes.
+func (m *Map) GetMembers() (members []Member) {
+	roles := m.record.countRoles()
+	for _, record := range slices.Concat(m.record.Members, m.record.Invited) {
+		member := roles[ids.NodeID(record.Node)]
+		switch member.Node = record.decode(); {
+		case m.record.findMember(member.ID) == nil:
+			member.State = StateInvited
+		case record.IsDecommissioning:
+			member.State = StateDecommissioning
+		default:
+			member.State = StateActive
+		}
+		members = append(members, member)
+	}
+	return members
+}
+
+// GetRemovedNodes returns the nodes that have been decommissioned.
+func (m *Map) GetRemovedNodes() []ids.NodeID { return convertNodes[ids.NodeID](m.record.RemovedNodes) }
+
+// IsDecommissioning reports whether node is being decommissioned or has been.
+func (m *Map) IsDecommissioning(node ids.NodeID) bool {
+	member := m.record.findMember(node)
+	return member == nil || member.IsDecommissioning
+}
+
+// CountMoves returns the numbers of Raft groups and file groups whose placement is changing.
+func (m *Map) CountMoves() (shardCount, fileGroupCount int) {
+	for _, group := range m.record.iterateGroups() {
+		if group.State != GroupState_GROUP_STATE_STABLE {
+			shardCount++
+		}
+	}
+	for index := range m.files.Groups {
+		if m.files.Groups[index].IsMoving() {
+			fileGroupCount++
+		}
+	}
+	return shardCount, fileGroupCount
+}

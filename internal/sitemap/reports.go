@@ -1,0 +1,130 @@
+package sitemap
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/transport"
+)
+
+// reports holds what the nodes that replied have said about their replicas.
+type reports struct {
+	files     map[fileReplica]*FileProgressRecord
+	ledGroups map[uint32]*LedGroup
+}
+
+type fileReplica struct {
+	group ids.FileGroup
+	node  ids.NodeID
+}
+
+func newReports() reports {
+	return reports{files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}}
+}
+
+func (r reports) addReport(node ids.NodeID, report *Report) {
+	for _, progress := range report.Files {
+		r.files[fileReplica{ids.FileGroup(progress.Group), node}] = progress
+	}
+	for id, group := range report.LedGroups {
+		// If a deposed leader reports too, the less favorable report is the safe one.
+		if other := r.ledGroups[id]; other == nil || len(group.CurrentVoters) < len(other.CurrentVoters) {
+			r.ledGroups[id] = group
+		}
+	}
+}
+
+// findProgress returns nil unless node has reported on the given version of the group.
+func (r reports) findProgress(id ids.FileGroup, version uint64, node ids.NodeID) *FileProgressRecord {
+	if progress := r.files[fileReplica{id, node}]; progress != nil && progress.Version == version {
+		return progress
+	}
+	return nil
+}
+
+// findCopiedSources returns the members whose files every target replica has, in the group's current phase.
+func (r reports) findCopiedSources(id ids.FileGroup, group *placement.FileGroup) []ids.NodeID {
+	sources := slices.Clone(group.GetMembers())
+	for _, replica := range placement.GetReplicas(group.GetTarget()) {
+		progress := r.findProgress(id, group.Version, replica)
+		if progress == nil {
+			return nil
+		}
+		sources = slices.DeleteFunc(sources, func(source ids.NodeID) bool {
+			return source != replica && !slices.Contains(progress.CopiedFrom, uint32(source))
+		})
+	}
+	return sources
+}
+
+// collectReports asks those of nodes that are up.
+func (m *Manager) collectReports(ctx context.Context, nodes []ids.NodeID, isComplete bool) reports {
+	collected, payload := newReports(), encodeMessage(&ReportRequest{IsComplete: isComplete})
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) })
+	for reply := range m.callNodes(ctx, nodes, methodGetReport, callTimeout, func(ids.NodeID) []byte { return payload }) {
+		report := new(Report)
+		if err := errors.Join(reply.err, report.UnmarshalVT(reply.payload)); err != nil {
+			m.logger.Debug("a node's report is unavailable", "error", err)
+			continue
+		}
+		collected.addReport(reply.node, report)
+	}
+	return collected
+}
+
+func (m *Manager) handleGetReport(ctx context.Context, request *transport.Request) ([]byte, error) {
+	var query ReportRequest
+	if err := query.UnmarshalVT(request.Payload); err != nil {
+		return nil, err
+	}
+	if !m.isAdmitted.Load() {
+		return nil, errNotAdmitted
+	}
+	report := new(Report)
+	for _, progress := range m.options.GetFileProgress(query.IsComplete) {
+		report.Files = append(report.Files, &FileProgressRecord{
+			Group: uint32(progress.Group), Version: progress.Version, IsCurrent: progress.IsCurrent, CopiedFrom: convertNodes[uint32](progress.CopiedFrom),
+		})
+	}
+	if query.IsComplete {
+		report.LedGroups = m.describeLedGroups(ctx)
+	}
+	return encodeMessage(report), nil
+}
+
+func (m *Manager) describeLedGroups(ctx context.Context) map[uint32]*LedGroup {
+	ledGroups := map[uint32]*LedGroup{}
+	for group := range m.iterateHostedGroups(m.cache.getRecord()) {
+		if group.GetLeader() != m.self {
+			continue
+		}
+		status, err := group.GetStatus(ctx)
+		if err != nil || !status.IsLeader {
+			continue
+		}
+		led := &LedGroup{Voters: convertNodes[uint32](getMemberNodes(status.Voters))}
+		for _, voter := range status.Voters {
+			if slices.Contains(status.Current, voter) && m.isUp(voter.Node) {
+				led.CurrentVoters = append(led.CurrentVoters, uint32(voter.Node))
+			}
+		}
+		ledGroups[uint32(group.GetID())] = led
+	}
+	return ledGroups
+}
+
+// FindStopHazards asks the site's live nodes, and returns the reasons why node must not be stopped
+// now. Whatever cannot be confirmed is a reason. An unknown node gives a *problem.Error.
+func (m *Manager) FindStopHazards(ctx context.Context, node ids.NodeID) ([]string, error) {
+	current := m.GetMap()
+	switch record := current.record; {
+	case slices.Contains(record.RemovedNodes, uint32(node)), findNode(record.Invited, node) != nil:
+		return nil, nil
+	case record.findMember(node) == nil:
+		return nil, newUnknownNodeError(node)
+	}
+	return findStopHazards(current, node, m.collectReports(ctx, current.GetNodes(), true)), nil
+}

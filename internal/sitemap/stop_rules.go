@@ -1,0 +1,81 @@
+package sitemap
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+)
+
+const (
+	// minRemainingCopies is the number of current copies that a planned stop must leave.
+	minRemainingCopies = 2
+	// maxExampleCount is the number of groups that one reason names.
+	maxExampleCount = 5
+)
+
+// findStopHazards returns one sentence per kind of group and hazard, in a fixed order.
+func findStopHazards(current *Map, node ids.NodeID, collected reports) (reasons []string) {
+	shards, fileGroups := map[string][]int{}, map[string][]int{}
+	for id, group := range current.record.iterateGroups() {
+		switch hazard := findRaftHazard(group, node, collected.ledGroups[uint32(id)]); {
+		case hazard == "":
+		case id == GroupID:
+			reasons = append(reasons, "the site map "+hazard)
+		default:
+			shards[hazard] = append(shards[hazard], int(id))
+		}
+	}
+	for index := range current.files.Groups {
+		if hazard := findFileHazard(ids.FileGroup(index), &current.files.Groups[index], node, collected); hazard != "" {
+			fileGroups[hazard] = append(fileGroups[hazard], index)
+		}
+	}
+	return slices.Concat(reasons, describeHazards("shards", shards), describeHazards("file groups", fileGroups))
+}
+
+func describeHazards(kind string, hazards map[string][]int) (reasons []string) {
+	for _, hazard := range slices.Sorted(maps.Keys(hazards)) {
+		groups := hazards[hazard]
+		reasons = append(reasons, fmt.Sprintf("%d of the %s, including %v, %s", len(groups), kind, groups[:min(len(groups), maxExampleCount)], hazard))
+	}
+	return reasons
+}
+
+// findRaftHazard returns "" if the group does not depend on node. leader is nil if none has reported.
+func findRaftHazard(group *GroupRecord, node ids.NodeID, leader *LedGroup) string {
+	switch {
+	case !slices.Contains(group.getNodes(), node) && !slices.Contains(leader.GetVoters(), uint32(node)):
+		return ""
+	case leader == nil:
+		return "had no leader that answered"
+	}
+	remaining := slices.DeleteFunc(convertNodes[ids.NodeID](leader.CurrentVoters), func(voter ids.NodeID) bool { return voter == node })
+	if len(remaining) < minRemainingCopies || !isMajority(len(remaining), len(leader.Voters)) {
+		return "would have no quorum of current replicas"
+	}
+	// A departing replica can be removed at any moment, so the target must do without it.
+	if !isMajority(countNodesIn(remaining, group.getTargetNodes()), len(group.Replicas)) {
+		return "would have no quorum after the move that is in progress"
+	}
+	return ""
+}
+
+// findFileHazard returns "" if the group has enough current replicas without node.
+func findFileHazard(id ids.FileGroup, group *placement.FileGroup, node ids.NodeID, collected reports) string {
+	if !slices.Contains(group.GetMembers(), node) {
+		return ""
+	}
+	currentCount := 0
+	for _, replica := range placement.GetReplicas(group.Nodes) {
+		if replica != node && collected.findProgress(id, group.Version, replica).GetIsCurrent() {
+			currentCount++
+		}
+	}
+	if currentCount < minRemainingCopies {
+		return fmt.Sprintf("would have fewer than %d current copies", minRemainingCopies)
+	}
+	return ""
+}

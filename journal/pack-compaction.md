@@ -1,0 +1,53 @@
+# Pack compaction
+
+## Problem
+
+A delete only appended a tombstone, so purged documents stayed on disk and space never came back. In a local cluster each node has one
+pack, the active one, and it is never full. The index can be rebuilt from the packs at any time, so moving a record must not change
+what a replay computes.
+
+## Tombstones
+
+The options were compared by counterexample; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Drop a tombstone with its pack | The file's record in an older pack comes back in a rebuild |
+| Copy it to the end of the log while any older pack exists | It overtakes a later upload of the same file and deletes it. Old packs below the threshold also live for years, so tombstones would too |
+| Every tombstone deletes only the copy that it names | A failed batch of compaction can leave a second valid copy, which the tombstone misses |
+| The original deletes whatever is current and names its copy; compaction turns it into one that deletes only that copy, and keeps it while that copy's pack exists | Built |
+
+Copies that no tombstone names remain: those of a failed batch and of an interrupted compaction. Their packs get a flag and are compacted
+first. A model test compacts packs in random order between uploads, deletes and rebuilds. The crash test now also compacts, and rebuilds
+each crash image.
+
+## Accounting
+
+Each pack has a row with its length and its exact live bytes, updated with every index change and saved in the same checkpoint. Counting
+live instead of dead bytes gives an invariant: a pack is removed only at zero, so a record that the scan cannot parse stops compaction
+instead of vanishing. The rows are read in the background, since a start must not cost in proportion to the store.
+
+Two details that the first sketch had wrong:
+
+- Removing the pack without a checkpoint looked safe, since the copies are durable. But if a file and its tombstone are in the same pack, the
+  old checkpoint still lists the file after a crash, and a pin would succeed on bytes that are gone.
+- Copied tombstones counted as dead bytes, so a pack full of them would be compacted forever. They count as retained.
+
+## Threshold and pacing
+
+A pure ratio (a quarter dead) would leave a purged 4 KiB file in a 1 MiB store. The rule adds an allowance of 8 MiB of copying. It limits
+itself: the copies go to the active pack, which soon exceeds the allowance. In a six-node cluster with a round every 200 ms, the bytes of a
+purged envelope left all disks 2.4 s after the purge.
+
+Copies are written as a separate batch of 256 KiB between live batches. Mixing them into live batches would save an fsync, but a copy and an
+upload or delete of the same key in one batch need rules of their own. After each batch, compaction pauses for three times its duration.
+
+`BenchmarkCompaction`, three runs, half of a 256 MiB pack deleted, one writer of 4 KiB files. The machine was shared with other builds
+(load average 90 to 190 on 32 cores), so the tails are noisy.
+
+| Files | Pack MiB/s | Put p50 before → during, ms | Put p99 before → during, ms |
+| --- | --- | --- | --- |
+| 4 KiB | 25.8, 25.0, 22.3 | 0.82 → 0.86, 0.69 → 0.77, 0.75 → 0.85 | 4.3 → 5.8, 6.4 → 4.8, 4.1 → 6.2 |
+| 400 KiB | 42.6, 41.5, 46.2 | 1.00 → 1.27, 0.88 → 1.59, 1.39 → 1.36 | 5.9 → 32.7, 4.6 → 10.0, 7.9 → 9.6 |
+
+The 32.7 ms was not explained. The measurement should be repeated on a quiet machine.

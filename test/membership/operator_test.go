@@ -1,0 +1,91 @@
+package membership
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/provision"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/test/testcluster"
+)
+
+func TestLocalClusterResumesWithItsMembers(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Directory: t.TempDir(), Executable: testcluster.GetExecutable(t), NodesPerSite: 3, ShardCount: 2}
+	startCluster := func() (*devcluster.Cluster, []string) {
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+		defer cancel()
+		cluster, err := devcluster.Start(ctx, options)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+		file, err := clusterfile.Read(cluster.GetFilePath())
+		require.NoError(t, err)
+		var names []string
+		for _, node := range file.Nodes {
+			names = append(names, node.Name)
+		}
+		return cluster, names
+	}
+	first, _ := startCluster()
+	require.ErrorContains(t, runNodeCommand(t, options.Directory, nil, "add", "b", "api-port=1"), "SITE [rack=NAME]")
+	require.NoError(t, runNodeCommand(t, options.Directory, nil, "add", "b", "rack=r4"))
+	require.NoError(t, runNodeCommand(t, options.Directory, nil, "decommission", "b2"))
+	require.NoError(t, first.Stop())
+	// Without the data, only the configuration directories name the members of site b.
+	for _, name := range []string{"b1", "b3", "b4"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, "data", name)))
+	}
+
+	_, names := startCluster()
+	require.Equal(t, []string{"a1", "a2", "a3", "b1", "b3", "b4"}, names)
+	var added struct{ Node string }
+	require.NoError(t, runNodeCommand(t, options.Directory, &added, "add", "b"))
+	require.Equal(t, "b5", added.Node)
+}
+
+// TestOperatorDirectoryIssuesNodes uses the commands as for real machines. The invited node is never started.
+func TestOperatorDirectoryIssuesNodes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	directory, outputDirectory := filepath.Join(cluster.Directory, "config", provision.OperatorDirectoryName), t.TempDir()
+	addition := []string{"add", "--output-dir", outputDirectory, "a", "127.0.0.1", "api-port=1", "peer-port=2", "rack=r4"}
+	var added struct {
+		Node      string
+		Directory string `json:"config_dir"`
+	}
+	require.NoError(t, runNodeCommand(t, directory, &added, addition...))
+	process, err := config.LoadProcess(added.Directory)
+	require.NoError(t, err)
+	require.Equal(t, "a4", process.Self.String())
+	require.Len(t, process.Nodes, 7)
+	issuedKey, err := os.ReadFile(filepath.Join(added.Directory, config.SealKeyFileName))
+	require.NoError(t, err)
+	memberKey, err := os.ReadFile(filepath.Join(cluster.Directory, "config", "a1", config.SealKeyFileName))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(memberKey, issuedKey))
+
+	require.ErrorContains(t, runNodeCommand(t, directory, nil, addition...), "a4 already exists")
+	require.ErrorContains(t, runNodeCommand(t, directory, nil, "add", "a", "127.0.0.1", "api-port=1", "peer-port=3"), "are both 127.0.0.1:1")
+	require.ErrorContains(t, runNodeCommand(t, directory, nil, "safe-to-stop", "a9"), "a9 is not a member")
+	require.ErrorContains(t, runNodeCommand(t, directory, nil, "list", "--token", cluster.File.Tokens[testcluster.Tenant], "a"), "operator")
+	var site nodeadmin.SiteNodes
+	require.NoError(t, runNodeCommand(t, directory, &site, "list", "a"))
+	require.Equal(t, sitemap.StateInvited, site.Nodes[3].State)
+	cluster.WaitUntilHealthy()
+
+	var progress nodeadmin.Progress
+	require.NoError(t, runNodeCommand(t, directory, &progress, "decommission", "a4"))
+	require.True(t, progress.IsRemoved)
+	file, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
+	require.NoError(t, err)
+	require.Len(t, file.Nodes, 6)
+}

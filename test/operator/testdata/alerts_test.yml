@@ -1,0 +1,42 @@
+# Run by `promtool test rules`.
+rule_files:
+  - ../../../deploy/prometheus/alerts.yml
+
+tests:
+  - name: a healthy site fires nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="serafin"}', values: 1x40}
+      - {series: 'serafin_shards_configured{site="a",node="a1"}', values: 4x40}
+      - {series: 'serafin_shards_led{site="a",node="a1"}', values: 3x40}
+      - {series: 'serafin_shards_led{site="a",node="a2"}', values: 1x40}
+      - {series: 'serafin_peer_site_reachable{site="a",node="a1"}', values: 1x40}
+      - {series: 'serafin_witness_reachable{site="a",node="a1"}', values: 1x40}
+      - {series: 'serafin_witness_recovering{site="a",node="a1"}', values: 0x40}
+      - {series: 'serafin_owed_files{site="a",node="a1"}', values: 5000-100x40}
+      - {series: 'serafin_unconfirmed_log_entries{site="a",node="a1"}', values: 5000-100x40}
+      - {series: 'serafin_key_changes{site="a",node="a1"}', values: 2x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 40m, exp_samples: []}
+
+  - name: a site without its peer, the witness and one leader
+    interval: 1m
+    input_series:
+      - {series: 'serafin_shards_configured{site="a",node="a1"}', values: 4x40}
+      - {series: 'serafin_shards_led{site="a",node="a1"}', values: 3x40}
+      - {series: 'serafin_shards_detached{site="a",node="a1"}', values: 3x40}
+      - {series: 'serafin_shards_granted{site="a",node="a1"}', values: 0x40}
+      - {series: 'serafin_peer_site_reachable{site="a",node="a1"}', values: 0x40}
+      - {series: 'serafin_witness_reachable{site="a",node="a1"}', values: 0x40}
+      - {series: 'serafin_witness_recovering{site="a",node="a1"}', values: 0x40}
+      - {series: 'serafin_owed_files{site="a",node="a1"}', values: 7x40}
+      - {series: 'serafin_unconfirmed_log_entries{site="a",node="a1"}', values: 0+100x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SerafinCatchUpStalled"}', value: 1}
+          - {labels: '{alertname="SerafinNoGrant"}', value: 1}
+          - {labels: '{alertname="SerafinShardsWithoutLeader"}', value: 1}
+          - {labels: '{alertname="SerafinSiteAlone"}', value: 1}
+          - {labels: '{alertname="SerafinWitnessUnavailable"}', value: 1}
