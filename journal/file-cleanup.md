@@ -75,5 +75,6 @@ Two bulk sends of 50,000 rows raced purges across a link cut and a site's death.
 In the other a request timed out for 30 s, most likely a purge, which needs an attached shard: the record backlog of the cut took that long to cross. No file was lost.
 In isolation, the sites were in sync 28 s after a cut of about 2 s during those bulk sends (three runs), and after 11 s without the pacing of
 the record backlog. A larger credit for live records, the first guess, changed nothing (27 s).
+After the pacer was kept from sticking at its floor, a third run passed in 91 s.
 
 A bulk send of 50,000 rows that lost its site after 3,457 rows, repeated at the other, made one envelope per row.

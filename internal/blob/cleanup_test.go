@@ -15,7 +15,7 @@ func TestDownloadDoesNotStoreCollectedFile(t *testing.T) {
 		files := []testFile{c.newFile(100), c.newFile(pack.ChunkSize + 1)}
 		for _, file := range files {
 			// Only the peer site has copies, so repair cannot bring the file back between two deletes.
-			c.putCopies(file, getReplicas(c.getList(ids.SiteB, file))...)
+			c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
 			for _, id := range getReplicas(c.getList(ids.SiteA, file)) {
 				isDeleted, err := c.nodes[id].DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
 				require.NoError(t, err)
