@@ -1,0 +1,62 @@
+# Bulk send from CSV
+
+## Problem
+
+The input is whatever a spreadsheet saved, and the output is up to 100,000 legal records that ask people to sign. A wrong guess
+cannot be recalled, so a refusal with a fix is better than a plausible reading. An interrupted run must be resumable without
+sending anything twice.
+
+## Resuming
+
+| Option | Same command again | Again after an edit of one row | Cost |
+| --- | --- | --- | --- |
+| Random key in a state file | Resumes, on the same machine | Refused by the store | A lost file sends everything again |
+| Key from the whole request | Resumes | **Sends every row again** | |
+| One create per row, each with its own key | Resumes | Sends only the edited row | 100,000 requests, no bulk send id, no priority for signers |
+| Key from the title and the documents | Resumes | Refused by the store | A second list for the same document needs `--idempotency-key` |
+
+Only the last was built; the others were rejected by reasoning. The second was the first plan, until the likeliest sequence was
+written down: interrupt the run because of a typo, fix the typo, run again.
+
+A run of 100,000 rows was interrupted with SIGINT after 12,673, 25,985 and 35,329 confirmed rows and repeated at the other site.
+A list by external id had exactly 100,000 envelopes each time. Killing the first site during a run of 20,000 rows gave no
+duplicate either, in four runs at a 30 ms round trip.
+
+The limit is the API's own. With the link cut, 10 rows sent at each site in turn made 20 envelopes. The command cannot detect that
+without state, so `--site` restricts a run to one site instead of only preferring it.
+
+A receipt does not say whether it is a repeat, so sending last year's policy to the same list would look like a success. The
+summary therefore reads one record and prints when the bulk send was first sent.
+
+## Reading the file
+
+- **Encoding.** One call to `golang.org/x/text`: a byte order mark decides, otherwise `--encoding`. There is no fallback to
+  Windows-1252, which decodes any bytes and would put a wrong name into a sealed record without an error.
+- **Separator and header** are chosen together, as the pair with the most known columns. Counting separators fails on title rows.
+  Taking the first row with an email column fails on the title "Recipients' email". Taking the last fails on the data row
+  "Bob,no email". The search ends at the first address, so a header that was sorted into the data cannot hide the rows above it.
+- **Quotes** are strict. `LazyQuotes` accepts `Robert "Bob" Smith`, but after an unclosed quote it merges the following rows into one cell.
+- **`Manager Email`** has the same shape as `recipient_1_email`. Beside another email column it is refused until a flag says whether it
+  is a party. Only a colon or a number makes a prefix explicit.
+
+## Variants
+
+Two samples were rewritten in 69 and 53 ways: separators, line ends, title rows, letter case, accents, number formats and so on.
+On the first run 46 and 36 gave the same envelopes, and none crashed. Most of the rest were invalid on purpose and were refused
+with a row and a column. Encodings were not among those variants; the unit tests cover them.
+
+| Finding | Change |
+| --- | --- |
+| An extra column "remarks" silently became metadata of the record | Every run names the metadata columns. Refusing unknown columns would refuse most vendors' files. |
+| Reversed columns reversed the parties, and with `--sequential` the signing order | Numbered parties are sorted by number. Named ones still follow the columns, which is their only order. |
+| Full-width letters and digits in a role or an order were refused | They are normalized (NFKC). |
+| An order of `2E+00` was refused | None. Accepting general numbers would also accept `1.000`, which is 1 or 1,000. |
+
+The second run gave 48 and 36, and 37 of 47 for a third sample with numbered parties. Fuzzing the parser for 40 s (109,000 inputs)
+found no crash, and no accepted row that the server's validation refuses.
+
+## Cost
+
+On a 32-core machine overloaded by other builds (load average 50 to 180), parsing 100,000 rows of three columns took 0.48 to 0.53 s and
+allocated 160 MB. The whole send took 4.7 to 8.3 s, so the parser was left as it is. All rows are held in memory, because none may be
+sent before the last is validated, and a retry sends the request again.
