@@ -46,7 +46,9 @@ type Options struct {
 	SiteMap      *sitemap.Manager
 	Shards       *shardhost.Host
 	Files        *blob.Service
-	Witness      *witness.Client
+	// CheckFreeSpace returns an error while this node's disk is full.
+	CheckFreeSpace func() error
+	Witness        *witness.Client
 }
 
 // Coordinator is safe for concurrent use.
@@ -55,6 +57,7 @@ type Coordinator struct {
 	site        ids.Site
 	statusCalls singleflight.Group
 	feedWatches feedWatches
+	space       spaceGuard
 }
 
 var _ service.Store = (*Coordinator)(nil)
@@ -104,6 +107,9 @@ func sleep(ctx context.Context, duration time.Duration) error {
 // submitOperations returns one result per operation. It follows changes of leader, which is safe
 // because every write has a request id.
 func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operations []*shard.Operation) ([]*shard.Result, error) {
+	if operations[0].Kind == shard.OperationKind_OPERATION_KIND_WRITE && c.space.isDiskFull(c.options.CheckFreeSpace) {
+		return nil, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the node that received the request is full")
+	}
 	results := make([]*shard.Result, len(operations))
 	deadline := time.Now().Add(operationTimeout)
 	for pending := operations; ; {

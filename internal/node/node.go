@@ -261,6 +261,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	store := coordinator.New(coordinator.Options{
 		ClusterID: process.ID, ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes,
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
+		CheckFreeSpace: n.packs.CheckFreeSpace,
 	})
 	go store.RunFenceMonitor(ctx)
 	listener, err := net.Listen("tcp", process.APIListenAddress)

@@ -198,6 +198,9 @@ func (s *Store) Stat(key ids.FileKey) (Info, error) {
 	return e.getInfo(), nil
 }
 
+// CheckFreeSpace returns ErrDiskFull while the free space is within the reserve. It makes one system call.
+func (s *Store) CheckFreeSpace() error { return s.disk.checkFreeSpace() }
+
 // GetGroupSummary returns the summary of the files held in group.
 func (s *Store) GetGroupSummary(group ids.FileGroup) (summary Summary) {
 	for _, bucket := range s.index.getBucketSummaries(group) {

@@ -46,7 +46,7 @@ const (
 	ReasonVersionUnavailable Reason = "version_unavailable"
 	// ReasonOutcomeUnknown means that an earlier attempt of the write may still take effect.
 	ReasonOutcomeUnknown Reason = "outcome_unknown"
-	// ReasonDiskFull means that too few replicas have free space.
+	// ReasonDiskFull means that too few replicas have free space, or the node that received a step has none.
 	ReasonDiskFull Reason = "disk_full"
 	// ReasonFenced means that the site has taken itself out of service.
 	ReasonFenced Reason = "fenced"
