@@ -31,7 +31,7 @@ func OpenDB(fs vfs.FS, directory string) (*pebble.DB, error) {
 
 func newDBOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 paddingFS{fs},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
 		CacheSize:          blockCacheSize,
