@@ -167,6 +167,9 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	n.siteMap, err = sitemap.New(sitemap.Options{
 		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Members: n.members, ShardCount: process.ShardCount,
 		ReplaceAfter: process.ReplaceAfter,
+		IsSeededAtPeer: func(ctx context.Context, id ids.Shard) bool {
+			return startServices() == nil && n.shards.IsSeededAtPeer(ctx, id)
+		},
 		GetFileProgress: func(isComplete bool) []placement.FileProgress {
 			if startServices() != nil {
 				return nil

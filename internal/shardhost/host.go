@@ -111,6 +111,21 @@ func (h *Host) StartCall(id ids.Shard, call *shard.Call, timeout time.Duration, 
 	h.router.startCall(h.options.Replica.Site, id, call, timeout, done)
 }
 
+// IsSeededAtPeer reports whether the peer site's leader of a shard has answered with a state before the
+// deadline of ctx. It sends the first call of a seeding attempt, which changes no stored state.
+func (h *Host) IsSeededAtPeer(ctx context.Context, id ids.Shard) bool {
+	deadline, _ := ctx.Deadline()
+	results := make(chan bool, 1)
+	h.router.startCall(h.options.Replica.Site.GetPeer(), id, &shard.Call{SeedRequest: &shard.SeedRequest{}}, time.Until(deadline),
+		func(reply *shard.Reply, _ error) { results <- reply.GetReport() != nil })
+	select {
+	case isSeeded := <-results:
+		return isSeeded
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // GetWitnessReport implements witness.ClientOptions.GetReport.
 func (h *Host) GetWitnessReport(id ids.Shard, done func(witness.Report)) {
 	if hosted := h.findReplica(id); hosted != nil {

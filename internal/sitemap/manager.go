@@ -51,6 +51,8 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// GetFileProgress describes this node's file replicas, or only those that move. It is called after admission.
 	GetFileProgress func(isComplete bool) []placement.FileProgress
+	// IsSeededAtPeer reports whether the peer site has confirmed, before the context ends, that it serves a shard.
+	IsSeededAtPeer func(context.Context, ids.Shard) bool
 }
 
 // Manager is one node's part of the site map. Its methods are safe for concurrent use.

@@ -2,6 +2,9 @@ package sitemap
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -36,6 +39,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, copyingNodes, false)
 	r.confirmLosses(&input)
+	r.protectLastCopies(ctx, &input)
 	successor := planRepair(input)
 	if successor != nil {
 		if err := r.commitMap(ctx, successor); err != nil {
@@ -85,6 +89,28 @@ func (r *repairer) confirmLosses(input *repairInput) {
 			r.lostSince[id], input.isLossConfirmed[id] = since, time.Since(since) >= lossConfirmationDelay
 		}
 	}
+}
+
+// protectLastCopies postpones the deletion of a lost shard's remaining replica until the peer site can seed
+// its successor. Until then that replica may be the only copy of the shard.
+func (r *repairer) protectLastCopies(ctx context.Context, input *repairInput) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	for id, isConfirmed := range maps.Clone(input.isLossConfirmed) {
+		hasState := func(state *ReplicaState) bool { return state.GetAppliedIndex() > 0 }
+		if !isConfirmed || id == GroupID || !slices.ContainsFunc(slices.Collect(maps.Values(input.states[id])), hasState) {
+			continue
+		}
+		calls.Go(func() {
+			isSeeded := r.options.IsSeededAtPeer(ctx, ids.Shard(id))
+			mutex.Lock()
+			defer mutex.Unlock()
+			input.isLossConfirmed[id] = isSeeded
+		})
+	}
+	calls.Wait()
 }
 
 func (r *repairer) logRepairs(previous, current *MapRecord) {

@@ -116,6 +116,23 @@ func TestLostShardIsRecreatedOnlyAfterItsLastReplicaIsDeleted(t *testing.T) {
 	site.writeValue()
 }
 
+func TestLastReplicaIsKeptUntilPeerSiteHasTheShard(t *testing.T) {
+	site := startHealthySite(t, 3)
+	site.isPeerSiteLost.Store(true)
+	before := site.getRecord()
+	site.wipeNodes(1, 2)
+	site.startNodes(1, 2)
+	site.waitUntilAdmitted(1, 2)
+	time.Sleep(3 * lossConfirmationDelay)
+	for shard, group := range before.Shards {
+		replica := site.nodes[3].host.GetGroup(multiraft.GroupID(shard))
+		require.NotNil(t, replica)
+		require.Equal(t, group.Generation, replica.GetGeneration())
+	}
+	site.isPeerSiteLost.Store(false)
+	site.waitUntilHealthy()
+}
+
 func TestLostSiteMapIsRecovered(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 6} {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 
 // testSite runs the nodes of site a in one process, on disks in memory that lose unsynced writes in a crash.
 type testSite struct {
+	isPeerSiteLost atomic.Bool
+
 	t            *testing.T
 	network      *transporttest.Network
 	racks        map[ids.NodeID]string
@@ -112,6 +115,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		members.Subscribe(func() { node.monitor.SetNodes(members.GetNodeIDs(ids.SiteA), nil) })
 		node.manager, err = New(Options{
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
+			IsSeededAtPeer:  func(context.Context, ids.Shard) bool { return !s.isPeerSiteLost.Load() },
 			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
 			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
 		})
