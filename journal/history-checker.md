@@ -53,9 +53,10 @@ client never sends. Copies are now indexed by envelope, and such a repeat goes t
 `TestCreateAcknowledgedAheadOfBacklogIsNotAcceptedTwice` fails without the fix.
 
 **The file backlog nearly stopped under CPU contention.** At a load average that rose from 120 to 420, three catch-up scenarios
-moved about 6 of 26 MB in 120 s over a 40 Mbit/s link with little other traffic. At 40 to 85 they took 4 to 6 s. The rate matches
-the pacer's floor, so the pacer probably takes scheduling delay for queueing on the link; its window was not logged. The pacer's own
-tests simulate the link, not a busy scheduler. Nothing was lost, and the scenarios are unchanged.
+moved about 6 of 26 MB in 120 s over a 40 Mbit/s link with little other traffic. At 40 to 85 they took 4 to 6 s. The pacer takes
+scheduling delay for queueing on the link, and its own tests simulated the link, not a busy scheduler. After a first fix, with two
+clusters on two shared cores, its logged window still stayed between 2 and 9 KiB (base delay 31 ms, most round minima 40 to 49 ms),
+and two of the scenarios had not finished after 170 s. Nothing was lost, and the scenarios are unchanged.
 
 ## Wrong expectations
 
