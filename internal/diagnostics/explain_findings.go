@@ -44,6 +44,8 @@ func (l *findingList) addEnvelopeFindings(site, peer *SiteDiagnosis, shard ids.S
 	case site.IsPeerSiteGone && (!isReadable || !site.IsTerminal && !site.CanOrderSteps) && site.ReadResult != string(problem.ReasonFileUnavailable):
 		l.addHandoffFinding(site, peer)
 	case isReadable:
+	case peer.HaltReason != "":
+		l.addFinding(SeverityCritical, "peer_halted", "As for the halted shard.", "Site %s waits for the halted shard at site %s.", site.Site, peer.Site)
 	case site.MissingFileCount == nil || site.ReadResult == string(problem.ReasonFileUnavailable):
 		l.addFinding(SeverityCritical, "files_unreadable", "Start the site's nodes that are down.", "Too few nodes of site %s answer for the envelope's files.", site.Site)
 	default:

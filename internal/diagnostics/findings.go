@@ -41,7 +41,12 @@ func listClusterFindings(report *Report) []Finding {
 		findings.addFinding(SeverityWarning, "link_down", "Restore the link. The sites then catch up by themselves.",
 			"Both sites run, but cannot reach each other. Writes are stored at one site only.")
 	}
-	for _, site := range []*SiteReport{a, b} {
+	for index, site := range []*SiteReport{a, b} {
+		peer := &report.Sites[ids.Site(index).GetPeer()]
+		if site.Shards.AwaitingTakeover > 0 && site.Mode != service.ModeFenced && (peer.State == StateUnreachable || peer.Mode == service.ModeFenced) {
+			findings.addFinding(SeverityCritical, "no_takeover", fmt.Sprintf(actionRestoreSite, peer.Site),
+				"Site %s has not taken over %d of %d shards. There, open envelopes whose home is site %s answer 503.", site.Site, site.Shards.AwaitingTakeover, report.ShardCount, peer.Site)
+		}
 		switch {
 		case site.State == StateUnreachable:
 			findings.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionRestoreSite, site.Site),

@@ -68,6 +68,8 @@ type ShardCounts struct {
 	// HandedOff shards have envelopes of this site whose home is the other site. TakenOver is the reverse.
 	HandedOff int `json:"handed_off"`
 	TakenOver int `json:"taken_over"`
+	// AwaitingTakeover counts the detached shards that have envelopes whose home is still the other site.
+	AwaitingTakeover int `json:"awaiting_takeover"`
 	// UnconfirmedEntries counts the log entries of detached shards that the other site has not confirmed.
 	UnconfirmedEntries uint64 `json:"unconfirmed_entries"`
 }

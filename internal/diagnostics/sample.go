@@ -118,6 +118,7 @@ func CountShards(conditions []shard.Condition) (counts ShardCounts, halted []Hal
 		countIf(&counts.HandedOff, protocol.GetOwnWatermark() != 0)
 		countIf(&counts.TakenOver, protocol.GetPeerWatermark() != 0)
 		if protocol.GetIsDetached() {
+			countIf(&counts.AwaitingTakeover, !protocol.IsSkipping && (protocol.OwnWatermark != 0 || protocol.MirrorPosition > protocol.PeerWatermark))
 			// Re-seeding the peer skips positions, up to LogFloor.
 			counts.UnconfirmedEntries += protocol.LogPosition - min(protocol.LogPosition, max(protocol.ConfirmedPosition, protocol.LogFloor))
 		}

@@ -63,7 +63,12 @@ func TestStatusAndExplanationFollowFaults(t *testing.T) {
 	f.ApplyFaults("cut a b")
 	f.waitForStatusFinding("link_down")
 	require.Contains(t, f.waitForFindings(id, testcluster.Tenant, "home_unreachable").Findings[0].Action, "Send its requests to site a")
-	f.ApplyFaults("heal")
+
+	t.Log("A site that dies behind a cut link may have acknowledged steps alone, so it is not taken over.")
+	f.waitForReport("site a has all grants", func(report *diagnostics.Report) bool { return report.Sites[0].Shards.Granted == report.ShardCount })
+	f.ApplyFaults("kill a", "heal")
+	f.waitForStatusFinding("no_takeover")
+	f.ApplyFaults("start a")
 	f.waitUntilNoFindings()
 
 	t.Log("Without the witness and the other site, a step stays tentative.")
@@ -80,6 +85,7 @@ func TestStatusAndExplanationFollowFaults(t *testing.T) {
 	f.ApplyFaults("kill a")
 	report := f.waitForReport("site b has taken over", func(report *diagnostics.Report) bool { return report.Sites[1].Shards.TakenOver == report.ShardCount })
 	require.Equal(t, []service.SiteState{diagnostics.StateUnreachable, service.Alone}, []service.SiteState{report.Sites[0].State, report.Sites[1].State})
+	require.NotContains(t, listCodes(report.Findings), "no_takeover")
 	require.Equal(t, "b", f.waitForFindings(id, testcluster.Tenant, "site_unreachable").Sites[1].HomeSite)
 
 	t.Log("Records arrive, but their files do not.")

@@ -1,0 +1,29 @@
+# Status reporting and metrics
+
+## Problem
+
+An operator needs the backlog's rate and time left, but 80 idle nodes share one core, so no node may sample in the background.
+
+## Design
+
+Reports and gauges are computed per request. A node remembers the backlog of its last 30 s of reports; a first request
+measures twice, 1 s apart. Counting an HTTP request takes 73 to 82 ns and no allocation (`BenchmarkObserveRequest`, two runs
+on an overloaded shared machine).
+
+## The rate
+
+The first version divided the fall of the owed list by the time. In a catch-up of 4,000 files of 16 KiB over an 8 Mbit/s link,
+the page showed no estimate for about 20 s, and then 24 files/s and "about 2 min". By then the site had stored 1,185 files,
+54 per second, of which 512 had left the owed list: a shard settles owed files a page at a time.
+
+The rate now comes from the difference between the two sites' counts of stored files. It moves with each file, and live uploads
+add to both counts. The fall of the owed list remains the fallback for files that the site already had. The time left still
+counts fetched but unsettled files, so it errs on the long side.
+
+## Failures found by rehearsing the runbook
+
+- With shard 0 halted, `serafin status` stopped three nodes, one after another. The shard's summary had only zero fields, an
+  embedded pointer came back from JSON as nil, and the command repeated its request at the next node. The field is now named,
+  and a panic in a diagnostic query fails only that query.
+- When a site died behind a cut link, the status showed only a warning, although its open envelopes answered 503. The survivor
+  had a grant to proceed alone, but none to take over. That is now the critical finding `no_takeover`.
