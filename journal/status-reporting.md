@@ -18,7 +18,8 @@ the page showed no estimate for about 20 s, and then 24 files/s and "about 2 min
 
 The rate now comes from the difference between the two sites' counts of stored files. It moves with each file, and live uploads
 add to both counts. The fall of the owed list remains the fallback for files that the site already had. The time left still
-counts fetched but unsettled files, so it errs on the long side.
+counts fetched but unsettled files. In a later run with 2,000 such files, the first estimate came after about 5 s. The estimates
+were 18 to 33 s throughout, and too short at first: the real rate fell from about 55 to 33 files/s, and 128 files were left after 50 s.
 
 ## Failures found by rehearsing the runbook
 
