@@ -22,7 +22,12 @@ A run of 100,000 rows was interrupted with SIGINT after 12,673, 25,985 and 35,32
 A list by external id had exactly 100,000 envelopes each time. Killing the first site during a run of 20,000 rows gave no
 duplicate either, in four runs at a 30 ms round trip.
 
-The limit is the API's own. With the link cut, 10 rows sent at each site in turn made 20 envelopes. The command cannot detect that
+A repeat at the other site within one round trip did race the rows still in flight: 199 of 200 rows got two envelopes, in three
+of four runs at 30 ms. Now the site that created row 0 orders all rows while it is reachable, and four runs gave no duplicate.
+Finishing 50,000 rows from the other site took 2.9 to 3.0 s before and 2.9 to 3.2 s after. A fixed wait before the repeat was
+rejected by reasoning, because an overloaded site outlasts any wait.
+
+The remaining limit is the API's own. With the link cut, 10 rows sent at each site in turn made 20 envelopes. The command cannot detect that
 without state, so `--site` restricts a run to one site instead of only preferring it.
 
 A receipt does not say whether it is a repeat, so sending last year's policy to the same list would look like a success. The

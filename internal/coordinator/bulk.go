@@ -30,15 +30,20 @@ type rowBatch struct {
 
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
+// Its origin also orders the other rows, so a repeat at the other site cannot race the rows still in flight.
 func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
 	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
 		return err
 	}
-	for batch := range c.batchRows(tenant, bulk, 0, 1, pins) {
+	origin := c.site
+	for batch := range c.batchRows(tenant, bulk, origin, 0, 1, pins) {
 		first := c.submitBatch(ctx, batch)
 		if first[0].Err != nil && !problem.HasCode(first[0].Err, problem.Purged) {
 			return first[0].Err
+		}
+		if first[0].Err == nil {
+			origin = first[0].Receipt.EnvelopeID.Origin
 		}
 		if err := emit(first); err != nil {
 			return err
@@ -46,7 +51,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for results := range c.submitBatches(ctx, c.batchRows(tenant, bulk, 1, bulk.RowCount, pins)) {
+	for results := range c.submitBatches(ctx, c.batchRows(tenant, bulk, origin, 1, bulk.RowCount, pins)) {
 		progress.Report(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -61,12 +66,12 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 }
 
 // batchRows groups the rows in [start, end) by shard. It holds at most one unfinished batch per shard.
-func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, start, end int, pins pinResult) iter.Seq[*rowBatch] {
+func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin ids.Site, start, end int, pins pinResult) iter.Seq[*rowBatch] {
 	return func(yield func(*rowBatch) bool) {
 		batches := map[ids.Shard]*rowBatch{}
 		for rowIndex := start; rowIndex < end; rowIndex++ {
 			request := bulk.GetRow(rowIndex)
-			key := c.newCreateKey(tenant, request, rowIndex)
+			key := c.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
 			id := c.getShard(key)
 			if batches[id] == nil {
 				batches[id] = &rowBatch{shard: id}

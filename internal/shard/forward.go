@@ -20,9 +20,26 @@ func (o *operation) getWatchKey() watchKey {
 	return watchKey{o.key, newRequestDigest(o.Request.GetRequestId())}
 }
 
-// mayWriteAtPeer is false for a create, which is forwarded only to look up its key.
+// mayWriteAtPeer is false for a create of this site's origin, which is forwarded only to look up its key.
 func (o *operation) mayWriteAtPeer() bool {
-	return o.changesEnvelope() && !isCreate(o.Request)
+	return o.changesEnvelope() && (!isCreate(o.Request) || o.isCreateForPeer)
+}
+
+// forwardCreate lets the peer order a create that it may have in progress already. It returns false, and
+// makes the create this site's own, if the peer is unreachable or this site knows the key.
+func (l *leader) forwardCreate(o *operation) bool {
+	if l.peer.isAbsent || l.peer.isGone() || l.peer.isEmpty() || l.machine.decideWrite(o.key, o.Request, 0).verdict != verdictAppend {
+		l.adoptCreate(o)
+		return false
+	}
+	l.forwardOperation(o)
+	return true
+}
+
+func (l *leader) adoptCreate(o *operation) {
+	key := o.key.WithOrigin(l.machine.options.Site)
+	o.Operation = o.NewAttempt(false) // The caller may still read the original.
+	o.key, o.EnvelopeKey, o.isCreateForPeer = key, key[:], false
 }
 
 // forwardOperation sends an operation to the peer, unless it came from there.
@@ -91,7 +108,7 @@ func (l *leader) sendForwardBatch(waiters []suspension) {
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(l.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
 		forwarded.PinEpoch = 0
-		if isCreate(o.Request) {
+		if isCreate(o.Request) && !o.isCreateForPeer {
 			forwarded.Kind = OperationKind_OPERATION_KIND_FIND_CREATE
 		}
 		request.Operations = append(request.Operations, forwarded)
@@ -113,6 +130,10 @@ func (l *leader) sendForwardBatch(waiters []suspension) {
 func (l *leader) handleForwardResult(o *operation, result *Result) {
 	o.isAtPeer = false
 	switch {
+	case result.NeedsRetry && !result.IsAmbiguous && o.isCreateForPeer:
+		// The peer cannot create without asking this site, as during a catch-up.
+		l.adoptCreate(o)
+		l.evaluateOperation(o)
 	case result.NeedsRetry:
 		o.isAmbiguous = o.isAmbiguous || result.IsAmbiguous && o.mayWriteAtPeer()
 		l.parkOperation(o)

@@ -35,6 +35,9 @@ type operation struct {
 	isAtPeer    bool
 	isAmbiguous bool
 
+	// isCreateForPeer marks a create whose key has the peer's origin, until it falls back to this site.
+	isCreateForPeer bool
+
 	hasBeenProposed       bool
 	isLeadershipConfirmed bool
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
@@ -119,6 +122,7 @@ func (l *leader) startOperations(requested *Operations, isForwarded bool, reply 
 			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch,
 		}
 		copy(started.key[:], message.EnvelopeKey)
+		started.isCreateForPeer = message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != l.machine.options.Site
 		table.activeCount++
 		if isOverloaded {
 			l.failOperation(started, problem.Errorf(problem.Overloaded, "shard %d has %d requests in progress", l.machine.options.Shard, maxActiveOperations))

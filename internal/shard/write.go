@@ -17,6 +17,9 @@ const (
 )
 
 func (l *leader) evaluateWrite(o *operation) {
+	if o.isCreateForPeer && l.forwardCreate(o) {
+		return
+	}
 	isNewCreate := isCreate(o.Request) && o.Kind == OperationKind_OPERATION_KIND_WRITE && !o.hasBeenProposed
 	if isNewCreate && o.MissingFileHash == nil && l.hasLease() {
 		// The key is almost always new, and it is looked up when the command applies.

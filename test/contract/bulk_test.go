@@ -107,8 +107,14 @@ func testInvalidBulkSends(t *testing.T, c *cluster) {
 	node.send(t, newPost(bulkSendsPath, key, mergeObjects(valid, object{"title": "Other"}))).requireBulkReceipts(t, 3)
 }
 
+// testInterruptedBulkSend repeats the request at the other site while rows are still in flight between the sites.
 func testInterruptedBulkSend(t *testing.T, c *cluster) {
-	const rowCount = 3000
+	for _, rowCount := range []int{200, 200, 3000} {
+		c.requireResumedBulkSend(t, rowCount)
+	}
+}
+
+func (c *cluster) requireResumedBulkSend(t *testing.T, rowCount int) {
 	first, second := c.getEndpoint("a1"), c.getEndpoint("b1")
 	send := newPost(bulkSendsPath, newKey(), newBulkBody(first.uploadFile(t), rowCount))
 	stream, err := first.openResponse(send)

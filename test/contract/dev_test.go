@@ -61,6 +61,8 @@ func TestDev(t *testing.T) {
 	node.sendAction(t, id, newAction("sign", "p1")).requireReceipt(t, 200, 2, "completed")
 	record := node.getRecord(t, id)
 
+	c.runSerially(t, testInterruptedBulkSend) // The long round trip widens its race.
+
 	c.applyFaults(t, "pause b1")
 	require.NoError(t, c.stop())
 	for pid := range pids {
