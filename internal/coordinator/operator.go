@@ -32,6 +32,7 @@ func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) er
 // declaration is one node's reply to methodDeclareDestroyed.
 type declaration struct {
 	Shards    []ids.Shard        `json:"shards"`
+	Refused   []ids.Shard        `json:"refused"`
 	LostSteps []service.LostStep `json:"lost_steps"`
 	Problem   *problem.Error     `json:"problem"`
 }
@@ -39,9 +40,9 @@ type declaration struct {
 func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), declarationTimeout)
 	defer cancel()
-	shards, lostSteps, err := c.options.Shards.DeclarePeerDestroyed(ctx)
+	shards, refused, lostSteps, err := c.options.Shards.DeclarePeerDestroyed(ctx)
 	refusal, _ := errors.AsType[*problem.Error](err)
-	return json.Marshal(declaration{shards, lostSteps, refusal})
+	return json.Marshal(declaration{shards, refused, lostSteps, refusal})
 }
 
 // DeclarePeerDestroyed implements service.Store.
@@ -61,17 +62,25 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostS
 func (c *Coordinator) mergeDeclarations(replies [][]byte) ([]service.LostStep, error) {
 	lostSteps, isCompleted := []service.LostStep{}, map[ids.Shard]bool{}
 	var refusal *problem.Error
+	var refused []ids.Shard
 	for _, reply := range replies {
 		var declared declaration
 		if err := json.Unmarshal(reply, &declared); err != nil {
 			return nil, err
 		}
 		lostSteps = append(lostSteps, declared.LostSteps...)
+		refused = append(refused, declared.Refused...)
 		for _, id := range declared.Shards {
 			isCompleted[id] = true
 		}
 		if declared.Problem != nil {
 			refusal = declared.Problem
+		}
+	}
+	if len(isCompleted) > 0 {
+		// The site's new nodes are running, and the shards that they have already seeded have nothing to give up.
+		for _, id := range refused {
+			isCompleted[id] = true
 		}
 	}
 	switch {

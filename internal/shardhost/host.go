@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/sitemap"
@@ -166,8 +167,9 @@ func (h *Host) GetSummaries(ctx context.Context) ([]*shard.Summary, error) {
 	return collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(*shard.Summary)) { done(leader.replica.GetSummary()) })
 }
 
-// DeclarePeerDestroyed acts on the shards that this node leads, and returns those that it completed.
-func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed []ids.Shard, lostSteps []service.LostStep, err error) {
+// DeclarePeerDestroyed acts on the shards that this node leads, and returns those that it completed
+// and those that refused because their peer group answers.
+func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed, refused []ids.Shard, lostSteps []service.LostStep, err error) {
 	type declaration struct {
 		shard     ids.Shard
 		lostSteps []service.LostStep
@@ -180,7 +182,9 @@ func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed []ids.Shard,
 		lostSteps, err = append(lostSteps, declared.lostSteps...), errors.Join(err, declared.err)
 		if declared.err == nil {
 			completed = append(completed, declared.shard)
+		} else if problem.HasCode(declared.err, problem.InvalidTransition) {
+			refused = append(refused, declared.shard)
 		}
 	}
-	return completed, lostSteps, err
+	return completed, refused, lostSteps, err
 }
