@@ -17,7 +17,7 @@ import (
 
 const (
 	// methodWasCollected takes a file key, and returns one byte if cleanup recently deleted the file.
-	methodWasCollected = transfer.MethodLimit - 1
+	methodWasCollected = transport.MethodBaseBlobCleanup
 	// collectedKeyCount bounds the deletes that a node remembers. A download of a forgotten file only
 	// postpones its collection.
 	collectedKeyCount = 1 << 16

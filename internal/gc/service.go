@@ -24,7 +24,7 @@ import (
 
 const (
 	// methodCallNode takes a Request and returns a Reply.
-	methodCallNode transport.Method = 0xe0 + iota
+	methodCallNode = transport.MethodBaseGC + iota
 	// methodCheckSite takes a Request with file_keys only, and returns a Reply with the site's states.
 	methodCheckSite
 )

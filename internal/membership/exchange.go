@@ -16,7 +16,7 @@ import (
 )
 
 // methodExchange takes the sender's document, and returns the rosters that the receiver has in a newer version.
-const methodExchange = transport.MethodBaseSiteMap + 0x1f
+const methodExchange = transport.MethodBaseMembership
 
 const (
 	exchangeTimeout = 3 * time.Second

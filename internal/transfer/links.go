@@ -11,11 +11,8 @@ import (
 	"serafin.example/store/internal/transport"
 )
 
-// MethodLimit is the first method of this package. Package blob uses the methods below it.
-const MethodLimit = transport.MethodBaseBlob + 0x10
-
 const (
-	methodProbe = MethodLimit + iota
+	methodProbe = transport.MethodBaseTransfer + iota
 	methodStream
 	methodPrepareExport
 	methodReadExport

@@ -44,17 +44,22 @@ var protocolNames = [channelCount]string{
 // Method selects a handler. Each package numbers its methods from its own base.
 type Method uint8
 
-// The first method of each package.
+// The first method of each package, whose range ends before the next base. The values are part of the
+// wire format. Package blob has a second range for file cleanup.
 const (
 	MethodBaseLiveness    Method = 0x10
 	MethodBaseWitness     Method = 0x20
 	MethodBaseMultiraft   Method = 0x30
 	MethodBaseSiteMap     Method = 0x40
+	MethodBaseMembership  Method = 0x5f
 	MethodBaseBlob        Method = 0x60
+	MethodBaseBlobCleanup Method = 0x6f
+	MethodBaseTransfer    Method = 0x70
 	MethodBaseShard       Method = 0x80
 	MethodBaseCoordinator Method = 0x90
 	MethodBaseKeyring     Method = 0xc0
 	MethodBaseDiagnostics Method = 0xd0
+	MethodBaseGC          Method = 0xe0
 )
 
 // Scope is the set of processes that may invoke a method.

@@ -78,7 +78,8 @@ func TestScopeRefusesOtherSiteAndWitness(t *testing.T) {
 }
 
 func TestIsolatedSiteIsSilentToOtherSiteOnly(t *testing.T) {
-	network, client, server := startPair(t, echoRequest)
+	network := transporttest.NewNetwork(t)
+	client, server := network.StartTransport(a1), network.StartTransport(a2)
 	server.Handle(testMethod, transport.ScopeCluster, echoRequest)
 	remote := network.StartTransport(b1)
 	server.SetIsolated(true)
