@@ -42,11 +42,19 @@ the peer for its idempotency key. A read there costs one round trip, and a secon
 whole create to the peer would save the first, but an interrupted forward followed by a local create would turn one
 request into two envelopes.
 
-## The pacer's floor was sticky
+## The pacer mistook a busy host for a full link
 
-With the load average above 120, three catch-up tests drained at 50 kB/s on an idle link. Scheduling delay counted as
-queueing, and at the floor a round had two to four samples, too few for the minimum to filter anything. A reduction now
-needs 12 samples. A delay that persists at the floor for a second is attributed to others, up to 30 ms, until the window
-is above 16 KiB again. The eleven simulated links stay within their limits. Counting twice the floor as the floor raised
-the added p99 of 40 nodes on 100 Mbit/s from 9.8 to 13.8 ms, and raising the tolerance 3 ms at a time could stop just at
-the target, where the window does not grow; neither was kept.
+With the load average above 120, three catch-up tests drained at 50 kB/s on an idle link. On separate machines, nodes
+whose round trip wandered by a few milliseconds stayed at 250 kB/s (see real-machines.md). A round trip alone cannot tell
+our own queue from a slow host. The simulated noise below is redrawn every 200 ms; the window's limit is 8,192 KiB.
+
+| Variant | Mean window at 0 to 8 ms of noise | Cost on the eleven simulated links |
+| --- | --- | --- |
+| A reduction needs 12 samples (kept), and a delay that lasts for a second at the floor is tolerated | 4 KiB | None, but the window wandered just above the floor and the rule never fired |
+| Tolerate a delay that three reductions do not shorten | 6,439 KiB | Seven links fail, with up to 73 ms of added p99: each pacer tolerates the queue of the others |
+| All pacers pause together, and tolerate the delay that remains (kept) | 6,237 KiB | About 2% of the link; all limits met |
+
+The pause is what the second variant lacked. Pacers that have seen a queue stop for 60 ms at the same multiple of 2.5 s
+on the wall clock, so the backlog's queue is empty by construction. Clocks that disagree cost at most 30 ms of queue, never
+correctness. The two constants were chosen on these same simulations: periods of 2, 3 and 4 s and pauses of 45 and 75 ms each
+missed at least one limit, some narrowly.

@@ -9,11 +9,6 @@ import (
 const (
 	// targetDelay is the standing queueing delay above which the window shrinks.
 	targetDelay = 3 * time.Millisecond
-	// A delay that persists at the floor for floorTimeout is not the backlog's doing; a host that is short
-	// of CPU causes one. The pacer then tolerates that delay, up to maxForeignDelay, and withdraws
-	// that tolerance while its window is above initialWindow.
-	floorTimeout    = time.Second
-	maxForeignDelay = 30 * time.Millisecond
 	// minReductionSamples keeps a small window, which has few samples per round, from mistaking noise for a queue.
 	minReductionSamples = 12
 	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
@@ -48,7 +43,7 @@ const (
 )
 
 // Pacer decides when to transfer the next fragment of the backlog. It has no clock and does no I/O:
-// times are offsets from any fixed origin.
+// times are offsets from the result of GetOrigin.
 //
 // The least round-trip time of a round, less the base delay, is the
 // standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
@@ -68,8 +63,7 @@ type Pacer struct {
 	roundDelay       time.Duration
 	roundStartTime   time.Duration
 	roundSampleCount int
-	// foreignDelay is the delay that the pacer attributes to others. floorTime is when it was last above the floor or raised it.
-	foreignDelay, floorTime time.Duration
+	calibration      calibration
 	// isLimited is true if the pacer delayed a fragment during the round, so that more window was of use.
 	isLimited bool
 }
@@ -92,6 +86,13 @@ func (p *Pacer) getBaseDelay() time.Duration {
 func (p *Pacer) ReserveFragment(now time.Duration, remainingBytes int) (size int, delay time.Duration) {
 	if p.inFlightBytes == 0 && now-p.nextSendTime > idleTimeout {
 		p.window, p.growth, p.roundDelay = min(p.window, initialWindow), maxGrowth, 0
+	}
+	if p.calibration.isPaused(now) {
+		if delay = p.calibration.reserveSample(now); delay == 0 {
+			size = min(minFragmentSize, remainingBytes)
+		}
+		p.inFlightBytes += size
+		return size, delay
 	}
 	size = min(max(int(p.window)/fragmentsPerWindow, minFragmentSize), MaxFragmentSize, remainingBytes)
 	switch {
@@ -116,6 +117,12 @@ func (p *Pacer) FinishFragment(now, sendTime time.Duration, size int, isReceived
 	}
 	delay := max(now-sendTime, 1)
 	p.UpdateBaseDelay(now, delay)
+	if p.calibration.isPaused(sendTime) {
+		p.calibration.recordSample(sendTime, delay-p.getBaseDelay())
+		// The empty queue after a pause is no reason to grow.
+		p.roundDelay, p.reductionTime = 0, now+p.getBaseDelay()
+		return
+	}
 	if sendTime < p.reductionTime {
 		return
 	}
@@ -140,26 +147,15 @@ func (p *Pacer) UpdateBaseDelay(now, delay time.Duration) {
 }
 
 func (p *Pacer) getQueueDelay() time.Duration {
-	return max(p.roundDelay-p.getBaseDelay()-p.foreignDelay, 0)
-}
-
-func (p *Pacer) updateForeignDelay(now time.Duration) {
-	switch {
-	case p.window > initialWindow:
-		p.foreignDelay, p.floorTime = max(p.foreignDelay-targetDelay/8, 0), now
-	case p.window > minWindow:
-		p.floorTime = now
-	case now-p.floorTime >= floorTimeout:
-		p.foreignDelay, p.floorTime = min(p.foreignDelay+p.getQueueDelay(), maxForeignDelay), now
-	}
+	return max(p.roundDelay-p.getBaseDelay()-p.calibration.getForeignDelay(), 0)
 }
 
 func (p *Pacer) finishRound(now time.Duration) {
-	p.updateForeignDelay(now)
 	switch queueDelay := p.getQueueDelay(); {
 	case queueDelay > targetDelay:
-		p.window *= max(drainFactor*float64(p.getBaseDelay())/float64(p.roundDelay), minReduction)
+		p.window *= max(drainFactor*float64(p.getBaseDelay()+p.calibration.getForeignDelay())/float64(p.roundDelay), minReduction)
 		p.growth, p.reductionTime = 0, now
+		p.calibration.requestPause(now)
 	case p.isLimited:
 		if queueDelay > targetDelay/2 {
 			p.growth = 0

@@ -220,3 +220,19 @@ func TestPacerLeavesItsFloorUnderDelayThatItDoesNotCause(t *testing.T) {
 	runRounds(p, 0, baseDelay+hostDelay, 400)
 	require.Greater(t, p.window, float64(4*minWindow))
 }
+
+func TestPacerFillsAnIdleLinkWhoseDelayWanders(t *testing.T) {
+	const baseDelay, roundsPerDraw, drawCount = 30 * time.Millisecond, 6, 300
+	for _, maxNoise := range []time.Duration{4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
+		random, p := rand.New(rand.NewPCG(1, 2)), NewPacer()
+		p.UpdateBaseDelay(0, baseDelay)
+		var now time.Duration
+		var windowSum float64
+		for range drawCount {
+			now = runRounds(p, now, baseDelay+time.Duration(random.Int64N(int64(maxNoise))), roundsPerDraw)
+			windowSum += p.window
+		}
+		t.Logf("noise up to %s: mean window %.0f KiB", maxNoise, windowSum/drawCount/1024)
+		assert.Greater(t, windowSum/drawCount, float64(maxWindow/8))
+	}
+}

@@ -64,7 +64,7 @@ func newLeader(environment Environment, state *machine, proposer *proposer) *lea
 	// An earlier leader may have issued a lease until now.
 	l.lease.recordIssue(now)
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
-	l.shipper.pacer, l.shipper.pacerOrigin = pacing.NewPacer(), now
+	l.shipper.pacer, l.shipper.pacerOrigin = pacing.NewPacer(), pacing.GetOrigin(now)
 	return l
 }
 

@@ -59,7 +59,7 @@ type PrepareFunc func(request []byte, done func(reply []byte, err error))
 // NewBacklog registers the handlers that serve other nodes' pulls.
 func NewBacklog(links *Links, prepare PrepareFunc) *Backlog {
 	b := &Backlog{
-		links: links, origin: time.Now(), pacer: pacing.NewPacer(), exports: map[uint64]*export{},
+		links: links, origin: pacing.GetOrigin(time.Now()), pacer: pacing.NewPacer(), exports: map[uint64]*export{},
 		turn: make(chan struct{}, 1), fragmentFinished: make(chan struct{}, 1),
 	}
 	links.options.Transport.Handle(methodPrepareExport, transport.ScopeCluster, func(request *transport.Request) {
