@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	blockCacheSize = 128 << 20
+	// blockCacheSize includes the memtables, for which Pebble reserves space in the cache. If they leave
+	// none, every lookup reads its Bloom filters and index blocks from the file system again.
+	blockCacheSize = 8 * memTableSize
 	memTableSize   = 64 << 20
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey = 10
