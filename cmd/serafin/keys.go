@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/keyadmin"
 )
 
@@ -22,23 +23,28 @@ func newKeysCommand() *cobra.Command {
 	return command
 }
 
-func addOperatorDirectoryFlag(command *cobra.Command) *string {
-	directory := command.Flags().String("dir", "", "operator directory from init, or the directory of a dev cluster (required)")
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
-	cobra.CheckErr(command.MarkFlagDirname("dir"))
-	return directory
+// setAdministratorRun adds the connection flags to command, and makes it call run. There are no token flags,
+// because the administrator issues its own token.
+func setAdministratorRun(command *cobra.Command, run func(context.Context, *keyadmin.Administrator, []string) error) {
+	flags := clusterclient.AddOperatorFlags(command, clusterclient.DirectoryFlag)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, err := flags.ReadCluster()
+		if err != nil {
+			return err
+		}
+		administrator, err := keyadmin.Open(flags.GetDirectory(), cluster, command.OutOrStdout())
+		if err != nil {
+			return err
+		}
+		return run(command.Context(), administrator, arguments)
+	}
 }
 
 func newKeyProcedureCommand(name, summary string, run func(*keyadmin.Administrator, context.Context) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --dir OPERATOR_DIR", Short: summary, Args: cobra.NoArgs}
-	directory := addOperatorDirectoryFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		administrator, err := keyadmin.Open(*directory, command.OutOrStdout())
-		if err != nil {
-			return err
-		}
-		return run(administrator, command.Context())
-	}
+	setAdministratorRun(command, func(ctx context.Context, administrator *keyadmin.Administrator, _ []string) error {
+		return run(administrator, ctx)
+	})
 	return command
 }
 

@@ -2,16 +2,14 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"reflect"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
@@ -20,30 +18,30 @@ import (
 
 // nodeFlags holds the flags that the subcommands of `node` share.
 type nodeFlags struct {
-	directory, token string
-	isJSON           bool
+	*clusterclient.OperatorFlags
+	isJSON bool
 }
 
-func newNodeSubcommands() []*cobra.Command {
-	flags := &nodeFlags{}
-	commands := []*cobra.Command{flags.newAddCommand(), flags.newDecommissionCommand(), flags.newSafeToStopCommand(), flags.newListCommand()}
-	for _, command := range commands {
-		command.Flags().StringVar(&flags.directory, "dir", "", "operator directory from init, or the directory of a running dev cluster (required)")
-		command.Flags().StringVar(&flags.token, "token", "", "operator token (default: $"+operatorTokenVariable+", then the one in --dir)")
+// newNodeSubcommands adds the flags to each subcommand, because `node` itself must not require --dir.
+func newNodeSubcommands() (commands []*cobra.Command) {
+	for _, newCommand := range []func(*nodeFlags) *cobra.Command{
+		(*nodeFlags).newAddCommand, (*nodeFlags).newDecommissionCommand, (*nodeFlags).newSafeToStopCommand, (*nodeFlags).newListCommand,
+	} {
+		flags := &nodeFlags{}
+		command := newCommand(flags)
+		flags.OperatorFlags = clusterclient.AddOperatorFlags(command, clusterclient.DirectoryFlag|clusterclient.TokenFlags)
 		command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON, one object per line")
-		cobra.CheckErr(command.MarkFlagRequired("dir"))
-		cobra.CheckErr(command.MarkFlagDirname("dir"))
+		commands = append(commands, command)
 	}
 	return commands
 }
 
 // connect reads cluster.json, which both kinds of directory have.
 func (f *nodeFlags) connect() (client *nodeadmin.Client, isLocal bool, err error) {
-	cluster, err := clusterfile.Read(filepath.Join(f.directory, clusterfile.Name))
+	cluster, err := f.ReadClusterWithToken()
 	if err != nil {
-		return nil, false, fmt.Errorf("--dir %s is neither an operator directory nor that of a running local cluster: %w", f.directory, err)
+		return nil, false, err
 	}
-	cluster.OperatorToken = cmp.Or(f.token, os.Getenv(operatorTokenVariable), cluster.OperatorToken)
 	client, err = nodeadmin.NewClient(cluster)
 	return client, cluster.ProxyPID != 0, err
 }
@@ -51,7 +49,7 @@ func (f *nodeFlags) connect() (client *nodeadmin.Client, isLocal bool, err error
 // printResult prints value with --json, and otherwise the formatted text.
 func (f *nodeFlags) printResult(command *cobra.Command, value any, format string, arguments ...any) {
 	if f.isJSON {
-		_ = json.NewEncoder(command.OutOrStdout()).Encode(value) // Like Fprintf, it fails only if the output is closed.
+		_ = printJSONLine(command.OutOrStdout(), value) // Like Fprintf, it fails only if the output is closed.
 	} else {
 		fmt.Fprintf(command.OutOrStdout(), format, arguments...)
 	}
@@ -89,7 +87,7 @@ For a local cluster, omit HOST: the only option is rack=NAME, and the node is st
 				return err
 			}
 			if isLocal {
-				node, err := devcluster.AddNode(command.Context(), f.directory, arguments...)
+				node, err := devcluster.AddNode(command.Context(), f.GetDirectory(), arguments...)
 				if err == nil {
 					f.printResult(command, addedNode{Node: node}, "Node %s is running, and replicas are moving to it.\n", node)
 				}
@@ -99,7 +97,7 @@ For a local cluster, omit HOST: the only option is rack=NAME, and the node is st
 			if err != nil {
 				return err
 			}
-			operator, err := provision.OpenOperator(f.directory)
+			operator, err := provision.OpenOperator(f.GetDirectory())
 			if err == nil {
 				err = operator.UseAPICertificate(certificatePath, keyPath)
 			}
@@ -110,7 +108,7 @@ For a local cluster, omit HOST: the only option is rack=NAME, and the node is st
 			if err != nil {
 				return err
 			}
-			added := addedNode{plan.Node.ID, filepath.Join(cmp.Or(parentDirectory, filepath.Join(f.directory, "..")), plan.Node.ID.String())}
+			added := addedNode{plan.Node.ID, filepath.Join(cmp.Or(parentDirectory, filepath.Join(f.GetDirectory(), "..")), plan.Node.ID.String())}
 			if err := operator.IssueNode(added.ConfigDirectory, plan); err != nil {
 				return err
 			}
@@ -158,9 +156,9 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 				return err
 			}
 			if isLocal {
-				return devcluster.RemoveNode(command.Context(), f.directory, node)
+				return devcluster.RemoveNode(command.Context(), f.GetDirectory(), node)
 			}
-			operator, err := provision.OpenOperator(f.directory)
+			operator, err := provision.OpenOperator(f.GetDirectory())
 			if err != nil {
 				return err
 			}

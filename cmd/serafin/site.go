@@ -11,14 +11,12 @@ import (
 	"serafin.example/store/internal/siteadmin"
 )
 
-const operatorTokenVariable = clusterclient.OperatorTokenVariable
-
 // siteFlags holds the flags that locate a site and authenticate the operator.
 type siteFlags struct{ *clusterclient.OperatorFlags }
 
 func newSiteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "site", Short: "Drain, resume, fence or give up on a site"}
-	flags := &siteFlags{clusterclient.AddOperatorFlags(command)}
+	flags := &siteFlags{clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)}
 	command.AddCommand(
 		flags.newModeCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", siteadmin.Operator.DrainSite),
 		flags.newModeCommand("resume", "Return a drained or fenced site to normal operation", siteadmin.Operator.ResumeSite),
@@ -75,7 +73,7 @@ func (f *siteFlags) newOperator(command *cobra.Command, receivingSite string) (s
 	if err != nil {
 		return operator, err
 	}
-	if operator.Client, err = client.New(options); err != nil || !f.HasURLs() {
+	if operator.Client, err = client.New(options); err != nil || len(f.GetURLs()) == 0 {
 		return operator, err
 	}
 	return operator, operator.CheckSiteIdentity(command.Context(), receivingSite)

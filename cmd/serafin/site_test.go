@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/clusterfile"
 )
 
@@ -28,7 +29,7 @@ type fakeSites struct {
 }
 
 func startFakeSites(t *testing.T, statuses ...client.SiteStatus) *fakeSites {
-	t.Setenv(operatorTokenVariable, "")
+	t.Setenv(clusterclient.OperatorTokenVariable, "")
 	sites := &fakeSites{clusterPath: filepath.Join(t.TempDir(), clusterfile.Name), urls: map[string]string{}, statuses: statuses}
 	cluster := clusterfile.File{OperatorToken: "operator"}
 	for _, site := range []string{"a", "b"} {

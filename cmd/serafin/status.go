@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/adminclient"
-	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/ids"
 )
@@ -25,16 +24,13 @@ const clearScreenSequence = "\x1b[H\x1b[2J"
 
 // diagnosisFlags holds the flags that `status` and `explain` share.
 type diagnosisFlags struct {
-	clusterPath, token string
-	urls               []string
-	isJSON             bool
+	*clusterclient.OperatorFlags
+	isJSON bool
 }
 
 func addDiagnosisFlags(command *cobra.Command) *diagnosisFlags {
-	f := &diagnosisFlags{}
-	command.Flags().StringVar(&f.clusterPath, "cluster", "", "path of cluster.json")
-	command.Flags().StringSliceVar(&f.urls, "url", nil, "base URLs of the nodes to ask, instead of those in --cluster")
-	command.Flags().StringVar(&f.token, "token", "", "operator token (default: $"+operatorTokenVariable+", then the one in --cluster)")
+	f := &diagnosisFlags{OperatorFlags: clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags)}
+	command.Flag("url").Usage = "base URLs of the nodes to ask, instead of those in --cluster"
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON, one object per line")
 	command.MarkFlagsOneRequired("cluster", "url")
 	return f
@@ -49,22 +45,16 @@ type diagnosis[T any] interface {
 }
 
 // printDiagnosis asks any node. If that node cannot reach the other site, it also asks that site directly.
-func printDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *diagnosisFlags, path string, output io.Writer) (err error) {
-	cluster := &clusterfile.File{}
-	if f.clusterPath != "" {
-		if cluster, err = clusterfile.Read(f.clusterPath); err != nil {
-			return err
-		}
-	}
-	token := cmp.Or(f.token, os.Getenv(operatorTokenVariable), cluster.OperatorToken)
-	if token == "" {
-		return &adminclient.RefusalError{Detail: "no operator token: set --token, $" + operatorTokenVariable + ", or operator_token in --cluster"}
-	}
-	client, err := adminclient.New(cluster, token)
+func printDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *diagnosisFlags, path string, output io.Writer) error {
+	cluster, err := f.ReadClusterWithToken()
 	if err != nil {
 		return err
 	}
-	urls := f.urls
+	client, err := adminclient.New(cluster, cluster.OperatorToken)
+	if err != nil {
+		return err
+	}
+	urls := f.GetURLs()
 	if len(urls) == 0 {
 		urls = interleaveURLs(cluster.GetURLs("a"), cluster.GetURLs("b"))
 	}
@@ -72,7 +62,7 @@ func printDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *diagnos
 	if err != nil {
 		return err
 	}
-	if site, isFound := Pointer(result).FindUnreachableSite(); isFound && len(f.urls) == 0 {
+	if site, isFound := Pointer(result).FindUnreachableSite(); isFound && len(f.GetURLs()) == 0 {
 		if other, err := adminclient.GetFromAnyNode[T](ctx, client, cluster.GetURLs(site.String()), path); err == nil {
 			Pointer(result).AddPeerView(other)
 		}
@@ -130,8 +120,8 @@ func watchStatus(command *cobra.Command, flags *diagnosisFlags, interval time.Du
 	for ctx.Err() == nil {
 		frame := bytes.NewBufferString(separator)
 		err := printDiagnosis[diagnostics.Report](ctx, flags, diagnostics.StatusPath, frame)
-		switch _, isRefusal := errors.AsType[*adminclient.RefusalError](err); {
-		case isRefusal:
+		switch {
+		case adminclient.IsRefusal(err) || errors.Is(err, clusterclient.ErrNoOperatorToken):
 			return err
 		case err == nil:
 			if _, err := frame.WriteTo(output); err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"strconv"
@@ -26,7 +27,9 @@ func newTokenCommand() *cobra.Command {
 		Long:  "Prints a new bearer token for a tenant or an operator. Its id, which revokes it, goes to standard error.",
 		Args:  cobra.NoArgs,
 	}
-	directory := addOperatorDirectoryFlag(command)
+	directory := command.Flags().String("dir", "", "operator directory from init, or the directory of a dev cluster (required)")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		token, err := provision.IssueToken(keyadmin.FindOperatorDirectory(*directory), claims, lifetime)
 		if err != nil {
@@ -78,13 +81,8 @@ func printTokenInfo(output io.Writer, token string, isJSON bool) error {
 
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke TOKEN_ID --dir OPERATOR_DIR", Short: "Permanently reject one token at both sites", Args: cobra.ExactArgs(1)}
-	directory := addOperatorDirectoryFlag(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		administrator, err := keyadmin.Open(*directory, command.OutOrStdout())
-		if err != nil {
-			return err
-		}
-		return administrator.RevokeToken(command.Context(), arguments[0])
-	}
+	setAdministratorRun(command, func(ctx context.Context, administrator *keyadmin.Administrator, arguments []string) error {
+		return administrator.RevokeToken(ctx, arguments[0])
+	})
 	return command
 }

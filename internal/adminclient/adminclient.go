@@ -37,10 +37,15 @@ func New(cluster *clusterfile.File, token string) (*Client, error) {
 	return &Client{http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: token}, nil
 }
 
-// RefusalError is a problem document that is not retryable.
-type RefusalError struct{ Detail string }
+type refusalError struct{ detail string }
 
-func (e *RefusalError) Error() string { return e.Detail }
+func (e *refusalError) Error() string { return e.detail }
+
+// IsRefusal reports whether err wraps a problem document that is not retryable.
+func IsRefusal(err error) bool {
+	_, isRefusal := errors.AsType[*refusalError](err)
+	return isRefusal
+}
 
 // CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
 func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body any) (*T, error) {
@@ -74,7 +79,7 @@ func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body 
 		IsRetryable bool   `json:"retryable"`
 	}
 	if json.NewDecoder(response.Body).Decode(&document) == nil && !document.IsRetryable && document.Detail != "" {
-		return nil, &RefusalError{document.Detail}
+		return nil, &refusalError{document.Detail}
 	}
 	return nil, fmt.Errorf("%s answered %s: %s", baseURL, response.Status, document.Detail)
 }
@@ -100,7 +105,7 @@ func GetFromAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, pa
 		}
 		select {
 		case finished := <-outcomes:
-			if _, isRefusal := errors.AsType[*RefusalError](finished.err); finished.err == nil || isRefusal {
+			if finished.err == nil || IsRefusal(finished.err) {
 				return finished.result, finished.err
 			}
 			failedCount, lastErr = failedCount+1, finished.err

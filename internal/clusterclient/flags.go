@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,9 +17,6 @@ import (
 	"serafin.example/store/internal/clusterfile"
 )
 
-// OperatorTokenVariable is the environment variable that holds an operator's token.
-const OperatorTokenVariable = "SERAFIN_OPERATOR_TOKEN"
-
 const (
 	tokenVariable   = "SERAFIN_TOKEN"
 	tenantVariable  = "SERAFIN_TENANT"
@@ -28,51 +26,93 @@ const (
 	defaultRetryTimeout = 30 * time.Second
 )
 
+// FlagGroups selects the connection flags of a command, so that it has none that it would ignore. Every
+// command has --ca-file.
+type FlagGroups uint8
+
+// The groups. A command has either ClusterFlags or DirectoryFlag.
+const (
+	// ClusterFlags are --cluster and --url.
+	ClusterFlags FlagGroups = 1 << iota
+	// DirectoryFlag is the required --dir, whose cluster.json lists the nodes.
+	DirectoryFlag
+	// TokenFlags are --token-file and, for an operator, --token.
+	TokenFlags
+	// RetryFlag is --retry-timeout.
+	RetryFlag
+)
+
 // connectionFlags holds the flags that tenants and operators have in common.
 type connectionFlags struct {
-	clusterPath, tokenPath, caPath string
-	urls                           []string
-	retryTimeout                   time.Duration
+	clusterPath, directory, tokenPath, caPath string
+	urls                                      []string
+	retryTimeout                              time.Duration
+	// clusterFlagName is the flag that locates the cluster file: --cluster or --dir.
+	clusterFlagName string
 }
 
-func (f *connectionFlags) addFlags(command *cobra.Command) {
+func (f *connectionFlags) addFlags(command *cobra.Command, groups FlagGroups) {
 	flags := command.PersistentFlags()
-	flags.StringVar(&f.clusterPath, "cluster", "", "path of cluster.json")
-	flags.StringSliceVar(&f.urls, "url", nil, "base URLs of nodes of one site, instead of those in --cluster")
-	flags.StringVar(&f.tokenPath, "token-file", "", "file that holds the bearer token")
-	flags.StringVar(&f.caPath, "ca-file", "", "PEM certificates to trust in addition to the system's (default: those in --cluster)")
-	flags.DurationVar(&f.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long a failed request is retried; 0 disables retries")
-	cobra.CheckErr(command.MarkPersistentFlagFilename("cluster", "json"))
+	if groups&ClusterFlags != 0 {
+		f.clusterFlagName = "--cluster"
+		flags.StringVar(&f.clusterPath, "cluster", "", "path of cluster.json")
+		flags.StringSliceVar(&f.urls, "url", nil, "base URLs of nodes of one site, instead of those in --cluster")
+		cobra.CheckErr(command.MarkPersistentFlagFilename("cluster", "json"))
+	}
+	if groups&DirectoryFlag != 0 {
+		f.clusterFlagName = "--dir"
+		flags.StringVar(&f.directory, "dir", "", "operator directory from init, or the directory of a running dev cluster (required)")
+		cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
+		cobra.CheckErr(command.MarkPersistentFlagDirname("dir"))
+	}
+	if groups&TokenFlags != 0 {
+		flags.StringVar(&f.tokenPath, "token-file", "", "file that holds the bearer token")
+	}
+	if groups&RetryFlag != 0 {
+		flags.DurationVar(&f.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long a failed request is retried; 0 disables retries")
+	}
+	flags.StringVar(&f.caPath, "ca-file", "", "PEM certificates to trust in addition to the system's (default: those in "+f.clusterFlagName+")")
 }
 
-// buildOptions returns options whose token is that of --token-file, or empty, and the cluster file, which
-// is empty without --cluster. The nodes of --url form the site urlSiteName.
-func (f *connectionFlags) buildOptions(urlSiteName string) (options client.Options, cluster *clusterfile.File, err error) {
-	if f.clusterPath == "" && len(f.urls) == 0 {
-		return options, nil, errors.New("either --cluster or --url is required")
-	}
-	cluster = &clusterfile.File{}
-	if f.clusterPath != "" {
-		if cluster, err = clusterfile.Read(f.clusterPath); err != nil {
-			return options, nil, err
+// ReadCluster returns the cluster file with the certificates of --ca-file. With only --url, it lists no nodes.
+func (f *connectionFlags) ReadCluster() (cluster *clusterfile.File, err error) {
+	switch {
+	case f.clusterFlagName == "--dir":
+		if cluster, err = clusterfile.Read(filepath.Join(f.directory, clusterfile.Name)); err != nil {
+			err = fmt.Errorf("--dir %s is neither an operator directory nor that of a running local cluster: %w", f.directory, err)
 		}
+	case f.clusterPath != "":
+		cluster, err = clusterfile.Read(f.clusterPath)
+	case len(f.urls) > 0:
+		cluster = &clusterfile.File{}
+	default:
+		err = errors.New("either --cluster or --url is required")
 	}
-	if f.caPath != "" {
-		if cluster.CAPEM, err = readFlagFile("--ca-file", f.caPath); err != nil {
-			return options, nil, err
-		}
+	if err == nil && f.caPath != "" {
+		cluster.CAPEM, err = readFlagFile("--ca-file", f.caPath)
 	}
-	if options, err = NewOptions(cluster); err != nil {
-		return options, nil, fmt.Errorf("%s: %w", cmp.Or(f.caPath, f.clusterPath), err)
+	return cluster, err
+}
+
+// buildOptions returns options without a token. The nodes of --url form the site urlSiteName.
+func (f *connectionFlags) buildOptions(cluster *clusterfile.File, urlSiteName string) (client.Options, error) {
+	options, err := NewOptions(cluster)
+	if err != nil {
+		return options, fmt.Errorf("%s: %w", cmp.Or(f.caPath, f.clusterPath), err)
 	}
 	if len(f.urls) > 0 {
 		options.Sites = []client.Site{{Name: urlSiteName, URLs: f.urls}}
 	}
 	options.RetryTimeout, options.DisableRetries = f.retryTimeout, f.retryTimeout == 0
-	if f.tokenPath != "" {
-		options.Token, err = readFlagFile("--token-file", f.tokenPath)
+	return options, nil
+}
+
+// readTokenFile returns an empty token without --token-file.
+func (f *connectionFlags) readTokenFile() (string, error) {
+	if f.tokenPath == "" {
+		return "", nil
 	}
-	return options, cluster, err
+	return readFlagFile("--token-file", f.tokenPath)
 }
 
 func readFlagFile(flagName, path string) (string, error) {
@@ -87,36 +127,6 @@ func readFlagFile(flagName, path string) (string, error) {
 	return text, nil
 }
 
-// OperatorFlags holds the connection flags of an operator's command.
-type OperatorFlags struct {
-	connectionFlags
-	token string
-}
-
-// AddOperatorFlags adds the flags to command and its subcommands.
-func AddOperatorFlags(command *cobra.Command) *OperatorFlags {
-	f := &OperatorFlags{}
-	f.addFlags(command)
-	command.PersistentFlags().StringVar(&f.token, "token", "", "operator token (default: $"+OperatorTokenVariable+", then the one in --cluster)")
-	command.MarkFlagsMutuallyExclusive("token", "token-file")
-	return f
-}
-
-// HasURLs reports whether --url replaces the nodes of the cluster file.
-func (f *OperatorFlags) HasURLs() bool { return len(f.urls) > 0 }
-
-// BuildOptions returns client options with the operator's token. The nodes of --url form the site urlSiteName.
-func (f *OperatorFlags) BuildOptions(urlSiteName string) (client.Options, error) {
-	options, cluster, err := f.buildOptions(urlSiteName)
-	if err != nil {
-		return options, err
-	}
-	if options.Token = cmp.Or(options.Token, f.token, os.Getenv(OperatorTokenVariable), cluster.OperatorToken); options.Token == "" {
-		return options, fmt.Errorf("no operator token: set --token-file, --token, $%s, or operator_token in --cluster", OperatorTokenVariable)
-	}
-	return options, nil
-}
-
 // TenantFlags holds the connection flags of a tenant's command.
 type TenantFlags struct {
 	connectionFlags
@@ -126,7 +136,7 @@ type TenantFlags struct {
 // AddTenantFlags adds the flags to command and its subcommands.
 func AddTenantFlags(command *cobra.Command) *TenantFlags {
 	f := &TenantFlags{}
-	f.addFlags(command)
+	f.addFlags(command, ClusterFlags|TokenFlags|RetryFlag)
 	flags := command.PersistentFlags()
 	flags.Lookup("cluster").Usage += " (default: $" + clusterVariable + ")"
 	flags.Lookup("url").Usage += " (default: $" + urlVariable + ")"
@@ -147,7 +157,15 @@ func (f *TenantFlags) NewClient() (*client.Client, error) { return f.newClient(t
 func (f *TenantFlags) NewAnonymousClient() (*client.Client, error) { return f.newClient(false) }
 
 func (f *TenantFlags) newClient(needsToken bool) (*client.Client, error) {
-	options, cluster, err := f.applyEnvironment().buildOptions("url")
+	resolved := f.applyEnvironment()
+	cluster, err := resolved.ReadCluster()
+	if err != nil {
+		return nil, err
+	}
+	options, err := resolved.buildOptions(cluster, "url")
+	if err == nil {
+		options.Token, err = resolved.readTokenFile()
+	}
 	if err == nil && needsToken && options.Token == "" {
 		options.Token, err = f.selectToken(cluster)
 	}

@@ -51,14 +51,10 @@ func FindOperatorDirectory(directory string) string {
 	return directory
 }
 
-// Open takes an operator directory, or the directory of a running local cluster.
-func Open(directory string, output io.Writer) (_ *Administrator, err error) {
+// Open takes an operator directory, or the directory of a running local cluster, and its cluster file.
+func Open(directory string, cluster *clusterfile.File, output io.Writer) (_ *Administrator, err error) {
 	a := &Administrator{directory: FindOperatorDirectory(directory), output: output}
 	if a.operator, err = provision.OpenOperator(a.directory); err != nil {
-		return nil, err
-	}
-	cluster, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
-	if err != nil {
 		return nil, err
 	}
 	token, err := provision.IssueToken(a.directory, auth.Claims{IsOperator: true}, commandTokenLifetime)

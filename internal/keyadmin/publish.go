@@ -55,7 +55,7 @@ func (a *Administrator) callNodes(ctx context.Context, body any) (*Result, error
 	for index, summary := range summaries {
 		if summary == nil {
 			// A refusal says more than a failed connection.
-			if _, isRefusal := errors.AsType[*adminclient.RefusalError](result.Failure); !isRefusal {
+			if !adminclient.IsRefusal(result.Failure) {
 				result.Failure = failures[index]
 			}
 			continue

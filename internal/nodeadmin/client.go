@@ -2,7 +2,6 @@ package nodeadmin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -40,7 +39,7 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 	}
 	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
 		result, err := adminclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodesPath+suffix, body)
-		if _, isRefusal := errors.AsType[*adminclient.RefusalError](err); err == nil || isRefusal {
+		if err == nil || adminclient.IsRefusal(err) {
 			return result, err
 		}
 		if time.Now().After(deadline) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/ids"
 )
 
 const statusPollInterval = 250 * time.Millisecond
@@ -21,14 +22,11 @@ type Operator struct {
 
 // GetPeerSite returns the name of the other site.
 func GetPeerSite(site string) (string, error) {
-	switch site {
-	case "a":
-		return "b", nil
-	case "b":
-		return "a", nil
-	default:
-		return "", fmt.Errorf("site is %q, expected a or b", site)
+	parsed, err := ids.ParseSite(site)
+	if err != nil {
+		return "", err
 	}
+	return parsed.GetPeer().String(), nil
 }
 
 // DrainSite moves the site's homes to the other site and returns once the site is safe to stop.
