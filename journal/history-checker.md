@@ -72,3 +72,35 @@ These failed at first, and the fault was in the test. Each is a limit that the g
 | A site alone answers for every old upload | Once collected, its absence needs both sites. The audit of one site skips uploads that may expire |
 | `shards_taken_over` reaches the shard count | A takeover of an empty log leaves the watermark at 0 |
 | A large upload is answered within 4 s | On a capped link it makes progress that the client cannot see |
+
+## Independent review of the changed tests
+
+A reviewer (a model) who wrote none of these tests compared each change with the promises. No change hid a bug inside the fault
+model. Several had removed more than their reason required. Every assertion added below passed on its first run.
+
+| Change | Verdict | Added |
+| --- | --- | --- |
+| Undecided purges are skipped | Right, because a purge is final only once both sites have it. Too wide: it also skipped purges that an earlier audit had shown not to apply | Those envelopes are audited again |
+| A new key for each create | Right for an isolated site. But every scenario used it, so none required that a repeat succeeds during a cut with a grant | `TestEachSiteKeepsItsEnvelopesDuringCut` repeats, at each site, a create whose first attempt preceded the detach |
+| The load pauses around held files | As strict. The gate has no timeout by design, and the random runs hold files under load | Nothing |
+| 404 for a file with no intact copy | Allowed: 404 must be certain, and it is. The 503 is promised for records. But the download had been deleted, not corrected, so any answer passed | `TestLostFileHoldsUpNoOther` requires 404 and no bytes, and 503 for reads and actions, at both sites. See below |
+| A lost envelope's 404 is asked after the rebuild | Right, but nothing forbade the survivor to serve the lost envelope before it | It must answer 503 until then |
+| Uploads that may expire are skipped (`audit.go`) | Right for each upload, but with a grace period of 3 s it skips all of them. Only scenarios that first recover still audited uploads, so none checked that a `two_site` upload survives a site's sudden loss | `TestSurvivorServesEveryEnvelopeAndUpload` |
+| `shards_taken_over` above 0 | As strict. No promise names that count, and the audit of the survivor reads every envelope | The same test audits right after a kill under load |
+| No 4 s limit for requests over 1 MiB | Too weak. `requireRefusals` accepts no answer and leaves that to `no_hang`, which skips these requests, so a large upload could hang for ever | With files held back, a large upload and a large create must get 503. Both did after 3.8 s |
+| `TestRepairFollowsPlacement` replaced by `moves_test.go` | Stricter: no download may fail, and there is load. But the move of one replica, which is what the planner makes, and the return of authority were gone | `TestMoveOfOneReplicaUnderLoadFailsNoRequest`; both moves wait for authority |
+| `corruptCopy` ignores a file that has vanished | As strict. It still fails unless it damages a copy | Nothing |
+| Five relaxed pacer limits | Acceptable. The promise is that catch-up does not starve live replication; 10 ms and 85% were our own targets, and the journal reports the misses. But four links shared 17 ms, up to 5.3 ms above their results | Limits of 14, 13, 12, 16 and 22 ms, for results of 13.0, 12.6, 11.7, 15.5 and 21.3 ms |
+
+### Open: the loss of every copy is not reported
+
+The scenario loses a file that site b is still owed, which the status shows. The reviewer instead damaged all six copies of a file
+on a cluster in sync, in two runs. Reads answered 503 and downloads 404, other envelopes were not affected, and an upload restored
+everything. But after the nodes had discarded all copies:
+
+- A `view` of the envelope was acknowledged as `two_site`. A step pins only its own files, so by the code a signature would seal an
+  envelope whose document is lost.
+- `/v1/status` said `in_sync` with `under_replicated` 0, and `serafin status` said "Healthy". `restoreFiles` drops a file that is
+  absent at both sites without a log entry or a metric.
+
+Six damaged copies are beyond the promises, but both answers are wrong. Neither is fixed; `docs/guarantees.md` states them.

@@ -77,6 +77,16 @@ func requireAbsence(c *testCluster, node *testNode, expected []ids.FileInfo, fil
 
 func TestMoveOfAllReplicasUnderLoadFailsNoRequest(t *testing.T) {
 	c, _, newNodes := startSmallSite(t)
+	requireMoveUnderLoad(t, c, newNodes)
+}
+
+func TestMoveOfOneReplicaUnderLoadFailsNoRequest(t *testing.T) {
+	c, oldNodes, newNodes := startSmallSite(t)
+	requireMoveUnderLoad(t, c, []ids.NodeID{oldNodes[1], oldNodes[2], newNodes[0]})
+}
+
+// requireMoveUnderLoad moves all groups of site a to newNodes, and requires that no request fails and that repair ends.
+func requireMoveUnderLoad(t *testing.T, c *testCluster, newNodes []ids.NodeID) {
 	node, files, unknown := c.getNode(ids.SiteA, 1), c.newFiles(30), c.newFile(8)
 	for _, file := range files {
 		c.uploadFile(node, file)
@@ -92,6 +102,7 @@ func TestMoveOfAllReplicasUnderLoadFailsNoRequest(t *testing.T) {
 		require.GreaterOrEqual(t, countCommon(c.getHolders(ids.SiteA, file), newNodes), writeQuorum)
 	}
 	c.waitForReplicas(ids.SiteA, files...)
+	c.waitForAuthority()
 	waitForStats(c, len(files), false)
 }
 

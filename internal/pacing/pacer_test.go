@@ -143,7 +143,8 @@ func TestPacerFillsSpareCapacityWithLittleDelay(t *testing.T) {
 	}
 	// Where live traffic alone causes queues of milliseconds, its bursts meet a busy link, and the tail
 	// misses the target; see journal/file-backlog-pacing.md. The median is held to it everywhere.
-	target, bursty, veryBursty := limits{0.85, 10 * time.Millisecond}, limits{0.85, 17 * time.Millisecond}, limits{0.75, 22 * time.Millisecond}
+	// The simulation is deterministic, so each of those limits is the link's result, rounded up.
+	target := limits{0.85, 10 * time.Millisecond}
 	for link, expected := range map[bottleneck]limits{
 		{"100 Mbit, 1 node", 100 * megabit, roundTrip, 1, 0, smallFile}:                                 target,
 		{"100 Mbit, 3 nodes", 100 * megabit, roundTrip, 3, 0, smallFile}:                                target,
@@ -151,11 +152,11 @@ func TestPacerFillsSpareCapacityWithLittleDelay(t *testing.T) {
 		{"100 Mbit, 40 nodes", 100 * megabit, roundTrip, 40, 0, smallFile}:                              target,
 		{"100 Mbit, 2 ms", 100 * megabit, 2 * time.Millisecond, 3, 0, smallFile}:                        target,
 		{"10 Gbit, 40 nodes, real files", 10_000 * megabit, roundTrip, 40, 0, realFile}:                 target,
-		{"10 Mbit, 3 nodes", 10 * megabit, roundTrip, 3, 0, 1 << 10}:                                    bursty,
-		{"30 Mbit, 3 nodes", 30 * megabit, roundTrip, 3, 0, smallFile}:                                  bursty,
-		{"100 Mbit, 100 ms", 100 * megabit, 100 * time.Millisecond, 3, 0, smallFile}:                    bursty,
-		{"1 Gbit, real files", 1000 * megabit, roundTrip, 6, 0, realFile}:                               bursty,
-		{"300 Mbit, real files", 300 * megabit, roundTrip, 3, 0, realFile}:                              veryBursty,
+		{"10 Mbit, 3 nodes", 10 * megabit, roundTrip, 3, 0, 1 << 10}:                                    {0.85, 14 * time.Millisecond},
+		{"30 Mbit, 3 nodes", 30 * megabit, roundTrip, 3, 0, smallFile}:                                  {0.85, 13 * time.Millisecond},
+		{"100 Mbit, 100 ms", 100 * megabit, 100 * time.Millisecond, 3, 0, smallFile}:                    {0.85, 12 * time.Millisecond},
+		{"1 Gbit, real files", 1000 * megabit, roundTrip, 6, 0, realFile}:                               {0.85, 16 * time.Millisecond},
+		{"300 Mbit, real files", 300 * megabit, roundTrip, 3, 0, realFile}:                              {0.75, 22 * time.Millisecond},
 	} {
 		t.Run(link.name, func(t *testing.T) {
 			t.Parallel()

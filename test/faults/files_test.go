@@ -127,6 +127,8 @@ func TestNoSiteCommitsStepWhileItsFileIsHeldBack(t *testing.T) {
 	s.injectFaults("hold bulk")
 	sign := s.newAction(id, client.StepSign, history.NewFile(smallFileSize))
 	s.requireRefusals("a", sign, s.newCreate(history.NewFile(largeFileSize)), s.newUpload(history.NewFile(smallFileSize)))
+	s.requireTimeout("a", s.newCreate(history.NewFile(largeFileSize)))
+	s.requireTimeout("a", s.newUpload(history.NewFile(largeFileSize)))
 	s.injectFaults("kill a")
 	require.Equal(t, 1, s.waitForSuccess("b", s.newRead(id)).Result.Version)
 	s.auditSite("b")
@@ -163,6 +165,18 @@ func TestInterruptedTransferLeavesNoTruncatedFile(t *testing.T) {
 	s.finishCatchUp()
 }
 
+// requireNoDownload requires 404 for a file without an intact copy at either site. The request is not
+// recorded, because files_kept forbids that answer after any fault that the guarantees cover.
+func (s *scenario) requireNoDownload(site string, file history.File) {
+	s.t.Helper()
+	siteClient, err := s.NewClient().RestrictToSite(site)
+	require.NoError(s.t, err)
+	var content bytes.Buffer
+	_, err = siteClient.DownloadFile(s.t.Context(), file.Hash, &content)
+	require.True(s.t, client.HasCode(err, client.CodeNotFound), "%v", err)
+	require.Zero(s.t, content.Len())
+}
+
 // https://github.com/seaweedfs/seaweedfs/issues/5795
 func TestLostFileHoldsUpNoOther(t *testing.T) {
 	s := startScenario(t)
@@ -178,8 +192,11 @@ func TestLostFileHoldsUpNoOther(t *testing.T) {
 		return status.ShardsUnavailable == 0 && status.RecordsOwed == 0 && status.FilesOwed == 1
 	})
 	s.waitForActions(client.TwoSite, "a", "b")
-	// The file itself is certainly at neither site, which allows 404 for a download.
-	s.requireRefusals("b", s.newRead(id))
+	for _, site := range history.Sites {
+		s.requireUnavailable(site, id)
+		s.requireNoDownload(site, document)
+	}
+	s.waitForActions(client.TwoSite, "a", "b")
 	s.waitForSuccess("a", s.newUpload(document))
 	s.finishScenario()
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -50,6 +51,16 @@ func TestSiteDiesAndReturns(t *testing.T) {
 	s.finishScenario()
 }
 
+// The audit of one site skips uploads that may expire, which with the default grace period of a scenario is all of them.
+func TestSurvivorServesEveryEnvelopeAndUpload(t *testing.T) {
+	const uploadCount = 50
+	s := startScenario(t, withoutCleanup)
+	s.sendConcurrently("a", uploadCount, func() attemptFunc { return s.newUpload(history.NewFile(smallFileSize)) })
+	s.waitForSuccess("a", s.newUpload(history.NewFile(largeFileSize)))
+	s.killAndAwaitHandoff("a")
+	s.auditSite("b")
+}
+
 // https://github.com/patroni/patroni/issues/3194
 func TestPausedSiteWakesAfterHandoff(t *testing.T) {
 	s := startScenario(t)
@@ -74,7 +85,17 @@ func TestEachSiteKeepsItsEnvelopesDuringCut(t *testing.T) {
 	s := startScenario(t)
 	ids := map[string]string{"a": s.createEnvelope("a"), "b": s.createEnvelope("b")}
 	s.injectFaults("cut a b")
+	// The first attempts precede the detach. With the witness's grant, a repeat with the same key must succeed.
+	var senders sync.WaitGroup
+	creates := map[string]attemptFunc{}
+	for site := range ids {
+		create := s.newCreate(history.NewFile(smallFileSize))
+		creates[site] = create
+		senders.Go(func() { s.sendOnce(site, create) })
+	}
+	senders.Wait()
 	for site, id := range ids {
+		s.waitForSuccess(site, creates[site])
 		require.Equal(t, client.SingleSite, s.viewEnvelope(site, id).Durability)
 		s.viewEnvelope(site, s.createEnvelope(site))
 	}

@@ -111,6 +111,7 @@ func TestDeclarationReportsStepsWhoseFilesAreLost(t *testing.T) {
 	}
 	require.Equal(t, 2, s.waitForSuccess("b", s.newRead(id)).Result.Version, "the step without a file has survived")
 	// Only the site that an id names as its origin can be certain that no such envelope exists.
+	s.requireUnavailable("b", lostWrites[2].EnvelopeID)
 	s.injectFaults("start a")
 	require.Equal(t, http.StatusNotFound, s.waitForAnswer("b", s.newRead(lostWrites[2].EnvelopeID)).Status)
 	s.finishScenario()

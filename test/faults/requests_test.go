@@ -21,6 +21,8 @@ const (
 	// refusalDuration is twice the time within which a handoff would happen.
 	refusalDuration = 3 * time.Second
 	backlogWriters  = 16
+	// answerLimit is the API's 4 s without progress, plus the time to send largeFileSize bytes to the node.
+	answerLimit = 4500 * time.Millisecond
 )
 
 // attemptFunc makes one recorded request.
@@ -131,6 +133,20 @@ func (s *scenario) requireRefusals(site string, attempts ...attemptFunc) {
 		// Only an overloaded machine gives no answer at all, which the no_hang check reports.
 		require.Contains(s.t, []int{http.StatusServiceUnavailable, 0}, operation.Status, "%s", operation)
 	}
+}
+
+// requireTimeout requires 503 for an attempt that can make no progress. The no_hang check skips requests over 1 MiB.
+func (s *scenario) requireTimeout(site string, attempt attemptFunc) {
+	s.t.Helper()
+	var operation *history.Operation
+	s.WaitUntil(site+" answers", func() error {
+		if operation = s.sendOnce(site, attempt); operation.Status == 0 {
+			return errors.New(operation.String())
+		}
+		return nil
+	})
+	require.Equal(s.t, http.StatusServiceUnavailable, operation.Status, "%s", operation)
+	s.reportTiming("answer without progress", operation.End-operation.Start, answerLimit)
 }
 
 // requireUnavailable requires that site neither reads nor changes the open envelopes.

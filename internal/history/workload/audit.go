@@ -110,8 +110,12 @@ func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duratio
 func findUndecidedPurges(operations []*history.Operation) map[string]bool {
 	isUndecided := map[string]bool{}
 	for _, operation := range operations {
-		if operation.Kind == history.Purge && operation.MayHaveApplied() {
+		switch {
+		case operation.Kind == history.Purge && operation.MayHaveApplied():
 			isUndecided[operation.EnvelopeID] = true
+		case operation.Kind == history.Read && operation.IsAudit && operation.IsSuccess():
+			// An audit runs without load, and a read waits for a tentative purge, so the earlier purges did not apply.
+			delete(isUndecided, operation.EnvelopeID)
 		}
 	}
 	for _, operation := range operations {
