@@ -172,7 +172,7 @@ func (t *LogTotals) addEntry(entry *Entry) *LogTotals {
 		t.StepCount++
 	}
 	for _, file := range entry.Files {
-		if entry.IsBacklog && file.IsNew {
+		if file.IsNew {
 			t.FileCount, t.ByteCount = t.FileCount+1, t.ByteCount+file.Size
 		}
 	}

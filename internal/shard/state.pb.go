@@ -194,7 +194,7 @@ func (x *Header) GetLogicalTime() uint64 {
 type LogTotals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StepCount int64                  `protobuf:"varint,1,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
-	// The files of backlog entries that have is_new.
+	// The files that have is_new.
 	FileCount     int64 `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	ByteCount     int64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
