@@ -16,6 +16,7 @@ import (
 
 	"serafin.example/store/internal/adminclient"
 	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/ids"
 )
@@ -130,10 +131,7 @@ func watchStatus(command *cobra.Command, flags *diagnosisFlags, interval time.Du
 		case ctx.Err() == nil:
 			fmt.Fprintln(command.ErrOrStderr(), "serafin:", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval):
-		}
+		_ = ctxtime.Sleep(ctx, interval) // The loop condition checks ctx.
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/ctxtime"
 )
 
 // singleAttemptProbeTimeout replaces the client's default when retries are off: with nowhere to fail over
@@ -228,10 +229,7 @@ func (o outcome) addEnvelopeID(id string) outcome {
 // sleepUntil reports false if ctx ends first.
 func sleepUntil(ctx context.Context, wakeTime time.Time) bool {
 	if delay := time.Until(wakeTime); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		return ctxtime.Sleep(ctx, delay) == nil
 	}
 	return ctx.Err() == nil
 }

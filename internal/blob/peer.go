@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
@@ -65,7 +66,7 @@ func (s *Service) tryPartners(ctx context.Context, attempt func(ids.NodeID) erro
 				break
 			}
 			tried = nil
-			_ = transfer.Sleep(ctx, transfer.CheckInterval)
+			_ = ctxtime.Sleep(ctx, transfer.CheckInterval)
 		}
 	}
 	return newUnavailableError(problem.ReasonPeerUnreachable, "the other site did not complete a file transfer", failure)
@@ -80,7 +81,7 @@ func (s *Service) beginPeerWrite(ctx context.Context, partner ids.NodeID, key id
 		if time.Since(startTime) >= maxAdmissionWait {
 			return nil, problem.Errorf(problem.Overloaded, "the link to the other site has been saturated for %s", maxAdmissionWait)
 		}
-		if err := transfer.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
+		if err := ctxtime.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
 			return nil, err
 		}
 	}

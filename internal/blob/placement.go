@@ -9,6 +9,7 @@ import (
 	"errors"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transfer"
@@ -79,7 +80,7 @@ func (s *Service) waitForPlacement(ctx context.Context, group ids.FileGroup, sen
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	for !s.hasMovedSince(group, sent) {
-		if err := transfer.Sleep(ctx, placementPollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, placementPollInterval); err != nil {
 			return errors.Join(errPlacementChanged, err)
 		}
 		if !s.hasMovedSince(group, sent) {

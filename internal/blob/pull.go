@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/transfer"
@@ -21,7 +22,7 @@ func runThrottled(ctx context.Context, work func() error) error {
 	if err := work(); err != nil {
 		return err
 	}
-	return transfer.Sleep(ctx, time.Since(startTime))
+	return ctxtime.Sleep(ctx, time.Since(startTime))
 }
 
 // findDifferingRanges returns the runs of buckets in which remote may hold files that local lacks.

@@ -107,7 +107,7 @@ func (r *fileReader) getChunk(index int) ([]byte, error) {
 		r.discardPending()
 		r.pendingCtx, r.cancelPending = context.WithCancel(r.ctx)
 	}
-	for next := index + len(r.pending); next <= index+readAheadCount && next < getChunkCount(r.file.Size); next++ {
+	for next := index + len(r.pending); next <= index+readAheadCount && next < pack.GetChunkCount(r.file.Size); next++ {
 		started := pendingRead{newChunkRead(r.file.Key, next), make(chan error, 1)}
 		started.read.data, buffer = buffer, nil
 		r.pending = append(r.pending, started)
@@ -176,7 +176,7 @@ func (s *Service) copyLargeFile(ctx context.Context, file ids.FileInfo, source c
 	}
 	defer reader.Close()
 	sink := openSink()
-	for index := range getChunkCount(file.Size) {
+	for index := range pack.GetChunkCount(file.Size) {
 		chunk, err := reader.getChunk(index)
 		if err == nil {
 			err = sink.WriteChunk(ctx, chunk)

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
@@ -66,7 +66,7 @@ func (s *Service) runRepair(ctx context.Context) {
 	r := &repairer{Service: s, auditTime: time.Now(), handoffs: map[ids.FileGroup]handoff{}}
 	for {
 		hasWork := r.runRound(ctx)
-		if transfer.Sleep(ctx, repairInterval) != nil {
+		if ctxtime.Sleep(ctx, repairInterval) != nil {
 			return
 		}
 		if !hasWork {
@@ -157,7 +157,7 @@ func (r *repairer) selectAuditedNode() ids.NodeID {
 // findDifferences settles what summaries can settle, and returns the comparisons that need a pull.
 func (r *repairer) findDifferences(ctx context.Context, comparisons []*comparison) []*comparison {
 	for attempt := 0; attempt < sampleCount && len(comparisons) > 0; attempt++ {
-		if attempt > 0 && transfer.Sleep(ctx, resampleDelay) != nil {
+		if attempt > 0 && ctxtime.Sleep(ctx, resampleDelay) != nil {
 			return nil
 		}
 		plan := map[ids.NodeID][]ids.FileGroup{}

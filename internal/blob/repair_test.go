@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
@@ -137,7 +137,7 @@ func TestAcknowledgedFilesSurviveRandomFaults(t *testing.T) {
 		for site, reader := range []*testNode{writer, c.getNode(ids.SiteB, 1)} {
 			clients.Go(func() {
 				random := rand.New(rand.NewPCG(1, uint64(site)))
-				for transfer.Sleep(ctx, 5*time.Millisecond) == nil {
+				for ctxtime.Sleep(ctx, 5*time.Millisecond) == nil {
 					file := c.newFile(64)
 					if _, err := writer.writeToSite(c.ctx, transport.ChannelBulk, file.Key, file.data, func() {}); err != nil {
 						continue

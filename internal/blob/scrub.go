@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transfer"
 )
 
 const (
@@ -65,7 +65,7 @@ func (s *Service) restoreLostFiles(ctx context.Context) {
 		case <-lost.added:
 		case <-ctx.Done():
 		}
-		if transfer.Sleep(ctx, restoreDelay) != nil {
+		if ctxtime.Sleep(ctx, restoreDelay) != nil {
 			return
 		}
 		for keys := range slices.Chunk(lost.takeKeys(), maxFlightsPerCall) {

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/progress"
-	"serafin.example/store/internal/transfer"
 )
 
 const (
@@ -114,7 +114,7 @@ func (s *Service) fetchUntilPinned(ctx context.Context, files []ids.FileInfo, lo
 		}
 		failure := errors.Join(runFlights(ctx, missing, s.startFetch)...)
 		if failure != nil || len(missing) == 0 {
-			_ = transfer.Sleep(ctx, ensureRetryDelay)
+			_ = ctxtime.Sleep(ctx, ensureRetryDelay)
 		}
 		err := ctx.Err()
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
@@ -255,7 +256,7 @@ func (u *Upload) pushUntilDurable(ctx context.Context) error {
 		if err := u.service.Push(ctx, []ids.FileInfo{u.FileInfo}); err == nil || errors.Is(err, ErrPeerGone) {
 			return err
 		}
-		_ = transfer.Sleep(ctx, min(transfer.GetCheckDelay(startTime), maxRetryDelay))
+		_ = ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(startTime), maxRetryDelay))
 	}
 	return ctx.Err()
 }

@@ -175,9 +175,6 @@ func newChunkRead(key ids.FileKey, index int) *chunkRead {
 	return &chunkRead{key: key, index: index, answer: answerUnknown}
 }
 
-// getChunkCount counts an empty file as one empty chunk.
-func getChunkCount(size int64) int { return max(int((size+pack.ChunkSize-1)/pack.ChunkSize), 1) }
-
 func getChunkLength(size int64, index int) int {
 	return int(min(size-int64(index)*pack.ChunkSize, pack.ChunkSize))
 }

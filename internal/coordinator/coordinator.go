@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/problem"
@@ -95,15 +96,6 @@ func (c *Coordinator) checkNotFenced() error {
 	return nil
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // submitOperations returns one result per operation. It follows changes of leader, which is safe
 // because every write has a request id.
 func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operations []*shard.Operation) ([]*shard.Result, error) {
@@ -136,7 +128,7 @@ func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operat
 		if time.Until(deadline) < 2*retryDelay || c.options.Liveness.IsIsolated() {
 			return nil, problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site)
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
+		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
 		}
 	}

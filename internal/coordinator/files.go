@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -40,7 +41,7 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, expectedHa
 			receipt.Durability = service.SingleSite
 			return receipt, err
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
+		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return receipt, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -99,7 +100,7 @@ func (c *Coordinator) mergeDeclarations(replies [][]byte) ([]service.LostStep, e
 // peer can take over. It returns when ctx ends.
 func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
 	lastHealthyTime := time.Now()
-	for sleep(ctx, fenceCheckInterval) == nil {
+	for ctxtime.Sleep(ctx, fenceCheckInterval) == nil {
 		if !c.isSiteDegraded() {
 			lastHealthyTime = time.Now()
 		} else if time.Since(lastHealthyTime) >= fenceTimeout {

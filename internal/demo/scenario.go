@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/ctxtime"
 )
 
 const (
@@ -136,9 +137,7 @@ func (s *scenario) waitUntilInSync(ctx context.Context, site string) error {
 		if err == nil && status.State == client.StateInSync {
 			return nil
 		}
-		select {
-		case <-time.After(statusPollInterval):
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, statusPollInterval) != nil {
 			return errors.Join(fmt.Errorf("site %s has state %q: %w", site, status.State, ctx.Err()), err)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 )
 
@@ -148,10 +149,8 @@ func (p *process) isStopped() bool {
 // waitUntil polls isDone until it returns true or ctx ends.
 func waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
 	for !isDone() {
-		select {
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, interval) != nil {
 			return context.Cause(ctx)
-		case <-time.After(interval):
 		}
 	}
 	return nil

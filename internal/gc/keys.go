@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -29,5 +28,3 @@ func decodeKeys(encoded []byte) ([]ids.FileKey, error) {
 	}
 	return keys, nil
 }
-
-func compareKeys(a, b ids.FileKey) int { return bytes.Compare(a[:], b[:]) }

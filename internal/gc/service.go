@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/shardhost"
 	"serafin.example/store/internal/sitemap"
-	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
@@ -81,7 +81,7 @@ func (s *Service) Close() {
 }
 
 func (s *Service) runRounds() {
-	for delay := s.options.Interval; transfer.Sleep(s.ctx, delay) == nil; {
+	for delay := s.options.Interval; ctxtime.Sleep(s.ctx, delay) == nil; {
 		if delay = s.options.Interval; !s.options.SiteMap.IsLeader() {
 			continue
 		}
@@ -190,7 +190,7 @@ func callAll[Target comparable, Message, Result any](ctx context.Context, reques
 			return nil
 		}
 	}
-	_ = transfer.Sleep(ctx, workDuration) // the next call notices the end of ctx
+	_ = ctxtime.Sleep(ctx, workDuration) // the next call notices the end of ctx
 	return results
 }
 

@@ -43,7 +43,7 @@ func (s *sources) readBatch() ([]ids.FileKey, error) {
 	}
 	written, err := s.readWrittenFiles()
 	keys := slices.Concat(released, written)
-	slices.SortFunc(keys, compareKeys)
+	slices.SortFunc(keys, ids.CompareFileKeys)
 	return slices.Compact(keys), err
 }
 

@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/ctxtime"
 )
 
 const (
@@ -205,10 +206,5 @@ func (r *Recorder) WaitForRecovery(ctx context.Context, timeout time.Duration) b
 
 // Sleep waits for duration, and returns false if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return ctxtime.Sleep(ctx, duration) == nil
 }

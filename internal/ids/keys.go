@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -114,3 +115,6 @@ func (k EnvelopeKey) WithOrigin(origin Site) EnvelopeKey {
 	k[EnvelopeKeyLength-1] = byte(origin)
 	return k
 }
+
+// CompareFileKeys orders keys by their bytes.
+func CompareFileKeys(a, b FileKey) int { return bytes.Compare(a[:], b[:]) }

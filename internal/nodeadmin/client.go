@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/adminclient"
 	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 )
 
@@ -45,18 +46,9 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, err)
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
+		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

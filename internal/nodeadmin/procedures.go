@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/provision"
 	"serafin.example/store/internal/sitemap"
@@ -95,7 +96,7 @@ func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLo
 		} else if time.Since(lastConfirmation) > cancellationTimeout {
 			return fmt.Errorf("the decommission of node %s was canceled", node)
 		}
-		if err = sleep(ctx, progressPollInterval); err == nil {
+		if err = ctxtime.Sleep(ctx, progressPollInterval); err == nil {
 			site, err = c.ListNodes(ctx, node.GetSite())
 		}
 	}
@@ -112,7 +113,7 @@ func (c *Client) WaitUntilJoined(ctx context.Context, node ids.NodeID) error {
 		if status := site.FindNode(node); status != nil && status.IsUp {
 			return nil
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
+		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
 	}

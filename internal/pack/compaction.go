@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 )
 
@@ -32,7 +33,7 @@ const (
 func (s *Store) RunCompaction(ctx context.Context) {
 	ticker := time.NewTicker(progressCheckpointInterval)
 	defer ticker.Stop()
-	for delay := compactionDelay; sleepUnlessDone(ctx, delay) == nil; {
+	for delay := compactionDelay; ctxtime.Sleep(ctx, delay) == nil; {
 		delay = compactionDelay
 		err := s.Compact(ctx)
 		if err == nil {
@@ -120,7 +121,7 @@ func (s *Store) copyNeededRecords(ctx context.Context, id packID) error {
 			err = s.runTask(func(c *committer) error { return c.copyRecords(batch) })
 		}
 		if err == nil {
-			err = sleepUnlessDone(ctx, idleFactor*time.Since(startTime))
+			err = ctxtime.Sleep(ctx, idleFactor*time.Since(startTime))
 		}
 		batch, batchBytes, startTime = nil, 0, time.Now()
 		return err
@@ -236,14 +237,4 @@ func (s *Store) checkpointIndex() error {
 	}
 	<-started.finished
 	return started.err
-}
-
-func sleepUnlessDone(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -146,8 +146,8 @@ func parseHeader(data []byte, marker uint64, offset int64) (h header, isValid bo
 	return h, h.kind >= kindFile && h.kind <= kindCandidate && h.size >= 0 && h.getPayloadLength() <= ChunkSize
 }
 
-// getChunkCount returns the number of chunks in a file of size bytes. An empty file has one.
-func getChunkCount(size int64) int { return int(max(1, (size+ChunkSize-1)/ChunkSize)) }
+// GetChunkCount returns the number of chunks in a file of size bytes. An empty file has one.
+func GetChunkCount(size int64) int { return int(max(1, (size+ChunkSize-1)/ChunkSize)) }
 
 // getChunkOffset returns the offset of a chunk's record in a streamed pack.
 func getChunkOffset(chunkIndex int) int64 {
@@ -156,5 +156,5 @@ func getChunkOffset(chunkIndex int) int64 {
 
 // getStreamedLength returns the length of the streamed pack for a file of size bytes.
 func getStreamedLength(size int64) int64 {
-	return preambleLength + int64(getChunkCount(size))*headerLength + size
+	return preambleLength + int64(GetChunkCount(size))*headerLength + size
 }

@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -160,7 +159,7 @@ func (x *index) getBucketSummaries(group ids.FileGroup) (buckets bucketSummaries
 
 // listFiles returns the first limit files with start <= key <= end, in ascending order.
 func (x *index) listFiles(start, end ids.FileKey, limit int) (files []indexedFile, err error) {
-	if compareKeys(start, end) > 0 {
+	if ids.CompareFileKeys(start, end) > 0 {
 		return nil, nil
 	}
 	for group := start.GetGroup(); group <= end.GetGroup() && len(files) < limit && err == nil; group++ {
@@ -174,8 +173,8 @@ func (x *index) listFiles(start, end ids.FileKey, limit int) (files []indexedFil
 func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start, end ids.FileKey, limit int) ([]indexedFile, error) {
 	groupStart, _ := GetBucketRange(group, 0)
 	_, groupEnd := GetBucketRange(group, BucketCount-1)
-	start = slices.MaxFunc([]ids.FileKey{start, groupStart}, compareKeys)
-	end = slices.MinFunc([]ids.FileKey{end, groupEnd}, compareKeys)
+	start = slices.MaxFunc([]ids.FileKey{start, groupStart}, ids.CompareFileKeys)
+	end = slices.MinFunc([]ids.FileKey{end, groupEnd}, ids.CompareFileKeys)
 
 	// The overlay is copied first: an entry leaves it only after it has reached Pebble.
 	g := x.lockGroup(group)
@@ -199,11 +198,11 @@ func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start
 		return nil, err
 	}
 	for key, e := range overlay {
-		if e.isPresent() && compareKeys(start, key) <= 0 && compareKeys(key, end) <= 0 {
+		if e.isPresent() && ids.CompareFileKeys(start, key) <= 0 && ids.CompareFileKeys(key, end) <= 0 {
 			files = append(files, indexedFile{key, e})
 		}
 	}
-	slices.SortFunc(files[firstIndex:], func(a, b indexedFile) int { return compareKeys(a.key, b.key) })
+	slices.SortFunc(files[firstIndex:], func(a, b indexedFile) int { return ids.CompareFileKeys(a.key, b.key) })
 	return files[:min(len(files), limit)], nil
 }
 
@@ -225,5 +224,3 @@ func (x *index) freezeChanges(logEnd location) *checkpoint {
 	}
 	return result
 }
-
-func compareKeys(a, b ids.FileKey) int { return bytes.Compare(a[:], b[:]) }

@@ -211,7 +211,7 @@ func (x *indexDB) writeTable(path string, c *checkpoint) (err error) {
 
 func writeEntries(table *sstable.Writer, entries map[ids.FileKey]entry) (err error) {
 	var encodedKey, encodedEntry []byte
-	for _, key := range slices.SortedFunc(maps.Keys(entries), compareKeys) {
+	for _, key := range slices.SortedFunc(maps.Keys(entries), ids.CompareFileKeys) {
 		encodedKey = appendEntryKey(encodedKey[:0], key)
 		if e := entries[key]; e.isPresent() {
 			encodedEntry = appendEntry(encodedEntry[:0], e)

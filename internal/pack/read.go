@@ -44,7 +44,7 @@ func (s *Store) Verify(key ids.FileKey) (Info, error) {
 // A damaged or missing copy gives ErrCorrupt and leaves the index.
 func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int, buffer []byte) ([]byte, Info, error) {
 	e, err := s.readCopy(key, func(e entry) error {
-		if chunkCount := getChunkCount(e.size); chunkIndex < 0 || chunkIndex >= chunkCount {
+		if chunkCount := GetChunkCount(e.size); chunkIndex < 0 || chunkIndex >= chunkCount {
 			return fmt.Errorf("chunkIndex %d is out of range for a file of %d chunks", chunkIndex, chunkCount)
 		}
 		return s.readChunkRecord(key, e, chunkIndex, func(chunk []byte) { buffer = append(buffer[:0], chunk...) })
@@ -76,7 +76,7 @@ func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
 		check.modificationTime.Equal(info.ModTime()) && info.Size() == getStreamedLength(e.size) {
 		return nil
 	}
-	for chunkIndex := range getChunkCount(e.size) {
+	for chunkIndex := range GetChunkCount(e.size) {
 		if err := s.readChunkRecord(key, e, chunkIndex, func([]byte) {}); err != nil {
 			return err
 		}

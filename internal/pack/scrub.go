@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 )
 
@@ -46,7 +47,7 @@ type scrubber struct {
 func (s *Store) RunScrub(ctx context.Context, guard ScrubGuard) {
 	scrub := &scrubber{Store: s, guard: guard, passStartTime: time.Now()}
 	checkTime := time.Now().Add(packCheckInterval)
-	for stepTime := checkTime; sleepUnlessDone(ctx, min(time.Until(checkTime), time.Until(stepTime))) == nil; {
+	for stepTime := checkTime; ctxtime.Sleep(ctx, min(time.Until(checkTime), time.Until(stepTime))) == nil; {
 		var checkErr, stepErr error
 		if !time.Now().Before(checkTime) {
 			checkErr = scrub.checkPacks(ctx)
@@ -111,7 +112,7 @@ func (s *scrubber) scrubFile(key ids.FileKey) error {
 
 func (s *Store) verifyHash(key ids.FileKey, e entry) error {
 	hasher := sha256.New()
-	for chunkIndex := range getChunkCount(e.size) {
+	for chunkIndex := range GetChunkCount(e.size) {
 		if err := s.readChunkRecord(key, e, chunkIndex, func(chunk []byte) { hasher.Write(chunk) }); err != nil {
 			return err
 		}
@@ -173,7 +174,7 @@ func (s *scrubber) scrubFilesInPacks(ctx context.Context, packs map[packID]bool)
 			return err
 		}
 		cursor = getNextKey(files[len(files)-1].key)
-		if err := sleepUnlessDone(ctx, idleFactor*time.Since(startTime)); err != nil {
+		if err := ctxtime.Sleep(ctx, idleFactor*time.Since(startTime)); err != nil {
 			return err
 		}
 	}

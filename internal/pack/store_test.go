@@ -210,8 +210,8 @@ func TestListMatchesModel(t *testing.T) {
 		}
 		start, end, limit := newKey(), newKey(), random.IntN(40)
 		var expected []ids.FileInfo
-		for _, key := range slices.SortedFunc(maps.Keys(sizes), compareKeys) {
-			if compareKeys(start, key) <= 0 && compareKeys(key, end) <= 0 && len(expected) < limit {
+		for _, key := range slices.SortedFunc(maps.Keys(sizes), ids.CompareFileKeys) {
+			if ids.CompareFileKeys(start, key) <= 0 && ids.CompareFileKeys(key, end) <= 0 && len(expected) < limit {
 				expected = append(expected, ids.FileInfo{Key: key, Size: sizes[key]})
 			}
 		}

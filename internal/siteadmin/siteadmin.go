@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 )
 
@@ -56,10 +57,8 @@ func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
 		if isDrained(status) {
 			return nil
 		}
-		select {
-		case <-time.After(statusPollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := ctxtime.Sleep(ctx, statusPollInterval); err != nil {
+			return err
 		}
 	}
 }

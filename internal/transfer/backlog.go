@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/progress"
@@ -197,7 +198,7 @@ func (b *Backlog) requestFragments(ctx context.Context, state *pull) {
 			offset += size
 			progress.Report(ctx)
 		case delay > 0:
-			_ = Sleep(ctx, delay)
+			_ = ctxtime.Sleep(ctx, delay)
 		default:
 			select {
 			case <-b.fragmentFinished:

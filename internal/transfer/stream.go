@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
 )
@@ -55,7 +56,7 @@ func (l *Links) OpenStream(node ids.NodeID, channel transport.Channel, descripti
 	}
 	l.StartCall(s.message, s.recordFailure, s.encodeHeader(kindOpen, 0), description)
 	go func() {
-		for Sleep(ctx, keepAliveInterval) == nil {
+		for ctxtime.Sleep(ctx, keepAliveInterval) == nil {
 			s.sendSignal(kindKeepAlive)
 		}
 	}()
@@ -141,16 +142,4 @@ func (s *Stream) BeginCommit() *Call {
 func (s *Stream) Abort() {
 	s.stopKeepAlive()
 	s.sendSignal(kindAbort)
-}
-
-// Sleep waits for duration, or returns the error of ctx when that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
