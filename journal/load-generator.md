@@ -60,7 +60,8 @@ longest wait was 1.23 s.
 
 ## What the checks found first
 
-The first run against the baseline reported 5,779 wrong answers. The baseline shows every unfinished party as `pending`,
+The baseline is a comparison system, outside this repository, that serves the core of the [API](../docs/api.md) from
+PostgreSQL and a blob store. The first run against it reported 5,779 wrong answers. It shows every unfinished party as `pending`,
 where the API says `waiting` before the party's turn and `copied` for a cc. The check stayed. The workload's two signers
 now have equal order, for which `pending` is right, so both systems get the same requests.
 

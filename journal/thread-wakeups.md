@@ -4,8 +4,9 @@
 
 ## Problem
 
-At 3,000 actions/s `first-working` used 3.7 to 3.9 ms of server CPU per action, the same as the baseline and ten times
-the estimate of the design. Eighty idle nodes used a whole core. All figures are from 32-vCPU AMD EPYC virtual machines.
+At 3,000 actions/s `first-working` used 3.7 to 3.9 ms of server CPU per action, the same as the
+[baseline](load-generator.md#what-the-checks-found-first) and ten times the initial estimate.
+Eighty idle nodes used a whole core. All figures are from 32-vCPU AMD EPYC virtual machines.
 
 `perf` on one node at 3,000 actions/s: 46% in the kernel, of which 24 points in `finish_task_switch` and the wake-up's
 spin lock; 14,000 context switches per second. No Go function has more than 5%. A node handles about 12,000 messages per
