@@ -242,8 +242,7 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 
 func (c *cluster) startNode(node ids.NodeID, memory *vfs.MemFS) {
 	p := c.openNode(node, memory)
-	require.NoError(c.tb, p.host.Start())
-	p.transport.Handle(methodFrame, transport.ScopeSite, func(request *transport.Request) {
+	require.NoError(c.tb, p.host.startWithFrameHandler(func(request *transport.Request) {
 		var frame WireFrame
 		assert.NoError(c.tb, frame.UnmarshalVT(request.Payload))
 		c.messageCount.Add(int64(len(frame.Messages)))
@@ -252,7 +251,7 @@ func (c *cluster) startNode(node ids.NodeID, memory *vfs.MemFS) {
 		})
 		request.Payload, _ = frame.MarshalVT()
 		p.host.handleFrame(request)
-	})
+	}))
 }
 
 // stopNode crashes a node, unless it has crashed already, and returns its disk.

@@ -87,7 +87,9 @@ func (h *Host) loadGroups() error {
 }
 
 // Start runs all groups.
-func (h *Host) Start() error {
+func (h *Host) Start() error { return h.startWithFrameHandler(h.handleFrame) }
+
+func (h *Host) startWithFrameHandler(handleFrame transport.Handler) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isStarted || h.isClosed {
@@ -95,7 +97,7 @@ func (h *Host) Start() error {
 	}
 	h.isStarted = true
 	go h.writer.run()
-	h.options.Transport.Handle(methodFrame, transport.ScopeSite, h.handleFrame)
+	h.options.Transport.Handle(methodFrame, transport.ScopeSite, handleFrame)
 	h.options.Transport.Handle(methodSnapshotChunk, transport.ScopeSite, h.snapshots.handleChunk)
 	for _, group := range *h.groups.Load() {
 		group.start()

@@ -64,9 +64,11 @@ func New(options Options) *Transport {
 // GetSelf returns the id of this process.
 func (t *Transport) GetSelf() ids.NodeID { return t.options.Self }
 
-// Handle registers the handler of method.
+// Handle registers the handler of method. It panics if method already has one.
 func (t *Transport) Handle(method Method, scope Scope, handler Handler) {
-	t.handlers[method].Store(&registration{scope, handler})
+	if !t.handlers[method].CompareAndSwap(nil, &registration{scope, handler}) {
+		panic(fmt.Sprintf("transport: method %#x is already registered", method))
+	}
 }
 
 // SetFailureObserver registers a function that is called when a connection to a node breaks or

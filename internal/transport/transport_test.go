@@ -46,6 +46,11 @@ func TestCallReturnsReplyAndIdentifiesSender(t *testing.T) {
 	}
 }
 
+func TestDuplicateRegistrationPanics(t *testing.T) {
+	_, _, server := startPair(t, echoRequest)
+	require.PanicsWithValue(t, "transport: method 0x1 is already registered", func() { server.Handle(testMethod, transport.ScopeSite, echoRequest) })
+}
+
 func TestMessagesArriveInOrder(t *testing.T) {
 	const count = 10000
 	received := make(chan uint32, count)
