@@ -103,4 +103,5 @@ everything. But after the nodes had discarded all copies:
 - `/v1/status` said `in_sync` with `under_replicated` 0, and `serafin status` said "Healthy". `restoreFiles` drops a file that is
   absent at both sites without a log entry or a metric.
 
-Six damaged copies are beyond the promises, but both answers are wrong. Neither is fixed; `docs/guarantees.md` states them.
+Six damaged copies are beyond the promises, but both answers are wrong. The step that seals an envelope now checks all its
+files first, and the loss is logged as an error. Other actions and the status are unchanged; `docs/guarantees.md` states that.

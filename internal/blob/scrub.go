@@ -6,6 +6,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -92,7 +93,9 @@ func (s *Service) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed 
 		}
 	}
 	for index, err := range runFlights(ctx, missing, s.startFetch) {
-		if err != nil && !errors.Is(err, errAbsent) {
+		if errors.Is(err, errAbsent) {
+			slog.Error("no intact copy of a file is left at either site; upload it again if it is in use", "sha256", missing[index].Key.GetHash().String())
+		} else if err != nil {
 			failed = append(failed, missing[index].Key)
 		}
 	}

@@ -201,6 +201,11 @@ func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, ti
 	return step
 }
 
+// IsCompletedBy reports whether a request that CheckRequest has accepted would seal the envelope.
+func (s *State) IsCompletedBy(request *Request) bool {
+	return s.getStatusAfter(request.Type) == Status_STATUS_COMPLETED
+}
+
 func (s *State) getStatusAfter(stepType StepType) Status {
 	isLastTurn := stepType.requiresTurn() && s.routing.unfinishedCount == 1
 	switch {

@@ -44,6 +44,7 @@ type operation struct {
 	probeResult      *crosssite.Confirmation
 	isKeyFreeAtPeer  bool
 	pinEpoch         uint64
+	hasSealedFiles   bool
 	hasPushedFiles   bool
 	checkedVersion   uint32
 	isMirrorWatching bool

@@ -91,6 +91,9 @@ func (l *leader) appendRequest(o *operation, target *history) {
 	case l.needsPin(o):
 		epoch := l.environment.GetPinEpoch()
 		l.environment.EnsureFiles(o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
+	case target != nil && !o.hasSealedFiles && target.state.IsCompletedBy(o.Request):
+		// Earlier gates say nothing about later losses, and a seal must not cover a file that is gone.
+		l.environment.EnsureFiles(getStepFiles(o.key, target.steps), false, l.awaitSuccess(o, func() { o.hasSealedFiles = true }))
 	case l.pushOwedFiles(o, target):
 		l.queueAppend(o)
 	}

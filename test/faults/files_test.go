@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/history/workload"
 )
 
 // prefixLength is the part of a file that identifies it on a disk, whatever the format there.
@@ -118,6 +119,21 @@ func TestDamagedCopiesAreNeverServedAndAreRepaired(t *testing.T) {
 			s.finishScenario()
 		})
 	}
+}
+
+func TestEnvelopeIsNotSealedWhileItsDocumentIsLost(t *testing.T) {
+	s := startScenario(t)
+	document := history.NewFile(smallFileSize)
+	create := s.recorder.NewRequest(client.StepCreate)
+	create.Parties, create.Files, create.IsMultipart = workload.NewParties(1), []history.File{document}, true
+	id := s.waitForSuccess("a", s.newWrite("", create)).EnvelopeID
+	s.damageCopies(document, corruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
+	s.requireRefusals("a", s.newRead(id))
+	s.requireRefusals("b", s.newRead(id))
+	sign := s.newAction(id, client.StepSign)
+	s.requireRefusals("a", sign)
+	s.waitForSuccess("a", s.newUpload(document))
+	require.Equal(t, client.StatusCompleted, s.waitForSuccess("a", sign).Result.Status)
 }
 
 // https://gitlab.com/gitlab-org/gitlab/-/issues/381809
