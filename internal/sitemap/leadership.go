@@ -17,6 +17,10 @@ import (
 const (
 	// leaderReturnDelay is how long a preferred replica must be current before it gets the leadership.
 	leaderReturnDelay = 3 * time.Second
+	// maxLeaderReturnInterval bounds the backoff between returns of a leadership to one node.
+	maxLeaderReturnInterval = 3 * time.Minute
+	// leaderBackoffResetTime is how long after the end of a backoff interval the next return counts as the first.
+	leaderBackoffResetTime = 20 * time.Second
 	// leaderPollInterval is the delay until a node notices that it has become the leader of a shard.
 	// A poll reads only atomic values unless there is work.
 	leaderPollInterval   = time.Second
@@ -29,6 +33,36 @@ const (
 type groupMaintainer struct {
 	*Manager
 	ledGroups map[multiraft.GroupID]*ledGroup
+	// returnBackoffs outlives the entries of ledGroups. It has at most one entry per group of the site.
+	returnBackoffs map[multiraft.GroupID]*returnBackoff
+}
+
+func newGroupMaintainer(manager *Manager) *groupMaintainer {
+	return &groupMaintainer{
+		Manager: manager, ledGroups: map[multiraft.GroupID]*ledGroup{}, returnBackoffs: map[multiraft.GroupID]*returnBackoff{},
+	}
+}
+
+// returnBackoff spaces this node's transfers of one group's leadership to the same node. A node with
+// a slow disk is current as a follower, but stalls the group and hands it over each time that it leads.
+type returnBackoff struct {
+	node     ids.NodeID
+	interval time.Duration
+	endTime  time.Time
+}
+
+func (b *returnBackoff) allowsTransfer(node ids.NodeID, now time.Time) bool {
+	return node != b.node || !now.Before(b.endTime)
+}
+
+// recordTransfer doubles the interval if node has not kept the leadership from the previous transfer.
+func (b *returnBackoff) recordTransfer(node ids.NodeID, now time.Time) {
+	if node == b.node && now.Sub(b.endTime) < leaderBackoffResetTime {
+		b.interval = min(2*b.interval, maxLeaderReturnInterval)
+	} else {
+		b.node, b.interval = node, leaderReturnDelay
+	}
+	b.endTime = now.Add(b.interval)
 }
 
 type ledGroup struct {
@@ -39,6 +73,7 @@ type ledGroup struct {
 	transferTime time.Time
 	// configurationIndex is at or after the last change of the configuration, or 0 if it is unknown.
 	configurationIndex uint64
+	backoff            *returnBackoff
 }
 
 // iterateHostedGroups yields this node's replicas that record lists.
@@ -69,7 +104,8 @@ func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
 			continue
 		}
 		if g.ledGroups[id] == nil {
-			g.ledGroups[id] = new(ledGroup)
+			g.returnBackoffs[id] = cmp.Or(g.returnBackoffs[id], new(returnBackoff))
+			g.ledGroups[id] = &ledGroup{backoff: g.returnBackoffs[id]}
 		}
 		state := g.ledGroups[id]
 		if isStable && state.verifiedVersion == record.Version && g.findFirstLiveNode(target, g.getExcludedLeader()) == g.self {
@@ -142,10 +178,11 @@ func applyConfigurationChange(ctx context.Context, group *multiraft.Group, chang
 
 func (g *groupMaintainer) transferLeadership(ctx context.Context, group *multiraft.Group, record *MapRecord, preferredLeader ids.NodeID, state *ledGroup) {
 	target := record.getGroup(group.GetID())
+	// The move of a departing replica waits for the transfer, so that one has no delay and no backoff.
+	isDeparting := !slices.Contains(target.getTargetNodes(), g.self)
 	if preferredLeader != state.preferredLeader {
 		state.preferredLeader, state.transferTime = preferredLeader, time.Now()
-		// The move of a departing replica waits for the transfer, so that one has no delay.
-		if slices.Contains(target.getTargetNodes(), g.self) {
+		if !isDeparting {
 			state.transferTime = state.transferTime.Add(leaderReturnDelay)
 		}
 	}
@@ -153,7 +190,7 @@ func (g *groupMaintainer) transferLeadership(ctx context.Context, group *multira
 		return
 	}
 	if !g.isHandingOver.Load() {
-		if time.Now().Before(state.transferTime) {
+		if now := time.Now(); now.Before(state.transferTime) || !isDeparting && !state.backoff.allowsTransfer(preferredLeader, now) {
 			return
 		}
 		// A replica cannot campaign before it has applied the configuration, and the group would stall meanwhile.
@@ -164,6 +201,7 @@ func (g *groupMaintainer) transferLeadership(ctx context.Context, group *multira
 		}
 	}
 	group.TransferLeadership(preferredLeader)
+	state.backoff.recordTransfer(preferredLeader, time.Now())
 	state.transferTime = time.Now().Add(leaderReturnDelay) // A transfer stalls the group, so one that fails is not repeated at once.
 }
 

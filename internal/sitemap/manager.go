@@ -129,7 +129,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop(m.maintainReplicas)
 	m.startLoop(m.finishBallot)
 	m.startLoop(m.newNotifier())
-	m.startLoop((&groupMaintainer{Manager: m, ledGroups: map[multiraft.GroupID]*ledGroup{}}).maintainGroups)
+	m.startLoop(newGroupMaintainer(m).maintainGroups)
 	m.startLoop((&repairer{Manager: m, downSince: map[ids.NodeID]time.Time{}}).repairMap)
 	m.startLoop((&distributor{Manager: m, deliveries: map[ids.NodeID]delivery{}}).distributeMap)
 	return nil
