@@ -114,6 +114,7 @@ func (c *call) readEnvelopeRequest(parse requestParser) (request *envelope.Reque
 }
 
 func (c *call) writeReceipt(status int, receipt service.Receipt) {
+	c.hasCommittedStep = true
 	c.writeAppended(status, func(buffer []byte) []byte {
 		return append(appendReceiptMembers(append(buffer, '{'), receipt), '}')
 	})

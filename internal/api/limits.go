@@ -53,10 +53,12 @@ var defaultLimits = limits{
 // admission holds the budgets that bound a node's concurrency and memory.
 type admission struct {
 	requestCount, bulkCount, pollCount, jsonBytes, bulkBytes, fileBytes, recordBytes budget
+
+	shedder loadShedder
 }
 
 func newAdmission(l limits) *admission {
-	return &admission{
+	created := &admission{
 		requestCount: budget{capacity: l.requestCount, unit: "concurrent requests"},
 		bulkCount:    budget{capacity: l.bulkCount, unit: "concurrent bulk sends"},
 		pollCount:    budget{capacity: l.pollCount, unit: "concurrent long polls"},
@@ -65,6 +67,8 @@ func newAdmission(l limits) *admission {
 		fileBytes:    budget{capacity: l.fileBytes, unit: "bytes of file buffers"},
 		recordBytes:  budget{capacity: l.recordBytes, unit: "bytes of large records in responses"},
 	}
+	created.shedder.requestCount = &created.requestCount
+	return created
 }
 
 // budget is a semaphore that never waits.

@@ -83,9 +83,7 @@ func (r route) dispatchCall(c *call) error {
 	}
 	// Probes and operators must get through to a node that tenants have overloaded.
 	if r.access != AccessPublic && !c.identity.IsOperator {
-		if err := c.reservations.reserveAmount(&c.admission.requestCount, 1); err != nil {
-			return err
-		}
+		return c.runAdmitted(handle)
 	}
 	return handle(c)
 }

@@ -73,6 +73,8 @@ type call struct {
 	reservations   reservations
 	recorder       statusRecorder
 	hasLoggedError bool
+	// hasCommittedStep is set by a successful create or action.
+	hasCommittedStep bool
 }
 
 // wrapHandler returns the http.HandlerFunc that runs handle and reports its error as a problem
