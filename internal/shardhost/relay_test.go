@@ -1,0 +1,64 @@
+package shardhost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/transport/transporttest"
+)
+
+const testTimeout = 15 * time.Second
+
+// startTestHost returns a Host without replicas.
+func startTestHost(t *testing.T, nodeTransport *transport.Transport, siteNodes ...ids.NodeID) *Host {
+	monitor := liveness.New(liveness.Options{Transport: nodeTransport, SiteNodes: siteNodes})
+	t.Cleanup(monitor.Close)
+	monitor.SetReady()
+	fileSystem := vfs.NewMem()
+	db, err := pebble.Open("records", &pebble.Options{FS: fileSystem})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	raftHost, err := multiraft.NewHost(multiraft.Options{DB: db, FS: fileSystem, SnapshotDirectory: "snapshots"})
+	require.NoError(t, err)
+	return New(t.Context(), Options{
+		Replica: shard.Options{Site: ids.SiteA}, ShardCount: 1, GetMap: func() *sitemap.Map { return nil },
+		Raft: raftHost, Transport: nodeTransport, Liveness: monitor,
+	})
+}
+
+func TestCallIsRelayedToAnUnreachableLeader(t *testing.T) {
+	callerID, relayID, leaderID := ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 2), ids.NewNodeID(ids.SiteA, 3)
+	network := transporttest.NewNetwork(t)
+	callerTransport, relayTransport, leaderTransport := network.StartTransport(callerID), network.StartTransport(relayID), network.StartTransport(leaderID)
+	// Each failure detector knows only the nodes that are already running, so that no probe fails.
+	leaderMonitor := liveness.New(liveness.Options{Transport: leaderTransport, SiteNodes: []ids.NodeID{leaderID}})
+	t.Cleanup(leaderMonitor.Close)
+	leaderMonitor.SetReady()
+	relay := startTestHost(t, relayTransport, relayID, leaderID)
+	caller := startTestHost(t, callerTransport, callerID, relayID, leaderID)
+	// A failure detector reports a former member as down.
+	caller.options.Liveness.SetNodes([]ids.NodeID{callerID, relayID}, nil)
+	senders := make(chan ids.NodeID, 1)
+	leaderTransport.Handle(methodCall, transport.ScopeCluster, func(request *transport.Request) {
+		senders <- request.From
+		sendResponse(request, response{reply: &shard.Reply{}})
+	})
+	require.False(t, caller.options.Liveness.IsUp(leaderID))
+	caller.router.leaders[ids.SiteA][0].Store(uint32(relayID))
+	relay.router.leaders[ids.SiteA][0].Store(uint32(leaderID))
+
+	results := make(chan error, 1)
+	caller.StartCall(0, &shard.Call{}, testTimeout, func(_ *shard.Reply, err error) { results <- err })
+	require.NoError(t, <-results)
+	require.Equal(t, relayID, <-senders)
+}
