@@ -90,7 +90,7 @@ cluster the median of `create_sign` fell from 66 and 71 ms to 55 and 54 ms; on t
   restarted process waits in Pebble's first flush, logs about ten errors per second, and serves once there is space.
 - **A slow disk wins its leaderships back.** A stalled leader hands over after 1 s, but the site map returns the leadership to
   the preferred node once it has been current for 3 s. The log had 124 such handovers in 35 s for 86 shards, and waits of about
-  1 s recurred until the disk recovered.
+  1 s recurred until the disk recovered. A later change backs off from 3 s to 3 min; it was not run on these machines.
 
 ## Scale
 

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// A batch occupies its shard for about 2 ms, so signers on that shard barely wait behind it.
-	maxBatchRows = 128
-	maxBatchSize = 256 << 10
-	// bulkConcurrency batches in flight give about 150,000 rows/s at a round trip of 30 ms.
-	bulkConcurrency = 48
+	// Signers queue behind the rows in flight on their shard. About 200 per shard halve their p99, and
+	// cost the bulk send 30% of its speed; see journal/bulk-send-window.md.
+	maxBatchRows    = 64
+	maxBatchSize    = 256 << 10
+	batchesPerShard = 3
+	// maxBatchCount bounds the memory of one bulk send.
+	maxBatchCount = 128
 )
 
 // rowBatch holds rows of one shard.
@@ -99,7 +101,7 @@ func (c *Coordinator) submitBatches(ctx context.Context, batches iter.Seq[*rowBa
 	go func() {
 		defer close(results)
 		var running sync.WaitGroup
-		slots := make(chan struct{}, bulkConcurrency)
+		slots := make(chan struct{}, min(batchesPerShard*c.options.ShardCount, maxBatchCount))
 		for batch := range batches {
 			if slots <- struct{}{}; ctx.Err() != nil {
 				break
