@@ -9,6 +9,6 @@ pairs on one 32-vCPU machine, 3 nodes per site and 12 shards (`scripts/measure-b
 | 3 batches of 64 per shard (chosen) | 1.34, 1.29, 1.33 s | 96, 79, 99 ms |
 
 I expected the smaller window to cost no throughput, since the shards apply only about 55,000 rows/s. It costs 30%: a batch
-takes about 58 ms from submission to receipt, not the 45 ms that I had assumed. Signers wait for people and a bulk send
-does not, so the smaller window stays. The baseline does better on one figure and about as well on the other (0.6 s, 92 to 125 ms):
+takes about 58 ms from submission to receipt, not the 45 ms that I had assumed. A person waits for each signature and nobody
+for a row, so the smaller window stays. The baseline does better on one figure and about as well on the other (0.6 s, 92 to 125 ms):
 it inserts a row once, where this store applies it on six replicas with its index rows.

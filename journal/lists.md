@@ -64,3 +64,7 @@ for each page. If a quiet machine confirms the growth, fetch positions first and
 With 3,000 actions/s added at 1,000,000 envelopes and a load average of 118 to 126, the four medians were 20, 148, 42 and 50 ms,
 and the p99 values 524, 653, 359 and 121 ms. The actions themselves had a p99 of 1,186 ms, so this shows only that the machine
 was saturated. All pages were complete.
+
+After the block cache was enlarged (block-cache.md), `scripts/measure-lists` gave a p99 of 10.4 and 18.7 ms for an inbox and
+24.6 and 26.2 ms for the list by status, at 100,000 and 1,000,000 envelopes and a load average near 75. Both are under 50 ms;
+the inbox still grew.
