@@ -70,6 +70,10 @@ func (m *machine) readReleasedPage(afterSequence uint64) (page []*ReleasedFiles)
 	return page
 }
 
+// isPinEpochStale reports whether this node has yet to learn the shard's cleanup epoch. A round that
+// missed a reference may still be deleting, and a pin at an older epoch would not stop it.
+func (l *leader) isPinEpochStale() bool { return l.environment.GetPinEpoch() < l.cleanupEpoch }
+
 // isInSync reports whether the index holds every reference for which this site must keep a file. Owed
 // files and express copies are not in it, and the peer may still need to fetch what it owes.
 func (l *leader) isInSync() bool {

@@ -65,8 +65,7 @@ func (l *leader) drainOwedFiles() {
 	if !l.machine.owesFiles() || l.peer.isGone() || l.protocol.IsMirrorOpen && !l.peer.isEmpty() {
 		return
 	}
-	if l.environment.GetPinEpoch() < l.cleanupEpoch {
-		// A round that missed the owed references may still be deleting, and an older pin would not stop it.
+	if l.isPinEpochStale() {
 		l.isDue(l.now.Add(retryDelay))
 		return
 	}
@@ -152,7 +151,7 @@ func (l *leader) declarePeerDestroyed(done func([]service.LostStep, error)) {
 // the pin, a late delete of an earlier cleanup round could remove a file that is no longer owed.
 func (l *leader) findLostFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error)) {
 	l.environment.FindAbsentFiles(files, func(absent []ids.FileInfo, err error) {
-		if err == nil && l.environment.GetPinEpoch() < l.cleanupEpoch {
+		if err == nil && l.isPinEpochStale() {
 			err = problem.Unavailablef(problem.ReasonStarting, "the leader's node has not learned cleanup epoch %d", l.cleanupEpoch)
 		}
 		if err != nil {

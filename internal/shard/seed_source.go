@@ -87,7 +87,7 @@ func (l *leader) handleSeedPageRequest(request *SeedPageRequest, reply func(*Rep
 			if len(nextCursor) != 0 {
 				page.NextCursor = append([]byte{cursorFiles}, nextCursor...)
 			}
-			if err != nil || l.environment.GetPinEpoch() < l.cleanupEpoch {
+			if err != nil || l.isPinEpochStale() {
 				reply(&Reply{IsRefused: true})
 				return
 			}

@@ -86,11 +86,8 @@ func (l *leader) appendRequest(o *operation, target *history) {
 	switch {
 	case isBlocked:
 		l.parkOperation(o)
-	case l.needsPin(o) && l.environment.GetPinEpoch() < l.cleanupEpoch:
-		l.parkOperation(o)
 	case l.needsPin(o):
-		epoch := l.environment.GetPinEpoch()
-		l.environment.EnsureFiles(o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
+		l.pinOperationFiles(o, o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded)
 	case target != nil && !o.hasSealedFiles && target.state.IsCompletedBy(o.Request):
 		// Earlier gates say nothing about later losses, and a seal must not cover a file that is gone.
 		l.environment.EnsureFiles(getStepFiles(o.key, target.steps), false, l.awaitSuccess(o, func() { o.hasSealedFiles = true }))
@@ -101,6 +98,16 @@ func (l *leader) appendRequest(o *operation, target *history) {
 
 func (l *leader) needsPin(o *operation) bool {
 	return len(o.Request.GetFiles()) > 0 && o.pinEpoch < l.cleanupEpoch
+}
+
+// pinOperationFiles resumes the operation once files are pinned at the current cleanup epoch.
+func (l *leader) pinOperationFiles(o *operation, files []ids.FileInfo, isExpected bool) {
+	if l.isPinEpochStale() {
+		l.parkOperation(o)
+		return
+	}
+	epoch := l.environment.GetPinEpoch()
+	l.environment.EnsureFiles(files, isExpected, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
 }
 
 // pushOwedFiles sends the files that the peer's gate will need and that the peer may still owe. It
@@ -138,8 +145,7 @@ func (o *operation) isStaged(key ids.FileKey) bool {
 
 // ensureStepFiles fetches the files of steps that this site may still owe, ahead of the backlog.
 func (l *leader) ensureStepFiles(o *operation, key ids.EnvelopeKey, steps []historyStep) {
-	if l.environment.GetPinEpoch() < l.cleanupEpoch {
-		// A round that missed these references may still be deleting, and an older pin would not stop it.
+	if l.isPinEpochStale() {
 		l.parkOperation(o)
 		return
 	}
@@ -151,12 +157,11 @@ func (l *leader) evaluateUpload(o *operation) {
 	switch {
 	case !l.peer.isGone():
 		l.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s answers, but has not stored the file", l.machine.getPeerSite()))
-	case !l.protocol.IsDetached || l.environment.GetPinEpoch() < l.cleanupEpoch:
+	case !l.protocol.IsDetached || l.isPinEpochStale():
 		l.parkOperation(o)
 	case o.pinEpoch < l.cleanupEpoch:
 		// The peer would owe a file forever that a running cleanup round has deleted.
-		epoch := l.environment.GetPinEpoch()
-		l.environment.EnsureFiles(getDistinctFiles(o.StagedFiles), false, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
+		l.pinOperationFiles(o, getDistinctFiles(o.StagedFiles), false)
 	default:
 		l.queueAppend(o)
 	}
