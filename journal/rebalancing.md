@@ -114,3 +114,11 @@ None of 55,305 actions failed, and the audit verified 69,446 files.
 
 Not measured: moves of real size. Old copies go in batches with 2.5 s between them per group, so a group of millions of
 files frees its space slowly.
+
+## An occasional 503 while nodes leave
+
+In one of three full runs of the tests, `TestGrowingAndShrinkingFailsNoRequest` saw a create answer 503 `file_unavailable` after
+110 ms. By the code, the likely cause is a reference to a file that no site holds, while its group moves: the site cannot yet rule the
+file out, and `Resolve` gave up at the first uncertain answer. That is safe, but it is a failed request where 422 is due. A request
+now asks again for up to 2.5 s. The failure was not reproduced and has no test of its own, so the one passing run since does not
+prove the fix.
