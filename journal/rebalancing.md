@@ -118,7 +118,15 @@ files frees its space slowly.
 ## An occasional 503 while nodes leave
 
 In one of three full runs of the tests, `TestGrowingAndShrinkingFailsNoRequest` saw a create answer 503 `file_unavailable` after
-110 ms. By the code, the likely cause is a reference to a file that no site holds, while its group moves: the site cannot yet rule the
-file out, and `Resolve` gave up at the first uncertain answer. That is safe, but it is a failed request where 422 is due. A request
-now asks again for up to 2.5 s. The failure was not reproduced and has no test of its own, so the one passing run since does not
-prove the fix.
+110 ms. The create referenced a file that was never uploaded, so 422 was due.
+
+**Wrong guess.** A site cannot rule a file out while its group moves. Commit 17d4e36 therefore made a request ask again for up to
+2.5 s. That hid the failure, and delayed every justified 503 by as much.
+
+**Cause.** With the retry off, 24 more clients that download absent files, and a log line for every uncertain answer, the first run
+failed. No search was uncertain because of a move. The partner at the other site had just been decommissioned: `Close` cancelled its
+search, and it replied "unknown" through a transport that was still open. The sender took that as the answer of the whole site.
+Any graceful stop could do this, also to a file that exists.
+
+**Fix.** "Unknown" counts as a failed attempt, so up to three partners are asked. That also covers a partner that is cut off from its
+own site. The timed retry is gone. `TestStoppingPartnerIsBypassed` fails without the fix.

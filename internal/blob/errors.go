@@ -14,8 +14,8 @@ var ErrPeerGone = errors.New("peer site is gone")
 // errAbsent means that a file is certainly at neither site.
 var errAbsent = errors.New("file is at neither site")
 
-// errUncertain means that no site served a file, and that one of them could not rule it out.
-var errUncertain = errors.New("no site holds the file or is certain that it is absent")
+// errUncertain means that a partner could neither read a file nor rule it out.
+var errUncertain = errors.New("partner has no answer for the file")
 
 // newUnavailableError wraps a *problem.Error and cause, which may be nil. The cause can name
 // addresses and paths, so it stays out of the detail that a tenant sees.

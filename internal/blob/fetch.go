@@ -15,10 +15,6 @@ import (
 // unknownSize is the FileInfo.Size of a file that is known only by its key.
 const unknownSize = -1
 
-// uncertaintyTimeout is how long a request asks again while a site cannot rule a file out, as during a
-// move of the file's placement group.
-const uncertaintyTimeout = 2500 * time.Millisecond
-
 // minFetchCost limits fetchBudget to 256 transfers at a time, however small the files.
 const minFetchCost = maxFetchBytes / 256
 
@@ -72,10 +68,7 @@ func (s *Service) fetchFirstChunk(ctx context.Context, file ids.FileInfo, state 
 		if siteAnswer == answerAbsent && read.answer == answerAbsent {
 			return 0, false, errAbsent
 		}
-		if !read.answer.isHeld() {
-			return 0, false, newFileUnavailableError(file.Key, errUncertain)
-		}
-		if read.answer <= pack.ChunkSize && sha256.Sum256(read.data) != file.Key.GetHash() {
+		if !read.answer.isHeld() || read.answer <= pack.ChunkSize && sha256.Sum256(read.data) != file.Key.GetHash() {
 			return 0, false, newFileUnavailableError(file.Key, nil)
 		}
 	}
@@ -93,10 +86,7 @@ func (s *Service) fetchFirstChunk(ctx context.Context, file ids.FileInfo, state 
 func (s *Service) fetchForRequest(key ids.FileKey, requestTime time.Time, wait func(*flight) error) error {
 	for {
 		state := s.startFetch(ids.FileInfo{Key: key, Size: unknownSize})
-		switch err := wait(state); {
-		case errors.Is(err, errUncertain) && time.Since(requestTime) < uncertaintyTimeout:
-			time.Sleep(ensureRetryDelay)
-		case !errors.Is(err, errAbsent) || state.startTime.After(requestTime):
+		if err := wait(state); !errors.Is(err, errAbsent) || state.startTime.After(requestTime) {
 			return err
 		}
 	}

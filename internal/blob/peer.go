@@ -105,11 +105,22 @@ func (s *Service) openPeerStream(partner ids.NodeID, key ids.FileKey) *transfer.
 	return s.links.OpenStream(partner, transport.ChannelBulkStream, appendWriteHeader(nil, key, stamp{}))
 }
 
-// readFromPeer sets the result of read. An error leaves it unknown.
+// readFromPeer sets the result of read. An error leaves it unknown. A partner that is stopping, or cut
+// off from its own site, answers answerUnknown where another one has the answer.
 func (s *Service) readFromPeer(ctx context.Context, channel transport.Channel, read *chunkRead) error {
-	return s.tryPartners(ctx, func(partner ids.NodeID) error {
-		return s.readFromNode(ctx, partner, channel, []*chunkRead{read})
+	hasAnswered := false
+	err := s.tryPartners(ctx, func(partner ids.NodeID) error {
+		err := s.readFromNode(ctx, partner, channel, []*chunkRead{read})
+		if err == nil && read.answer == answerUnknown {
+			hasAnswered = true
+			return errUncertain
+		}
+		return err
 	})
+	if hasAnswered && ctx.Err() == nil {
+		return nil
+	}
+	return err
 }
 
 // Push makes files that this site holds durable at the peer site, at live priority. A small file takes

@@ -342,3 +342,26 @@ func TestListGroupPagesThroughTheUnion(t *testing.T) {
 		}
 	})
 }
+
+// TestStoppingPartnerIsBypassed holds a partner in the first moment of Close, when its tasks are
+// cancelled and its transport still delivers replies.
+func TestStoppingPartnerIsBypassed(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	node, partner, stored := c.getNode(ids.SiteA, 1), c.getNode(ids.SiteB, 1), c.newFile(smallSize)
+	for slices.Contains(c.getList(ids.SiteB, stored), partner.self) {
+		stored = c.newFile(smallSize)
+	}
+	c.uploadToOneSite(c.getNode(ids.SiteB, 2), stored)
+	absent := c.newFile(smallSize)
+	for slices.Contains(c.getList(ids.SiteB, absent), partner.self) {
+		absent = c.newFile(smallSize)
+	}
+	partner.cancel()
+	defer func() { require.NoError(t, partner.tasks.Acquire(c.ctx, maxTaskCount)) }()
+
+	sizes, err := node.Resolve(c.ctx, []ids.FileKey{absent.Key, stored.Key})
+	require.NoError(t, err)
+	require.Equal(t, []int64{unknownSize, smallSize}, sizes)
+}
