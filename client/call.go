@@ -55,7 +55,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) er
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	idleTimeout := baseIdleTimeout + call.extraIdleTimeout + time.Duration(max(call.body.streamSize, 0)>>20)*idleTimeoutPerMiB
-	watchdog := startWatchdog(target, idleTimeout, cancel)
+	watchdog := startWatchdog(target, c.retryTimeout > 0 && call.canRetry == nil, idleTimeout, cancel)
 	defer watchdog.stop()
 
 	request := c.buildRequest(ctx, target, call)
@@ -72,6 +72,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) er
 		return reportNetworkError(parent, ctx, target, err)
 	}
 	defer response.Body.Close()
+	target.responseTime.setToNow()
 	body := &watchedReader{reader: response.Body, watchdog: watchdog}
 	watched := *response
 	watched.Body = body

@@ -17,7 +17,8 @@ import (
 
 const (
 	defaultRetryTimeout = 30 * time.Second
-	// A silent node costs one stall interval and one probe timeout: 1 s, about as long as a handoff.
+	// A silent site costs one stall interval and one probe timeout, 750 ms, which ends before its handoff.
+	// A silent node among responsive ones costs 300 ms.
 	defaultProbeTimeout     = 600 * time.Millisecond
 	defaultVersionCacheSize = 10_000
 	// connectionBufferSize lets a request with a small inline file leave in one system call.
@@ -46,7 +47,8 @@ type Options struct {
 	// DisableRetries makes every call return the result of its first attempt.
 	DisableRetries bool
 	// ProbeTimeout is how long a node may take to answer a readiness probe before its stalled
-	// requests are abandoned. The default is 600 ms; raise it above three network round trips.
+	// requests are abandoned; a quarter of it suffices once half of its site has answered. The default
+	// is 600 ms; raise it above three network round trips.
 	ProbeTimeout time.Duration
 	// VersionCacheSize is the number of envelopes whose highest seen version is sent as min_version.
 	// The default is 10,000; a negative value disables the cache.

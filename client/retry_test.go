@@ -156,6 +156,20 @@ func TestPausedSiteCostsOneAttemptAndIsUsedAgainAfterItResumes(t *testing.T) {
 	}, 20*time.Second, 20*time.Millisecond)
 }
 
+func TestProbeEndsEarlyOnceHalfOfTheSiteHasAnswered(t *testing.T) {
+	t.Parallel()
+	var isPaused atomic.Bool
+	isPaused.Store(true)
+	urls := []string{startPausableNode(t, &isPaused, new(atomic.Int64)), startNode(t, serveReceipt).URL, startNode(t, serveReceipt).URL}
+	const probeTimeout = 6 * time.Second
+	site, startTime := newTestClient(t, Options{ProbeTimeout: probeTimeout}, urls).sites[0], time.Now()
+	<-site.startProbe()
+	require.Less(t, time.Since(startTime), probeTimeout)
+	for index, probed := range site.nodes {
+		require.Equal(t, index == 0, probed.isSilent.Load())
+	}
+}
+
 func TestSlowAnswerFromResponsiveNodeIsAwaited(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, func(index int, writer http.ResponseWriter, request *http.Request) {
@@ -170,7 +184,7 @@ func TestIdleTimeoutEndsAttemptAtResponsiveNode(t *testing.T) {
 	t.Parallel()
 	api := newTestClient(t, Options{}, []string{startNode(t, serveReceipt).URL})
 	ctx, cancel := context.WithCancelCause(t.Context())
-	defer startWatchdog(api.sites[0].nodes[0], time.Millisecond, cancel).stop()
+	defer startWatchdog(api.sites[0].nodes[0], true, time.Millisecond, cancel).stop()
 	<-ctx.Done()
 	require.ErrorIs(t, context.Cause(ctx), ErrStalled)
 }

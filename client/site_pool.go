@@ -13,8 +13,13 @@ import (
 	"time"
 )
 
-// probeInterval is the minimum time between two probes of a site.
-const probeInterval = 250 * time.Millisecond
+const (
+	// probeInterval is the minimum time between two probes of a site.
+	probeInterval = 250 * time.Millisecond
+	// Once half of a site has answered a probe, the other nodes have until stragglerFactor times that
+	// latency, which covers a new TLS connection, and at least the probe timeout divided by stragglerFactor.
+	stragglerFactor = 4
+)
 
 // node is a base URL and its last known health.
 type node struct {
@@ -22,8 +27,9 @@ type node struct {
 	baseURL *url.URL
 	// isAvoided is set by a network error or a failed probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
-	// isSilent is true if the last probe got no HTTP response.
-	isSilent atomic.Bool
+	// isSilent is true if the node sent no HTTP response to any request during the last probe.
+	isSilent     atomic.Bool
+	responseTime timestamp
 }
 
 // sitePool selects among the nodes of one site. It probes them only after a failure or a stall.
@@ -89,9 +95,16 @@ func (p *sitePool) startProbe() <-chan struct{} {
 func (p *sitePool) probeNodes() {
 	ctx, cancel := context.WithTimeout(context.Background(), p.probeTimeout)
 	defer cancel()
+	startTime := time.Now()
 	var probes sync.WaitGroup
+	var answerCount atomic.Int64
 	for _, target := range p.nodes {
-		probes.Go(func() { target.probeReadiness(ctx) })
+		probes.Go(func() {
+			if target.probeReadiness(ctx) && int(answerCount.Add(1)) == (len(p.nodes)+1)/2 {
+				latency := time.Since(startTime)
+				time.AfterFunc(max(stragglerFactor*latency, p.probeTimeout/stragglerFactor)-latency, cancel)
+			}
+		})
 	}
 	probes.Wait()
 
@@ -101,14 +114,22 @@ func (p *sitePool) probeNodes() {
 	close(p.probeDone)
 }
 
-func (n *node) probeReadiness(ctx context.Context) {
+func (n *node) probeReadiness(ctx context.Context) (isAnswered bool) {
+	startTime := time.Now()
 	response, err := n.site.transport.RoundTrip(n.newRequest(ctx, http.MethodGet, "/readyz", ""))
-	n.isSilent.Store(err != nil)
-	n.isAvoided.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)
-	if err == nil {
-		_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.
-		_ = response.Body.Close()
+	if err != nil {
+		probeDuration := time.Since(startTime)
+		isSilent := n.responseTime.getAge() >= probeDuration
+		n.isSilent.Store(isSilent)
+		n.isAvoided.CompareAndSwap(false, isSilent)
+		return false
 	}
+	n.responseTime.setToNow()
+	n.isSilent.Store(false)
+	n.isAvoided.Store(response.StatusCode >= http.StatusInternalServerError)
+	_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.
+	_ = response.Body.Close()
+	return true
 }
 
 func (n *node) newRequest(ctx context.Context, method, path, query string) *http.Request {

@@ -9,25 +9,46 @@ import (
 	"time"
 )
 
-// stallInterval is how long an attempt may move no bytes before its node is probed.
-const stallInterval = 400 * time.Millisecond
+const (
+	// stallInterval is how long an attempt may move no bytes before its node is probed. Later checks of
+	// a long wait are up to maxCheckInterval apart.
+	stallInterval    = 150 * time.Millisecond
+	maxCheckInterval = 400 * time.Millisecond
+	// minFinalStall is the least stall after which an attempt that cannot be repeated is abandoned.
+	minFinalStall = time.Second
+)
+
+var clockOrigin = time.Now()
+
+// timestamp is a monotonic time that is safe for concurrent use.
+type timestamp struct{ offset atomic.Int64 }
+
+func (t *timestamp) setToNow() { t.offset.Store(int64(time.Since(clockOrigin))) }
+
+func (t *timestamp) getAge() time.Duration {
+	return time.Since(clockOrigin) - time.Duration(t.offset.Load())
+}
 
 // watchdog cancels an attempt that moves no bytes, if its node also ignores a probe or the idle
 // timeout passes. A fixed timeout cannot tell a paused node from one that is replicating a large
 // file or waiting for a handoff.
 type watchdog struct {
-	node        *node
-	idleTimeout time.Duration
-	cancel      context.CancelCauseFunc
-	hasProgress atomic.Bool
+	node *node
+	// minStall is the time without progress below which even a silent node keeps the attempt.
+	minStall, idleTimeout time.Duration
+	cancel                context.CancelCauseFunc
+	progressTime          timestamp
 
-	mutex        sync.Mutex
-	timer        *time.Timer // nil once stopped
-	progressTime time.Time
+	mutex sync.Mutex
+	timer *time.Timer // nil once stopped
 }
 
-func startWatchdog(target *node, idleTimeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
-	w := &watchdog{node: target, idleTimeout: idleTimeout, cancel: cancel, progressTime: time.Now()}
+func startWatchdog(target *node, isRepeatable bool, idleTimeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
+	w := &watchdog{node: target, minStall: minFinalStall, idleTimeout: idleTimeout, cancel: cancel}
+	if isRepeatable {
+		w.minStall = stallInterval
+	}
+	w.progressTime.setToNow()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(stallInterval, w.checkProgress)
@@ -35,24 +56,23 @@ func startWatchdog(target *node, idleTimeout time.Duration, cancel context.Cance
 }
 
 func (w *watchdog) checkProgress() {
-	if !w.hasProgress.Load() {
+	// A node that answers other requests needs no probe.
+	if min(w.progressTime.getAge(), w.node.responseTime.getAge()) >= stallInterval {
 		<-w.node.site.startProbe()
 	}
+	stall := w.progressTime.getAge()
+	silence := min(stall, w.node.responseTime.getAge())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
 	case w.timer == nil:
-		return
-	case w.hasProgress.Swap(false):
-		w.progressTime = time.Now()
-	case w.node.isSilent.Load():
-		w.cancel(fmt.Errorf("%w: no response to a probe within %v", ErrStalled, w.node.site.probeTimeout))
-		return
-	case time.Since(w.progressTime) > w.idleTimeout:
+	case silence >= w.minStall && w.node.isSilent.Load():
+		w.cancel(fmt.Errorf("%w: no response to any request or probe for %v", ErrStalled, silence.Round(time.Millisecond)))
+	case stall > w.idleTimeout:
 		w.cancel(fmt.Errorf("%w: no bytes moved for %v", ErrStalled, w.idleTimeout))
-		return
+	default:
+		w.timer.Reset(max(stallInterval-silence, min(stall/4, maxCheckInterval)))
 	}
-	w.timer.Reset(stallInterval)
 }
 
 func (w *watchdog) stop() {
@@ -73,7 +93,7 @@ type watchedReader struct {
 func (r *watchedReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.reader.Read(buffer)
 	if byteCount > 0 {
-		r.watchdog.hasProgress.Store(true)
+		r.watchdog.progressTime.setToNow()
 	}
 	if err != nil && err != io.EOF {
 		r.err.CompareAndSwap(nil, new(err))
