@@ -63,6 +63,7 @@ func newLeader(environment Environment, state *machine, proposer *proposer) *lea
 	l.peer = peerView{confirmedPosition: l.protocol.ConfirmedPosition, firstReportDeadline: now.Add(firstReportTimeout)}
 	// An earlier leader may have issued a lease until now.
 	l.lease.recordIssue(now)
+	l.lease.lastUseTime = now // The probe that this causes tells the peer where the leader is.
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
 	l.shipper.pacer, l.shipper.pacerOrigin = pacing.NewPacer(), pacing.GetOrigin(now)
 	return l

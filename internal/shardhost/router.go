@@ -20,11 +20,15 @@ const (
 	minRetryDelay         = 5 * time.Millisecond
 	maxRetryDelay         = 40 * time.Millisecond
 	// slowCallTime is the age at which a call makes the failure detector probe its target.
-	slowCallTime  = 150 * time.Millisecond
-	checkInterval = 50 * time.Millisecond
+	slowCallTime  = 100 * time.Millisecond
+	checkInterval = 25 * time.Millisecond
 )
 
-var errTargetDown = errors.New("the node failed during the call")
+var (
+	errTargetDown    = errors.New("the node failed during the call")
+	errLeaderChanged = errors.New("another node has become the leader during the call")
+	errIsolated      = errors.New("this node cannot reach most of its site")
+)
 
 // router finds the leaders of shards at both sites. It repeats a call only while no leader has accepted it.
 type router struct {
@@ -93,6 +97,26 @@ func (r *router) chooseNode(site ids.Site, id ids.Shard, attemptCount int) ids.N
 		return 0
 	}
 	return candidates[attemptCount%len(candidates)]
+}
+
+// recordPeerLeader takes the sender of a call that only a leader makes. A new leader at the peer site
+// calls at once, which is sooner than this node would find the old one down.
+func (r *router) recordPeerLeader(id ids.Shard, leader ids.NodeID) {
+	if cached := &r.leaders[leader.GetSite()][id]; cached.Load() != uint32(leader) {
+		cached.Store(uint32(leader))
+		r.checkCalls()
+	}
+}
+
+// isSuperseded reports whether a call to the peer site went to another node than its known leader.
+func (r *router) isSuperseded(routed *routedCall) bool {
+	leader := ids.NodeID(r.leaders[routed.site][routed.shard].Load())
+	return routed.site != r.self.GetSite() && leader != 0 && leader != routed.target && r.host.options.Liveness.IsUp(leader)
+}
+
+// isCutOff reports whether a call needs this site while this node cannot reach most of it.
+func (r *router) isCutOff(routed *routedCall) bool {
+	return routed.site == r.self.GetSite() && r.host.options.Liveness.IsIsolated()
 }
 
 func getChannel(call *shard.Call) transport.Channel {
@@ -170,7 +194,7 @@ func (r *router) handleResponse(routed *routedCall, result response, err error) 
 
 func (r *router) retryCall(routed *routedCall) {
 	delay := min(time.Duration(routed.attemptCount)*minRetryDelay, maxRetryDelay)
-	if time.Until(routed.deadline) < delay {
+	if time.Until(routed.deadline) < delay || r.isCutOff(routed) {
 		routed.done(nil, fmt.Errorf("%w: shard %d has no reachable leader at site %s", transport.ErrNotSent, routed.shard, routed.site))
 		return
 	}
@@ -217,12 +241,17 @@ func (r *router) checkCalls() {
 		switch {
 		case now.After(routed.deadline):
 			failed[routed] = transport.ErrTimeout
+		case r.isCutOff(routed):
+			failed[routed] = errIsolated
 		case routed.target == r.self:
 		case !monitor.IsUp(routed.target):
 			failed[routed] = errTargetDown
 		case routed.call.FeedRequest.GetMode() == shard.FeedMode_FEED_MODE_WATCH:
 			// A leader holds a watch for seconds, which is no sign of a failure.
-		case now.Sub(routed.sendTime) > slowCallTime:
+		case now.Sub(routed.sendTime) <= slowCallTime:
+		case r.isSuperseded(routed):
+			failed[routed] = errLeaderChanged
+		default:
 			slowTargets[routed.target] = true
 		}
 	}

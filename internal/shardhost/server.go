@@ -67,6 +67,9 @@ func (h *Host) handleRequest(request *transport.Request) {
 		return
 	}
 	isFromPeer := request.From.GetSite() != h.options.Replica.Site
+	if isFromPeer && call.Report != nil {
+		h.router.recordPeerLeader(id, request.From)
+	}
 	h.serveCall(id, call, isFromPeer, func(result response) { sendResponse(request, result) })
 }
 

@@ -1,0 +1,29 @@
+package shardhost
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/transport/transporttest"
+)
+
+func TestCallFromNewPeerLeaderEndsCallsToTheOldOne(t *testing.T) {
+	callerID, oldID, newID := ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1), ids.NewNodeID(ids.SiteB, 2)
+	network := transporttest.NewNetwork(t)
+	network.StartTransport(oldID).Handle(methodCall, transport.ScopeCluster, func(*transport.Request) {})
+	caller := startTestHost(t, network.StartTransport(callerID), callerID)
+	caller.router.recordPeerLeader(0, oldID)
+	results := make(chan error, 1)
+	caller.router.startCall(ids.SiteB, 0, &shard.Call{}, testTimeout, func(_ *shard.Reply, err error) { results <- err })
+
+	probe, err := (&shard.Call{IsProbe: true, Report: &shard.Report{}}).MarshalVT()
+	require.NoError(t, err)
+	_, err = network.StartTransport(newID).Call(t.Context(), callerID, transport.ChannelRequest, methodCall, make([]byte, 4), probe)
+	require.NoError(t, err)
+	require.ErrorIs(t, <-results, errLeaderChanged)
+	require.Equal(t, newID, caller.router.chooseNode(ids.SiteB, 0, 0))
+}
