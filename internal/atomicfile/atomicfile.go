@@ -13,11 +13,14 @@ import (
 type Durability bool
 
 const (
-	// Sync leaves either the old or the new content after a power failure.
+	// Sync leaves the new content after a power failure, or either version if Write had not returned.
 	Sync Durability = true
 	// NoSync is for files that are rewritten after every restart.
 	NoSync Durability = false
 )
+
+// syncFile is replaced by tests, which cannot observe an fsync otherwise.
+var syncFile = (*os.File).Sync
 
 // Write replaces the file at path with data.
 func Write(path string, data []byte, durability Durability) error {
@@ -26,7 +29,7 @@ func Write(path string, data []byte, durability Durability) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if _, err = temporary.Write(data); err == nil && durability == Sync {
-		err = temporary.Sync()
+		err = syncFile(temporary)
 	}
 	if err = errors.Join(err, temporary.Close()); err == nil {
 		err = os.Rename(temporary.Name(), path)
@@ -34,7 +37,19 @@ func Write(path string, data []byte, durability Durability) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(temporary.Name()))
 	}
+	if durability == Sync {
+		return SyncPath(filepath.Dir(path)) // A rename is durable only once its directory is.
+	}
 	return nil
+}
+
+// SyncPath makes the content of a file, or the entries of a directory, durable.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(file), file.Close())
 }
 
 // WriteJSON replaces the file at path with the indented JSON encoding of value.

@@ -141,22 +141,14 @@ func createAtomically(path string, populate func(root string) error) error {
 	if err := populate(root); err != nil {
 		return err
 	}
-	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, syncPath(path)) })
+	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, atomicfile.SyncPath(path)) })
 	if err != nil {
 		return err
 	}
 	if err := os.Rename(root, path); err != nil {
 		return err
 	}
-	return syncPath(parent)
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncPath(parent)
 }
 
 // writeJSON leaves the fsync to createAtomically.
