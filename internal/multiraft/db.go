@@ -49,9 +49,7 @@ func newDBOptions(fs vfs.FS) *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
-	// The default scheduler also wakes every 100 ms, which an idle node cannot afford. This one grants
-	// compactions when a flush or a compaction ends, which is when the need for them changes.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	options.EnsureDefaults()
 	return options
 }
