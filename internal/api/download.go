@@ -133,6 +133,8 @@ func parseRange(header string, size int64) (selected byteRange, isSatisfiable bo
 	first, hasFirst := parsePosition(firstText)
 	last, hasLast := parsePosition(lastText)
 	switch {
+	case firstText == "" && last > 0 && size == 0:
+		return whole, true // Satisfiable by RFC 9110, section 14.1.1, but no Content-Range can express it.
 	case firstText == "" && hasLast:
 		first, last = max(size-last, 0), size-1
 	case hasFirst && lastText == "":

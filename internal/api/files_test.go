@@ -62,6 +62,13 @@ func TestRangeRequests(t *testing.T) {
 	f.sendRequest("GET", path, "", headers{"Range": "bytes=0-0", "If-Range": `"` + computeHash("0123456789") + `"`}).requireStatus(206)
 }
 
+func TestSuffixRangeOfEmptyFileIsSatisfiable(t *testing.T) {
+	f := newFixture(t).startServer()
+	path := f.sendRequest("POST", "/v1/files", "", nil).header.Get("Location")
+	f.sendRequest("GET", path, "", headers{"Range": "bytes=-5"}).requireStatus(200)
+	f.sendRequest("GET", path, "", headers{"Range": "bytes=0-"}).requireProblem(416, codeRangeNotSatisfiable)
+}
+
 // syntheticFileStore serves a file of any size that fails after readableSize bytes.
 type syntheticFileStore struct {
 	*fakeStore
