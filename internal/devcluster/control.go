@@ -78,6 +78,10 @@ func startControlServer(directory string, handle commandHandler) (*controlServer
 		return nil, fmt.Errorf("listen on %s: %w", server.path, err)
 	}
 	server.listener.SetUnlinkOnClose(false)
+	// Write permission is the socket's only credential, so it must not depend on the umask.
+	if err := os.Chmod(server.path, fileMode); err != nil {
+		return nil, errors.Join(err, server.stopServer())
+	}
 	go server.acceptRequests(handle)
 	return server, nil
 }
