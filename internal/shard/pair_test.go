@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+)
+
+// sitePair is one shard with three replicas at each site, without delays or faults.
+type sitePair struct {
+	groups [2]*instantGroup
+	events []func()
+
+	readCount, writeCount, commandCount, messageCount int
+}
+
+// instantGroup is the Environment and the Batch of its replicas. It stores only the header and the log,
+// so every envelope in use must fit in the cache. The methods of the embedded nil Environment panic.
+type instantGroup struct {
+	Environment
+	pair     *sitePair
+	site     ids.Site
+	replicas [3]*Replica
+	header   []byte
+	log      map[string][]byte
+	// isLeaderApplying selects the replica whose writes are stored.
+	isLeaderApplying bool
+}
+
+func newSitePair(t testing.TB) *sitePair {
+	sealer, err := envelope.NewSealer(newSealKey("key"))
+	require.NoError(t, err)
+	pair := &sitePair{}
+	for site := range ids.Site(2) {
+		group := &instantGroup{pair: pair, site: site, log: map[string][]byte{}}
+		group.header = mustEncode(&Header{FormatVersion: formatVersion, Protocol: &crosssite.State{Site: uint32(site)}})
+		for index := range group.replicas {
+			group.replicas[index], err = NewReplica(Options{Site: site, Sealer: sealer, CacheSize: 8 << 20}, group)
+			require.NoError(t, err)
+		}
+		group.replicas[0].SetLeader(true)
+		group.postEvent(func() {})
+		pair.groups[site] = group
+	}
+	pair.runEvents()
+	return pair
+}
+
+func (p *sitePair) runEvents() {
+	for index := 0; index < len(p.events); index++ {
+		p.events[index]()
+	}
+	p.events = p.events[:0]
+}
+
+// submitCall takes an encoded Call, as from another node.
+func (p *sitePair) submitCall(site ids.Site, encoded []byte) (results []*Result) {
+	group := p.groups[site]
+	group.postEvent(func() {
+		group.replicas[0].HandleCall(mustDecode[Call](encoded), false, func(reply *Reply) { results = reply.Results })
+	})
+	p.runEvents()
+	return results
+}
+
+func (g *instantGroup) postEvent(event func()) {
+	g.pair.events = append(g.pair.events, event, g.replicas[0].Flush)
+}
+
+func (g *instantGroup) Get(key []byte) []byte {
+	g.pair.readCount++
+	if key[0] == prefixHeader {
+		return g.header
+	}
+	return g.log[string(key)]
+}
+
+func (g *instantGroup) Scan(start, _ []byte, visit func(key, value []byte) bool) {
+	if record := g.Get(start); record != nil {
+		visit(start, record)
+	}
+}
+
+func (g *instantGroup) Set(key, value []byte) {
+	g.pair.writeCount++
+	if g.isLeaderApplying && key[0] == prefixLog {
+		g.log[string(key)] = bytes.Clone(value)
+	}
+}
+
+func (g *instantGroup) Delete(key []byte) {
+	g.pair.writeCount++
+	if g.isLeaderApplying {
+		delete(g.log, string(key))
+	}
+}
+
+func (g *instantGroup) DeleteRange(_, end []byte) {
+	maps.DeleteFunc(g.log, func(key string, _ []byte) bool { return key < string(end) })
+}
+
+func (g *instantGroup) Propose(command []byte) {
+	g.pair.commandCount++
+	g.postEvent(func() {
+		for index, replica := range g.replicas {
+			g.isLeaderApplying = index == 0
+			replica.Apply(g, command)
+		}
+	})
+}
+
+func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, error)) {
+	g.pair.messageCount += 2
+	peer := g.pair.groups[g.site.GetPeer()]
+	peer.postEvent(func() {
+		peer.replicas[0].HandleCall(cloneMessage(call), true, func(reply *Reply) {
+			g.postEvent(func() { done(cloneMessage(reply), nil) })
+		})
+	})
+}
+
+func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, _ bool, done func(error)) {
+	g.postEvent(func() { done(nil) })
+}
+
+func (*instantGroup) HasLeaderLease() bool        { return true }
+func (*instantGroup) GetPinEpoch() uint64         { return 1 }
+func (*instantGroup) GetTime() time.Time          { return time.Now() }
+func (*instantGroup) ScheduleFlush(time.Duration) {}
+func (*instantGroup) IsPeerSiteGone() bool        { return false }
+func (*instantGroup) IsDraining() bool            { return false }
+
+func encodeWriteCall(appends ...*Append) []byte {
+	call := &Call{Operations: &Operations{TimeoutMilliseconds: 60_000}}
+	for _, requested := range appends {
+		call.Operations.Operations = append(call.Operations.Operations,
+			&Operation{Kind: OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: requested.EnvelopeKey, Request: requested.Request, PinEpoch: 1})
+	}
+	return mustEncode(call)
+}
+
+// runPairBenchmark measures the shard's own work for one step, summed over six replicas and both leaders.
+func runPairBenchmark(b *testing.B, stepsPerCall int, newAppend func(index int) *Append) {
+	pair, calls := newSitePair(b), make([][]byte, (b.N+stepsPerCall-1)/stepsPerCall)
+	for callIndex := range calls {
+		appends := make([]*Append, stepsPerCall)
+		for index := range appends {
+			appends[index] = newAppend(callIndex*stepsPerCall + index)
+		}
+		calls[callIndex] = encodeWriteCall(appends...)
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	startCPUTime := getProcessCPUTime()
+	for _, call := range calls {
+		if results := pair.submitCall(ids.SiteA, call); len(results) == 0 || !results[0].Receipt.GetIsTwoSite() {
+			b.Fatalf("results are %v; expected two_site receipts", results)
+		}
+	}
+	b.ReportMetric(float64(getProcessCPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(pair.readCount)/float64(b.N), "reads/op")
+	b.ReportMetric(float64(pair.writeCount)/float64(b.N), "writes/op")
+	b.ReportMetric(float64(pair.commandCount)/float64(b.N), "commands/op")
+	b.ReportMetric(float64(pair.messageCount)/float64(b.N), "messages/op")
+}
+
+func BenchmarkPairAction(b *testing.B) {
+	const openEnvelopeCount = 200
+	runPairBenchmark(b, 1, func(index int) *Append {
+		round := index / openEnvelopeCount
+		return newLifecycleAppend(round/lifecycleLength*openEnvelopeCount+index%openEnvelopeCount, round%lifecycleLength)
+	})
+}
+
+func BenchmarkPairBulkRow(b *testing.B) {
+	document := newLifecycleAppend(0, 0).Request.Files
+	runPairBenchmark(b, 64, func(index int) *Append {
+		row := newLifecycleAppend(index, 0)
+		row.Request.IsBulk, row.Request.Files, row.Request.Parties = true, document, row.Request.Parties[:1]
+		return row
+	})
+}
