@@ -102,7 +102,8 @@ type Options struct {
 	Site   ids.Site
 	Shard  ids.Shard
 	Sealer SealKeys
-	// CacheSize is the approximate limit for cached envelopes, in bytes.
+	// CacheSize is the approximate limit for cached envelopes, in bytes. The filter of stored envelopes takes
+	// half as much again.
 	CacheSize int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
 	// peer. The first read after that costs one round trip. 0 means no limit.

@@ -163,10 +163,13 @@ type historyCache struct {
 	maxGenerationSize int
 	current, previous map[ids.EnvelopeKey]*history
 	currentSize       int
+	filter            envelopeFilter
 }
 
 func newHistoryCache(storage Storage, maxSize int) *historyCache {
-	return &historyCache{storage: storage, maxGenerationSize: maxSize / 2, current: map[ids.EnvelopeKey]*history{}}
+	return &historyCache{
+		storage: storage, maxGenerationSize: maxSize / 2, current: map[ids.EnvelopeKey]*history{}, filter: newEnvelopeFilter(storage, maxSize/2),
+	}
 }
 
 func (c *historyCache) findCached(key ids.EnvelopeKey) *history {
@@ -193,9 +196,11 @@ func (c *historyCache) getHistory(key ids.EnvelopeKey) *history {
 	return c.addHistory(readHistory(c.storage, key))
 }
 
-// findHistory returns nil for an unknown envelope. A point lookup lets Bloom filters answer, so this
-// is the cheaper method for an envelope that probably does not exist.
+// findHistory returns nil for an unknown envelope. It is the cheaper method for one that probably does not exist.
 func (c *historyCache) findHistory(key ids.EnvelopeKey) *history {
+	if !c.filter.mayContainKey(key) {
+		return nil
+	}
 	found := c.findCached(key)
 	if found == nil && c.storage.Get(makeStepKey(key, 1)) != nil {
 		found = c.getHistory(key)

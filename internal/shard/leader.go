@@ -82,6 +82,7 @@ func (l *leader) stopLeading() {
 // observeOutcome runs inside Apply, where the command's writes are not readable yet.
 func (l *leader) observeOutcome(result *outcome) {
 	l.shipper.addRecords(l.protocol.LogPosition, result.records)
+	l.peer.addRecords(result.records)
 	l.operations.needsRestart = l.operations.needsRestart || result.hasRemovedSteps
 	l.feed.observeOutcome(result)
 	l.expiry.observeOutcome(result)

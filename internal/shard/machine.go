@@ -187,6 +187,9 @@ func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte)
 		return err
 	}
 	m.histories.currentSize += target.size - previousSize
+	if stored.Step.Version == 1 {
+		m.histories.filter.addKey(target.key)
+	}
 	m.batch.Set(makeStepKey(target.key, stored.Step.Version), encoded)
 	for _, file := range stored.Step.Request.GetFiles() {
 		m.batch.Set(makeReferenceKey(file.Sha256, target.key), nil)

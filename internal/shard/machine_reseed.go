@@ -119,6 +119,7 @@ func (m *machine) applySeed(seed *Seed) {
 }
 
 func (m *machine) noteSeededStep(key ids.EnvelopeKey, stored *StoredStep) {
+	m.histories.filter.addKey(key)
 	switch {
 	case !stored.IsPurge:
 		m.addOwedRecord(&OwedRecord{EnvelopeKey: key[:], Files: newFileReferences(stored.Step.Request.GetFileInfos(key.GetTenant()), false)})

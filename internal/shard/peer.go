@@ -27,6 +27,28 @@ type peerView struct {
 	goneTime, emptyTime time.Time
 	firstReportDeadline time.Time
 	isHaltProposed      bool
+	// unconfirmedHashes holds the running hashes of the last records of the log, which spares each confirmation a read.
+	unconfirmedHashes []uint64
+}
+
+// addRecords takes the records that were just appended.
+func (p *peerView) addRecords(records [][]byte) {
+	if len(p.unconfirmedHashes) > maxTentativeEntries {
+		p.unconfirmedHashes = nil
+	}
+	for _, record := range records {
+		p.unconfirmedHashes = append(p.unconfirmedHashes, getRecordHash(record))
+	}
+}
+
+// takeLogHash returns the running hash at an unconfirmed position, and forgets those before it.
+func (l *leader) takeLogHash(position uint64) uint64 {
+	hashes, laterCount := l.peer.unconfirmedHashes, l.protocol.LogPosition-position
+	if laterCount >= uint64(len(hashes)) {
+		return getRecordHash(l.machine.storage.Get(makeLogKey(position)))
+	}
+	l.peer.unconfirmedHashes = hashes[len(hashes)-1-int(laterCount):]
+	return l.peer.unconfirmedHashes[0]
 }
 
 func (p *peerView) isGone() bool { return !p.goneTime.IsZero() }
@@ -122,7 +144,7 @@ func (l *leader) acceptConfirmation() {
 	if position <= l.peer.confirmedPosition || !l.protocol.CanAccept(confirmation) {
 		return
 	}
-	if getRecordHash(l.machine.storage.Get(makeLogKey(position))) != l.peer.report.MirrorHash {
+	if l.takeLogHash(position) != l.peer.report.MirrorHash {
 		l.proposeHalt(&Halt{Reason: fmt.Sprintf("the running hash of the peer's mirror differs at position %d", position)})
 		return
 	}

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+)
+
+func TestRestartedReplicaFindsEveryCreateWhileItsFilterLoads(t *testing.T) {
+	const envelopeCount = 3000
+	p := newKeyedMachine(t, newSealKey("key"))
+	for number := range envelopeCount {
+		p.applyCommand(&Command{Appends: []*Append{newLifecycleAppend(number, 0), newLifecycleAppend(number, 1)}})
+	}
+	for _, cacheSize := range []int{0, 1 << 20} {
+		var err error
+		p.machine, err = loadMachine(Options{Sealer: p.machine.options.Sealer, CacheSize: cacheSize}, p)
+		require.NoError(t, err)
+		for number := range envelopeCount {
+			p.applyCommand(&Command{Appends: []*Append{newLifecycleAppend(number, 0)}})
+		}
+		require.EqualValues(t, 2*envelopeCount, p.machine.header.LogTotals.StepCount)
+	}
+	filter, positiveCount := &p.machine.histories.filter, 0
+	for number := range envelopeCount {
+		if filter.mayContainKey(ids.EnvelopeKey(newLifecycleAppend(envelopeCount+number, 0).EnvelopeKey)) {
+			positiveCount++
+		}
+	}
+	require.Less(t, positiveCount, envelopeCount/100)
+}
+
+func TestStepsReadNoStorage(t *testing.T) {
+	pair := newSitePair(t)
+	for number := range 2 {
+		// The first envelope loads the filters.
+		pair.readCount = 0
+		for stepIndex := range lifecycleLength {
+			require.True(t, pair.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(number, stepIndex)))[0].Receipt.GetIsTwoSite())
+		}
+	}
+	require.Zero(t, pair.readCount)
+}
