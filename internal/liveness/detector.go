@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	tickInterval = 100 * time.Millisecond
+	tickInterval = 50 * time.Millisecond
 	// startGraceTicks delays the first vote of a process that has never reached the peer site.
-	startGraceTicks = 50
+	startGraceTicks = 100
 	// auditTicks is the interval of sweeps while a part of the peer site is unreachable. They find a
 	// majority that failed gradually, whose last members were nobody's partner.
-	auditTicks = 100
+	auditTicks = 200
 	// isolationTicks is how long most of its own site must be silent before a node counts as isolated.
-	isolationTicks = 6
+	isolationTicks = 12
 )
 
 // timing holds the intervals for one size of site. A peer site is voted gone after up to
@@ -28,12 +28,12 @@ const maxSmallSiteSize = 8
 
 var (
 	smallSiteTiming = timing{
-		site: proberConfig{heartbeatTicks: 1, sweepTicks: 2, timeoutTicks: 3, silenceTicks: 3, retryTicks: 5},
-		peer: proberConfig{heartbeatTicks: 2, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 6, retryTicks: 4, isRemote: true},
+		site: proberConfig{heartbeatTicks: 2, sweepTicks: 3, timeoutTicks: 3, silenceTicks: 3, retryTicks: 10},
+		peer: proberConfig{heartbeatTicks: 4, sweepTicks: 4, timeoutTicks: 4, silenceTicks: 12, retryTicks: 8, isRemote: true},
 	}
 	largeSiteTiming = timing{
-		site: proberConfig{heartbeatTicks: 3, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 2, retryTicks: 20},
-		peer: proberConfig{heartbeatTicks: 3, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 5, retryTicks: 20, isRemote: true},
+		site: proberConfig{heartbeatTicks: 6, sweepTicks: 3, timeoutTicks: 3, silenceTicks: 3, retryTicks: 40},
+		peer: proberConfig{heartbeatTicks: 6, sweepTicks: 4, timeoutTicks: 4, silenceTicks: 10, retryTicks: 40, isRemote: true},
 	}
 )
 
@@ -56,6 +56,7 @@ type detector struct {
 	output     effects
 
 	isReady, isVoting   bool
+	wasIsolated         bool
 	remainingGraceTicks int
 	// lastClockTick and plannedClockTick are the previous and the next tick, numbered by the wall clock.
 	lastClockTick, plannedClockTick int
@@ -143,6 +144,20 @@ func (d *detector) isIsolated() bool {
 	return isMajority(silentCount, len(d.table))
 }
 
+// updateIsolation ends the calls that wait for this site when the node becomes isolated, so that its
+// clients get an answer and go elsewhere.
+func (d *detector) updateIsolation() {
+	isIsolated := d.isIsolated()
+	if isIsolated && !d.wasIsolated {
+		for _, t := range d.site.targets {
+			if t.isUnreachable {
+				d.output.staleDataNodes = append(d.output.staleDataNodes, t.node)
+			}
+		}
+	}
+	d.wasIsolated = isIsolated
+}
+
 func isMajority(count, total int) bool { return 2*count > total }
 
 // setReady also opens the connections to the peer site, which tells its nodes that this one is back.
@@ -185,9 +200,13 @@ func (d *detector) advanceTick(clockTick int) {
 	if clockTick == d.plannedClockTick && d.lastClockTick != 0 {
 		elapsedTicks = min(clockTick-d.lastClockTick, d.site.config.heartbeatTicks)
 	}
+	if d.plannedClockTick != 0 {
+		d.site.slack.recordStall(clockTick - d.plannedClockTick)
+	}
 	d.lastClockTick, d.plannedClockTick = clockTick, 0
 	d.site.advanceTicks(clockTick, elapsedTicks)
 	d.claimUnreachableNodes()
+	d.updateIsolation()
 	if !d.isReady {
 		return
 	}

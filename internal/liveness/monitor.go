@@ -8,6 +8,7 @@ package liveness
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -32,7 +33,9 @@ const (
 const (
 	// probeTimeout ends a probe that a fenced node has dropped on a working connection.
 	probeTimeout = 3 * time.Second
-	maxTickDelay = 4 * tickInterval
+	// reportTicks is the least interval between two probes that reports of one node cause.
+	reportTicks  = 2
+	maxTickDelay = 8 * tickInterval
 )
 
 var errNotReady = errors.New("node is not ready")
@@ -46,7 +49,7 @@ type Options struct {
 
 type nodeState struct {
 	isDown atomic.Bool
-	// isReported limits ReportFailure to one probe per tick.
+	// isReported limits ReportFailure to one probe per reportTicks.
 	isReported atomic.Bool
 }
 
@@ -137,7 +140,7 @@ func (m *Monitor) ReportFailure(node ids.NodeID) {
 // no quorum, so it also fails the peer site's heartbeats.
 func (m *Monitor) IsIsolated() bool { return m.isIsolated.Load() }
 
-// Subscribe registers a function that is called after any change of IsUp or IsPeerSiteGone. It must not
+// Subscribe registers a function that is called after any change of IsUp, IsIsolated or IsPeerSiteGone. It must not
 // block, and may run concurrently with itself or inside a call of ReportFailure or SetReady.
 func (m *Monitor) Subscribe(onChange func()) {
 	m.mutex.Lock()
@@ -150,12 +153,15 @@ func (m *Monitor) probeNode(node ids.NodeID) {
 }
 
 func (m *Monitor) advanceTick() {
-	for _, state := range m.getStates() {
-		state.isReported.Store(false)
-	}
 	m.updateDetector(func(d *detector) {
+		clockTick := getClockTick(time.Now().Round(tickInterval))
+		if clockTick/reportTicks != d.lastClockTick/reportTicks {
+			for _, state := range m.getStates() {
+				state.isReported.Store(false)
+			}
+		}
 		m.scheduledTick = 0
-		d.advanceTick(getClockTick(time.Now().Round(tickInterval)))
+		d.advanceTick(clockTick)
 	})
 }
 
@@ -262,18 +268,27 @@ func (m *Monitor) publishState() (hasChanged bool) {
 	for node, state := range m.getStates() {
 		if isDown := !m.detector.isMember(node) || !m.detector.isUp(node); isDown != state.isDown.Load() {
 			state.isDown.Store(isDown)
-			slog.Debug("node liveness changed", "node", node, "is_up", !isDown)
+			slog.Log(context.Background(), m.getLogLevel(node), "node liveness changed", "node", node, "is_up", !isDown)
 			hasChanged = true
 		}
 	}
 	if isIsolated := m.detector.isIsolated(); isIsolated != m.isIsolated.Swap(isIsolated) {
 		slog.Warn("isolation from most of this site changed", "is_isolated", isIsolated)
+		hasChanged = true
 	}
 	if isGone := m.detector.isPeerSiteGone(); isGone != m.isPeerSiteGone.Swap(isGone) {
 		slog.Info("verdict on the peer site changed", "is_gone", isGone)
 		hasChanged = true
 	}
 	return hasChanged
+}
+
+// getLogLevel keeps the loss of a site from logging one line per pair of nodes.
+func (m *Monitor) getLogLevel(node ids.NodeID) slog.Level {
+	if m.isInSite(node) {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }
 
 func (m *Monitor) runEffects(output effects, snapshot table) {

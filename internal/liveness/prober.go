@@ -8,11 +8,13 @@ import (
 
 const (
 	// maxRoundTripTicks caps the round trip estimate, which late replies of a paused node would inflate.
-	maxRoundTripTicks = 5
+	maxRoundTripTicks = 10
 	// coldRoundTripCount is the cost of a probe without a connection: TCP, TLS and the call.
 	coldRoundTripCount = 3
+	// minSweepTicks is the least interval between the sweeps that a late partner causes.
+	minSweepTicks = 2
 	// hintRetryTicks covers the transport's redial delay and the reset of a stale connection.
-	hintRetryTicks = 4
+	hintRetryTicks = 8
 )
 
 // probe is one heartbeat call. The caller passes it back with the result.
@@ -62,6 +64,8 @@ type prober struct {
 	isInTick                 bool
 	roundTripTicks           int
 	retryIndex               int
+	// slack is used inside the site only, where there is no round trip estimate.
+	slack slack
 }
 
 // setTargets orders nodes as a ring that starts at firstIndex. A node that was a target keeps its state.
@@ -84,12 +88,13 @@ func (p *prober) getPartner() *target {
 	return nil
 }
 
-// getOverdueTicks returns by how many ticks the reply of t is later than the round trip explains.
+// getOverdueTicks returns by how many ticks the reply of t is later than the round trip and the slack explain.
 func (p *prober) getOverdueTicks(t *target) int {
-	if t.isConnected {
-		return t.awaitedTicks - p.roundTripTicks
+	roundTripCount := 1
+	if !t.isConnected {
+		roundTripCount = coldRoundTripCount
 	}
-	return t.awaitedTicks - coldRoundTripCount*p.roundTripTicks
+	return t.awaitedTicks - roundTripCount*p.roundTripTicks - p.slack.getTicks()
 }
 
 func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= p.config.silenceTicks }
@@ -117,6 +122,7 @@ func (p *prober) needsEveryTick() bool {
 // advanceTicks sends a heartbeat at the first tick of each period of heartbeatTicks on the wall clock.
 func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 	p.tickCount += elapsedTicks
+	p.slack.advanceTicks(elapsedTicks)
 	p.isInTick = true
 	partner, needsSweep := p.getPartner(), false
 	for _, t := range p.targets {
@@ -134,7 +140,7 @@ func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 		p.lastHeartbeatPeriod = clockTick / p.config.heartbeatTicks
 		p.sendHeartbeat(partner)
 	}
-	if needsSweep {
+	if needsSweep && p.tickCount-p.lastSweepTick >= minSweepTicks {
 		p.startSweep()
 	}
 	if p.tickCount%p.config.retryTicks < elapsedTicks {
@@ -232,6 +238,7 @@ func (p *prober) recordReply(sent probe, delayTicks int) {
 	hasReturned := t.isUnreachable
 	switch hadOutage := t.awaitedTicks > p.config.silenceTicks+p.roundTripTicks; {
 	case !p.config.isRemote:
+		p.slack.recordStall(delayTicks)
 	case hadOutage && hasReturned:
 		p.output.staleDataNodes = append(p.output.staleDataNodes, t.node)
 	case sent.isTimed:
