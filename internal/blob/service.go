@@ -69,6 +69,7 @@ type Service struct {
 	arrivals arrivalTable
 	fetches  flightTable
 	pushes   flightTable
+	resender resender
 	cleanup  cleanupState
 
 	// placementChanged wakes runMoves.

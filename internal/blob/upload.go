@@ -59,6 +59,7 @@ func (s *Service) Upload(ctx context.Context, tenant ids.Tenant, expectedHash *i
 	if upload.IsNew, err = s.writeToSite(ctx, transport.ChannelBulk, upload.Key, buffer.data, func() { s.releaseBuffer(buffer) }); err != nil {
 		return nil, err
 	}
+	s.watchPeerWrite(upload)
 	return upload, nil
 }
 

@@ -38,6 +38,24 @@ func (l *Links) BeginCall(message Message, parts ...[]byte) *Call {
 // GetFinished returns a channel that is closed when the call has ended.
 func (c *Call) GetFinished() <-chan struct{} { return c.finished }
 
+// IsFinished reports whether the call has ended.
+func (c *Call) IsFinished() bool {
+	select {
+	case <-c.finished:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsLost reports whether the call has failed, or waits for a node that is unresponsive.
+func (c *Call) IsLost() bool {
+	if c.IsFinished() {
+		return c.err != nil
+	}
+	return c.links.IsUnresponsive(c.node, c.startTime)
+}
+
 // WaitForReply returns the reply, or ErrUnresponsive as soon as the node is found to be silent. It may
 // be called again afterwards.
 func (c *Call) WaitForReply(ctx context.Context) ([]byte, error) {
