@@ -15,6 +15,9 @@ import (
 	"serafin.example/store/client"
 )
 
+// maxYear is the last year that RFC 3339 can express.
+const maxYear = 9999
+
 // NormalizeText composes accents (NFC) and removes spaces and invisible characters from both ends.
 func NormalizeText(text string) string {
 	return norm.NFC.String(strings.TrimFunc(text, func(character rune) bool {
@@ -71,7 +74,7 @@ func ParseOrder(text string) (int, error) {
 func ParseTime(text string) (time.Time, error) {
 	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04Z07:00"} {
-		if instant, err := time.Parse(layout, normalized); err == nil && instant.Unix() > 0 {
+		if instant, err := time.Parse(layout, normalized); err == nil && instant.Unix() > 0 && instant.UTC().Year() <= maxYear {
 			return instant.UTC(), nil
 		}
 	}
