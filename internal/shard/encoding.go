@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 )
 
@@ -96,6 +97,28 @@ func mustDecode[T any, P decoder[T]](encoded []byte) P {
 	return message
 }
 
+// decodedStep holds a StoredStep and its nested messages, so that decoding one needs few allocations.
+type decodedStep struct {
+	stored  StoredStep
+	step    envelope.Step
+	request envelope.Request
+}
+
+// decodeStep returns a step that shares the memory of d and of encoded. A step without a request gets an empty one.
+func (d *decodedStep) decodeStep(encoded []byte) (*StoredStep, error) {
+	*d = decodedStep{}
+	d.stored.Step, d.step.Request = &d.step, &d.request
+	return &d.stored, d.stored.UnmarshalVTUnsafe(encoded)
+}
+
+func (d *decodedStep) mustDecodeStep(encoded []byte) *StoredStep {
+	stored, err := d.decodeStep(encoded)
+	if err != nil {
+		panic(fmt.Errorf("decode stored step: %w", err))
+	}
+	return stored
+}
+
 func cloneMessage[T any, P decoder[T]](message P) P { return mustDecode[T, P](mustEncode(message)) }
 
 const recordHashSize = 8
@@ -116,21 +139,19 @@ func computeRecordHash(previousHash uint64, record []byte) uint64 {
 
 func getRecordHash(record []byte) uint64 { return binary.BigEndian.Uint64(record) }
 
-func mustDecodeRecord(record []byte) *Entry { return mustDecode[Entry](record[recordHashSize:]) }
-
-// decodeRecord validates a log record from the peer.
-func decodeRecord(record []byte) (*Entry, error) {
+// decodeRecord validates a log record and replaces e by its entry, which shares the memory of record.
+func (e *Entry) decodeRecord(record []byte) error {
 	if len(record) < recordHashSize {
-		return nil, fmt.Errorf("log record has %d bytes, fewer than its hash", len(record))
+		return fmt.Errorf("log record has %d bytes, fewer than its hash", len(record))
 	}
-	entry := &Entry{}
-	if err := entry.UnmarshalVT(record[recordHashSize:]); err != nil {
-		return nil, err
+	*e = Entry{Files: e.Files[:0]}
+	if err := e.UnmarshalVTUnsafe(record[recordHashSize:]); err != nil {
+		return err
 	}
-	if entry.Step != nil && len(entry.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(entry.Files) {
-		return nil, errors.New("log entry has a key of the wrong length")
+	if e.Step != nil && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
+		return errors.New("log entry has a key of the wrong length")
 	}
-	return entry, nil
+	return nil
 }
 
 func areValidReferences(references []*FileReference) bool {
@@ -157,20 +178,24 @@ func newFileReferences(files []ids.FileInfo, isNew bool) []*FileReference {
 
 // fileSet is a list of distinct files in insertion order.
 type fileSet struct {
-	files   []ids.FileInfo
+	files []ids.FileInfo
+	// isAdded lacks the last of files, so a list with one distinct file needs no map.
 	isAdded map[ids.FileKey]bool
 }
 
 func (s *fileSet) addReferences(references []*FileReference) {
 	for _, reference := range references {
 		key := ids.FileKey(reference.Key)
-		if s.isAdded == nil {
-			s.isAdded = map[ids.FileKey]bool{}
+		if count := len(s.files); count > 0 {
+			if s.files[count-1].Key == key || s.isAdded[key] {
+				continue
+			}
+			if s.isAdded == nil {
+				s.isAdded = map[ids.FileKey]bool{}
+			}
+			s.isAdded[s.files[count-1].Key] = true
 		}
-		if !s.isAdded[key] {
-			s.isAdded[key] = true
-			s.files = append(s.files, ids.FileInfo{Key: key, Size: reference.Size})
-		}
+		s.files = append(s.files, ids.FileInfo{Key: key, Size: reference.Size})
 	}
 }
 

@@ -28,6 +28,7 @@ type historyStep struct {
 	hash        ids.Hash
 	status      envelope.Status
 	stepType    envelope.StepType
+	hasFiles    bool
 }
 
 // history is this site's copy of an envelope, tentative steps included. It has no steps if the
@@ -91,7 +92,7 @@ func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 	case stored.IsPurge && h.state.IsTerminal() && step.GetVersion() == h.getVersion()+1:
 		h.purge = &location
 		return nil
-	case step.GetRequest() == nil || len(step.Hash) != len(ids.Hash{}):
+	case step.GetRequest().GetType() == envelope.StepType_STEP_TYPE_UNSPECIFIED || len(step.Hash) != len(ids.Hash{}):
 		return fmt.Errorf("step %d of envelope %s has no request or no hash", step.GetVersion(), h.key.GetID())
 	}
 	if err := h.state.ApplyStep(step); err != nil {
@@ -106,34 +107,37 @@ func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 		hash:        ids.Hash(step.Hash),
 		status:      step.Status,
 		stepType:    step.Request.Type,
+		hasFiles:    len(step.Request.Files) > 0,
 	})
 	return nil
 }
 
 // mustAppendEncoded is for a step that was appended once before.
-func (h *history) mustAppendEncoded(encoded []byte) {
-	if err := h.appendStep(mustDecode[StoredStep](encoded), encoded); err != nil {
+func (h *history) mustAppendEncoded(encoded []byte, buffer *decodedStep) {
+	if err := h.appendStep(buffer.mustDecodeStep(encoded), encoded); err != nil {
 		panic(fmt.Errorf("stored history is inconsistent: %w", err))
 	}
 }
 
 // truncateSteps keeps the steps up to version, and no purge.
 func (h *history) truncateSteps(version uint32) {
-	kept := h.steps[:version]
+	kept, buffer := h.steps[:version], &decodedStep{}
 	*h = history{key: h.key, size: historyOverhead}
 	for _, step := range kept {
-		h.mustAppendEncoded(step.encoded)
+		h.mustAppendEncoded(step.encoded, buffer)
 	}
 }
 
 func (s *historyStep) decodeRequest() *envelope.Request {
-	return mustDecode[StoredStep](s.encoded).Step.Request
+	return new(decodedStep).mustDecodeStep(s.encoded).Step.Request
 }
 
 // getStepFiles returns the files that steps of one envelope reference.
 func getStepFiles(key ids.EnvelopeKey, steps []historyStep) (files []ids.FileInfo) {
 	for index := range steps {
-		files = append(files, steps[index].decodeRequest().GetFileInfos(key.GetTenant())...)
+		if steps[index].hasFiles {
+			files = append(files, steps[index].decodeRequest().GetFileInfos(key.GetTenant())...)
+		}
 	}
 	return files
 }
@@ -147,9 +151,9 @@ func getEncodedSteps(steps []historyStep) [][]byte {
 }
 
 func readHistory(storage Reader, key ids.EnvelopeKey) *history {
-	loaded := &history{key: key, size: historyOverhead}
+	loaded, buffer := &history{key: key, size: historyOverhead}, &decodedStep{}
 	storage.Scan(makeStepKey(key, 1), makeStepKey(key, math.MaxUint32), func(_, value []byte) bool {
-		loaded.mustAppendEncoded(bytes.Clone(value))
+		loaded.mustAppendEncoded(bytes.Clone(value), buffer)
 		return true
 	})
 	loaded.steps = slices.Clip(loaded.steps)

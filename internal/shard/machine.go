@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
@@ -59,6 +60,15 @@ func (m *machine) isHalted() bool { return m.header.HaltReason != "" }
 func (m *machine) isEmpty() bool { return m.header.Protocol == nil }
 
 func (m *machine) owesFiles() bool { return m.header.Owed.GetRecordCount() > 0 }
+
+// applyEncoded decodes without copying, so no part of a command may be retained in the state.
+func (m *machine) applyEncoded(batch Batch, encoded []byte) {
+	var command Command
+	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
+		panic(fmt.Errorf("decode command: %w", err))
+	}
+	m.applyCommand(batch, &command)
+}
 
 func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
 	m.histories.evictOldEntries()
@@ -232,7 +242,7 @@ func (m *machine) deleteSteps(target *history, version uint32) {
 
 func (m *machine) haltShard(reason string) {
 	slog.Error("shard halted", "shard", m.options.Shard, "reason", reason)
-	m.header.HaltReason = reason
+	m.header.HaltReason = strings.Clone(reason)
 }
 
 func (m *machine) getPeerSite() ids.Site { return m.options.Site.GetPeer() }

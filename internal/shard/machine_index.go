@@ -50,6 +50,7 @@ type indexBuffers struct {
 	before, after indexEntries
 	key, value    []byte
 	feedRow       FeedRow
+	decoded       decodedStep
 }
 
 // writtenStep locates a step or a purge that a command has added to the feed.

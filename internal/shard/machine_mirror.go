@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -19,11 +20,14 @@ func (m *machine) applyIngest(ingest *Ingest) error {
 		return nil
 	}
 	defer m.dropExpressCopies(protocol.MirrorPosition)
+	entry := &Entry{}
 	for _, record := range ingest.Records {
 		if computeRecordHash(m.header.MirrorHash, record) != getRecordHash(record) {
 			return fmt.Errorf("the running hash of the peer's log differs at position %d", protocol.MirrorPosition+1)
 		}
-		entry := mustDecodeRecord(record)
+		if err := entry.decodeRecord(record); err != nil {
+			panic(fmt.Errorf("decode a log record that the leader has validated: %w", err))
+		}
 		if needsGate(entry) && !ingest.IsGated && !protocol.IsSkipping {
 			return nil
 		}
@@ -52,18 +56,20 @@ func (m *machine) ingestEntry(entry *Entry) error {
 	if entry.Step == nil {
 		return nil
 	}
-	stored := &StoredStep{}
-	if err := stored.UnmarshalVT(entry.Step); err != nil {
+	// The history retains the step, but must not retain the whole command.
+	encoded := bytes.Clone(entry.Step)
+	stored, err := m.buffers.decoded.decodeStep(encoded)
+	if err != nil {
 		return err
 	}
 	key := ids.EnvelopeKey(entry.EnvelopeKey)
 	if stored.GetStep().GetVersion() == 1 && m.histories.findHistory(key) == nil {
-		return m.writeStep(m.histories.addEmptyHistory(key), stored, entry.Step)
+		return m.writeStep(m.histories.addEmptyHistory(key), stored, encoded)
 	}
 	requestID := newRequestDigest(stored.GetStep().GetRequest().GetRequestId())
 	m.outcome.mirroredActions = append(m.outcome.mirroredActions, watchKey{key, requestID})
 	target := m.histories.getHistory(key)
-	err := m.writeStep(target, stored, entry.Step)
+	err = m.writeStep(target, stored, encoded)
 	if err == nil && target.purge != nil {
 		m.completePurge(target)
 	}
@@ -76,7 +82,7 @@ func (m *machine) voidSteps(position uint64) {
 	var entries []*Entry
 	_, end := getPrefixRange(prefixLog)
 	m.storage.Scan(makeLogKey(position+1), end, func(_, record []byte) bool {
-		entry := mustDecodeRecord(record)
+		entry := mustDecode[Entry](record[recordHashSize:])
 		if entry.Step != nil {
 			entries = append(entries, entry)
 		}

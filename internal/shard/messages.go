@@ -27,12 +27,12 @@ func (r *Result) GetError() error {
 	return &problem.Error{Code: problem.Code(r.Problem.Code), Reason: problem.Reason(r.Problem.Reason), Detail: r.Problem.Detail}
 }
 
-// DecodeSteps returns the steps of a Record.
+// DecodeSteps returns the steps of a Record. They share its memory.
 func (r *Record) DecodeSteps() ([]*envelope.Step, error) {
-	steps := make([]*envelope.Step, len(r.Steps))
+	steps, buffers := make([]*envelope.Step, len(r.Steps)), make([]decodedStep, len(r.Steps))
 	for index, encoded := range r.Steps {
-		var stored StoredStep
-		if err := stored.UnmarshalVT(encoded); err != nil {
+		stored, err := buffers[index].decodeStep(encoded)
+		if err != nil {
 			return nil, fmt.Errorf("decode step %d: %w", index+1, err)
 		}
 		steps[index] = stored.Step

@@ -64,9 +64,9 @@ func (l *leader) handleShipment(shipment *Shipment, reply func(*Reply)) {
 func (l *leader) queueRecords(records [][]byte) error {
 	queued := &queuedShipment{records: records}
 	var gated fileSet
+	entry := &Entry{}
 	for _, record := range records {
-		entry, err := decodeRecord(record)
-		if err != nil {
+		if err := entry.decodeRecord(record); err != nil {
 			return err
 		}
 		if needsGate(entry) {

@@ -32,7 +32,7 @@ func NewReplica(options Options, environment Environment) (*Replica, error) {
 // Apply applies a committed command. The caller commits batch before it calls any other method.
 func (r *Replica) Apply(batch Batch, encoded []byte) {
 	if r.proposer == nil {
-		r.machine.applyCommand(batch, mustDecode[Command](encoded))
+		r.machine.applyEncoded(batch, encoded)
 		return
 	}
 	if r.leader != nil {

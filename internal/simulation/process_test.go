@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -130,7 +131,10 @@ func (p *process) applyEntries() {
 	for p.appliedCount < limit {
 		entry := p.log[p.appliedCount]
 		var batch memoryBatch
-		p.replica.Apply(&batch, entry.encoded)
+		// Overwriting the command exposes a replica that retains a part of it.
+		encoded := slices.Clone(entry.encoded)
+		p.replica.Apply(&batch, encoded)
+		clear(encoded)
 		p.storage.commitBatch(batch)
 		p.appliedCount++
 		p.recordApply(p, entry, batch)
