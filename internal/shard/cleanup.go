@@ -16,12 +16,13 @@ const (
 
 // makeReferenceKey puts the envelope key, which starts with the tenant, after the hash. The references
 // to one tenant's file are therefore adjacent, and a bulk send updates no shared counter.
-func makeReferenceKey(hash []byte, key ids.EnvelopeKey) []byte {
-	return slices.Concat([]byte{prefixReference}, hash[:referenceHashLength], key[:])
+func (b *writeBuffers) makeReferenceKey(hash []byte, key ids.EnvelopeKey) []byte {
+	b.key = append(append(append(b.key[:0], prefixReference), hash[:referenceHashLength]...), key[:]...)
+	return b.key
 }
 
 func (m *machine) isReferenced(file ids.FileKey) (isFound bool) {
-	start := makeReferenceKey(file[:], ids.NewEnvelopeKey(file.GetTenant(), ids.EnvelopeID{}))
+	start := m.buffers.makeReferenceKey(file[:], ids.NewEnvelopeKey(file.GetTenant(), ids.EnvelopeID{}))
 	start = start[:1+referenceHashLength+len(ids.Tenant{})]
 	end := slices.Concat(start, slices.Repeat([]byte{0xff}, ids.EnvelopeKeyLength))
 	m.storage.Scan(start, end, func(_, _ []byte) bool {
@@ -40,7 +41,7 @@ func (m *machine) releaseFiles(target *history, version uint32) {
 	released := &ReleasedRecord{}
 	for _, file := range getStepFiles(target.key, target.steps[version:]) {
 		if !isKept[[referenceHashLength]byte(file.Key[:])] {
-			m.batch.Delete(makeReferenceKey(file.Key[:], target.key))
+			m.batch.Delete(m.buffers.makeReferenceKey(file.Key[:], target.key))
 			released.FileKeys = append(released.FileKeys, file.Key[:])
 		}
 	}

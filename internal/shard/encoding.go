@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -49,13 +50,20 @@ var headerKey = []byte{prefixHeader}
 
 func getPrefixRange(prefix byte) (start, end []byte) { return []byte{prefix}, []byte{prefix + 1} }
 
+func appendStepKey(buffer []byte, key ids.EnvelopeKey, version uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(append(buffer, prefixStep), key[:]...), version)
+}
+
 func makeStepKey(key ids.EnvelopeKey, version uint32) []byte {
-	encoded := append(make([]byte, 0, 1+len(key)+4), prefixStep)
-	return binary.BigEndian.AppendUint32(append(encoded, key[:]...), version)
+	return appendStepKey(make([]byte, 0, 1+len(key)+4), key, version)
+}
+
+func appendNumberedKey(buffer []byte, prefix byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, prefix), number)
 }
 
 func makeNumberedKey(prefix byte, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), number)
+	return appendNumberedKey(make([]byte, 0, 9), prefix, number)
 }
 
 func makeLogKey(position uint64) []byte { return makeNumberedKey(prefixLog, position) }
@@ -70,7 +78,10 @@ func makeOwedKey(sequence uint64) []byte { return makeNumberedKey(prefixOwed, ^s
 
 func getOwedSequence(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[1:]) }
 
-type encoder interface{ MarshalVT() ([]byte, error) }
+type encoder interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
 
 type decoder[T any] interface {
 	*T
@@ -78,14 +89,17 @@ type decoder[T any] interface {
 	UnmarshalVT([]byte) error
 }
 
-// mustEncode relies on generated marshalers, which have no failing path for these messages.
-func mustEncode(message encoder) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
+// appendEncoded relies on generated marshalers, which have no failing path for these messages.
+func appendEncoded(buffer []byte, message encoder) []byte {
+	start, size := len(buffer), message.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	if _, err := message.MarshalToSizedBufferVT(buffer[start:]); err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}
-	return encoded
+	return buffer
 }
+
+func mustEncode(message encoder) []byte { return appendEncoded([]byte{}, message) }
 
 // mustDecode is for bytes that this package wrote or validated. A failure means a damaged replica,
 // which must stop instead of diverging.
@@ -123,12 +137,9 @@ func cloneMessage[T any, P decoder[T]](message P) P { return mustDecode[T, P](mu
 
 const recordHashSize = 8
 
-// encodeRecord returns the log record of entry, which follows the record with previousHash.
-func encodeRecord(previousHash uint64, entry *Entry) []byte {
-	record := make([]byte, recordHashSize+entry.SizeVT())
-	if _, err := entry.MarshalToSizedBufferVT(record[recordHashSize:]); err != nil {
-		panic(fmt.Errorf("encode log entry: %w", err))
-	}
+// encodeRecord overwrites buffer with the log record of entry, which follows the record with previousHash.
+func encodeRecord(buffer []byte, previousHash uint64, entry *Entry) []byte {
+	record := appendEncoded(binary.BigEndian.AppendUint64(buffer[:0], 0), entry)
 	binary.BigEndian.PutUint64(record, computeRecordHash(previousHash, record))
 	return record
 }
@@ -169,9 +180,16 @@ func NewFileReference(file ids.FileInfo, isNew bool) *FileReference {
 }
 
 func newFileReferences(files []ids.FileInfo, isNew bool) []*FileReference {
-	references := make([]*FileReference, len(files))
-	for index, file := range files {
-		references[index] = NewFileReference(file, isNew)
+	return appendFileReferences(nil, slices.Clone(files), isNew)
+}
+
+// appendFileReferences appends references that share the memory of files.
+func appendFileReferences(references []*FileReference, files []ids.FileInfo, isNew bool) []*FileReference {
+	added := make([]FileReference, len(files))
+	references = slices.Grow(references, len(files))
+	for index := range files {
+		added[index] = FileReference{Key: files[index].Key[:], Size: files[index].Size, IsNew: isNew}
+		references = append(references, &added[index])
 	}
 	return references
 }

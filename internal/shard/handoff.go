@@ -34,17 +34,19 @@ func (l *leader) advanceHandoff() {
 	if state.isProposing {
 		return
 	}
-	transition := &Transition{MarkerKind: l.chooseMarker()}
-	if state.grant.Kind != witness.GrantNone && l.isDue(l.lease.issuedExpiry) {
+	markerKind, canCommitGrant := l.chooseMarker(), state.grant.Kind != witness.GrantNone && l.isDue(l.lease.issuedExpiry)
+	if !canCommitGrant && markerKind == crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED {
+		l.requestGrant()
+		return
+	}
+	transition := &Transition{MarkerKind: markerKind}
+	if canCommitGrant {
 		transition.GrantDetachNumber, transition.WitnessCounter = state.grant.DetachNumber, state.grant.WitnessCounter
 		transition.GrantAllowsTakeover = state.grant.Kind == witness.GrantTakeover
 		if transition.GrantAllowsTakeover && l.needsTakeover() {
 			transition.MarkerKind = crosssite.MarkerKind_MARKER_KIND_TAKEOVER
 		}
 		state.grant = witness.Grant{}
-	} else if transition.MarkerKind == crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED {
-		l.requestGrant()
-		return
 	}
 	state.isProposing = true
 	l.proposer.proposeCommand(&Command{ConfirmedPosition: l.peer.confirmedPosition, Transition: transition}, func(*outcome) {

@@ -51,6 +51,9 @@ const (
 	historyStepOverhead = 160
 )
 
+// typicalStepCount is that of an envelope that two parties view and sign.
+const typicalStepCount = 5
+
 func (h *history) exists() bool { return len(h.steps) > 0 }
 
 func (h *history) isPurgeOrdered() bool { return h.isPurged || h.purge != nil }
@@ -90,7 +93,7 @@ func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 		h.isPurged, h.steps = true, []historyStep{{location: location, fingerprint: newRequestDigest(step.GetRequest().GetFingerprint())}}
 		return nil
 	case stored.IsPurge && h.state.IsTerminal() && step.GetVersion() == h.getVersion()+1:
-		h.purge = &location
+		h.purge = new(location)
 		return nil
 	case step.GetRequest().GetType() == envelope.StepType_STEP_TYPE_UNSPECIFIED || len(step.Hash) != len(ids.Hash{}):
 		return fmt.Errorf("step %d of envelope %s has no request or no hash", step.GetVersion(), h.key.GetID())
@@ -99,6 +102,9 @@ func (h *history) appendStep(stored *StoredStep, encoded []byte) error {
 		return fmt.Errorf("envelope %s: %w", h.key.GetID(), err)
 	}
 	h.size += len(encoded) + historyStepOverhead
+	if len(h.steps) == 1 {
+		h.steps = slices.Grow(h.steps, typicalStepCount-1)
+	}
 	h.steps = append(h.steps, historyStep{
 		encoded:     encoded,
 		location:    location,

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/crosssite"
@@ -13,7 +14,7 @@ const (
 	retryDelay = 50 * time.Millisecond
 	// peerCallTimeout bounds a call that the peer answers within shipmentReplyTimeout.
 	peerCallTimeout = 3 * time.Second
-	// trimInterval is how long the committed confirmed position may lag behind the leader's.
+	// trimInterval is how long the confirmed position waits for a command that it can join.
 	trimInterval = time.Second
 
 	// While maxProposalsInFlight commands await their commit, further work joins the next command.
@@ -37,6 +38,8 @@ type leader struct {
 	// cleanupEpoch is the highest epoch committed or proposed. No later command may add a reference to a
 	// file that was pinned at an earlier one.
 	cleanupEpoch uint64
+	// nextCommand has no parts yet. Most flushes leave it so.
+	nextCommand *Command
 
 	// peerCalls holds the reply functions of the peer's unanswered calls. They are refused when
 	// leadership ends, so that the peer repeats them at once instead of after their timeout.
@@ -188,22 +191,19 @@ func (l *leader) scheduleWake() {
 // proposeWork merges everything that is ready into as few commands as possible.
 func (l *leader) proposeWork() {
 	for !l.proposer.isStopped && len(l.proposer.inFlight) < maxProposalsInFlight {
-		command := &Command{TimeUnixMicro: l.now.UnixMicro()}
-		var callbacks []func(*outcome)
-		for _, addPart := range [...]func(*Command) func(*outcome){l.addIngest, l.addAppends, l.addExpressCopies, l.addSettledRecords} {
-			if callback := addPart(command); callback != nil {
-				callbacks = append(callbacks, callback)
-			}
+		if l.nextCommand == nil {
+			l.nextCommand = &Command{}
 		}
-		if l.peer.confirmedPosition > l.protocol.ConfirmedPosition && l.isDue(l.lastTrimTime.Add(trimInterval)) {
+		command := l.nextCommand
+		command.TimeUnixMicro = l.now.UnixMicro()
+		callbacks := [...]func(*outcome){l.addIngest(command), l.addAppends(command), l.addExpressCopies(command), l.addSettledRecords(command)}
+		hasWork := slices.ContainsFunc(callbacks[:], func(callback func(*outcome)) bool { return callback != nil })
+		if l.peer.confirmedPosition > l.protocol.ConfirmedPosition && (hasWork || l.isDue(l.lastTrimTime.Add(trimInterval))) {
 			command.ConfirmedPosition, l.lastTrimTime = l.peer.confirmedPosition, l.now
-		} else if len(callbacks) == 0 {
+		} else if !hasWork {
 			return
 		}
-		l.proposer.proposeCommand(command, func(result *outcome) {
-			for _, callback := range callbacks {
-				callback(result)
-			}
-		})
+		l.nextCommand = nil
+		l.proposer.proposeCommand(command, callbacks[:]...)
 	}
 }

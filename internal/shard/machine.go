@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -17,16 +18,20 @@ type machine struct {
 	storage   Storage
 	header    *Header
 	histories *historyCache
-	buffers   indexBuffers
+	buffers   writeBuffers
 
 	// batch, outcome and sealer belong to the command that is being applied.
 	sealer  *envelope.Sealer
 	batch   Batch
 	outcome *outcome
+	// discardedOutcome is the outcome of every command on a follower.
+	discardedOutcome outcome
 }
 
 // outcome tells the leader what a command did.
 type outcome struct {
+	// isObserved is false on a follower, where the next four fields stay empty.
+	isObserved bool
 	// isAppended has one element per Append of the command.
 	isAppended []bool
 	// records holds the records that the command added to this site's log.
@@ -67,12 +72,19 @@ func (m *machine) applyEncoded(batch Batch, encoded []byte) {
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		panic(fmt.Errorf("decode command: %w", err))
 	}
-	m.applyCommand(batch, &command)
+	m.discardedOutcome = outcome{}
+	m.runCommand(batch, &command, &m.discardedOutcome)
 }
 
 func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
+	result := &outcome{isObserved: true, isAppended: make([]bool, len(command.Appends))}
+	m.runCommand(batch, command, result)
+	return result
+}
+
+func (m *machine) runCommand(batch Batch, command *Command, result *outcome) {
 	m.histories.evictOldEntries()
-	m.batch, m.outcome = batch, &outcome{isAppended: make([]bool, len(command.Appends))}
+	m.batch, m.outcome = batch, result
 	switch {
 	case m.isHalted():
 	case m.isEmpty():
@@ -80,8 +92,8 @@ func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
 	default:
 		m.applyParts(command)
 	}
-	batch.Set(headerKey, mustEncode(m.header))
-	return m.outcome
+	batch.Set(headerKey, m.buffers.encodeValue(m.header))
+	m.buffers.releaseMemory()
 }
 
 func (m *machine) applyParts(command *Command) {
@@ -92,9 +104,13 @@ func (m *machine) applyParts(command *Command) {
 			return
 		}
 	}
-	m.selectSealer(command.SealKeyId)
+	if len(command.Appends) > 0 {
+		m.selectSealer(command.SealKeyId)
+	}
 	for index, requested := range command.Appends {
-		m.outcome.isAppended[index] = m.applyAppend(requested, command.TimeUnixMicro)
+		if m.applyAppend(requested, command.TimeUnixMicro) && m.outcome.isObserved {
+			m.outcome.isAppended[index] = true
+		}
 	}
 	for _, expressCopy := range command.ExpressCopies {
 		m.storeExpressCopy(expressCopy)
@@ -148,7 +164,7 @@ func (m *machine) deleteLogEntries(startPosition, endPosition uint64) {
 		return
 	}
 	for position := startPosition; position < endPosition; position++ {
-		m.batch.Delete(makeLogKey(position))
+		m.batch.Delete(m.buffers.makeLogKey(position))
 	}
 }
 
@@ -167,10 +183,13 @@ func (m *machine) writeMarker(marker *crosssite.Marker) { m.writeEntry(&Entry{Ma
 
 // writeEntry stores the entry for which the protocol state has just advanced the log position.
 func (m *machine) writeEntry(entry *Entry) {
-	record := encodeRecord(m.header.LogHash, entry)
+	record := encodeRecord(m.buffers.value, m.header.LogHash, entry)
+	m.buffers.value = record
 	m.header.LogHash, m.header.LogTotals = getRecordHash(record), m.header.LogTotals.addEntry(entry)
-	m.batch.Set(makeLogKey(m.header.Protocol.LogPosition), record)
-	m.outcome.records = append(m.outcome.records, record)
+	m.batch.Set(m.buffers.makeLogKey(m.header.Protocol.LogPosition), record)
+	if m.outcome.isObserved {
+		m.outcome.records = append(m.outcome.records, bytes.Clone(record))
+	}
 }
 
 // addEntry returns the totals with entry counted. t may be nil.
@@ -200,9 +219,9 @@ func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte)
 	if stored.Step.Version == 1 {
 		m.histories.filter.addKey(target.key)
 	}
-	m.batch.Set(makeStepKey(target.key, stored.Step.Version), encoded)
+	m.batch.Set(m.buffers.makeStepKey(target.key, stored.Step.Version), encoded)
 	for _, file := range stored.Step.Request.GetFiles() {
-		m.batch.Set(makeReferenceKey(file.Sha256, target.key), nil)
+		m.batch.Set(m.buffers.makeReferenceKey(file.Sha256, target.key), nil)
 	}
 	m.updateIndexes(target)
 	m.writeFeedRow(target, stored)

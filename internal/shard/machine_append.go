@@ -134,9 +134,9 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 }
 
 func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro int64) {
-	protocol := m.header.Protocol
-	entry := &Entry{EnvelopeKey: requested.EnvelopeKey, Files: m.listEntryFiles(target, requested), IsBacklog: protocol.IsDetached}
-	stored := &StoredStep{
+	protocol, entry, stored := m.header.Protocol, &m.buffers.entry, &m.buffers.built
+	*entry = Entry{EnvelopeKey: requested.EnvelopeKey, Files: m.appendEntryFiles(entry.Files[:0], target, requested), IsBacklog: protocol.IsDetached}
+	*stored = StoredStep{
 		Step:        target.state.BuildStep(target.key.GetID(), requested.Request, m.options.Site, timeUnixMicro, m.sealer),
 		Position:    protocol.AppendEntry(),
 		IsBacklog:   entry.IsBacklog,
@@ -147,9 +147,9 @@ func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro i
 	m.writeEntry(entry)
 }
 
-// listEntryFiles returns the request's files and, for a gated entry, those that no earlier gate covered.
-func (m *machine) listEntryFiles(target *history, requested *Append) []*FileReference {
-	references := newFileReferences(requested.Request.GetFileInfos(target.key.GetTenant()), false)
+// appendEntryFiles appends the request's files and, for a gated entry, those that no earlier gate covered.
+func (m *machine) appendEntryFiles(references []*FileReference, target *history, requested *Append) []*FileReference {
+	references = appendFileReferences(references, requested.Request.GetFileInfos(target.key.GetTenant()), false)
 	for _, staged := range requested.StagedFiles {
 		index := slices.IndexFunc(references, func(reference *FileReference) bool { return bytes.Equal(reference.Key, staged.Key) })
 		if index >= 0 && staged.IsNew {
@@ -159,5 +159,5 @@ func (m *machine) listEntryFiles(target *history, requested *Append) []*FileRefe
 	if m.header.Protocol.IsDetached {
 		return references
 	}
-	return append(references, newFileReferences(getStepFiles(target.key, m.findUngatedSteps(target.steps)), false)...)
+	return appendFileReferences(references, getStepFiles(target.key, m.findUngatedSteps(target.steps)), false)
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"crypto/subtle"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"serafin.example/store/internal/crosssite"
@@ -45,12 +44,41 @@ func (e *indexEntries) loadEntries(source *history) {
 	}
 }
 
-// indexBuffers is the scratch space of one machine.
-type indexBuffers struct {
+// writeBuffers is the scratch space of one machine.
+type writeBuffers struct {
 	before, after indexEntries
 	key, value    []byte
 	feedRow       FeedRow
 	decoded       decodedStep
+	built         StoredStep
+	entry         Entry
+}
+
+// maxRetainedValueSize keeps one large step from occupying memory in every replica for good.
+const maxRetainedValueSize = 16 << 10
+
+// releaseMemory runs after each command.
+func (b *writeBuffers) releaseMemory() {
+	b.built.Step = nil
+	b.entry.EnvelopeKey = nil
+	if cap(b.value) > maxRetainedValueSize {
+		b.value = nil
+	}
+}
+
+func (b *writeBuffers) makeStepKey(key ids.EnvelopeKey, version uint32) []byte {
+	b.key = appendStepKey(b.key[:0], key, version)
+	return b.key
+}
+
+func (b *writeBuffers) makeLogKey(position uint64) []byte {
+	b.key = appendNumberedKey(b.key[:0], prefixLog, position)
+	return b.key
+}
+
+func (b *writeBuffers) encodeValue(message encoder) []byte {
+	b.value = appendEncoded(b.value[:0], message)
+	return b.value
 }
 
 // writtenStep locates a step or a purge that a command has added to the feed.
@@ -101,18 +129,18 @@ func (m *machine) updateIndexes(target *history) {
 	}
 }
 
-func (b *indexBuffers) makeListKey(key ids.EnvelopeKey, term envelope.Term, entries *indexEntries) []byte {
+func (b *writeBuffers) makeListKey(key ids.EnvelopeKey, term envelope.Term, entries *indexEntries) []byte {
 	position := newListPosition(entries.createTime, getEnvelopeSuffix(&key))
 	b.key = append(appendListPrefix(b.key[:0], key.GetTenant(), term, entries.status), position[:]...)
 	return b.key
 }
 
-func (b *indexBuffers) makeExpiryKey(key ids.EnvelopeKey, timeUnixMicro int64) []byte {
+func (b *writeBuffers) makeExpiryKey(key ids.EnvelopeKey, timeUnixMicro int64) []byte {
 	b.key = append(appendExpiryPrefix(b.key[:0], timeUnixMicro), key[:]...)
 	return b.key
 }
 
-func (b *indexBuffers) makeFeedKey(key ids.EnvelopeKey, location crosssite.StepLocation) []byte {
+func (b *writeBuffers) makeFeedKey(key ids.EnvelopeKey, location crosssite.StepLocation) []byte {
 	b.key = appendFeedKey(b.key[:0], key.GetTenant(), location.Site, location.Position)
 	return b.key
 }
@@ -130,14 +158,11 @@ func (m *machine) writeFeedRow(target *history, stored *StoredStep) {
 	row.EnvelopeSuffix, row.Version, row.Type, row.Status = getEnvelopeSuffix(&target.key), step.Version, step.Request.GetType(), state.GetStatus()
 	row.TimeUnixMicro, row.LogicalTime = step.TimeUnixMicro, stored.LogicalTime
 	row.PartyNumber, row.PendingPartyIndexes = uint32(state.FindParty(step.Request.GetPartyId())+1), state.AppendPendingIndexes(row.PendingPartyIndexes[:0])
-	size := row.SizeVT()
-	b.value = slices.Grow(b.value[:0], size)[:size]
-	if _, err := row.MarshalToSizedBufferVT(b.value); err != nil {
-		panic(fmt.Errorf("encode feed row: %w", err))
-	}
-	m.batch.Set(b.makeFeedKey(target.key, location), b.value)
+	m.batch.Set(b.makeFeedKey(target.key, location), b.encodeValue(row))
 	m.header.LogicalTime = max(m.header.LogicalTime, stored.LogicalTime)
-	m.outcome.writtenSteps = append(m.outcome.writtenSteps, writtenStep{target.key.GetTenant(), target.getBirth(), location})
+	if m.outcome.isObserved {
+		m.outcome.writtenSteps = append(m.outcome.writtenSteps, writtenStep{target.key.GetTenant(), target.getBirth(), location})
+	}
 }
 
 // deleteFeedRows removes the rows of the steps after version, and that of a purge.

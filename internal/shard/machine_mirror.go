@@ -66,8 +66,9 @@ func (m *machine) ingestEntry(entry *Entry) error {
 	if stored.GetStep().GetVersion() == 1 && m.histories.findHistory(key) == nil {
 		return m.writeStep(m.histories.addEmptyHistory(key), stored, encoded)
 	}
-	requestID := newRequestDigest(stored.GetStep().GetRequest().GetRequestId())
-	m.outcome.mirroredActions = append(m.outcome.mirroredActions, watchKey{key, requestID})
+	if m.outcome.isObserved {
+		m.outcome.mirroredActions = append(m.outcome.mirroredActions, watchKey{key, newRequestDigest(stored.Step.Request.RequestId)})
+	}
 	target := m.histories.getHistory(key)
 	err = m.writeStep(target, stored, encoded)
 	if err == nil && target.purge != nil {

@@ -1,9 +1,14 @@
 package shard
 
-// proposal is a command that this replica has proposed and not yet applied.
+import "slices"
+
+// proposal is a command that this replica has proposed.
 type proposal struct {
-	command   *Command
-	onApplied func(*outcome)
+	command *Command
+	// callbacks has one element for each kind of work that proposeWork merges. Any may be nil.
+	callbacks [4]func(*outcome)
+	// result is set once the command has applied.
+	result *outcome
 }
 
 // proposer matches applied commands with their proposals during one period of leadership.
@@ -11,14 +16,16 @@ type proposer struct {
 	consensus Consensus
 	isStopped bool
 	inFlight  []proposal
-	// callbacks run at the next Flush, when the writes of their commands are readable.
-	callbacks []func()
+	// The callbacks of applied run at the next Flush, when the writes of their commands are readable.
+	applied []proposal
 }
 
-// proposeCommand calls onApplied after the command has applied, or never if leadership ends first.
-func (p *proposer) proposeCommand(command *Command, onApplied func(*outcome)) {
+// proposeCommand runs callbacks after the command has applied, or never if leadership ends first.
+func (p *proposer) proposeCommand(command *Command, callbacks ...func(*outcome)) {
 	if !p.isStopped {
-		p.inFlight = append(p.inFlight, proposal{command, onApplied})
+		added := proposal{command: command}
+		copy(added.callbacks[:len(callbacks)], callbacks)
+		p.inFlight = append(p.inFlight, added)
 		p.consensus.Propose(mustEncode(command))
 	}
 }
@@ -26,19 +33,22 @@ func (p *proposer) proposeCommand(command *Command, onApplied func(*outcome)) {
 // applyNext applies the oldest proposal from memory, which saves the leader from decoding it.
 func (p *proposer) applyNext(target *machine, batch Batch) *outcome {
 	next := p.inFlight[0]
-	p.inFlight[0] = proposal{}
-	p.inFlight = p.inFlight[1:]
-	result := target.applyCommand(batch, next.command)
-	p.callbacks = append(p.callbacks, func() { next.onApplied(result) })
-	return result
+	p.inFlight = slices.Delete(p.inFlight, 0, 1)
+	next.result = target.applyCommand(batch, next.command)
+	p.applied = append(p.applied, next)
+	return next.result
 }
 
 func (p *proposer) runCallbacks() {
-	callbacks := p.callbacks
-	p.callbacks = nil
-	for _, callback := range callbacks {
-		callback()
+	for _, next := range p.applied {
+		for _, callback := range next.callbacks {
+			if callback != nil {
+				callback(next.result)
+			}
+		}
 	}
+	clear(p.applied)
+	p.applied = p.applied[:0]
 }
 
 // runAsLeader runs task at a moment when this replica's state reflects everything that the group has

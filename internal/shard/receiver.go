@@ -107,7 +107,8 @@ func (l *leader) checkGate(queued *queuedShipment) {
 // addIngest moves the shipments at the head of the queue into command. It returns nil if none is ready.
 func (l *leader) addIngest(command *Command) func(*outcome) {
 	r := &l.receiver
-	ingest, size := &Ingest{PreviousPosition: r.proposedPosition, IsGated: true}, 0
+	var records [][]byte
+	size, isGated := 0, true
 	for ; len(r.queue) > 0 && size < maxCommandSize; r.queue = r.queue[1:] {
 		queued := r.queue[0]
 		if !l.hasPassedGate(queued) {
@@ -116,15 +117,15 @@ func (l *leader) addIngest(command *Command) func(*outcome) {
 				break
 			}
 			// Skipped entries need no files. If skipping ends first, the command stops there.
-			ingest.IsGated = false
+			isGated = false
 		}
-		ingest.Records, size = append(ingest.Records, queued.records...), size+queued.size
+		records, size = append(records, queued.records...), size+queued.size
 	}
 	if size == 0 {
 		return nil
 	}
-	command.Ingest = ingest
-	r.proposedPosition += uint64(len(ingest.Records))
+	command.Ingest = &Ingest{PreviousPosition: r.proposedPosition, Records: records, IsGated: isGated}
+	r.proposedPosition += uint64(len(records))
 	generation, lastPosition := r.generation, r.proposedPosition
 	return func(result *outcome) {
 		l.wakeMirrorWatchers(result.mirroredActions)
