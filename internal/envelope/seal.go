@@ -65,6 +65,13 @@ func newKeySealer(key jose.JSONWebKey) (*Sealer, error) {
 	return &Sealer{keyID: key.KeyID, privateKey: privateKey, encodedHeader: base64.RawURLEncoding.EncodeToString(header) + "."}, nil
 }
 
+// SealStep sets the seal of a step that completes its envelope, and leaves any other step unchanged.
+func (s *Sealer) SealStep(id ids.EnvelopeID, step *Step) {
+	if step.Status == Status_STATUS_COMPLETED {
+		step.Seal = s.signStep(id, step)
+	}
+}
+
 // signStep returns the compact JWS (RFC 7515) over the envelope's id and the step's hash and version.
 func (s *Sealer) signStep(id ids.EnvelopeID, step *Step) string {
 	payload := appendString(append(make([]byte, 0, payloadCapacity), `{"envelope_id":`...), id.String())

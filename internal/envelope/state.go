@@ -175,6 +175,13 @@ func (s *State) checkLimits(request *Request) *problem.Error {
 // request, which must not change afterwards. The result depends only on s and the arguments, and s is
 // not modified. The step's time is never below that of the previous step, nor for an expiry below expires_at.
 func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, timeUnixMicro int64, sealer *Sealer) *Step {
+	step := s.BuildUnsealedStep(id, request, site, timeUnixMicro)
+	sealer.SealStep(id, step)
+	return step
+}
+
+// BuildUnsealedStep is BuildStep without Sealer.SealStep.
+func (s *State) BuildUnsealedStep(id ids.EnvelopeID, request *Request, site ids.Site, timeUnixMicro int64) *Step {
 	// One allocation holds the step and the arrays of both hashes.
 	storage := &struct {
 		step               Step
@@ -195,9 +202,6 @@ func (s *State) BuildStep(id ids.EnvelopeID, request *Request, site ids.Site, ti
 	step.PreviousHash = storage.previousHash[:]
 	storage.hash = computeStepHash(step)
 	step.Hash = storage.hash[:]
-	if step.Status == Status_STATUS_COMPLETED {
-		step.Seal = sealer.signStep(id, step)
-	}
 	return step
 }
 

@@ -137,7 +137,7 @@ func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro i
 	protocol, entry, stored := m.header.Protocol, &m.buffers.entry, &m.buffers.built
 	*entry = Entry{EnvelopeKey: requested.EnvelopeKey, Files: m.appendEntryFiles(entry.Files[:0], target, requested), IsBacklog: protocol.IsDetached}
 	*stored = StoredStep{
-		Step:        target.state.BuildStep(target.key.GetID(), requested.Request, m.options.Site, timeUnixMicro, m.sealer),
+		Step:        m.buildStep(target, requested, timeUnixMicro),
 		Position:    protocol.AppendEntry(),
 		IsBacklog:   entry.IsBacklog,
 		LogicalTime: m.header.LogicalTime + 1,
@@ -145,6 +145,17 @@ func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro i
 	entry.Step = mustEncode(stored)
 	m.mustWriteStep(target, stored, entry.Step)
 	m.writeEntry(entry)
+}
+
+// buildStep takes the leader's seal if it is for this step, because a signature costs more than the rest of an envelope.
+func (m *machine) buildStep(target *history, requested *Append, timeUnixMicro int64) *envelope.Step {
+	step := target.state.BuildUnsealedStep(target.key.GetID(), requested.Request, m.options.Site, timeUnixMicro)
+	if bytes.Equal(step.Hash, requested.SealedHash) {
+		step.Seal = requested.Seal
+	} else {
+		m.sealer.SealStep(target.key.GetID(), step)
+	}
+	return step
 }
 
 // appendEntryFiles appends the request's files and, for a gated entry, those that no earlier gate covered.

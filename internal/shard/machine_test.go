@@ -38,6 +38,24 @@ func TestReplicasSealWithTheKeyThatTheCommandNames(t *testing.T) {
 	require.Panics(t, func() { lacking.applyCommand(command) })
 }
 
+func TestLeadersSealIsUsedOnlyForItsOwnStep(t *testing.T) {
+	var sealedHash []byte
+	sealEnvelope := func(timeUnixMicro int64) *envelope.Step {
+		p, command := newKeyedMachine(t, newSealKey("key")), &Command{TimeUnixMicro: timeUnixMicro}
+		for stepIndex := range lifecycleLength {
+			command.Appends = append(command.Appends, newLifecycleAppend(0, stepIndex))
+		}
+		last := command.Appends[lifecycleLength-1]
+		last.Seal, last.SealedHash = "of the leader", sealedHash
+		p.applyCommand(command)
+		return p.getLastStep(last.EnvelopeKey)
+	}
+	sealedHash = sealEnvelope(1).Hash
+	require.Equal(t, "of the leader", sealEnvelope(1).Seal)
+	_, err := jose.ParseSignedCompact(sealEnvelope(2).Seal, []jose.SignatureAlgorithm{jose.EdDSA})
+	require.NoError(t, err)
+}
+
 func TestActionAtExpiryTimeExpiresTheEnvelope(t *testing.T) {
 	const expiryTime = 1000
 	p, create := newKeyedMachine(t, newSealKey("key")), newLifecycleAppend(0, 0)

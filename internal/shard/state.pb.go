@@ -1080,8 +1080,11 @@ type Append struct {
 	// The leader found the files of all steps up to this version at this site.
 	CheckedVersion uint32 `protobuf:"varint,4,opt,name=checked_version,json=checkedVersion,proto3" json:"checked_version,omitempty"`
 	IsPurge        bool   `protobuf:"varint,5,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader's seal for the step that it expected. A replica whose step has another hash signs by itself.
+	Seal          string `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	SealedHash    []byte `protobuf:"bytes,7,opt,name=sealed_hash,json=sealedHash,proto3" json:"sealed_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -1147,6 +1150,20 @@ func (x *Append) GetIsPurge() bool {
 		return x.IsPurge
 	}
 	return false
+}
+
+func (x *Append) GetSeal() string {
+	if x != nil {
+		return x.Seal
+	}
+	return ""
+}
+
+func (x *Append) GetSealedHash() []byte {
+	if x != nil {
+		return x.SealedHash
+	}
+	return nil
 }
 
 // Transition commits a grant, if grant_detach_number is not 0, and then appends a marker, if it can.
@@ -1654,13 +1671,16 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x06Ingest\x12+\n" +
 	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x19\n" +
-	"\bis_gated\x18\x03 \x01(\bR\aisGated\"\xeb\x01\n" +
+	"\bis_gated\x18\x03 \x01(\bR\aisGated\"\xa0\x02\n" +
 	"\x06Append\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12B\n" +
 	"\fstaged_files\x18\x03 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\vstagedFiles\x12'\n" +
 	"\x0fchecked_version\x18\x04 \x01(\rR\x0echeckedVersion\x12\x19\n" +
-	"\bis_purge\x18\x05 \x01(\bR\aisPurge\"\xdc\x01\n" +
+	"\bis_purge\x18\x05 \x01(\bR\aisPurge\x12\x12\n" +
+	"\x04seal\x18\x06 \x01(\tR\x04seal\x12\x1f\n" +
+	"\vsealed_hash\x18\a \x01(\fR\n" +
+	"sealedHash\"\xdc\x01\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +

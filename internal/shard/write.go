@@ -199,6 +199,11 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 		return nil
 	}
 	command.SealKeyId = l.machine.options.Sealer.GetKeyID()
+	for index, o := range proposed {
+		if o.hasSealedFiles {
+			l.addSeal(command, command.Appends[index])
+		}
+	}
 	return func(result *outcome) {
 		for index, o := range proposed {
 			// The commit of a command that was proposed after the operation arrived confirms leadership.
@@ -212,5 +217,15 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 				l.evaluateOperation(o)
 			}
 		}
+	}
+}
+
+// addSeal signs the step that requested becomes unless another step of its envelope applies first.
+func (l *leader) addSeal(command *Command, requested *Append) {
+	target, options := l.machine.histories.getHistory(ids.EnvelopeKey(requested.EnvelopeKey)), &l.machine.options
+	sealer := options.Sealer.SelectKey(command.SealKeyId)
+	if sealer != nil && target.state.CheckRequest(requested.Request) == nil {
+		step := target.state.BuildStep(target.key.GetID(), requested.Request, options.Site, command.TimeUnixMicro, sealer)
+		requested.Seal, requested.SealedHash = step.Seal, step.Hash
 	}
 }

@@ -118,6 +118,12 @@ func (o *oracle) recordAppend(home *site, key ids.EnvelopeKey, steps chain) {
 		o.coverage["expiry"]++
 	}
 	o.getEnvelope(key)
+	if added.Seal != "" || added.Status == envelope.Status_STATUS_COMPLETED {
+		expected := &envelope.Step{Version: added.Version, Hash: added.Hash, Status: added.Status}
+		if o.sealer.SealStep(key.GetID(), expected); added.Seal != expected.Seal {
+			o.failCheck("seal matches", "version %d of %v has seal %q; expected %q", added.Version, keyDescription(key), added.Seal, expected.Seal)
+		}
+	}
 	if len(steps) > 1 {
 		if findRequest(steps[:len(steps)-1], added.Request) != nil {
 			o.failCheck("exactly once", "%v has two steps with key %q", keyDescription(key), added.Request.IdempotencyKey)
