@@ -1,15 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,47 +32,47 @@ func (discardingStore) ApplyAction(context.Context, ids.EnvelopeKey, *envelope.R
 	return service.Receipt{}, nil
 }
 
-// discardingWriter is an http.ResponseWriter without a connection.
-type discardingWriter struct {
-	header http.Header
-	status int
-}
-
-func (w *discardingWriter) Header() http.Header            { return w.header }
-func (w *discardingWriter) WriteHeader(status int)         { w.status = status }
-func (*discardingWriter) Write(data []byte) (int, error)   { return len(data), nil }
-func (*discardingWriter) EnableFullDuplex() error          { return nil }
-func (*discardingWriter) SetReadDeadline(time.Time) error  { return nil }
-func (*discardingWriter) SetWriteDeadline(time.Time) error { return nil }
-
-func BenchmarkHandler(b *testing.B) {
+// BenchmarkRequest measures requests over loopback, with a client that only writes and reads bytes.
+func BenchmarkRequest(b *testing.B) {
 	f := newFixture(b).startServer()
 	path := f.createEnvelope()
 	f.sendRequest("POST", path+"/actions", `{"type":"view","party_id":"p1"}`, nil).requireStatus(200)
 	f.sendRequest("POST", path+"/actions", `{"type":"sign","party_id":"p1"}`, nil).requireStatus(200)
+	smallContent, largeContent := strings.Repeat(rand.Text(), 158), make([]byte, 400<<10)
+	rand.Read(largeContent)
+	filePath := f.sendRequest("POST", "/v1/files", smallContent, nil).requireStatus(201).header.Get("Location")
+	encodeCreate := func(content string) string {
+		return encodeMultipart(testPart{"request", createJSON}, testPart{documentHash, content})
+	}
 	f.options.Store = discardingStore{f.store}
-	handler := newHandler(f.options, f.limits, nil)
-	content := make([]byte, 400<<10)
-	rand.Read(content)
-	multipartBody := encodeMultipart(testPart{"request", createJSON}, testPart{documentHash, string(content)})
-	for _, test := range []struct{ name, method, path, body, contentType string }{
-		{"create", "POST", "/v1/envelopes", fullCreateJSON, "application/json"},
-		{"action", "POST", path + "/actions", fullActionJSON, "application/json"},
-		{"read", "GET", path, "", ""},
-		{"multipart400KB", "POST", "/v1/envelopes", multipartBody, multipartHeaders["Content-Type"]},
+	f.startServer()
+	for _, test := range []struct {
+		name string
+		testRequest
+	}{
+		{"view", testRequest{"POST", path + "/actions", `{"type":"view","party_id":"p1"}`, nil}},
+		{"multipart4KiB", testRequest{"POST", "/v1/envelopes", encodeCreate(smallContent), multipartHeaders}},
+		{"read", testRequest{"GET", path, "", nil}},
+		{"download4KiB", testRequest{"GET", filePath, "", nil}},
+		{"multipart400KiB", testRequest{"POST", "/v1/envelopes", encodeCreate(string(largeContent)), multipartHeaders}},
 	} {
 		b.Run(test.name, func(b *testing.B) {
-			body := strings.NewReader(test.body)
-			request := httptest.NewRequest(test.method, test.path, body)
-			request.Header = http.Header{"Authorization": {"Bearer " + f.tenantToken}, "Content-Type": {test.contentType}, "Idempotency-Key": {"key"}}
-			writer := &discardingWriter{header: http.Header{}}
+			request := f.buildRequest(test.testRequest)
+			request.Header.Set("Idempotency-Key", "key")
+			var encoded, response bytes.Buffer
+			require.NoError(b, request.Write(&encoded))
+			connection := f.openConnection()
+			connection.reader.Reset(io.TeeReader(connection, &response))
+			connection.sendText(encoded.String())
+			require.Less(b, connection.receiveResponse().status, 300)
 			b.ReportAllocs()
-			for b.Loop() {
-				body.Reset(test.body)
-				clear(writer.header)
-				handler.ServeHTTP(writer, request)
+			var err error
+			for err == nil && b.Loop() {
+				if _, err = connection.Write(encoded.Bytes()); err == nil {
+					_, err = io.ReadFull(connection, response.Bytes())
+				}
 			}
-			require.Less(b, writer.status, 300)
+			require.NoError(b, err)
 		})
 	}
 }

@@ -3,9 +3,7 @@ package api
 import (
 	"errors"
 	"io"
-	"net/http"
 	"os"
-	"time"
 
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -23,25 +21,12 @@ type bodyReader struct {
 	err error
 }
 
-func (c *call) openBody() {
-	c.body.call = c
-	if c.request.ContentLength == 0 {
-		c.body.err = io.EOF
-		return
-	}
-	// Otherwise net/http reads an unread body, with no timeout, before it sends the response.
-	// drainBody does that after the response. Only a writer without a connection returns an error.
-	_ = c.controller.EnableFullDuplex()
-}
-
 func (r *bodyReader) Read(buffer []byte) (int, error) {
-	// After io.EOF a deadline would expire net/http's background read and cancel the request.
 	if r.err != nil {
 		return 0, r.err
 	}
 	c := r.call
-	_ = c.controller.SetReadDeadline(time.Now().Add(c.limits.progressTimeout)) // Read reports a closed connection.
-	length, err := c.request.Body.Read(buffer)
+	length, err := c.exchange.ReadBody(buffer)
 	if length > 0 {
 		progress.Report(c.ctx)
 	}
@@ -64,25 +49,27 @@ func (r *bodyReader) getFailure() error {
 	return r.err
 }
 
-// drainBody sends the response and then discards the unread body of an HTTP/1 request, for a bounded
-// time. A client that reads only after it has sent everything then gets the response instead of a
-// reset, and the connection stays reusable.
-func (c *call) drainBody() {
-	if c.body.err != nil || c.request.ProtoMajor != 1 {
-		return
+// readJSONBody buffers the request body and charges its memory to source. The result is valid until
+// the response is written.
+func (c *call) readJSONBody(maxLength int64, source *budget) ([]byte, error) {
+	if c.hasSmallBody() {
+		if err := c.reservations.reserveAmount(source, c.request.ContentLength); err != nil {
+			return nil, err
+		}
+		return c.readSmallBody()
 	}
-	// If either call fails, so does the read.
-	_ = c.controller.Flush()
-	_ = c.controller.SetReadDeadline(time.Now().Add(c.limits.progressTimeout))
-	if _, err := io.Copy(io.Discard, c.request.Body); err != nil {
-		// In full duplex mode net/http would parse the rest of the body as the next request.
-		panic(http.ErrAbortHandler)
-	}
+	return c.readAll(&c.body, c.request.ContentLength, maxLength, source)
 }
 
-// readJSONBody buffers the request body and charges its memory to source.
-func (c *call) readJSONBody(maxLength int64, source *budget) ([]byte, error) {
-	return c.readAll(&c.body, c.request.ContentLength, maxLength, source)
+func (c *call) hasSmallBody() bool {
+	return c.request.ContentLength >= 0 && c.request.ContentLength <= maxCallBufferSize
+}
+
+// readSmallBody reads the whole body into c.buffer.
+func (c *call) readSmallBody() ([]byte, error) {
+	data := c.reserveBuffer(c.request.ContentLength)
+	_, err := io.ReadFull(&c.body, data)
+	return data, err
 }
 
 // readAll buffers JSON text and charges its memory to source. declaredLength is -1 if unknown.

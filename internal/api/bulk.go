@@ -2,12 +2,15 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"strconv"
 
+	"serafin.example/store/internal/httpserver"
+	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
 
-var contentTypeNDJSON = []string{"application/x-ndjson"}
+const contentTypeNDJSON = "application/x-ndjson"
 
 // maxLineBatchSize bounds the lines that are buffered before they are sent.
 const maxLineBatchSize = 64 << 10
@@ -34,7 +37,7 @@ func (c *call) sendBulk() error {
 }
 
 func (c *call) readBulkSend() (*bulkSend, error) {
-	key, err := parseIdempotencyKey(c.request.Header)
+	key, err := parseIdempotencyKey(c.exchange)
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +49,8 @@ func (c *call) readBulkSend() (*bulkSend, error) {
 		return nil, err
 	}
 	// Parsing is progress, and 64 MiB can take seconds on a busy node.
-	resume := c.suspendTimeout()
-	defer resume()
+	progress.Suspend(c.ctx)
+	defer progress.Resume(c.ctx)
 	bulk, err := parseBulkSend(data)
 	if err != nil {
 		return nil, err
@@ -96,7 +99,8 @@ func (s *rowStream) failRemainingRows(err error) {
 
 func (s *rowStream) startLine(rowIndex int) {
 	if s.resultCount == 0 {
-		s.call.setContentType(contentTypeNDJSON)
+		s.call.addContentHeaders(contentTypeNDJSON, cacheControlNever)
+		s.call.writeHeader(http.StatusOK, httpserver.UnknownLength)
 	}
 	s.hasResult[rowIndex] = true
 	s.resultCount++

@@ -15,11 +15,10 @@ import (
 // http.ServeContent does not fit here: it sends the status before the first read, ignores read
 // errors, and answers an unsatisfiable range in plain text.
 
-var (
-	contentTypeBinary = []string{"application/octet-stream"}
+const (
+	contentTypeBinary = "application/octet-stream"
 	// A client may keep a file, but must revalidate it, because the store can delete it.
-	cacheControlFile = []string{"private, no-cache"}
-	rangeUnitBytes   = []string{"bytes"}
+	cacheControlFile = "private, no-cache"
 )
 
 // byteRange is the part of a file that a response carries.
@@ -41,18 +40,19 @@ func (c *call) getFile() error {
 	defer file.Close()
 
 	entityTag := `"` + hash.String() + `"`
-	if condition := c.request.Header.Get("If-None-Match"); condition == "*" || strings.Contains(condition, entityTag) {
-		c.setValidator(entityTag)
-		c.writer.WriteHeader(http.StatusNotModified)
+	if condition := string(c.exchange.GetHeader("If-None-Match")); condition == "*" || strings.Contains(condition, entityTag) {
+		c.exchange.AddHeader("Etag", entityTag)
+		c.exchange.AddHeader("Cache-Control", cacheControlFile)
+		c.writeHeader(http.StatusNotModified, 0)
 		return nil
 	}
-	rangeHeader := c.request.Header.Get("Range")
-	if condition := c.request.Header.Get("If-Range"); condition != "" && condition != entityTag {
+	rangeHeader := string(c.exchange.GetHeader("Range"))
+	if condition := string(c.exchange.GetHeader("If-Range")); condition != "" && condition != entityTag {
 		rangeHeader = ""
 	}
 	selected, isSatisfiable := parseRange(rangeHeader, size)
 	if !isSatisfiable {
-		c.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		c.exchange.AddHeader("Content-Range", fmt.Sprintf("bytes */%d", size))
 		return problem.Errorf(codeRangeNotSatisfiable, "header Range %.80q selects no byte of a file of size %d", rangeHeader, size)
 	}
 	writeHeader := func() { c.writeFileHeader(entityTag, selected, size) }
@@ -66,23 +66,16 @@ func (c *call) getFile() error {
 	return c.sendRange(file, selected, writeHeader)
 }
 
-func (c *call) setValidator(entityTag string) {
-	header := c.writer.Header()
-	header["Etag"] = []string{entityTag}
-	header["Cache-Control"] = cacheControlFile
-}
-
 func (c *call) writeFileHeader(entityTag string, selected byteRange, size int64) {
-	c.setContentType(contentTypeBinary)
-	c.setValidator(entityTag)
-	header, status := c.writer.Header(), http.StatusOK
-	header["Accept-Ranges"] = rangeUnitBytes
-	header["Content-Length"] = []string{strconv.FormatInt(selected.length, 10)}
+	c.addContentHeaders(contentTypeBinary, cacheControlFile)
+	c.exchange.AddHeader("Etag", entityTag)
+	c.exchange.AddHeader("Accept-Ranges", "bytes")
+	status := http.StatusOK
 	if selected.isPartial {
 		status = http.StatusPartialContent
-		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.start, selected.start+selected.length-1, size))
+		c.exchange.AddHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.start, selected.start+selected.length-1, size))
 	}
-	c.writer.WriteHeader(status)
+	c.writeHeader(status, selected.length)
 }
 
 // sendRange calls writeHeader after the first successful read, so that a file that cannot be read at
@@ -91,8 +84,14 @@ func (c *call) sendRange(file io.ReadSeeker, selected byteRange, writeHeader fun
 	if _, err := file.Seek(selected.start, io.SeekStart); err != nil {
 		return c.convertReadError(err)
 	}
-	buffer := transferBuffers.Get().(*[transferBufferSize]byte)
-	defer transferBuffers.Put(buffer)
+	var buffer []byte
+	if selected.length <= maxCallBufferSize {
+		buffer = c.reserveBuffer(selected.length)
+	} else {
+		pooled := transferBuffers.Get().(*[transferBufferSize]byte)
+		defer transferBuffers.Put(pooled)
+		buffer = pooled[:]
+	}
 	for sent := int64(0); sent < selected.length; {
 		length, err := io.ReadAtLeast(file, buffer[:min(selected.length-sent, transferBufferSize)], 1)
 		if err != nil {

@@ -23,7 +23,7 @@ func (c *call) createEnvelope() error {
 	if err != nil {
 		return err
 	}
-	c.writer.Header()["Location"] = []string{"/v1/envelopes/" + receipt.EnvelopeID.String()}
+	c.exchange.AddHeader("Location", "/v1/envelopes/"+receipt.EnvelopeID.String())
 	c.writeReceipt(http.StatusCreated, receipt)
 	return nil
 }
@@ -50,7 +50,7 @@ func (c *call) getEnvelope() error {
 	if err != nil {
 		return err
 	}
-	minVersion, err := parseMinVersion(c.request.URL.RawQuery)
+	minVersion, err := parseMinVersion(c.request.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -78,28 +78,27 @@ func (c *call) purgeEnvelope() error {
 	if err := c.Store.PurgeEnvelope(c.ctx, key); err != nil {
 		return err
 	}
-	c.writer.WriteHeader(http.StatusNoContent)
+	c.writeHeader(http.StatusNoContent, 0)
 	return nil
 }
 
 // getEnvelopeKey treats a malformed id as an unknown one, because ids are opaque to clients.
 func (c *call) getEnvelopeKey() (ids.EnvelopeKey, error) {
-	text := c.request.PathValue("id")
-	id, err := ids.ParseEnvelopeID(text)
+	id, err := ids.ParseEnvelopeID(c.pathValue)
 	if err != nil {
-		return ids.EnvelopeKey{}, problem.Errorf(problem.NotFound, "envelope %.80q does not exist", text)
+		return ids.EnvelopeKey{}, problem.Errorf(problem.NotFound, "envelope %.80q does not exist", c.pathValue)
 	}
 	return ids.NewEnvelopeKey(c.identity.Tenant, id), nil
 }
 
 // readEnvelopeRequest reads a multipart body, or a JSON body under any other Content-Type.
 func (c *call) readEnvelopeRequest(parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
-	key, err := parseIdempotencyKey(c.request.Header)
+	key, err := parseIdempotencyKey(c.exchange)
 	if err != nil {
 		return nil, nil, err
 	}
-	if contentType := c.request.Header.Get("Content-Type"); isMultipart(contentType) {
-		request, staged, err = c.readMultipart(contentType, parse)
+	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
+		request, staged, err = c.readMultipart(string(contentType), parse)
 	} else {
 		var data []byte
 		if data, err = c.readJSONBody(maxJSONLength, &c.admission.jsonBytes); err == nil {

@@ -81,22 +81,21 @@ func (d problemDocument) appendJSON(buffer []byte) []byte {
 func (c *call) logError(err error) {
 	if !c.hasLoggedError {
 		c.hasLoggedError = true
-		slog.Error("request failed", "method", c.request.Method, "route", c.request.Pattern, "error", err)
+		slog.Error("request failed", "method", c.request.Method, "route", c.route.pattern, "error", err)
 	}
 }
 
 func (c *call) writeError(err error) {
-	header := c.writer.Header()
 	// A failed body is the cause of whatever error followed.
 	if failure := c.body.getFailure(); failure != nil {
 		err = failure
 	}
 	document := c.newProblemDocument(err)
 	if document.Retryable {
-		header.Set("Retry-After", retryAfterSeconds)
+		c.exchange.AddHeader("Retry-After", retryAfterSeconds)
 	}
 	if document.Code == problem.Unauthenticated {
-		header.Set("WWW-Authenticate", `Bearer realm="serafin"`)
+		c.exchange.AddHeader("WWW-Authenticate", `Bearer realm="serafin"`)
 	}
 	c.writeResponse(document.Status, contentTypeProblem, append(document.appendJSON(nil), '\n'))
 }

@@ -1,15 +1,20 @@
 package api
 
 import (
+	"cmp"
 	"io"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
+
+	"serafin.example/store/internal/httpserver"
 )
 
 // Route is a path that another package serves. It shares the authentication, admission control and
 // error format of the built-in routes.
 type Route struct {
-	// Pattern is an http.ServeMux pattern without a method.
+	// Pattern is a path with at most one wildcard: {name} for a segment, or a final {name...} for the rest.
 	Pattern string
 	Access  Access
 	// Handlers maps HTTP methods to handlers. GET also serves HEAD.
@@ -28,35 +33,65 @@ type RequestObserver func(route, method string, status int, duration time.Durati
 func (r Route) toInternalRoute() route {
 	converted := route{pattern: r.Pattern, access: r.Access, operations: operations{}}
 	for method, handle := range r.Handlers {
-		converted.operations[method] = func(c *call) error {
-			request := c.request.WithContext(c.ctx)
-			request.Body = io.NopCloser(&c.body)
-			return handle(c.writer, request)
-		}
+		converted.operations[method] = func(c *call) error { return c.runStandardHandler(handle) }
 	}
 	return converted
 }
 
-// statusRecorder retains the status of a response.
-type statusRecorder struct {
-	http.ResponseWriter
-	status int
+// runStandardHandler presents the request in the types of net/http.
+func (c *call) runStandardHandler(handle Handler) error {
+	c.cancelOnDisconnect()
+	request := (&http.Request{
+		Method: c.request.Method, URL: &url.URL{Path: c.request.Path, RawQuery: c.request.RawQuery}, Pattern: c.route.pattern,
+		Header: c.exchange.CopyHeaders(), Body: io.NopCloser(&c.body), ContentLength: c.request.ContentLength,
+	}).WithContext(c.ctx)
+	request.SetPathValue(c.route.wildcardName, c.pathValue)
+	writer := &standardWriter{call: c, header: http.Header{}}
+	if err := handle(writer, request); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusOK)
+	return nil
 }
 
-func (r *statusRecorder) WriteHeader(status int) {
-	r.status = status
-	r.ResponseWriter.WriteHeader(status)
+// standardWriter implements http.ResponseWriter.
+type standardWriter struct {
+	call   *call
+	header http.Header
 }
 
-// Unwrap gives http.ResponseController access to the connection.
-func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 
-func (c *call) reportRequest(startTime time.Time) {
+func (w *standardWriter) Header() http.Header { return w.header }
+
+func (w *standardWriter) WriteHeader(status int) {
+	if w.call.status != 0 {
+		return
+	}
+	w.header.Del("Content-Length") // The server frames the body.
+	for name, values := range w.header {
+		for _, value := range values {
+			w.call.exchange.AddHeader(name, lineBreakReplacer.Replace(value))
+		}
+	}
+	w.call.writeHeader(status, httpserver.UnknownLength)
+}
+
+func (w *standardWriter) Write(data []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	if err := w.call.exchange.WriteBody(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (c *call) reportRequest() {
 	method := c.request.Method
 	switch method {
 	case http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete, http.MethodOptions:
 	default:
 		method = "OTHER"
 	}
-	c.ObserveRequest(c.request.Pattern, method, c.recorder.status, time.Since(startTime))
+	// Only a handler that panicked has set no status.
+	c.ObserveRequest(c.route.pattern, method, cmp.Or(c.status, http.StatusInternalServerError), time.Since(c.startTime))
 }

@@ -11,8 +11,8 @@ func WriteJSON(writer http.ResponseWriter, value any) error {
 	if err != nil {
 		return err
 	}
-	writer.Header()["Content-Type"] = contentTypeJSON
-	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("Content-Type", contentTypeJSON)
+	writer.Header().Set("Cache-Control", cacheControlNever)
 	_, _ = writer.Write(append(encoded, '\n')) // Fails only if the client has disconnected.
 	return nil
 }

@@ -103,7 +103,7 @@ func TestReadErrorBeforeFirstByteIsProblem(t *testing.T) {
 func TestReadErrorAfterFirstByteAbortsConnection(t *testing.T) {
 	f := newFixture(t)
 	f.options.Store = syntheticFileStore{f.store, 2 * transferBufferSize, transferBufferSize}
-	response, err := f.startServer().server.Client().Do(f.buildRequest(testRequest{method: "GET", path: documentPath}))
+	response, err := f.startServer().client.Do(f.buildRequest(testRequest{method: "GET", path: documentPath}))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	_, err = io.ReadAll(response.Body)

@@ -2,8 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -39,16 +37,12 @@ func FuzzParseJSON(f *testing.F) {
 func FuzzMultipart(f *testing.F) {
 	f.Add(encodeMultipart(testPart{"request", newCreateJSON(computeHash("a"), computeHash("b"))}, testPart{content: "a"}, testPart{content: "b"}))
 	fixture := newFixture(f)
-	handler := newHandler(fixture.options, fixture.limits, nil)
+	server := newServer(fixture.options, fixture.limits)
 	f.Fuzz(func(t *testing.T, body string) {
 		clear(fixture.store.envelopes)
-		request := httptest.NewRequest(http.MethodPost, "/v1/envelopes", strings.NewReader(body))
-		request.Header.Set("Authorization", "Bearer "+fixture.tenantToken)
-		request.Header.Set("Content-Type", multipartHeaders["Content-Type"])
-		recorder := httptest.NewRecorder()
-		handler.ServeHTTP(recorder, request)
-		require.Contains(t, []int{201, 400, 413, 422}, recorder.Code)
-		require.True(t, json.Valid(recorder.Body.Bytes()))
+		exchange := fixture.newMemoryExchange(testRequest{"POST", "/v1/envelopes", body, multipartHeaders})
+		require.Contains(t, []int{201, 400, 413, 422}, exchange.runOn(server))
+		require.True(t, json.Valid(exchange.output))
 	})
 }
 

@@ -60,7 +60,9 @@ type fixture struct {
 	store                                  *fakeStore
 	options                                Options
 	limits                                 limits
-	server                                 *httptest.Server
+	server                                 *server
+	client                                 *http.Client
+	address, baseURL                       string
 	tenantToken, otherToken, operatorToken string
 }
 
@@ -85,16 +87,25 @@ func newFixture(t testing.TB) *fixture {
 	}
 }
 
-func (f *fixture) createServer() {
-	f.server = httptest.NewUnstartedServer(nil)
-	f.server.Config = newServerWithLimits(f.options, f.limits)
-	f.t.Cleanup(f.server.Close)
+func (f *fixture) startServer() *fixture {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	f.server, f.address, f.baseURL = newServer(f.options, f.limits), listener.Addr().String(), "http://"+listener.Addr().String()
+	f.client = &http.Client{Transport: &http.Transport{}}
+	go func() { _ = f.server.http.Serve(listener) }() // It ends with the cleanup.
+	f.t.Cleanup(func() { f.server.http.Close() })
+	return f
 }
 
-func (f *fixture) startServer() *fixture {
-	f.createServer()
-	f.server.Start()
-	return f
+// startTLSServer makes the client use HTTP/2.
+func (f *fixture) startTLSServer() {
+	source := httptest.NewUnstartedServer(nil)
+	source.EnableHTTP2 = true
+	source.StartTLS()
+	source.Close()
+	f.options.TLSConfig = source.TLS
+	f.startServer()
+	f.client, f.baseURL = source.Client(), "https://"+f.address
 }
 
 // headers are set on a request. An empty value removes the header.
@@ -117,7 +128,7 @@ type testResponse struct {
 func (f *fixture) buildRequest(r testRequest) *http.Request {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testDeadline)
 	f.t.Cleanup(cancel)
-	request, err := http.NewRequestWithContext(ctx, r.method, f.server.URL+r.path, strings.NewReader(r.body))
+	request, err := http.NewRequestWithContext(ctx, r.method, f.baseURL+r.path, strings.NewReader(r.body))
 	require.NoError(f.t, err)
 	request.Header.Set("Authorization", "Bearer "+f.tenantToken)
 	for name, value := range r.headers {
@@ -133,7 +144,7 @@ func (f *fixture) sendRequest(method, path, body string, headers headers) testRe
 }
 
 func (f *fixture) sendBuiltRequest(request *http.Request) testResponse {
-	response, err := f.server.Client().Do(request)
+	response, err := f.client.Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	return f.readResponse(response)
@@ -200,7 +211,7 @@ type rawConnection struct {
 }
 
 func (f *fixture) openConnection() *rawConnection {
-	connection, err := net.Dial("tcp", f.server.Listener.Addr().String())
+	connection, err := net.Dial("tcp", f.address)
 	require.NoError(f.t, err)
 	require.NoError(f.t, connection.SetDeadline(time.Now().Add(testDeadline)))
 	f.t.Cleanup(func() { connection.Close() })

@@ -109,5 +109,5 @@ func (r *reservations) releaseAll() {
 	for _, held := range *r {
 		held.budget.releaseAmount(held.amount)
 	}
-	*r = nil
+	*r = (*r)[:0]
 }

@@ -11,7 +11,6 @@ import (
 	"math"
 	"mime"
 	"mime/multipart"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -36,9 +35,9 @@ const (
 
 var readBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferSize) }}
 
-func isMultipart(contentType string) bool {
-	mediaType, _, _ := strings.Cut(contentType, ";")
-	return strings.EqualFold(strings.TrimSpace(mediaType), multipartMediaType)
+func isMultipart(contentType []byte) bool {
+	mediaType, _, _ := bytes.Cut(contentType, []byte(";"))
+	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte(multipartMediaType))
 }
 
 // readMultipart parses the first part, and stages the others only if that one is valid.

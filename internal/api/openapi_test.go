@@ -81,7 +81,7 @@ func (c *contractChecker) checkExchange(r testRequest, expectedStatus int) {
 	if response.status < http.StatusBadRequest {
 		require.NoError(t, openapi3filter.ValidateRequest(t.Context(), input), name)
 	}
-	if contentType := response.header.Get("Content-Type"); contentType == contentTypeNDJSON[0] {
+	if contentType := response.header.Get("Content-Type"); contentType == contentTypeNDJSON {
 		for line := range strings.Lines(response.body) {
 			var value any
 			require.NoError(t, json.Unmarshal([]byte(line), &value))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
 
@@ -62,7 +63,7 @@ func (c *call) setSiteMode() error {
 	if err := c.Store.SetSiteMode(c.ctx, mode); err != nil {
 		return err
 	}
-	c.writer.WriteHeader(http.StatusNoContent)
+	c.writeHeader(http.StatusNoContent, 0)
 	return nil
 }
 
@@ -74,15 +75,15 @@ func (c *call) declarePeerDestroyed() error {
 	return c.writeValue(map[string][]service.LostStep{"lost_steps": append([]service.LostStep{}, lostSteps...)})
 }
 
-// getProfile passes on the original request, so the progress timeout does not end a long profile.
-func (c *call) getProfile() error {
-	switch c.request.PathValue("name") {
+func getProfile(writer http.ResponseWriter, request *http.Request) error {
+	progress.Suspend(request.Context()) // A profile takes as long as the operator asks.
+	switch request.PathValue("name") {
 	case "profile":
-		pprof.Profile(c.writer, c.request)
+		pprof.Profile(writer, request)
 	case "trace":
-		pprof.Trace(c.writer, c.request)
+		pprof.Trace(writer, request)
 	default:
-		pprof.Index(c.writer, c.request)
+		pprof.Index(writer, request)
 	}
 	return nil
 }

@@ -2,13 +2,13 @@ package api
 
 import (
 	"math"
-	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 	"unicode/utf8"
 
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -248,15 +248,16 @@ func parseSiteMode(data []byte) (mode service.SiteMode, err error) {
 }
 
 // parseIdempotencyKey returns the value of the Idempotency-Key header, or "" if it is absent.
-func parseIdempotencyKey(header http.Header) (string, error) {
-	values := header["Idempotency-Key"]
-	if len(values) == 0 {
+func parseIdempotencyKey(exchange httpserver.Exchange) (string, error) {
+	const name = "Idempotency-Key"
+	valueCount := exchange.CountHeaders(name)
+	if valueCount == 0 {
 		return "", nil
 	}
-	key := values[0]
+	key := string(exchange.GetHeader(name))
 	switch length := utf8.RuneCountInString(key); {
-	case len(values) > 1:
-		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key occurs %d times; expected at most one", len(values))
+	case valueCount > 1:
+		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key occurs %d times; expected at most one", valueCount)
 	case !utf8.ValidString(key):
 		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key is %.80q; expected valid UTF-8", key)
 	case length == 0 || length > maxIdempotencyKeyLength:

@@ -8,7 +8,7 @@ import (
 )
 
 func (c *call) listEnvelopes() error {
-	query, err := parseListQuery(c.request.URL.RawQuery)
+	query, err := parseListQuery(c.request.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (c *call) listEnvelopes() error {
 }
 
 func (c *call) listEvents() error {
-	query, err := parseFeedQuery(c.request.URL.RawQuery)
+	query, err := parseFeedQuery(c.request.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,8 @@ func (c *call) listEvents() error {
 		if err := c.reservations.reserveAmount(&c.admission.pollCount, 1); err != nil {
 			return err
 		}
-		query.StopWaiting = c.shutdown
+		query.StopWaiting = c.http.GetStopping()
+		c.cancelOnDisconnect()
 	}
 	page, err := c.Store.ReadFeed(c.ctx, c.identity.Tenant, query)
 	if err != nil {

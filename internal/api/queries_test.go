@@ -31,7 +31,7 @@ func TestLongPollHasItsOwnBudgetAndEndsAtShutdown(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), testDeadline)
 	defer cancel()
-	require.NoError(t, f.server.Config.Shutdown(ctx))
+	require.NoError(t, f.server.http.Shutdown(ctx))
 	poll.receiveResponse().requireStatus(200)
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"maps"
 	"net/http"
 	"slices"
@@ -48,32 +49,67 @@ var documentedRoutes = []route{
 	{"/openapi.json", AccessPublic, operations{http.MethodGet: (*call).getOpenAPIDocument}},
 }
 
-var profileRoute = route{"/debug/pprof/{name...}", AccessOperator, operations{http.MethodGet: (*call).getProfile}}
+var profileRoute = Route{"/debug/pprof/{name...}", AccessOperator, map[string]Handler{http.MethodGet: getProfile}}
 
-func newHandler(options Options, limits limits, shutdown <-chan struct{}) http.Handler {
-	s := &server{Options: options, limits: limits, admission: newAdmission(limits), shutdown: shutdown}
-	// The patterns name no method, because ServeMux would answer a wrong one in plain text.
-	mux := http.NewServeMux()
-	for _, route := range append([]route{profileRoute}, documentedRoutes...) {
-		mux.Handle(route.pattern, s.wrapHandler(route.dispatchCall))
-	}
-	for _, extra := range options.Routes {
-		mux.Handle(extra.Pattern, s.wrapHandler(extra.toInternalRoute().dispatchCall))
-	}
-	mux.Handle("/", s.wrapHandler(func(c *call) error {
-		return problem.Errorf(problem.NotFound, "path %.200q matches no route", c.request.URL.Path)
-	}))
-	return mux
+// fallbackPattern stands for every path that matches no route.
+const fallbackPattern = "/"
+
+// compiledRoute has its pattern split around the wildcard.
+type compiledRoute struct {
+	route
+	prefix, wildcardName, suffix string
+	// isRemainder marks a wildcard that matches the rest of the path instead of one segment.
+	isRemainder bool
 }
 
-func (r route) dispatchCall(c *call) error {
+var fallbackRoute = &compiledRoute{route: route{pattern: fallbackPattern}}
+
+func compileRoutes(extraRoutes []Route) (compiled []compiledRoute) {
+	routes := append(slices.Clone(documentedRoutes), profileRoute.toInternalRoute())
+	for _, extra := range extraRoutes {
+		routes = append(routes, extra.toInternalRoute())
+	}
+	for _, source := range routes {
+		prefix, rest, _ := strings.Cut(source.pattern, "{")
+		wildcard, suffix, _ := strings.Cut(rest, "}")
+		name, isRemainder := strings.CutSuffix(wildcard, "...")
+		compiled = append(compiled, compiledRoute{route: source, prefix: prefix, wildcardName: name, suffix: suffix, isRemainder: isRemainder})
+	}
+	return compiled
+}
+
+// matchRoute returns the first route that matches path, and the value of its wildcard.
+func matchRoute(routes []compiledRoute, path string) (*compiledRoute, string) {
+	for index := range routes {
+		candidate := &routes[index]
+		rest, hasPrefix := strings.CutPrefix(path, candidate.prefix)
+		value, hasSuffix := strings.CutSuffix(rest, candidate.suffix)
+		if hasPrefix && hasSuffix && candidate.acceptsValue(value) {
+			return candidate, value
+		}
+	}
+	return fallbackRoute, ""
+}
+
+func (r *compiledRoute) acceptsValue(value string) bool {
+	if r.wildcardName == "" {
+		return value == ""
+	}
+	return r.isRemainder || value != "" && !strings.Contains(value, "/")
+}
+
+func (c *call) dispatchRequest() error {
+	r := c.route
+	if r == fallbackRoute {
+		return problem.Errorf(problem.NotFound, "path %.200q matches no route", c.request.Path)
+	}
 	handle := r.operations[c.request.Method]
 	if handle == nil && c.request.Method == http.MethodHead {
 		handle = r.operations[http.MethodGet]
 	}
 	if handle == nil {
 		allowed := strings.Join(slices.Sorted(maps.Keys(r.operations)), ", ")
-		c.writer.Header().Set("Allow", allowed)
+		c.exchange.AddHeader("Allow", allowed)
 		return problem.Errorf(codeMethodNotAllowed, "method %.20q is not allowed for %s; expected %s", c.request.Method, r.pattern, allowed)
 	}
 	if r.access != AccessPublic {
@@ -90,11 +126,14 @@ func (r route) dispatchCall(c *call) error {
 
 // authorizeToken sets c.identity from the bearer token.
 func (c *call) authorizeToken(accepted Access) (err error) {
-	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	scheme, token, _ := bytes.Cut(c.exchange.GetHeader("Authorization"), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return problem.Errorf(problem.Unauthenticated, `header Authorization must have the form "Bearer TOKEN"`)
 	}
-	c.identity, err = c.Verifier.VerifyToken(strings.TrimSpace(token))
+	if token = bytes.TrimSpace(token); string(token) != c.token {
+		c.token = string(token)
+	}
+	c.identity, err = c.Verifier.VerifyToken(c.token)
 	switch {
 	case err != nil:
 		return problem.Errorf(problem.Unauthenticated, "header Authorization: %v", err)

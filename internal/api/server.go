@@ -3,14 +3,14 @@ package api
 
 import (
 	"context"
-	"log/slog"
-	"net/http"
+	"crypto/tls"
 	"sync"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
@@ -29,76 +29,94 @@ type Options struct {
 	Verifier *auth.Verifier
 	// GetSealKeys returns the keys that /v1/keys publishes, without any private part.
 	GetSealKeys func() jose.JSONWebKeySet
+	// TLSConfig is nil for plain HTTP.
+	TLSConfig *tls.Config
 	// Routes are served in addition to the built-in ones.
 	Routes []Route
 	// ObserveRequest may be nil.
 	ObserveRequest RequestObserver
 }
 
-// NewServer returns the API server. The caller runs Serve or ServeTLS, and Shutdown.
-func NewServer(options Options) *http.Server { return newServerWithLimits(options, defaultLimits) }
-
-func newServerWithLimits(options Options, limits limits) *http.Server {
-	shutdown := make(chan struct{})
-	created := &http.Server{
-		Handler:           newHandler(options, limits, shutdown),
-		ReadHeaderTimeout: readHeaderTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderLength,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-	}
-	created.RegisterOnShutdown(sync.OnceFunc(func() { close(shutdown) }))
-	return created
-}
+// NewServer returns the API server. The caller runs Serve, and Shutdown.
+func NewServer(options Options) *httpserver.Server { return newServer(options, defaultLimits).http }
 
 // server is the state that all requests share.
 type server struct {
 	Options
+	http      *httpserver.Server
+	routes    []compiledRoute
 	limits    limits
 	admission *admission
-	// shutdown is closed when the server starts to shut down, which ends long polls.
-	shutdown <-chan struct{}
+	// calls holds unused values of *call, with their buffers and timers.
+	calls sync.Pool
 }
 
-// call is the state of one request.
+func newServer(options Options, limits limits) *server {
+	s := &server{Options: options, routes: compileRoutes(options.Routes), limits: limits, admission: newAdmission(limits)}
+	s.calls.New = func() any { return &call{server: s} }
+	s.http = httpserver.New(httpserver.Options{
+		Handler: s.serveExchange, TLSConfig: options.TLSConfig, MaxHeaderLength: maxHeaderLength,
+		HeaderTimeout: readHeaderTimeout, BodyTimeout: limits.progressTimeout, WriteTimeout: limits.writeTimeout, IdleTimeout: idleTimeout,
+	})
+	return s
+}
+
+// call serves one request at a time.
 type call struct {
 	*server
-	writer     http.ResponseWriter
-	controller *http.ResponseController
-	request    *http.Request
-	// ctx is canceled when the client disconnects or the request makes no progress.
-	ctx            context.Context
-	identity       auth.Identity
-	body           bodyReader
-	reservations   reservations
-	recorder       statusRecorder
+	callState
+	watchdog     progress.Watchdog
+	reservations reservations
+	// buffer holds a small request body, and then a small response body.
+	buffer []byte
+	// token is the latest bearer token, which saves the copy of a repeated one.
+	token string
+}
+
+// callState is the part of a call that is reset for each request.
+type callState struct {
+	exchange  httpserver.Exchange
+	request   httpserver.Request
+	startTime time.Time
+	route     *compiledRoute
+	// pathValue is the text that matched the wildcard of route.
+	pathValue string
+	// ctx is canceled when the request ends or makes no progress.
+	ctx      context.Context
+	identity auth.Identity
+	body     bodyReader
+	// status is 0 until the response has begun.
+	status         int
 	hasLoggedError bool
 	// hasCommittedStep is set by a successful create or action.
 	hasCommittedStep bool
 }
 
-// wrapHandler returns the http.HandlerFunc that runs handle and reports its error as a problem
-// document. handle returns an error only if it has written nothing.
-func (s *server) wrapHandler(handle func(*call) error) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		c := &call{server: s, writer: writer, controller: http.NewResponseController(writer), request: request}
-		if s.ObserveRequest != nil {
-			c.recorder = statusRecorder{writer, http.StatusOK}
-			c.writer = &c.recorder
-			defer c.reportRequest(time.Now())
-		}
-		c.openBody()
-		c.runHandler(handle)
-		c.drainBody()
+func (s *server) serveExchange(exchange httpserver.Exchange) {
+	c := s.calls.Get().(*call)
+	c.exchange, c.request, c.startTime, c.body.call = exchange, exchange.GetRequest(), time.Now(), c
+	c.route, c.pathValue = matchRoute(s.routes, c.request.Path)
+	c.ctx = c.watchdog.StartOperation(context.Background(), s.limits.progressTimeout)
+	defer c.finishRequest()
+	// A handler returns an error only if it has written nothing.
+	if err := c.dispatchRequest(); err != nil {
+		c.writeError(err)
 	}
 }
 
-func (c *call) runHandler(handle func(*call) error) {
-	var cancel context.CancelFunc
-	c.ctx, cancel = progress.WithTimeout(c.request.Context(), c.limits.progressTimeout)
-	defer cancel()
-	defer c.reservations.releaseAll()
-	if err := handle(c); err != nil {
-		c.writeError(err)
+func (c *call) finishRequest() {
+	c.reservations.releaseAll()
+	c.watchdog.EndOperation()
+	if c.ObserveRequest != nil {
+		c.reportRequest()
 	}
+	c.callState = callState{}
+	c.calls.Put(c)
+}
+
+// cancelOnDisconnect is for requests that can outlast the progress timeout without writing to the client.
+func (c *call) cancelOnDisconnect() {
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.ctx = ctx
+	c.exchange.WatchDisconnect(cancel)
 }

@@ -101,9 +101,7 @@ func TestStalledBodyTimesOut(t *testing.T) {
 
 func TestHTTP2(t *testing.T) {
 	f := newTimeoutFixture(t)
-	f.createServer()
-	f.server.EnableHTTP2 = true
-	f.server.StartTLS()
+	f.startTLSServer()
 	f.sendRequest("GET", f.createEnvelope(), "", nil).requireStatus(200)
 	require.Equal(t, documentContent, f.sendRequest("GET", documentPath, "", nil).body)
 	require.Len(t, f.sendRequest("POST", "/v1/bulk-sends", bulkJSON, nil).decodeLines(), 3)
@@ -148,7 +146,7 @@ func TestSlowBulkSendContinuesUntilItStalls(t *testing.T) {
 func downloadAfterPause(f *fixture) error {
 	const size = 64 << 20
 	f.options.Store = syntheticFileStore{f.store, size, size}
-	response, err := f.startServer().server.Client().Do(f.buildRequest(testRequest{method: "GET", path: documentPath}))
+	response, err := f.startServer().client.Do(f.buildRequest(testRequest{method: "GET", path: documentPath}))
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	time.Sleep(2 * shortTimeout)

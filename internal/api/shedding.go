@@ -70,8 +70,7 @@ func (s *loadShedder) advanceWindowLocked(now time.Time) {
 
 // runAdmitted runs handle for a tenant's request, unless admission refuses it.
 func (c *call) runAdmitted(handle func(*call) error) error {
-	startTime := time.Now()
-	if err := c.admission.shedder.admitRequest(startTime); err != nil {
+	if err := c.admission.shedder.admitRequest(c.startTime); err != nil {
 		return err
 	}
 	if err := c.reservations.reserveAmount(&c.admission.requestCount, 1); err != nil {
@@ -79,6 +78,6 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 	}
 	err := handle(c)
 	isSmall := c.request.ContentLength >= 0 && c.request.ContentLength <= maxSampledWriteLength
-	c.admission.shedder.recordCompletion(startTime, time.Now(), c.hasCommittedStep && isSmall)
+	c.admission.shedder.recordCompletion(c.startTime, time.Now(), c.hasCommittedStep && isSmall)
 	return err
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -84,15 +83,11 @@ func TestShedderRefusesOnlyAtTheLimit(t *testing.T) {
 
 func TestOnlySuccessfulSmallWritesAreSampled(t *testing.T) {
 	f := newFixture(t)
-	s := &server{Options: f.options, limits: f.limits, admission: newAdmission(f.limits)}
+	s := newServer(f.options, f.limits)
 	shedder := &s.admission.shedder
 	shedder.windowStart = time.Now().Add(time.Hour) // The window does not end during the test.
-	handler := s.wrapHandler(route{"/", AccessTenant, operations{http.MethodPost: (*call).createEnvelope}}.dispatchCall)
 	sendCreate := func(body string) int {
-		request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body)), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+f.tenantToken)
-		handler(recorder, request)
-		return recorder.Code
+		return f.newMemoryExchange(testRequest{method: "POST", path: "/v1/envelopes", body: body}).runOn(s)
 	}
 	require.Equal(t, http.StatusCreated, sendCreate(createJSON))
 	require.Equal(t, http.StatusCreated, sendCreate(createJSON+strings.Repeat(" ", maxSampledWriteLength)))

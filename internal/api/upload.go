@@ -19,7 +19,7 @@ func (c *call) putFile() error {
 func (c *call) postFile() error { return c.storeFile(nil) }
 
 func (c *call) getPathHash() (ids.Hash, error) {
-	hash, err := ids.ParseHash(c.request.PathValue("sha256"))
+	hash, err := ids.ParseHash(c.pathValue)
 	if err != nil {
 		return ids.Hash{}, problem.Errorf(problem.InvalidRequest, "path parameter sha256 is invalid: %v", err)
 	}
@@ -40,7 +40,7 @@ func (c *call) storeFile(expectedHash *ids.Hash) error {
 	hash, status := receipt.Key.GetHash().String(), http.StatusOK
 	if receipt.IsNew {
 		status = http.StatusCreated
-		c.writer.Header()["Location"] = []string{"/v1/files/" + hash}
+		c.exchange.AddHeader("Location", "/v1/files/"+hash)
 	}
 	c.writeAppended(status, func(buffer []byte) []byte {
 		buffer = append(append(buffer, `{"sha256":"`...), hash...)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,6 +21,7 @@ import (
 	"serafin.example/store/internal/blob"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/coordinator"
+	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/keyring"
 	"serafin.example/store/internal/liveness"
@@ -272,15 +272,9 @@ func (n *node) serveAPI(ctx context.Context) error {
 		return fmt.Errorf("listen on the API address: %w", err)
 	}
 	listener = rawsocket.WrapListener(listener)
-	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: memberStore{store, n}, Routes: n.getMembershipRoutes()}))
+	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: memberStore{store, n}, TLSConfig: process.APITLS, Routes: n.getMembershipRoutes()}))
 	served := make(chan error, 1)
-	go func() {
-		if server.TLSConfig = process.APITLS; server.TLSConfig != nil {
-			served <- server.ServeTLS(listener, "", "")
-		} else {
-			served <- server.Serve(listener)
-		}
-	}()
+	go func() { served <- server.Serve(listener) }()
 	slog.Info("node is serving", "node", process.Self, "api_address", process.APIListenAddress)
 	select {
 	case err := <-served:
@@ -292,7 +286,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 }
 
 // stopServing lets requests finish and moves leadership away, so that a planned stop delays no client.
-func (n *node) stopServing(server *http.Server) {
+func (n *node) stopServing(server *httpserver.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if err := server.Shutdown(ctx); err != nil {

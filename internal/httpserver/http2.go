@@ -1,0 +1,110 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// http2Server passes connections that have negotiated HTTP/2 to net/http, for which it is the net.Listener.
+type http2Server struct {
+	server   *http.Server
+	pending  chan net.Conn
+	stopping <-chan struct{}
+}
+
+func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		exchange := &http2Exchange{options: options, writer: writer, controller: http.NewResponseController(writer), request: request}
+		defer exchange.stopWatch()
+		options.Handler(exchange)
+	}
+	return &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
+		Handler: http.HandlerFunc(serve), ReadHeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
+		MaxHeaderBytes: options.MaxHeaderLength, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}}
+}
+
+func (s *http2Server) serveConnections() {
+	_ = s.server.Serve(s) // Accept fails only at shutdown.
+}
+
+func (s *http2Server) addConnection(secured *tls.Conn) {
+	select {
+	case s.pending <- secured:
+	case <-s.stopping:
+		secured.Close()
+	}
+}
+
+func (s *http2Server) Accept() (net.Conn, error) {
+	select {
+	case secured := <-s.pending:
+		return secured, nil
+	case <-s.stopping:
+		return nil, net.ErrClosed
+	}
+}
+
+func (*http2Server) Close() error   { return nil }
+func (*http2Server) Addr() net.Addr { return &net.TCPAddr{} }
+
+// http2Exchange implements Exchange for one stream.
+type http2Exchange struct {
+	options    *Options
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	request    *http.Request
+	// cancelWatch is nil before WatchDisconnect.
+	cancelWatch func() bool
+}
+
+func (e *http2Exchange) GetRequest() Request {
+	r := e.request
+	return Request{Method: r.Method, Path: getPath(r.URL), RawQuery: r.URL.RawQuery, ContentLength: r.ContentLength}
+}
+
+func (e *http2Exchange) GetHeader(name string) []byte { return []byte(e.request.Header.Get(name)) }
+func (e *http2Exchange) CountHeaders(name string) int { return len(e.request.Header[name]) }
+func (e *http2Exchange) CopyHeaders() http.Header     { return e.request.Header.Clone() }
+func (e *http2Exchange) AddHeader(name, value string) { e.writer.Header().Add(name, value) }
+func (e *http2Exchange) Flush() error                 { return e.controller.Flush() }
+
+func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
+	// Read reports a closed stream. The deadline must not expire while the handler does something else.
+	_ = e.controller.SetReadDeadline(time.Now().Add(e.options.BodyTimeout))
+	defer func() { _ = e.controller.SetReadDeadline(time.Time{}) }()
+	return e.request.Body.Read(buffer)
+}
+
+func (e *http2Exchange) WatchDisconnect(onDisconnect func()) {
+	e.cancelWatch = context.AfterFunc(e.request.Context(), onDisconnect)
+}
+
+func (e *http2Exchange) stopWatch() {
+	if e.cancelWatch != nil {
+		e.cancelWatch()
+	}
+}
+
+func (e *http2Exchange) WriteHeader(status int, contentLength int64) {
+	if contentLength >= 0 && status != http.StatusNoContent && status != http.StatusNotModified {
+		e.writer.Header().Set("Content-Length", strconv.FormatInt(contentLength, 10))
+	}
+	e.writer.WriteHeader(status)
+}
+
+func (e *http2Exchange) WriteBody(data []byte) error {
+	for chunk := range slices.Chunk(data, maxWriteSize) {
+		_ = e.controller.SetWriteDeadline(time.Now().Add(e.options.WriteTimeout)) // Write reports a closed stream.
+		if _, err := e.writer.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
