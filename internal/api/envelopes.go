@@ -98,7 +98,7 @@ func (c *call) readEnvelopeRequest(parse requestParser) (request *envelope.Reque
 		return nil, nil, err
 	}
 	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
-		request, staged, err = c.readMultipart(string(contentType), parse)
+		request, staged, err = c.readMultipart(contentType, parse)
 	} else {
 		var data []byte
 		if data, err = c.readJSONBody(maxJSONLength, &c.admission.jsonBytes); err == nil {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -30,7 +29,7 @@ func FuzzParseQueriesAndHeaders(f *testing.F) {
 			require.True(t, query.Limit >= 1 && query.Limit <= maxPageLimit && query.Wait >= 0 && query.Wait <= maxWaitSeconds*time.Second)
 		}
 		// A key is part of a step's canonical JSON, which must be UTF-8.
-		if key, err := parseIdempotencyKey(http.Header{"Idempotency-Key": {text}}); isAccepted(err) {
+		if key, err := parseIdempotencyKey(&memoryExchange{header: map[string][]byte{"Idempotency-Key": []byte(text)}}); isAccepted(err) {
 			require.True(t, utf8.ValidString(key) && key != "" && utf8.RuneCountInString(key) <= 255)
 		}
 		_, err := parseMinVersion(text)

@@ -37,7 +37,6 @@ func (e *memoryExchange) GetRequest() httpserver.Request {
 }
 
 func (e *memoryExchange) GetHeader(name string) []byte        { return e.header[name] }
-func (e *memoryExchange) CountHeaders(name string) int        { return min(len(e.header[name]), 1) }
 func (*memoryExchange) CopyHeaders() http.Header              { return http.Header{} }
 func (e *memoryExchange) ReadBody(buffer []byte) (int, error) { return e.body.Read(buffer) }
 func (*memoryExchange) WatchDisconnect(func())                {}
@@ -48,4 +47,11 @@ func (*memoryExchange) Flush() error                          { return nil }
 func (e *memoryExchange) WriteBody(data []byte) error {
 	e.output = append(e.output, data...)
 	return nil
+}
+
+func (e *memoryExchange) CountHeaders(name string) int {
+	if _, isPresent := e.header[name]; isPresent {
+		return 1
+	}
+	return 0
 }

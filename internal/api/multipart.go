@@ -3,9 +3,6 @@ package api
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"math"
@@ -13,12 +10,9 @@ import (
 	"mime/multipart"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"serafin.example/store/internal/envelope"
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
 
@@ -29,8 +23,6 @@ const (
 	maxPartHeaderLength = 64 << 10
 	// readBufferSize avoids a system call for each 4 KiB that mime/multipart reads.
 	readBufferSize = 64 << 10
-	// maxConcurrentParts bounds the buffered parts of one request that wait for their disk commit.
-	maxConcurrentParts = 32
 )
 
 var readBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferSize) }}
@@ -40,14 +32,44 @@ func isMultipart(contentType []byte) bool {
 	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte(multipartMediaType))
 }
 
-// readMultipart parses the first part, and stages the others only if that one is valid.
-func (c *call) readMultipart(contentType string, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
-	_, parameters, err := mime.ParseMediaType(contentType)
+// partSource reads the parts of a multipart body in turn. Its errors are io.EOF or a *problem.Error.
+type partSource interface {
+	// openNextPart must follow the end of the current part.
+	openNextPart() (name string, found bool, err error)
+	// isAtLastPart is false if that is not known yet.
+	isAtLastPart() bool
+	// Read reads the current part.
+	io.Reader
+}
+
+func parseBoundary(contentType []byte) (boundary []byte, isPlain bool, err error) {
+	if boundary, ok := parsePlainBoundary(contentType); ok {
+		return boundary, true, nil
+	}
+	_, parameters, err := mime.ParseMediaType(string(contentType))
 	if err != nil || parameters["boundary"] == "" {
-		return nil, nil, problem.Errorf(problem.InvalidRequest, "header Content-Type %.200q has no valid boundary", contentType)
+		return nil, false, problem.Errorf(problem.InvalidRequest, "header Content-Type %.200q has no valid boundary", contentType)
+	}
+	return []byte(parameters["boundary"]), false, nil
+}
+
+func (c *call) readMultipart(contentType []byte, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
+	boundary, isPlain, err := parseBoundary(contentType)
+	if err != nil {
+		return nil, nil, err
 	}
 	if err := c.reserveUploadBuffer(); err != nil {
 		return nil, nil, err
+	}
+	if c.hasSmallBody() {
+		body, err := c.readSmallBody()
+		if err != nil {
+			return nil, nil, err
+		}
+		if isPlain && c.plainParts.splitBody(body, boundary) {
+			return c.readRequestParts(&c.plainParts, int64(len(c.plainParts.parts[0].content)), parse)
+		}
+		return c.readRequestParts(newPartReader(bytes.NewReader(body), string(boundary)), httpserver.UnknownLength, parse)
 	}
 	buffered := readBuffers.Get().(*bufio.Reader)
 	buffered.Reset(&c.body)
@@ -55,8 +77,11 @@ func (c *call) readMultipart(contentType string, parse requestParser) (*envelope
 		buffered.Reset(nil)
 		readBuffers.Put(buffered)
 	}()
-	parts := newPartReader(buffered, parameters["boundary"])
+	return c.readRequestParts(newPartReader(buffered, string(boundary)), httpserver.UnknownLength, parse)
+}
 
+// readRequestParts parses the first part, and stages the others only if that one is valid.
+func (c *call) readRequestParts(parts partSource, firstPartLength int64, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
 	name, found, err := parts.openNextPart()
 	if err != nil {
 		return nil, nil, err
@@ -64,7 +89,7 @@ func (c *call) readMultipart(contentType string, parse requestParser) (*envelope
 	if !found || name != requestPartName {
 		return nil, nil, problem.Errorf(problem.InvalidRequest, "the first part is named %.80q; expected %q", name, requestPartName)
 	}
-	data, err := c.readAll(parts, -1, maxJSONLength, &c.admission.jsonBytes)
+	data, err := c.readAll(parts, firstPartLength, maxJSONLength, &c.admission.jsonBytes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -76,7 +101,7 @@ func (c *call) readMultipart(contentType string, parse requestParser) (*envelope
 	return request, staged, err
 }
 
-// partReader reads the parts of a multipart body in turn. Its errors are io.EOF or a *problem.Error.
+// partReader is the partSource for any multipart body.
 type partReader struct {
 	input     io.LimitedReader
 	multipart *multipart.Reader
@@ -89,7 +114,6 @@ func newPartReader(body io.Reader, boundary string) *partReader {
 	return r
 }
 
-// openNextPart must follow the end of the current part.
 func (r *partReader) openNextPart() (name string, found bool, err error) {
 	r.input.N = maxPartHeaderLength
 	r.current, err = r.multipart.NextPart()
@@ -105,7 +129,8 @@ func (r *partReader) openNextPart() (name string, found bool, err error) {
 	return r.current.FormName(), true, nil
 }
 
-// Read reads the current part.
+func (*partReader) isAtLastPart() bool { return false }
+
 func (r *partReader) Read(buffer []byte) (int, error) {
 	length, err := r.current.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -116,109 +141,4 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 
 func newMultipartError(err error) error {
 	return problem.Errorf(problem.InvalidRequest, "the multipart body is malformed: %.200q", err.Error())
-}
-
-// partStager passes the file parts of one request to the store.
-type partStager struct {
-	call  *call
-	ctx   context.Context
-	group *errgroup.Group
-	// references has one entry for each distinct hash in the request.
-	references map[ids.Hash]*fileReference
-	// staged never grows beyond its capacity, so goroutines can hold pointers into it.
-	staged []service.StagedFile
-}
-
-type fileReference struct{ referenceCount, partCount int }
-
-// stageParts returns one StagedFile for each distinct hash that has a part.
-func (c *call) stageParts(parts *partReader, files []*envelope.File) ([]service.StagedFile, error) {
-	s := &partStager{call: c, references: map[ids.Hash]*fileReference{}, staged: make([]service.StagedFile, 0, len(files))}
-	for _, file := range files {
-		hash := ids.Hash(file.Sha256)
-		if s.references[hash] == nil {
-			s.references[hash] = &fileReference{}
-		}
-		s.references[hash].referenceCount++
-	}
-	s.group, s.ctx = errgroup.WithContext(c.ctx)
-	s.group.SetLimit(maxConcurrentParts)
-	readErr := s.readParts(parts)
-	// A failed goroutine cancels s.ctx, so its error is the cause of readErr.
-	return s.staged, cmp.Or(s.group.Wait(), readErr)
-}
-
-func (s *partStager) readParts(parts *partReader) error {
-	for s.ctx.Err() == nil {
-		name, found, err := parts.openNextPart()
-		if err != nil || !found {
-			return err
-		}
-		hash, err := ids.ParseHash(name)
-		reference := s.references[hash]
-		if err != nil || reference == nil {
-			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
-		}
-		switch reference.partCount++; {
-		case reference.partCount == 1:
-			err = s.stagePart(hash, &fileReader{source: parts})
-		case reference.partCount <= reference.referenceCount:
-			err = verifyRepeatedPart(hash, &fileReader{source: parts})
-		default:
-			err = problem.Errorf(problem.InvalidRequest, "part %q occurs more often than the request lists that file", name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.ctx.Err()
-}
-
-// stagePart reads the part to its end. It buffers a small part and stages it in the background, so
-// that the parts of one request share disk commits. It streams a large part, the last one, and any
-// part for which the node has no spare memory.
-func (s *partStager) stagePart(hash ids.Hash, part io.Reader) error {
-	s.staged = append(s.staged, service.StagedFile{})
-	result := &s.staged[len(s.staged)-1]
-	fileBytes := &s.call.admission.fileBytes
-	if len(s.staged) == len(s.references) || !fileBytes.tryAcquire(transferBufferSize) {
-		return s.stageFile(hash, part, result)
-	}
-	buffer := transferBuffers.Get().(*[transferBufferSize]byte)
-	releaseBuffer := func() {
-		transferBuffers.Put(buffer)
-		fileBytes.releaseAmount(transferBufferSize)
-	}
-	prefix, isAtEnd, err := fillBuffer(buffer[:0], part)
-	if isAtEnd {
-		s.group.Go(func() error {
-			defer releaseBuffer()
-			return s.stageFile(hash, bytes.NewReader(prefix), result)
-		})
-		return nil
-	}
-	defer releaseBuffer()
-	if err != nil {
-		return err
-	}
-	return s.stageFile(hash, io.MultiReader(bytes.NewReader(prefix), part), result)
-}
-
-func (s *partStager) stageFile(hash ids.Hash, content io.Reader, result *service.StagedFile) (err error) {
-	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, hash, content); err == nil {
-		progress.Report(s.ctx)
-	}
-	return err
-}
-
-// verifyRepeatedPart checks a further part for a file that the request lists under several names.
-func verifyRepeatedPart(expected ids.Hash, part io.Reader) error {
-	hasher := sha256.New()
-	if _, err := io.Copy(hasher, part); err != nil {
-		return err
-	}
-	if actual := ids.Hash(hasher.Sum(nil)); actual != expected {
-		return problem.Errorf(problem.HashMismatch, "part %s has the SHA-256 %s", expected, actual)
-	}
-	return nil
 }

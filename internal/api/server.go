@@ -68,7 +68,8 @@ type call struct {
 	watchdog     progress.Watchdog
 	reservations reservations
 	// buffer holds a small request body, and then a small response body.
-	buffer []byte
+	buffer     []byte
+	plainParts plainParts
 	// token is the latest bearer token, which saves the copy of a repeated one.
 	token string
 }

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
+)
+
+// maxConcurrentParts bounds the buffered parts of one request that wait for their disk commit.
+const maxConcurrentParts = 32
+
+// partStager passes the file parts of one request to the store.
+type partStager struct {
+	call *call
+	ctx  context.Context
+	// group is nil if the request lists only one hash, which is then staged directly.
+	group *errgroup.Group
+	// references has one entry for each distinct hash in the request.
+	references []fileReference
+	// staged never grows beyond its capacity, so goroutines can hold pointers into it.
+	staged []service.StagedFile
+}
+
+type fileReference struct {
+	hash                      ids.Hash
+	referenceCount, partCount int
+}
+
+// findReference returns nil for a hash that the request does not list.
+func (s *partStager) findReference(hash ids.Hash) *fileReference {
+	for index := range s.references {
+		if s.references[index].hash == hash {
+			return &s.references[index]
+		}
+	}
+	return nil
+}
+
+// stageParts returns one StagedFile for each distinct hash that has a part.
+func (c *call) stageParts(parts partSource, files []*envelope.File) ([]service.StagedFile, error) {
+	s := &partStager{call: c, ctx: c.ctx, staged: make([]service.StagedFile, 0, len(files))}
+	for _, file := range files {
+		if known := s.findReference(ids.Hash(file.Sha256)); known != nil {
+			known.referenceCount++
+		} else {
+			s.references = append(s.references, fileReference{hash: ids.Hash(file.Sha256), referenceCount: 1})
+		}
+	}
+	if len(s.references) <= 1 {
+		err := s.readParts(parts)
+		return s.staged, err
+	}
+	s.group, s.ctx = errgroup.WithContext(c.ctx)
+	s.group.SetLimit(maxConcurrentParts)
+	readErr := s.readParts(parts)
+	// A failed goroutine cancels s.ctx, so its error is the cause of readErr.
+	return s.staged, cmp.Or(s.group.Wait(), readErr)
+}
+
+func (s *partStager) readParts(parts partSource) error {
+	for s.ctx.Err() == nil {
+		name, found, err := parts.openNextPart()
+		if err != nil || !found {
+			return err
+		}
+		hash, err := ids.ParseHash(name)
+		reference := s.findReference(hash)
+		if err != nil || reference == nil {
+			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
+		}
+		switch reference.partCount++; {
+		case reference.partCount == 1:
+			err = s.stagePart(hash, &fileReader{source: parts}, parts.isAtLastPart())
+		case reference.partCount <= reference.referenceCount:
+			err = verifyRepeatedPart(hash, &fileReader{source: parts})
+		default:
+			err = problem.Errorf(problem.InvalidRequest, "part %q occurs more often than the request lists that file", name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.ctx.Err()
+}
+
+// stagePart reads the part to its end. It buffers a small part and stages it in the background, so
+// that the parts of one request share disk commits. It streams a large part, the last one, and any
+// part for which the node has no spare memory.
+func (s *partStager) stagePart(hash ids.Hash, part io.Reader, isLast bool) error {
+	s.staged = append(s.staged, service.StagedFile{})
+	result := &s.staged[len(s.staged)-1]
+	fileBytes := &s.call.admission.fileBytes
+	if len(s.staged) == len(s.references) || isLast || !fileBytes.tryAcquire(transferBufferSize) {
+		return s.stageFile(hash, part, result)
+	}
+	buffer := transferBuffers.Get().(*[transferBufferSize]byte)
+	releaseBuffer := func() {
+		transferBuffers.Put(buffer)
+		fileBytes.releaseAmount(transferBufferSize)
+	}
+	prefix, isAtEnd, err := fillBuffer(buffer[:0], part)
+	if isAtEnd {
+		s.group.Go(func() error {
+			defer releaseBuffer()
+			return s.stageFile(hash, bytes.NewReader(prefix), result)
+		})
+		return nil
+	}
+	defer releaseBuffer()
+	if err != nil {
+		return err
+	}
+	return s.stageFile(hash, io.MultiReader(bytes.NewReader(prefix), part), result)
+}
+
+func (s *partStager) stageFile(hash ids.Hash, content io.Reader, result *service.StagedFile) (err error) {
+	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, hash, content); err == nil {
+		progress.Report(s.ctx)
+	}
+	return err
+}
+
+// verifyRepeatedPart checks a further part for a file that the request lists under several names.
+func verifyRepeatedPart(expected ids.Hash, part io.Reader) error {
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, part); err != nil {
+		return err
+	}
+	if actual := ids.Hash(hasher.Sum(nil)); actual != expected {
+		return problem.Errorf(problem.HashMismatch, "part %s has the SHA-256 %s", expected, actual)
+	}
+	return nil
+}
