@@ -2,7 +2,7 @@ package linkproxy
 
 import (
 	"encoding/binary"
-	"io"
+	"errors"
 	"net"
 	"runtime"
 	"slices"
@@ -17,7 +17,7 @@ import (
 
 const (
 	benchmarkRTT      = 30 * time.Millisecond
-	benchmarkDuration = 3 * time.Second
+	benchmarkDuration = time.Second
 	messageSize       = 200
 )
 
@@ -28,13 +28,14 @@ type workload struct {
 }
 
 // BenchmarkForward sends open-loop messages for benchmarkDuration. It reports their one-way delay beyond
-// RTT/2, which includes the sender's write and the receiver's wake-up, and the CPU use of the event loops.
+// RTT/2, from the start of the sender's write until the receiver's socket has them, and the CPU use of the event loops.
 func BenchmarkForward(b *testing.B) {
 	for _, load := range []workload{
 		{name: "sparse", connectionCount: 1, messagesPerSecond: 100},
 		{name: "heartbeats", connectionCount: 1600, messagesPerSecond: 2000},
+		{name: "9k", connectionCount: 36, messagesPerSecond: 9000},
 		{name: "20k", connectionCount: 36, messagesPerSecond: 20000},
-		{name: "100k", connectionCount: 1600, messagesPerSecond: 100000},
+		{name: "50k", connectionCount: 1600, messagesPerSecond: 50000},
 		{name: "bulk", connectionCount: 36, messagesPerSecond: 2000, bulkStreamCount: 2},
 		{name: "capped", connectionCount: 36, messagesPerSecond: 2000, bulkStreamCount: 9, bandwidthMbit: 200},
 	} {
@@ -77,7 +78,7 @@ func runWorkload(b *testing.B, load workload) {
 	receivers.Wait()
 	delays := slices.Sorted(slices.Values(slices.Concat(delaysByConnection...)))
 	b.ReportMetric(float64(len(delays))/elapsed, "messages/s")
-	for unit, percentile := range map[string]int{"p50-µs": 50, "p99-µs": 99} {
+	for unit, percentile := range map[string]int{"min-µs": 0, "p50-µs": 50, "p99-µs": 99} {
 		b.ReportMetric(float64((delays[len(delays)*percentile/100] - benchmarkRTT/2).Microseconds()), unit)
 	}
 }
@@ -112,12 +113,25 @@ func sendMessages(senders []net.Conn, messagesPerSecond int, epoch time.Time) {
 
 func receiveMessages(receiver net.Conn, epoch time.Time) (delays []time.Duration) {
 	message := make([]byte, messageSize)
-	for {
-		if _, err := io.ReadFull(receiver, message); err != nil {
-			return delays
+	raw, _ := receiver.(*net.TCPConn).SyscallConn()
+	var reader timestampReader
+	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		return true
+	})
+	offset := 0
+	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
+		for {
+			count, receiveTime, err := reader.readWithTimestamp(int(descriptor), message[offset:])
+			if count <= 0 {
+				return !errors.Is(err, unix.EAGAIN)
+			}
+			if offset = (offset + count) % messageSize; offset == 0 && !receiveTime.IsZero() {
+				delays = append(delays, receiveTime.Sub(epoch)-time.Duration(binary.BigEndian.Uint64(message)))
+			}
 		}
-		delays = append(delays, time.Since(epoch)-time.Duration(binary.BigEndian.Uint64(message)))
-	}
+	})
+	return delays
 }
 
 // getLoopCPUTime locks each loop to its thread, so that two results can be subtracted.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,7 +56,7 @@ func (l *eventLoop) addConnection(descriptor int, accepted route) {
 	}
 	for hello := bytes.NewReader(accepted.hello); hello.Len() > 0; {
 		_, count, _ := c.forward.queue.appendFrom(blockSize, hello.Read)
-		c.forward.sendBytes(count)
+		c.forward.sendBytes(count, l.getTime())
 	}
 	c.route.hello = nil
 	c.applyFaults()
@@ -131,7 +132,7 @@ func (s *stream) readSegment() {
 	// A short read empties the socket, and later bytes raise a new event. A past hang-up does not.
 	s.from.isReadable = isFull || s.from.hasHungUp
 	if count > 0 {
-		s.sendBytes(count)
+		s.sendBytes(count, s.from.receiveTime)
 	} else if !errors.Is(err, unix.EAGAIN) {
 		s.from.hasHungUp = true
 		s.sendEnd()
@@ -139,9 +140,9 @@ func (s *stream) readSegment() {
 	s.connection.advanceStreams()
 }
 
-func (s *stream) sendBytes(count int) {
+func (s *stream) sendBytes(count int, sendTime time.Duration) {
 	s.connection.loop.bufferedByteCount += count
-	s.link.sendSegment(s, count, s.connection.loop.getTime())
+	s.link.sendSegment(s, count, sendTime)
 }
 
 func (s *stream) sendEnd() {
@@ -176,7 +177,7 @@ func (s *stream) writeBytes() {
 		return
 	}
 	for s.arrivedByteCount > 0 && s.to.isWritable {
-		count, err := unix.Write(s.to.descriptor, s.queue.peekBytes(s.arrivedByteCount))
+		count, err := writeSocket(s.to.descriptor, s.queue.peekBytes(s.arrivedByteCount))
 		if err != nil {
 			// The next event reports either buffer space or the hang-up.
 			s.to.isWritable = false

@@ -13,13 +13,17 @@ import (
 )
 
 const (
-	// timerResolution is the multiple to which deadlines are rounded up, so that close ones share a wake-up.
-	timerResolution = 50 * time.Microsecond
+	// minWakeInterval makes close deadlines share a wake-up.
+	minWakeInterval = 100 * time.Microsecond
+	// maxPollInterval is the longest wait that ignores the sockets. Their timestamps make up for the later read,
+	// except that two writes which one read returns both get the time of the second.
+	maxPollInterval = 200 * time.Microsecond
 	maxEventCount   = 256
 	// maxReadsPerIteration bounds the time between two deliveries.
 	maxReadsPerIteration = 8
 	// wakeEventID marks the events of the timer and of the task queue. Socket ids count from 1.
 	wakeEventID = 0
+	noTimeout   = -1
 )
 
 // eventLoop forwards a set of connections. Except for postTask and stop, only its own goroutine uses it.
@@ -28,12 +32,15 @@ type eventLoop struct {
 
 	startTime     time.Time
 	timerDeadline time.Duration
-	links         [2]*link
-	isCapped      bool
-	faults        faults
-	connections   map[*connection]struct{}
-	sockets       map[int32]*socket
-	lastSocketID  int32
+	// wakeTime is when the last wait that ignored the sockets ended.
+	wakeTime     time.Duration
+	links        [2]*link
+	reader       timestampReader
+	isCapped     bool
+	faults       faults
+	connections  map[*connection]struct{}
+	sockets      map[int32]*socket
+	lastSocketID int32
 	// bufferedByteCount is the sum of the queue lengths of all streams.
 	bufferedByteCount int
 	isStopping        bool
@@ -95,8 +102,13 @@ func (l *eventLoop) getTime() time.Duration { return time.Since(l.startTime) }
 
 func (l *eventLoop) run() {
 	events := make([]unix.EpollEvent, maxEventCount)
-	for !l.isStopping {
-		count, err := unix.EpollWait(l.epollDescriptor, events, l.armTimer())
+	for threadID := 0; !l.isStopping; {
+		// runtime.LockOSThread would add two thread hand-offs to each preemption, which occurs every 10 ms.
+		if current := unix.Gettid(); current != threadID {
+			threadID = current
+			requestShortTimeSlice()
+		}
+		count, err := l.waitForEvents(events)
 		if errors.Is(err, unix.EINTR) {
 			continue
 		}
@@ -112,7 +124,7 @@ func (l *eventLoop) run() {
 			}
 		}
 		for _, current := range l.links {
-			l.advanceLink(current)
+			l.readSegments(current)
 		}
 	}
 	for open := range l.connections {
@@ -132,38 +144,54 @@ func (l *eventLoop) runTasks() {
 	}
 }
 
-// advanceLink reads before it writes, because the time of a read determines the arrival time.
-func (l *eventLoop) advanceLink(current *link) {
+// readSegments also delivers, so that a burst of reads delays no arrival.
+func (l *eventLoop) readSegments(current *link) {
 	for range current.sparse.getLength() + maxReadsPerIteration {
-		sender := current.takeSender(l.getTime())
+		sender := current.takeSender(l.deliverSegments())
 		if sender == nil {
 			break
 		}
 		sender.readSegment()
 	}
-	now := l.getTime()
-	for arrived, ok := current.takeArrival(now); ok; arrived, ok = current.takeArrival(now) {
-		arrived.stream.receiveSegment(arrived.size)
-	}
 }
 
-// armTimer sets the timer to the next deadline, and returns the timeout for epoll_wait.
-func (l *eventLoop) armTimer() int {
-	const noWait, noTimeout = 0, -1
-	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline()), l.getTime()
-	if deadline <= now {
-		return noWait
-	}
-	if deadline == noDeadline {
-		return noTimeout
-	}
-	if deadline = deadline.Truncate(timerResolution) + timerResolution; deadline != l.timerDeadline {
-		l.timerDeadline = deadline
-		if err := unix.TimerfdSettime(l.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}, nil); err != nil {
-			panic(fmt.Errorf("timerfd_settime on descriptor %d: %w", l.timerDescriptor, err))
+// deliverSegments writes the segments that have arrived, and returns the time up to which it did.
+func (l *eventLoop) deliverSegments() time.Duration {
+	now := l.getTime()
+	for _, current := range l.links {
+		for arrived, ok := current.takeArrival(now); ok; arrived, ok = current.takeArrival(now) {
+			arrived.stream.receiveSegment(arrived.size)
 		}
 	}
-	return noTimeout
+	return now
+}
+
+// waitForEvents blocks until the next deadline. If that is more than maxPollInterval away, an event also ends the wait.
+func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
+	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline()), l.getTime()
+	if deadline <= now {
+		return pollEvents(l.epollDescriptor, events)
+	}
+	deadline = max(deadline, l.wakeTime+minWakeInterval)
+	if deadline-now > maxPollInterval {
+		if deadline != noDeadline && deadline != l.timerDeadline {
+			l.setTimer(deadline, now)
+		}
+		return unix.EpollWait(l.epollDescriptor, events, noTimeout)
+	}
+	l.setTimer(deadline, now)
+	// A signal only ends the wait early.
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(l.timerDescriptor), Events: unix.POLLIN}}, noTimeout)
+	l.wakeTime = l.getTime()
+	l.deliverSegments()
+	return pollEvents(l.epollDescriptor, events)
+}
+
+func (l *eventLoop) setTimer(deadline, now time.Duration) {
+	l.timerDeadline = deadline
+	if err := unix.TimerfdSettime(l.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}, nil); err != nil {
+		panic(fmt.Errorf("timerfd_settime on descriptor %d: %w", l.timerDescriptor, err))
+	}
 }
 
 func (l *eventLoop) applyFaults() {

@@ -5,7 +5,7 @@
 // supported: the end of one direction ends the connection.
 //
 // Bytes are forwarded by a few epoll loops with a timerfd each, because an idle Go runtime rounds timers
-// up to a millisecond. See journal/dev-link-proxy.md.
+// up to a millisecond. The delay counts from the kernel's receive timestamp. See journal/dev-link-proxy.md.
 package linkproxy
 
 import (
@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	coresPerLoop     = 8
-	maxLoopsPerClass = 4
+	coresPerLoop          = 8
+	maxLoopsPerClass      = 4
+	targetsPerMessageLoop = 24
 )
 
 // Options configures a Proxy.
@@ -89,11 +90,13 @@ func (p *Proxy) AddTarget(id ids.NodeID, address netip.AddrPort) error {
 }
 
 func (p *Proxy) startLoops() error {
-	loopsPerClass := min(1+runtime.GOMAXPROCS(0)/coresPerLoop, maxLoopsPerClass)
-	loopCount := 2 * loopsPerClass
+	bulkLoopCount := min(1+runtime.GOMAXPROCS(0)/coresPerLoop, maxLoopsPerClass)
+	// Messages that share a loop share wake-ups, so they get further loops only in a large cluster.
+	messageLoopCount := min(1+len(p.options.Targets)/targetsPerMessageLoop, bulkLoopCount)
+	loopCount := messageLoopCount + bulkLoopCount
 	if p.options.BandwidthMbit > 0 {
 		// All connections share the router queues, which belong to one loop.
-		loopsPerClass, loopCount = 1, 1
+		messageLoopCount, bulkLoopCount, loopCount = 1, 1, 1
 	}
 	for range loopCount {
 		loop, err := startEventLoop(p.options)
@@ -102,7 +105,7 @@ func (p *Proxy) startLoops() error {
 		}
 		p.loops = append(p.loops, loop)
 	}
-	p.messageLoops, p.bulkLoops = p.loops[:loopsPerClass], p.loops[loopCount-loopsPerClass:]
+	p.messageLoops, p.bulkLoops = p.loops[:messageLoopCount], p.loops[loopCount-bulkLoopCount:]
 	return nil
 }
 

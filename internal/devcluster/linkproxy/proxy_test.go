@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -221,4 +222,35 @@ func TestUnroutableConnectionsAreClosed(t *testing.T) {
 	require.NoError(t, f.listeners[b1].Close())
 	requireReadError(t, f.dialGateway(a1, newClientHello(t, b1.GetCertificateName(), recordProtocol)), io.EOF)
 	f.waitForConnectionCount(0)
+}
+
+func TestDelayCountsFromReceptionByTheKernel(t *testing.T) {
+	f := startFixture(t, Options{RTT: time.Hour, BandwidthMbit: 1000})
+	hello := newClientHello(t, b1.GetCertificateName(), recordProtocol)
+	dialer, loop := f.dialGateway(a1, hello), f.loops[0]
+	f.waitForConnectionCount(1)
+	// The kernel enables timestamps asynchronously, so the first messages may have none.
+	require.Eventually(t, func() bool {
+		results := make(chan bool)
+		loop.postTask(func() {
+			startTime := loop.getTime()
+			writeText(t, dialer, "message")
+			time.Sleep(time.Millisecond)
+			readTime := loop.getTime()
+			for open := range loop.connections {
+				count, _ := open.dialer.readBytes(make([]byte, blockSize))
+				assert.True(t, count == 0 || open.dialer.receiveTime >= startTime, "receiveTime precedes the write")
+				results <- count > 0 && open.dialer.receiveTime < readTime
+			}
+		})
+		return <-results
+	}, testTimeout, time.Millisecond)
+}
+
+func TestReadLagIsBounded(t *testing.T) {
+	now := time.Now()
+	require.Zero(t, computeReadLag(time.Time{}, now))
+	require.Zero(t, computeReadLag(now.Add(time.Hour), now))
+	require.Equal(t, time.Millisecond, computeReadLag(now.Add(-time.Millisecond), now))
+	require.Equal(t, maxReadLag, computeReadLag(now.Add(-time.Hour), now))
 }

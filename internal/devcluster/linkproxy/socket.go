@@ -3,6 +3,7 @@ package linkproxy
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +14,9 @@ const (
 	noDescriptor = -1
 	// cappedReceiveBufferSize replaces autotuning, which would hide many megabytes in front of the router queue.
 	cappedReceiveBufferSize = 256 << 10
+	// maxReadLag is the longest wait in a socket that counts towards the delay. It bounds the burst after a cut or
+	// after back-pressure, and the error from a step of the wall clock, which the kernel's timestamps use.
+	maxReadLag = 5 * time.Millisecond
 )
 
 // socket is the proxy's end of the TCP connection with one process.
@@ -23,6 +27,8 @@ type socket struct {
 	// descriptor is noDescriptor on the target's side until the first bytes arrive there.
 	descriptor             int
 	isReadable, isWritable bool
+	// receiveTime is when the last byte of the latest read reached the socket.
+	receiveTime time.Duration
 	// hasHungUp is true once the process has closed its end. Unread bytes may remain.
 	hasHungUp bool
 	// isDead is true once the process has been down during the lifetime of the connection.
@@ -37,7 +43,8 @@ func (s *socket) attachDescriptor(descriptor int) error {
 	loop.lastSocketID = max(loop.lastSocketID+1, 1)
 	s.descriptor, s.id = descriptor, loop.lastSocketID
 	loop.sockets[s.id] = s
-	err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	err := errors.Join(unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
 	if loop.isCapped {
 		err = errors.Join(err, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, cappedReceiveBufferSize))
 	}
@@ -63,7 +70,21 @@ func (s *socket) recordEvents(events uint32) {
 	s.isWritable = s.isWritable || events&unix.EPOLLOUT != 0
 }
 
-func (s *socket) readBytes(buffer []byte) (int, error) { return unix.Read(s.descriptor, buffer) }
+func (s *socket) readBytes(buffer []byte) (count int, err error) {
+	loop := s.connection.loop
+	count, receiveTime, err := loop.reader.readWithTimestamp(s.descriptor, buffer)
+	now := time.Now()
+	s.receiveTime = now.Sub(loop.startTime) - computeReadLag(receiveTime, now)
+	return count, err
+}
+
+// computeReadLag returns how long bytes have waited in a socket. receiveTime is zero if the kernel reported none.
+func computeReadLag(receiveTime, now time.Time) time.Duration {
+	if receiveTime.IsZero() {
+		return 0
+	}
+	return min(max(now.Sub(receiveTime), 0), maxReadLag)
+}
 
 func (s *socket) closeDescriptor(shouldReset bool) {
 	if s.descriptor == noDescriptor {
