@@ -35,7 +35,7 @@ func (r *mixRun) scheduleHotViews(ctx context.Context, startTime time.Time) {
 	}
 	slots := make([]hotSlot, r.mix.HotEnvelopeCount)
 	for index := range slots {
-		slots[index] = hotSlot{current: r.startHotEnvelope(ctx), next: r.startHotEnvelope(ctx)}
+		slots[index] = hotSlot{current: r.startHotEnvelope(), next: r.startHotEnvelope()}
 	}
 	sampler := newZipfSampler(len(slots), r.mix.Skew)
 	r.scheduleArrivals(ctx, startTime, r.mix.Rate*r.mix.HotShare, func(arrivalTime time.Time) {
@@ -45,23 +45,23 @@ func (r *mixRun) scheduleHotViews(ctx context.Context, startTime time.Time) {
 		}
 		slot := &slots[sampler.sampleIndex()]
 		if slot.current.viewCount+1 >= r.mix.HotStepCount || slot.current.hasFailed() {
-			r.retireHotEnvelope(ctx, slot.current)
-			slot.current, slot.next = slot.next, r.startHotEnvelope(ctx)
+			r.retireHotEnvelope(slot.current)
+			slot.current, slot.next = slot.next, r.startHotEnvelope()
 		}
 		envelope := slot.current
 		envelope.viewCount++
 		envelope.views.Add(1)
-		r.startTask(func() { r.runHotView(ctx, envelope, arrivalTime) })
+		r.startTask(r.writeWorkers, func(ctx context.Context) { r.runHotView(ctx, envelope, arrivalTime) })
 	})
 	for _, slot := range slots {
-		r.retireHotEnvelope(ctx, slot.current)
-		r.retireHotEnvelope(ctx, slot.next)
+		r.retireHotEnvelope(slot.current)
+		r.retireHotEnvelope(slot.next)
 	}
 }
 
-func (r *mixRun) startHotEnvelope(ctx context.Context) *hotEnvelope {
+func (r *mixRun) startHotEnvelope() *hotEnvelope {
 	envelope := &hotEnvelope{model: r.newModel(r.tenantSampler.sampleIndex()), createDone: make(chan struct{})}
-	r.startTask(func() {
+	r.startTask(r.writeWorkers, func(ctx context.Context) {
 		defer close(envelope.createDone)
 		envelope.document = r.files.newFile("notice.pdf")
 		now := time.Now()
@@ -100,14 +100,14 @@ func (r *mixRun) runHotView(ctx context.Context, envelope *hotEnvelope, intended
 		return
 	}
 	if sampleBool(hotReadShare) {
-		r.startTask(func() { r.measureRead(ctx, classHotRead, model, result.endTime) })
+		r.startTask(r.readWorkers, func(ctx context.Context) { r.measureRead(ctx, classHotRead, model, result.endTime) })
 	}
 	r.measureDownload(ctx, model, envelope.document.SHA256, result.endTime)
 }
 
 // retireHotEnvelope reads the envelope after its last view, to compare all receipts with the record.
-func (r *mixRun) retireHotEnvelope(ctx context.Context, envelope *hotEnvelope) {
-	r.startTask(func() {
+func (r *mixRun) retireHotEnvelope(envelope *hotEnvelope) {
+	r.startTask(r.writeWorkers, func(ctx context.Context) {
 		envelope.views.Wait()
 		if <-envelope.createDone; !envelope.hasFailed() {
 			r.measureRead(ctx, classHotRead, envelope.model, time.Now())

@@ -41,6 +41,8 @@ type mixRun struct {
 	requestSlots                 chan struct{}
 	tasks                        sync.WaitGroup
 	pendingTaskCount             atomic.Int64
+	// Reads and downloads are short, so the few workers that they have to themselves stay in the CPU's cache.
+	writeWorkers, readWorkers *workerPool
 
 	mutex sync.Mutex
 	// auditedModels holds every acknowledged envelope if mix.Audit is set.
@@ -108,13 +110,16 @@ func (r *mixRun) generateLoad(ctx context.Context) (*Result, error) {
 	}
 	r.recorder = r.createRecorder(startTime, r.mix.WarmUp, r.mix.Duration)
 	r.endTime = r.recorder.startTime.Add(r.mix.Duration)
+	r.writeWorkers, r.readWorkers = &workerPool{lifetime: ctx, onTaskDone: r.finishTask}, &workerPool{lifetime: ctx, onTaskDone: r.finishTask}
+	defer r.writeWorkers.stopWorkers()
+	defer r.readWorkers.stopWorkers()
 	r.tasks.Go(func() {
 		r.scheduleArrivals(ctx, startTime, r.mix.Rate*(1-r.mix.HotShare)/actionsPerEnvelope, func(arrivalTime time.Time) {
 			if r.isSaturated() {
 				r.skipActions(arrivalTime, 0)
 				return
 			}
-			r.startTask(func() { r.runEnvelope(ctx, arrivalTime) })
+			r.startTask(r.writeWorkers, func(ctx context.Context) { r.runEnvelope(ctx, arrivalTime) })
 		})
 	})
 	r.tasks.Go(func() { r.scheduleHotViews(ctx, startTime) })
@@ -144,12 +149,15 @@ func (r *mixRun) scheduleArrivals(ctx context.Context, startTime time.Time, rate
 // isSaturated reports whether new arrivals must be skipped.
 func (r *mixRun) isSaturated() bool { return r.pendingTaskCount.Load() >= maxPendingTasks }
 
-func (r *mixRun) startTask(task func()) {
+func (r *mixRun) startTask(workers *workerPool, next task) {
 	r.pendingTaskCount.Add(1)
-	r.tasks.Go(func() {
-		defer r.pendingTaskCount.Add(-1)
-		task()
-	})
+	r.tasks.Add(1)
+	workers.startTask(next)
+}
+
+func (r *mixRun) finishTask() {
+	r.pendingTaskCount.Add(-1)
+	r.tasks.Done()
 }
 
 // measureOperation sends an operation to a random site and records it. readyTime is when it could
@@ -210,7 +218,7 @@ func (r *mixRun) runEnvelope(ctx context.Context, arrivalTime time.Time) {
 		}
 		previousEndTime = result.endTime
 		isLast := actionIndex == actionsPerEnvelope-1 || !r.getActionTime(arrivalTime, actionIndex+1).Before(r.endTime)
-		r.startFollowUps(ctx, model, request, documents, result.endTime, isLast)
+		r.startFollowUps(model, request, documents, result.endTime, isLast)
 		if isLast {
 			return
 		}
@@ -220,18 +228,18 @@ func (r *mixRun) runEnvelope(ctx context.Context, arrivalTime time.Time) {
 // startFollowUps starts the reads and downloads of an action at its acknowledgement, when a stale
 // answer is most likely. A view favors a download and other actions favor a read. An envelope's
 // last action is always followed by a read, so that every receipt is compared with a record.
-func (r *mixRun) startFollowUps(ctx context.Context, model *envelopeModel, request write, documents []client.File, startTime time.Time, isLast bool) {
+func (r *mixRun) startFollowUps(model *envelopeModel, request write, documents []client.File, startTime time.Time, isLast bool) {
 	hasRead, hasDownload := sampleBool(r.mix.ReadsPerAction), sampleBool(r.mix.ReadsPerAction-1)
 	candidates := request.files
 	if request.stepType == client.StepView {
 		hasRead, hasDownload, candidates = hasDownload, hasRead, documents
 	}
 	if hasRead || isLast {
-		r.startTask(func() { r.measureRead(ctx, classRead, model, startTime) })
+		r.startTask(r.readWorkers, func(ctx context.Context) { r.measureRead(ctx, classRead, model, startTime) })
 	}
 	if hasDownload {
 		hash := candidates[rand.IntN(len(candidates))].SHA256
-		r.startTask(func() { r.measureDownload(ctx, model, hash, startTime) })
+		r.startTask(r.readWorkers, func(ctx context.Context) { r.measureDownload(ctx, model, hash, startTime) })
 	}
 }
 
