@@ -2,17 +2,20 @@ package client
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
-	"mime/multipart"
 	"sync"
 )
 
 // maxBufferedBodySize is the largest body that is assembled in memory. net/http sends the headers of
 // a streamed body in a separate packet, which costs more than copying a small body.
 const maxBufferedBodySize = 64 << 10
+
+// maxPartHeaderSize covers a boundary and a Content-Disposition field with a hash.
+const maxPartHeaderSize = 144
 
 // segment is a part of a request body: literal bytes, then the content of file if it has any.
 type segment struct {
@@ -28,21 +31,27 @@ func newSegmentedBody(contentType string, segments []segment) (requestBody, erro
 		}
 		size += int64(len(segment.prefix)) + segment.file.Size
 	}
-	openStream := func() io.Reader {
-		readers := make([]io.Reader, 0, 2*len(segments))
-		for _, segment := range segments {
-			readers = append(readers, bytes.NewReader(segment.prefix), segment.file.openContent())
-		}
-		return io.MultiReader(readers...)
-	}
 	if size > maxBufferedBodySize {
-		return requestBody{contentType: contentType, openStream: openStream, streamSize: size}, nil
+		return requestBody{contentType: contentType, streamSize: size, openStream: func() io.Reader { return openSegments(segments) }}, nil
 	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(openStream(), data); err != nil {
-		return requestBody{}, fmt.Errorf("read file content: %w", err)
+	data := make([]byte, 0, size)
+	for _, segment := range segments {
+		data = append(data, segment.prefix...)
+		content := data[len(data):][:segment.file.Size]
+		if _, err := io.ReadFull(segment.file.openContent(), content); err != nil {
+			return requestBody{}, fmt.Errorf("read file content: %w", err)
+		}
+		data = data[:len(data)+len(content)]
 	}
 	return requestBody{contentType: contentType, data: data}, nil
+}
+
+func openSegments(segments []segment) io.Reader {
+	readers := make([]io.Reader, 0, 2*len(segments))
+	for _, segment := range segments {
+		readers = append(readers, bytes.NewReader(segment.prefix), segment.file.openContent())
+	}
+	return io.MultiReader(readers...)
 }
 
 // newWriteBody encodes a create or an action: JSON, or multipart if any file has content.
@@ -52,24 +61,25 @@ func newWriteBody(request any, files []File) (requestBody, error) {
 	if err != nil || len(inlineFiles) == 0 {
 		return body, err
 	}
-	// The multipart writer produces only the framing; file contents are spliced in between.
-	var framing bytes.Buffer
-	writer := multipart.NewWriter(&framing)
-	if err := writer.WriteField("request", string(body.data)); err != nil {
-		return requestBody{}, err
-	}
+	// mime/multipart would produce the same framing at several times the cost.
+	boundary := rand.Text()
+	framing := make([]byte, 0, len(body.data)+(len(inlineFiles)+2)*maxPartHeaderSize)
+	framing = append(appendPartHeader(framing, boundary, "request"), body.data...)
 	segments := make([]segment, 0, len(inlineFiles)+1)
 	for _, file := range inlineFiles {
-		if _, err := writer.CreateFormField(file.SHA256.String()); err != nil {
-			return requestBody{}, err
-		}
-		segments = append(segments, segment{prefix: bytes.Clone(framing.Bytes()), file: file})
-		framing.Reset()
+		framing = appendPartHeader(append(framing, "\r\n"...), boundary, file.SHA256.String())
+		segments = append(segments, segment{prefix: framing, file: file})
+		framing = framing[len(framing):]
 	}
-	if err := writer.Close(); err != nil {
-		return requestBody{}, err
+	framing = append(framing, "\r\n--"+boundary+"--\r\n"...)
+	return newSegmentedBody("multipart/form-data; boundary="+boundary, append(segments, segment{prefix: framing}))
+}
+
+func appendPartHeader(buffer []byte, boundary, name string) []byte {
+	for _, text := range []string{"--", boundary, "\r\nContent-Disposition: form-data; name=\"", name, "\"\r\n\r\n"} {
+		buffer = append(buffer, text...)
 	}
-	return newSegmentedBody(writer.FormDataContentType(), append(segments, segment{prefix: framing.Bytes()}))
+	return buffer
 }
 
 // selectInlineFiles returns the files that have content, one per hash.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -90,9 +91,11 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) er
 
 func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *http.Request {
 	request := target.newRequest(ctx, call.method, call.path, call.query)
+	values := make([]string, 0, 4) // One allocation for all fields.
 	setHeader := func(canonicalName, value string) {
 		if value != "" {
-			request.Header[canonicalName] = []string{value}
+			values = append(values, value)
+			request.Header[canonicalName] = slices.Clip(values[len(values)-1:])
 		}
 	}
 	setHeader("Authorization", c.authorization)

@@ -38,7 +38,8 @@ func ParseRecord(data []byte) (*Record, error) { return parseOwnedRecord(bytes.C
 
 func parseOwnedRecord(data []byte) (*Record, error) {
 	type recordWithoutMethods Record
-	record := &Record{source: data}
+	// A wrong count of steps costs only memory, and at most twenty times the size of data.
+	record := &Record{source: data, Steps: make([]Step, 0, bytes.Count(data, []byte(`"previous_hash":`)))}
 	if err := json.Unmarshal(data, (*recordWithoutMethods)(record)); err != nil {
 		return nil, newVerificationError("parse record: %v", err)
 	}
