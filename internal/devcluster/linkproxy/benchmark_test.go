@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/ids"
 )
 
 const (
@@ -25,6 +28,8 @@ type workload struct {
 	name                               string
 	connectionCount, messagesPerSecond int
 	bulkStreamCount, bandwidthMbit     int
+	// nodesPerSite determines the number of loops. All connections are from a1 to b1.
+	nodesPerSite int
 }
 
 // BenchmarkForward sends open-loop messages for benchmarkDuration. It reports their one-way delay beyond
@@ -32,10 +37,11 @@ type workload struct {
 func BenchmarkForward(b *testing.B) {
 	for _, load := range []workload{
 		{name: "sparse", connectionCount: 1, messagesPerSecond: 100},
-		{name: "heartbeats", connectionCount: 1600, messagesPerSecond: 2000},
+		{name: "heartbeats", nodesPerSite: 40, connectionCount: 1600, messagesPerSecond: 2000},
 		{name: "9k", connectionCount: 36, messagesPerSecond: 9000},
 		{name: "20k", connectionCount: 36, messagesPerSecond: 20000},
-		{name: "50k", connectionCount: 1600, messagesPerSecond: 50000},
+		{name: "50k", connectionCount: 36, messagesPerSecond: 50000},
+		{name: "100k", nodesPerSite: 40, connectionCount: 1600, messagesPerSecond: 100000},
 		{name: "bulk", connectionCount: 36, messagesPerSecond: 2000, bulkStreamCount: 2},
 		{name: "capped", connectionCount: 36, messagesPerSecond: 2000, bulkStreamCount: 9, bandwidthMbit: 200},
 	} {
@@ -48,7 +54,11 @@ func BenchmarkForward(b *testing.B) {
 }
 
 func runWorkload(b *testing.B, load workload) {
-	f := startFixture(b, Options{RTT: benchmarkRTT, BandwidthMbit: load.bandwidthMbit})
+	targets := map[ids.NodeID]netip.AddrPort{}
+	for index := range 2 * load.nodesPerSite {
+		targets[ids.NewNodeID(ids.Site(index%2), uint16(1+index/2))] = netip.AddrPort{}
+	}
+	f := startFixture(b, Options{RTT: benchmarkRTT, BandwidthMbit: load.bandwidthMbit, Targets: targets})
 	epoch := time.Now()
 	var senders []net.Conn
 	var receivers sync.WaitGroup

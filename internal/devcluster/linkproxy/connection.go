@@ -161,7 +161,6 @@ func (s *stream) receiveSegment(size int) {
 	} else if !s.isTruncated {
 		s.arrivedByteCount += size
 	}
-	s.connection.advanceStreams()
 }
 
 func (s *stream) writeBytes() {

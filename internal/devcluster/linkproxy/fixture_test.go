@@ -37,7 +37,9 @@ type fixture struct {
 
 func startFixture(tb testing.TB, options Options) *fixture {
 	f := &fixture{tb: tb, listeners: map[ids.NodeID]*net.TCPListener{}}
-	options.Targets = map[ids.NodeID]netip.AddrPort{}
+	if options.Targets == nil {
+		options.Targets = map[ids.NodeID]netip.AddrPort{}
+	}
 	for _, id := range []ids.NodeID{a1, a2, b1, ids.Witness} {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		require.NoError(tb, err)

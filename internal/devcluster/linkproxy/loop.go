@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,13 +20,20 @@ const (
 	// maxPollInterval is the longest wait that ignores the sockets. Their timestamps make up for the later read,
 	// except that two writes which one read returns both get the time of the second.
 	maxPollInterval = 200 * time.Microsecond
-	maxEventCount   = 256
+	// idleTimeout is the time without traffic after which a loop releases its processor.
+	idleTimeout   = 100 * time.Millisecond
+	maxEventCount = 256
 	// maxReadsPerIteration bounds the time between two deliveries.
 	maxReadsPerIteration = 8
 	// wakeEventID marks the events of the timer and of the task queue. Socket ids count from 1.
 	wakeEventID = 0
-	noTimeout   = -1
+	// noWait and noTimeout are timeouts of epoll_wait.
+	noWait    = 0
+	noTimeout = -1
 )
+
+// runningLoopCount counts the loops of all proxies in the process.
+var runningLoopCount atomic.Int32
 
 // eventLoop forwards a set of connections. Except for postTask and stop, only its own goroutine uses it.
 type eventLoop struct {
@@ -41,6 +50,9 @@ type eventLoop struct {
 	connections  map[*connection]struct{}
 	sockets      map[int32]*socket
 	lastSocketID int32
+	// receivers is the scratch space of deliverSegments.
+	receivers      []*connection
+	processorCount int
 	// bufferedByteCount is the sum of the queue lengths of all streams.
 	bufferedByteCount int
 	isStopping        bool
@@ -52,13 +64,14 @@ type eventLoop struct {
 
 func startEventLoop(options Options) (*eventLoop, error) {
 	l := &eventLoop{
-		startTime:   time.Now(),
-		links:       [2]*link{newLink(options), newLink(options)},
-		isCapped:    options.BandwidthMbit > 0,
-		faults:      faults{isDown: map[ids.NodeID]bool{}},
-		connections: map[*connection]struct{}{},
-		sockets:     map[int32]*socket{},
-		stopped:     make(chan struct{}),
+		startTime:      time.Now(),
+		links:          [2]*link{newLink(options), newLink(options)},
+		isCapped:       options.BandwidthMbit > 0,
+		faults:         faults{isDown: map[ids.NodeID]bool{}},
+		processorCount: runtime.GOMAXPROCS(0),
+		connections:    map[*connection]struct{}{},
+		sockets:        map[int32]*socket{},
+		stopped:        make(chan struct{}),
 	}
 	var epollErr, timerErr, taskErr error
 	l.epollDescriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -101,6 +114,8 @@ func (l *eventLoop) stop() {
 func (l *eventLoop) getTime() time.Duration { return time.Since(l.startTime) }
 
 func (l *eventLoop) run() {
+	runningLoopCount.Add(1)
+	defer runningLoopCount.Add(-1)
 	events := make([]unix.EpollEvent, maxEventCount)
 	for threadID := 0; !l.isStopping; {
 		// runtime.LockOSThread would add two thread hand-offs to each preemption, which occurs every 10 ms.
@@ -156,13 +171,22 @@ func (l *eventLoop) readSegments(current *link) {
 }
 
 // deliverSegments writes the segments that have arrived, and returns the time up to which it did.
+// Segments of one stream share a write, so a loop that falls behind has less to do per segment.
 func (l *eventLoop) deliverSegments() time.Duration {
 	now := l.getTime()
 	for _, current := range l.links {
 		for arrived, ok := current.takeArrival(now); ok; arrived, ok = current.takeArrival(now) {
 			arrived.stream.receiveSegment(arrived.size)
+			l.receivers = append(l.receivers, arrived.stream.connection)
 		}
 	}
+	for _, receiver := range l.receivers {
+		if !receiver.isClosed {
+			receiver.advanceStreams()
+		}
+	}
+	clear(l.receivers)
+	l.receivers = l.receivers[:0]
 	return now
 }
 
@@ -170,28 +194,29 @@ func (l *eventLoop) deliverSegments() time.Duration {
 func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
 	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline()), l.getTime()
 	if deadline <= now {
-		return pollEvents(l.epollDescriptor, events)
+		return waitForEpoll(l.epollDescriptor, events, noWait, true)
 	}
-	deadline = max(deadline, l.wakeTime+minWakeInterval)
-	if deadline-now > maxPollInterval {
-		if deadline != noDeadline && deadline != l.timerDeadline {
-			l.setTimer(deadline, now)
+	isRaw := l.canKeepProcessor(now)
+	if deadline = max(deadline, l.wakeTime+minWakeInterval); deadline != noDeadline && deadline != l.timerDeadline {
+		l.timerDeadline = deadline
+		if err := setTimer(l.timerDescriptor, deadline-now); err != nil {
+			panic(fmt.Errorf("timerfd_settime on descriptor %d: %w", l.timerDescriptor, err))
 		}
-		return unix.EpollWait(l.epollDescriptor, events, noTimeout)
 	}
-	l.setTimer(deadline, now)
-	// A signal only ends the wait early.
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(l.timerDescriptor), Events: unix.POLLIN}}, noTimeout)
-	l.wakeTime = l.getTime()
-	l.deliverSegments()
-	return pollEvents(l.epollDescriptor, events)
+	if deadline-now > maxPollInterval {
+		return waitForEpoll(l.epollDescriptor, events, noTimeout, isRaw)
+	}
+	waitForTimer(l.timerDescriptor, isRaw)
+	l.wakeTime = l.deliverSegments()
+	return waitForEpoll(l.epollDescriptor, events, noWait, true)
 }
 
-func (l *eventLoop) setTimer(deadline, now time.Duration) {
-	l.timerDeadline = deadline
-	if err := unix.TimerfdSettime(l.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}, nil); err != nil {
-		panic(fmt.Errorf("timerfd_settime on descriptor %d: %w", l.timerDescriptor, err))
-	}
+// canKeepProcessor reports whether the loop may block without telling the runtime. Otherwise the runtime's monitor
+// thread polls every 20 µs to take the processor back, which is a third of the proxy's CPU time. A loop that keeps
+// its processor gets a preemption signal every 10 ms, so an idle one releases it.
+func (l *eventLoop) canKeepProcessor(now time.Duration) bool {
+	isIdle := now-max(l.links[0].idleTime, l.links[1].idleTime) > idleTimeout
+	return !isIdle && 2*int(runningLoopCount.Load()) <= l.processorCount
 }
 
 func (l *eventLoop) applyFaults() {

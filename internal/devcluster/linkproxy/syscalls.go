@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The non-blocking system calls in this file are raw, for the reason given in package rawsocket.
+// The system calls in this file are raw, for the reason given in package rawsocket.
 
 // timestampReader holds the arguments of recvmsg, so that a read allocates nothing.
 type timestampReader struct {
@@ -39,9 +39,29 @@ func writeSocket(descriptor int, data []byte) (int, error) {
 	return convertResult(unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data))))
 }
 
-// pollEvents is epoll_wait with a timeout of 0.
-func pollEvents(descriptor int, events []unix.EpollEvent) (int, error) {
-	return convertResult(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0))
+func setTimer(descriptor int, delay time.Duration) error {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, err := convertResult(unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0))
+	return err
+}
+
+// waitForEpoll is epoll_wait. With isRaw, the thread keeps its processor of the runtime while it blocks.
+func waitForEpoll(descriptor int, events []unix.EpollEvent, timeoutMilliseconds int, isRaw bool) (int, error) {
+	if !isRaw {
+		return unix.EpollWait(descriptor, events, timeoutMilliseconds)
+	}
+	return convertResult(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
+		uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeoutMilliseconds), 0, 0))
+}
+
+// waitForTimer returns when a timerfd has expired, or earlier for a signal. isRaw is as in waitForEpoll.
+func waitForTimer(descriptor int, isRaw bool) {
+	polls := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
+	if !isRaw {
+		_, _ = unix.Poll(polls, noTimeout)
+		return
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polls[0])), 1, 0, 0, 0, 0)
 }
 
 // requestShortTimeSlice lets the calling thread preempt others when it wakes, with an unchanged share of the CPU.
