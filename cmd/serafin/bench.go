@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"time"
@@ -38,6 +39,9 @@ func newBenchCommand() *cobra.Command {
 	}
 	configureBenchMode(command, 4<<10, 8192, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
 		mix.Audit = mix.Audit || len(mix.AuditSites) > 0
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(min(mix.EstimateThreadCount(options.FileSize), runtime.GOMAXPROCS(0)))
+		}
 		return bench.RunMix(ctx, options, mix)
 	})
 	flags := command.Flags()

@@ -3,6 +3,7 @@ package bench
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -101,7 +102,7 @@ func isToken(text []byte, expected string) bool {
 // readLine returns a line without its terminator. The line is valid until the next read.
 func readLine(reader *bufio.Reader) ([]byte, error) {
 	line, err := reader.ReadSlice('\n')
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return bytes.TrimRight(line, "\r\n"), err
@@ -131,7 +132,7 @@ func (b *bodyReader) Read(buffer []byte) (byteCount int, err error) {
 	case b.remainingSize == 0:
 		return 0, io.EOF
 	case b.chunks != nil:
-		if byteCount, err = b.chunks.Read(buffer); err == io.EOF {
+		if byteCount, err = b.chunks.Read(buffer); errors.Is(err, io.EOF) {
 			err = b.skipTrailer()
 		}
 		return byteCount, err
@@ -139,7 +140,7 @@ func (b *bodyReader) Read(buffer []byte) (byteCount int, err error) {
 		return b.source.Read(buffer) // The body ends with the connection.
 	}
 	byteCount, err = b.source.Read(buffer[:min(int64(len(buffer)), b.remainingSize)])
-	if b.remainingSize -= int64(byteCount); err == io.EOF && b.remainingSize > 0 {
+	if b.remainingSize -= int64(byteCount); errors.Is(err, io.EOF) && b.remainingSize > 0 {
 		err = io.ErrUnexpectedEOF
 	}
 	return byteCount, err
