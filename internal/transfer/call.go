@@ -48,12 +48,12 @@ func (c *Call) IsFinished() bool {
 	}
 }
 
-// IsLost reports whether the call has failed, or waits for a node that is unresponsive.
+// IsLost reports whether the call has failed, or waits for a node that is unresponsive or suspect.
 func (c *Call) IsLost() bool {
 	if c.IsFinished() {
 		return c.err != nil
 	}
-	return c.links.IsUnresponsive(c.node, c.startTime)
+	return c.links.IsUnresponsive(c.node, c.startTime) || c.links.IsSuspect(c.node)
 }
 
 // WaitForReply returns the reply, or ErrUnresponsive as soon as the node is found to be silent. It may
