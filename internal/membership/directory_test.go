@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/transport/transporttest"
 )
 
@@ -66,4 +67,29 @@ func TestRosterReachesProcessesThatStartLater(t *testing.T) {
 		directory := startProcess(id)
 		require.Eventually(t, func() bool { return directory.GetRoster(ids.SiteA).Version == grown.Version }, time.Minute, 10*time.Millisecond, id)
 	}
+}
+
+func TestRemovedNodeCanOnlyReadTheRosters(t *testing.T) {
+	network := transporttest.NewNetwork(t)
+	member, memberEndpoint := openDirectory(t), network.StartTransport(b1)
+	member.Serve(memberEndpoint)
+	memberEndpoint.Handle(transport.MethodBaseShard, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
+	removed, removedEndpoint := openDirectory(t), network.StartTransport(a2)
+	callMember := func() error {
+		_, err := removedEndpoint.Call(t.Context(), b1, transport.ChannelRequest, transport.MethodBaseShard)
+		return err
+	}
+	require.NoError(t, callMember())
+
+	member.InstallRoster(ids.SiteA, membership.Roster{Version: 3, Nodes: grown.Nodes[:1], Removed: []ids.NodeID{a2}})
+	require.ErrorContains(t, callMember(), "decommissioned")
+
+	removed.InstallRoster(ids.SiteB, membership.Roster{Version: 9, Nodes: []config.Node{{ID: b1}}})
+	ctx, cancel := context.WithCancel(t.Context())
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	defer cancel()
+	exchanges.Go(func() { removed.RunExchanges(ctx, removedEndpoint, func(ids.NodeID) bool { return true }) })
+	require.Eventually(t, func() bool { return removed.IsRemoved(a2) }, time.Minute, 10*time.Millisecond)
+	require.Zero(t, member.GetRoster(ids.SiteB).Version)
 }

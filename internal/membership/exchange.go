@@ -28,10 +28,18 @@ const (
 	witnessRefreshTicks = 10
 )
 
-// Serve answers the exchanges of other processes.
+// Serve answers the exchanges of other processes, and makes network refuse decommissioned nodes. Those
+// can only read the rosters, from which they learn of their removal.
 func (d *Directory) Serve(network *transport.Transport) {
-	network.Handle(methodExchange, transport.ScopeCluster, func(request *transport.Request) {
+	d.Subscribe(func() {
+		network.SetRemovedNodes(slices.Concat(d.GetRoster(ids.SiteA).Removed, d.GetRoster(ids.SiteB).Removed))
+	})
+	network.Handle(methodExchange, transport.ScopeFormerMembers, func(request *transport.Request) {
 		go func() {
+			if d.IsRemoved(request.From) {
+				request.Reply(encodeDocument(d.newDocument(versions{})))
+				return
+			}
 			known, err := d.installDocument(request.Payload)
 			if err != nil {
 				request.Fail(err)

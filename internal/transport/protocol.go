@@ -71,6 +71,8 @@ const (
 	ScopeSite Scope = iota
 	// ScopeCluster admits the nodes of both sites.
 	ScopeCluster
+	// ScopeFormerMembers also admits the nodes that were removed from either site.
+	ScopeFormerMembers
 )
 
 // MaxPayloadSize is the limit for one message or reply, in bytes.

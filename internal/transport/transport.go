@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,10 +44,11 @@ type route struct {
 // Transport is one process's endpoint. Its methods are safe for concurrent use. They copy the
 // payload before they return, and none but Call blocks.
 type Transport struct {
-	options    Options
-	handlers   [256]atomic.Pointer[registration]
-	isIsolated atomic.Bool
-	onFailure  atomic.Pointer[func(ids.NodeID)]
+	options      Options
+	handlers     [256]atomic.Pointer[registration]
+	isIsolated   atomic.Bool
+	onFailure    atomic.Pointer[func(ids.NodeID)]
+	removedNodes atomic.Pointer[[]ids.NodeID]
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection
@@ -77,6 +79,14 @@ func (t *Transport) SetFailureObserver(observe func(ids.NodeID)) { t.onFailure.S
 
 // SetIsolated stops or resumes all requests to and from processes outside this site.
 func (t *Transport) SetIsolated(isIsolated bool) { t.isIsolated.Store(isIsolated) }
+
+// SetRemovedNodes refuses all further requests of nodes, except those of ScopeFormerMembers.
+func (t *Transport) SetRemovedNodes(nodes []ids.NodeID) { t.removedNodes.Store(&nodes) }
+
+func (t *Transport) isRemoved(node ids.NodeID) bool {
+	removed := t.removedNodes.Load()
+	return removed != nil && node != t.options.Self && slices.Contains(*removed, node)
+}
 
 func (t *Transport) isBlocked(node ids.NodeID) bool {
 	return t.isIsolated.Load() && node.GetSite() != t.options.Self.GetSite()
@@ -148,6 +158,8 @@ func (t *Transport) findHandler(from ids.NodeID, method Method) (Handler, error)
 	switch {
 	case found == nil:
 		return nil, fmt.Errorf("node %s has no handler for method %#x", t.options.Self, method)
+	case found.scope != ScopeFormerMembers && t.isRemoved(from):
+		return nil, fmt.Errorf("node %s has been decommissioned", from)
 	case from == ids.Witness || found.scope == ScopeSite && from.GetSite() != t.options.Self.GetSite():
 		return nil, fmt.Errorf("node %s may not invoke method %#x on node %s", from, method, t.options.Self)
 	}
