@@ -34,6 +34,7 @@ const (
 	methodNodeSummary = transport.MethodBaseCoordinator + iota
 	methodSiteSummary
 	methodDeclareDestroyed
+	methodConsentToFence
 )
 
 // Options configures a Coordinator.
@@ -69,6 +70,7 @@ func New(options Options) *Coordinator {
 	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
 	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
 	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
+	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
 	return c
 }
 

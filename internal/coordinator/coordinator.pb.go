@@ -77,8 +77,10 @@ type Summary struct {
 	IsWitnessRecovering   bool  `protobuf:"varint,4,opt,name=is_witness_recovering,json=isWitnessRecovering,proto3" json:"is_witness_recovering,omitempty"`
 	FilesStored           int64 `protobuf:"varint,5,opt,name=files_stored,json=filesStored,proto3" json:"files_stored,omitempty"`
 	UnderReplicated       int32 `protobuf:"varint,6,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The nodes whose free space is within the reserve.
+	FullNodes     []uint32 `protobuf:"varint,7,rep,packed,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -153,13 +155,20 @@ func (x *Summary) GetUnderReplicated() int32 {
 	return 0
 }
 
+func (x *Summary) GetFullNodes() []uint32 {
+	if x != nil {
+		return x.FullNodes
+	}
+	return nil
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"9\n" +
 	"\x0eSummaryRequest\x12'\n" +
-	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\x95\x02\n" +
+	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\xb4\x02\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -167,7 +176,9 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\x17witness_reachable_count\x18\x03 \x01(\x05R\x15witnessReachableCount\x122\n" +
 	"\x15is_witness_recovering\x18\x04 \x01(\bR\x13isWitnessRecovering\x12!\n" +
 	"\ffiles_stored\x18\x05 \x01(\x03R\vfilesStored\x12)\n" +
-	"\x10under_replicated\x18\x06 \x01(\x05R\x0funderReplicatedB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\x10under_replicated\x18\x06 \x01(\x05R\x0funderReplicated\x12\x1d\n" +
+	"\n" +
+	"full_nodes\x18\a \x03(\rR\tfullNodesB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

@@ -4,26 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
-	"slices"
 	"time"
 
-	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
 
-const (
-	// declarationTimeout bounds the walk over the owed lists of one node's shards.
-	declarationTimeout = 10 * time.Minute
-
-	// A site fences itself when more than one shard in fenceShardDivisor has had no leader for fenceTimeout.
-	fenceShardDivisor  = 10
-	fenceTimeout       = 30 * time.Second
-	fenceCheckInterval = 5 * time.Second
-)
+// declarationTimeout bounds the walk over the owed lists of one node's shards.
+const declarationTimeout = 10 * time.Minute
 
 // SetSiteMode implements service.Store.
 func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
@@ -94,35 +84,4 @@ func (c *Coordinator) mergeDeclarations(replies [][]byte) ([]service.LostStep, e
 			"%d of %d shards completed the declaration; repeat it. The %d steps lost so far are listed in the nodes' logs",
 			len(isCompleted), c.options.ShardCount, len(lostSteps))
 	}
-}
-
-// RunFenceMonitor fences this site if it has lost too many shards while the peer is healthy, so that the
-// peer can take over. It returns when ctx ends.
-func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
-	lastHealthyTime := time.Now()
-	for ctxtime.Sleep(ctx, fenceCheckInterval) == nil {
-		if !c.isSiteDegraded() {
-			lastHealthyTime = time.Now()
-		} else if time.Since(lastHealthyTime) >= fenceTimeout {
-			slog.Error("fencing this site: too many shards have no quorum; `serafin site resume` ends this", "error", c.SetSiteMode(ctx, service.ModeFenced))
-		}
-	}
-}
-
-// isSiteDegraded queries the site only on its first live node, and only if enough nodes are down to break a quorum.
-func (c *Coordinator) isSiteDegraded() bool {
-	siteMap := c.options.SiteMap.GetMap()
-	liveNodes := slices.DeleteFunc(slices.Clone(siteMap.GetNodes()), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
-	isMonitor := len(liveNodes) > 0 && liveNodes[0] == c.options.Transport.GetSelf()
-	if !isMonitor || len(siteMap.GetNodes())-len(liveNodes) < 2 || siteMap.GetSiteMode() == service.ModeFenced {
-		return false
-	}
-	return shouldFence(c.collectSiteSummary(false), c.fetchPeerSummary(), c.options.ShardCount)
-}
-
-// shouldFence also requires that the peer could take over: it has all its shards and reaches the witness.
-func shouldFence(local, peer *Summary, shardCount int) bool {
-	leaderlessCount := shardCount - len(local.indexShards())
-	peerStatus := computeStatus(&Summary{Shards: peer.GetShards()}, nil, shardCount)
-	return leaderlessCount*fenceShardDivisor > shardCount && peerStatus.ShardsUnavailable == 0 && peer.GetWitnessReachableCount() > 0
 }

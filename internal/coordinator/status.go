@@ -7,6 +7,7 @@ import (
 
 func (s *Summary) addSummary(other *Summary) {
 	s.Shards = append(s.Shards, other.Shards...)
+	s.FullNodes = append(s.FullNodes, other.FullNodes...)
 	s.NodeCount += other.NodeCount
 	s.WitnessReachableCount += other.WitnessReachableCount
 	s.IsWitnessRecovering = s.IsWitnessRecovering || other.IsWitnessRecovering

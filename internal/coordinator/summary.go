@@ -3,11 +3,9 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transport"
@@ -105,6 +103,9 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	if c.options.Witness.IsReachable() {
 		summary.WitnessReachableCount = 1
 	}
+	if c.space.isDiskFull(c.options.CheckFreeSpace) {
+		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
+	}
 	if request.IncludesRepair {
 		stats := c.options.Files.GetStats()
 		summary.FilesStored = stats.FilesStored
@@ -119,7 +120,7 @@ func (c *Coordinator) serveSiteSummary([]byte) ([]byte, error) {
 
 // fetchPeerSummary returns nil if the peer site does not answer.
 func (c *Coordinator) fetchPeerSummary() *Summary {
-	candidates := slices.DeleteFunc(slices.Clone(c.options.GetPeerNodes()), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
+	candidates := c.selectLiveNodes(c.options.GetPeerNodes())
 	deadline := time.Now().Add(peerSummaryTimeout)
 	summaries := make(chan *Summary, len(candidates))
 	for index := 0; time.Now().Before(deadline) && !c.options.Liveness.IsPeerSiteGone(); index++ {

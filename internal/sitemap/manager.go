@@ -184,7 +184,7 @@ func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error 
 		return err
 	}
 	return m.changeMap(ctx, fmt.Sprintf("set site mode %q", mode), func(successor *MapRecord) error {
-		successor.Mode = string(mode)
+		successor.setMode(mode)
 		return nil
 	})
 }

@@ -56,6 +56,11 @@ type testNode struct {
 // newTestSite returns a site with empty disks and no running node. Node ids are 1 to nodeCount.
 func newTestSite(t *testing.T, nodeCount int) *testSite {
 	t.Parallel()
+	return newAdditionalSite(t, nodeCount)
+}
+
+// newAdditionalSite is newTestSite for a test that is already parallel.
+func newAdditionalSite(t *testing.T, nodeCount int) *testSite {
 	site := &testSite{
 		t: t, network: transporttest.NewNetwork(t), racks: newTestRacks(nodeCount), shardCount: testShardCount,
 		disks: map[ids.NodeID]*vfs.MemFS{}, nodes: map[ids.NodeID]*testNode{},

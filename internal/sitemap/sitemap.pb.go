@@ -92,6 +92,10 @@ type MapRecord struct {
 	// A service.SiteMode.
 	Mode              string `protobuf:"bytes,9,opt,name=mode,proto3" json:"mode,omitempty"`
 	CleanupRoundCount uint64 `protobuf:"varint,10,opt,name=cleanup_round_count,json=cleanupRoundCount,proto3" json:"cleanup_round_count,omitempty"`
+	// Identifies the attempt of this site to fence itself that may still succeed, or is 0.
+	FenceProposal uint64 `protobuf:"fixed64,11,opt,name=fence_proposal,json=fenceProposal,proto3" json:"fence_proposal,omitempty"`
+	// The mode to return to. It is set only while the site has fenced itself for lack of space.
+	ModeAfterSpaceFence string `protobuf:"bytes,12,opt,name=mode_after_space_fence,json=modeAfterSpaceFence,proto3" json:"mode_after_space_fence,omitempty"`
 	// The membership.Roster.Version of members and removed_nodes.
 	MembersVersion uint64 `protobuf:"varint,20,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	// Nodes that an operator has added. Each becomes a member when it registers its disk.
@@ -199,6 +203,20 @@ func (x *MapRecord) GetCleanupRoundCount() uint64 {
 		return x.CleanupRoundCount
 	}
 	return 0
+}
+
+func (x *MapRecord) GetFenceProposal() uint64 {
+	if x != nil {
+		return x.FenceProposal
+	}
+	return 0
+}
+
+func (x *MapRecord) GetModeAfterSpaceFence() string {
+	if x != nil {
+		return x.ModeAfterSpaceFence
+	}
+	return ""
 }
 
 func (x *MapRecord) GetMembersVersion() uint64 {
@@ -1253,7 +1271,7 @@ var File_internal_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xbf\x04\n" +
+	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\x9b\x05\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -1265,7 +1283,9 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04mode\x18\t \x01(\tR\x04mode\x12.\n" +
 	"\x13cleanup_round_count\x18\n" +
-	" \x01(\x04R\x11cleanupRoundCount\x12'\n" +
+	" \x01(\x04R\x11cleanupRoundCount\x12%\n" +
+	"\x0efence_proposal\x18\v \x01(\x06R\rfenceProposal\x123\n" +
+	"\x16mode_after_space_fence\x18\f \x01(\tR\x13modeAfterSpaceFence\x12'\n" +
 	"\x0fmembers_version\x18\x14 \x01(\x04R\x0emembersVersion\x12:\n" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
 	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\"\xeb\x01\n" +

@@ -92,6 +92,19 @@ func (m *MapRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.ModeAfterSpaceFence) > 0 {
+		i -= len(m.ModeAfterSpaceFence)
+		copy(dAtA[i:], m.ModeAfterSpaceFence)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ModeAfterSpaceFence)))
+		i--
+		dAtA[i] = 0x62
+	}
+	if m.FenceProposal != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceProposal))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.CleanupRoundCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CleanupRoundCount))
 		i--
@@ -1241,6 +1254,13 @@ func (m *MapRecord) SizeVT() (n int) {
 	if m.CleanupRoundCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CleanupRoundCount))
 	}
+	if m.FenceProposal != 0 {
+		n += 9
+	}
+	l = len(m.ModeAfterSpaceFence)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.MembersVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersVersion))
 	}
@@ -1941,6 +1961,48 @@ func (m *MapRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceProposal", wireType)
+			}
+			m.FenceProposal = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceProposal = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModeAfterSpaceFence", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ModeAfterSpaceFence = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembersVersion", wireType)

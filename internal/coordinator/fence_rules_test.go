@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/shard"
+)
+
+func TestSiteIsOutOfSpaceOnceAFileGroupHasNoWriteQuorum(t *testing.T) {
+	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: []ids.NodeID{1, 2, 3}}, {Nodes: []ids.NodeID{2, 3, 4, 5, 6}}}}
+	allNodes := []ids.NodeID{1, 2, 3, 4, 5, 6}
+	require.False(t, isOutOfSpace(files, allNodes, &Summary{FullNodes: []uint32{1, 4, 5, 6}}))
+	require.True(t, isOutOfSpace(files, allNodes, &Summary{FullNodes: []uint32{1, 2}}))
+	require.True(t, isOutOfSpace(files, allNodes[1:], &Summary{FullNodes: []uint32{2}}))
+	require.False(t, isOutOfSpace(files, allNodes[2:], &Summary{}), "no disk is full")
+}
+
+func TestFullSiteFencesItselfOnlyIfThePeerCanContinue(t *testing.T) {
+	newSummary := func(fullNodes ...uint32) *Summary {
+		return &Summary{WitnessReachableCount: 3, FullNodes: fullNodes, Shards: []*shard.Summary{{Header: &shard.Header{Protocol: &crosssite.State{}}}}}
+	}
+	require.True(t, shouldFenceForSpace(newSummary(1, 2, 3), newSummary(), 1))
+	require.False(t, shouldFenceForSpace(newSummary(1, 2, 3), nil, 1))
+	for name, change := range map[string]func(local, peer *Summary){
+		"the peer has a full disk":   func(_, peer *Summary) { peer.FullNodes = []uint32{1} },
+		"the peer has no witness":    func(_, peer *Summary) { peer.WitnessReachableCount = 0 },
+		"the peer lacks a shard":     func(_, peer *Summary) { peer.Shards = nil },
+		"the peer owes files":        func(_, peer *Summary) { peer.Shards[0].Header.Owed = &shard.OwedTotals{RecordCount: 1} },
+		"the peer lacks the records": func(local, _ *Summary) { local.Shards[0].Header.Protocol.IsDetached = true },
+	} {
+		local, peer := newSummary(1, 2, 3), newSummary()
+		change(local, peer)
+		require.False(t, shouldFenceForSpace(local, peer, 1), name)
+	}
+}

@@ -1,0 +1,86 @@
+package sitemap
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"serafin.example/store/internal/service"
+)
+
+// Why the two sites never both fence themselves.
+//
+// A site commits a proposal, has the peer commit its consent, and then commits the fence only if the
+// proposal still stands. A consent deletes the consenting site's own proposal, and a fenced site gives
+// none. So if both were fenced, each consent would precede the proposal of the site that gave it. But
+// each proposal precedes the consent that it asks for, which makes a cycle.
+
+var (
+	errFenced            = errors.New("the site is fenced")
+	errProposalWithdrawn = errors.New("the proposal to fence the site was withdrawn")
+	errNotFencedForSpace = errors.New("the site has not fenced itself for lack of space")
+)
+
+// FenceCause is the reason for which a site fences itself.
+type FenceCause string
+
+const (
+	// CauseLostQuorums lasts until an operator sets a mode.
+	CauseLostQuorums FenceCause = "too many shards have no quorum"
+	// CauseNoSpace also ends with ResumeAfterSpaceFence.
+	CauseNoSpace FenceCause = "too many disks are full"
+)
+
+// FenceSelf fences this site, unless requestConsent fails. That function must return nil only once
+// ConsentToPeerFence, called after it began, has succeeded at the peer site.
+func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsent func(context.Context) error) error {
+	proposal := rand.Uint64() | 1
+	if err := m.setFenceProposal(ctx, proposal); err != nil {
+		return err
+	}
+	if err := requestConsent(ctx); err != nil {
+		return err
+	}
+	return m.changeMap(ctx, "fence the site", func(successor *MapRecord) error {
+		if successor.FenceProposal != proposal {
+			return errProposalWithdrawn
+		}
+		previousMode := successor.Mode
+		if successor.setMode(service.ModeFenced); cause == CauseNoSpace {
+			successor.ModeAfterSpaceFence = previousMode
+		}
+		return nil
+	})
+}
+
+// ConsentToPeerFence fails if this site is fenced, and otherwise aborts a FenceSelf that is in progress here.
+func (m *Manager) ConsentToPeerFence(ctx context.Context) error { return m.setFenceProposal(ctx, 0) }
+
+func (m *Manager) setFenceProposal(ctx context.Context, proposal uint64) error {
+	return m.changeMap(ctx, "set the proposal to fence the site", func(successor *MapRecord) error {
+		if successor.Mode == string(service.ModeFenced) {
+			return errFenced
+		}
+		successor.FenceProposal = proposal
+		return nil
+	})
+}
+
+// ResumeAfterSpaceFence restores the mode that preceded a fence with CauseNoSpace. It fails if an
+// operator has set a mode since.
+func (m *Manager) ResumeAfterSpaceFence(ctx context.Context) error {
+	return m.changeMap(ctx, "resume the site", func(successor *MapRecord) error {
+		if successor.ModeAfterSpaceFence == "" {
+			return errNotFencedForSpace
+		}
+		successor.setMode(service.SiteMode(successor.ModeAfterSpaceFence))
+		return nil
+	})
+}
+
+// IsFencedForSpace reports whether the site has fenced itself with CauseNoSpace.
+func (m *Map) IsFencedForSpace() bool { return m.record.ModeAfterSpaceFence != "" }
+
+func (r *MapRecord) setMode(mode service.SiteMode) {
+	r.Mode, r.FenceProposal, r.ModeAfterSpaceFence = string(mode), 0, ""
+}
