@@ -19,7 +19,7 @@ import (
 // discardingStore accepts writes at no cost.
 type discardingStore struct{ *fakeStore }
 
-func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ ids.Hash, body io.Reader) (service.StagedFile, error) {
+func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ service.StageTarget, _ ids.Hash, body io.Reader) (service.StagedFile, error) {
 	_, err := io.Copy(io.Discard, body)
 	return service.StagedFile{}, err
 }

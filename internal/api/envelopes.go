@@ -15,7 +15,7 @@ import (
 type requestParser func(data []byte) (*envelope.Request, error)
 
 func (c *call) createEnvelope() error {
-	request, staged, err := c.readEnvelopeRequest(parseCreate)
+	request, staged, err := c.readEnvelopeRequest(ids.EnvelopeKey{}, parseCreate)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (c *call) applyAction() error {
 	if err != nil {
 		return err
 	}
-	request, staged, err := c.readEnvelopeRequest(parseAction)
+	request, staged, err := c.readEnvelopeRequest(key, parseAction)
 	if err != nil {
 		return err
 	}
@@ -92,24 +92,26 @@ func (c *call) getEnvelopeKey() (ids.EnvelopeKey, error) {
 }
 
 // readEnvelopeRequest reads a multipart body, or a JSON body under any other Content-Type.
-func (c *call) readEnvelopeRequest(parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
+func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
 	key, err := parseIdempotencyKey(c.exchange)
 	if err != nil {
 		return nil, nil, err
 	}
-	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
-		request, staged, err = c.readMultipart(contentType, parse)
-	} else {
-		var data []byte
-		if data, err = c.readJSONBody(maxJSONLength, &c.admission.jsonBytes); err == nil {
-			request, err = parse(data)
+	parseWithKey := func(data []byte) (*envelope.Request, error) {
+		request, err := parse(data)
+		if err == nil {
+			setIdempotencyKey(request, key)
 		}
+		return request, err
 	}
-	if err != nil {
-		return nil, nil, err
+	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
+		return c.readMultipart(contentType, envelopeKey, parseWithKey)
 	}
-	setIdempotencyKey(request, key)
-	return request, staged, nil
+	data, err := c.readJSONBody(maxJSONLength, &c.admission.jsonBytes)
+	if err == nil {
+		request, err = parseWithKey(data)
+	}
+	return request, nil, err
 }
 
 func (c *call) writeReceipt(status int, receipt service.Receipt) {

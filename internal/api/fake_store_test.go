@@ -71,7 +71,7 @@ func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, expectedHash
 	return receipt, err
 }
 
-func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
+func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ service.StageTarget, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
 	receipt, err := s.PutFile(ctx, tenant, &expectedHash, body)
 	return service.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
 }

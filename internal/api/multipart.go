@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/httpserver"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 )
@@ -53,7 +54,7 @@ func parseBoundary(contentType []byte) (boundary []byte, isPlain bool, err error
 	return []byte(parameters["boundary"]), false, nil
 }
 
-func (c *call) readMultipart(contentType []byte, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
+func (c *call) readMultipart(contentType []byte, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
 	boundary, isPlain, err := parseBoundary(contentType)
 	if err != nil {
 		return nil, nil, err
@@ -67,9 +68,9 @@ func (c *call) readMultipart(contentType []byte, parse requestParser) (*envelope
 			return nil, nil, err
 		}
 		if isPlain && c.plainParts.splitBody(body, boundary) {
-			return c.readRequestParts(&c.plainParts, int64(len(c.plainParts.parts[0].content)), parse)
+			return c.readRequestParts(&c.plainParts, int64(len(c.plainParts.parts[0].content)), envelopeKey, parse)
 		}
-		return c.readRequestParts(newPartReader(bytes.NewReader(body), string(boundary)), httpserver.UnknownLength, parse)
+		return c.readRequestParts(newPartReader(bytes.NewReader(body), string(boundary)), httpserver.UnknownLength, envelopeKey, parse)
 	}
 	buffered := readBuffers.Get().(*bufio.Reader)
 	buffered.Reset(&c.body)
@@ -77,11 +78,11 @@ func (c *call) readMultipart(contentType []byte, parse requestParser) (*envelope
 		buffered.Reset(nil)
 		readBuffers.Put(buffered)
 	}()
-	return c.readRequestParts(newPartReader(buffered, string(boundary)), httpserver.UnknownLength, parse)
+	return c.readRequestParts(newPartReader(buffered, string(boundary)), httpserver.UnknownLength, envelopeKey, parse)
 }
 
 // readRequestParts parses the first part, and stages the others only if that one is valid.
-func (c *call) readRequestParts(parts partSource, firstPartLength int64, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
+func (c *call) readRequestParts(parts partSource, firstPartLength int64, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
 	name, found, err := parts.openNextPart()
 	if err != nil {
 		return nil, nil, err
@@ -97,7 +98,7 @@ func (c *call) readRequestParts(parts partSource, firstPartLength int64, parse r
 	if err != nil {
 		return nil, nil, err
 	}
-	staged, err := c.stageParts(parts, request.Files)
+	staged, err := c.stageParts(parts, service.StageTarget{Key: envelopeKey, Request: request})
 	return request, staged, err
 }
 

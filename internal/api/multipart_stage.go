@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -21,8 +20,9 @@ const maxConcurrentParts = 32
 
 // partStager passes the file parts of one request to the store.
 type partStager struct {
-	call *call
-	ctx  context.Context
+	call   *call
+	ctx    context.Context
+	target service.StageTarget
 	// group is nil if the request lists only one hash, which is then staged directly.
 	group *errgroup.Group
 	// references has one entry for each distinct hash in the request.
@@ -47,8 +47,9 @@ func (s *partStager) findReference(hash ids.Hash) *fileReference {
 }
 
 // stageParts returns one StagedFile for each distinct hash that has a part.
-func (c *call) stageParts(parts partSource, files []*envelope.File) ([]service.StagedFile, error) {
-	s := &partStager{call: c, ctx: c.ctx, staged: make([]service.StagedFile, 0, len(files))}
+func (c *call) stageParts(parts partSource, target service.StageTarget) ([]service.StagedFile, error) {
+	files := target.Request.Files
+	s := &partStager{call: c, ctx: c.ctx, target: target, staged: make([]service.StagedFile, 0, len(files))}
 	for _, file := range files {
 		if known := s.findReference(ids.Hash(file.Sha256)); known != nil {
 			known.referenceCount++
@@ -124,7 +125,7 @@ func (s *partStager) stagePart(hash ids.Hash, part io.Reader, isLast bool) error
 }
 
 func (s *partStager) stageFile(hash ids.Hash, content io.Reader, result *service.StagedFile) (err error) {
-	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, hash, content); err == nil {
+	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, hash, content); err == nil {
 		progress.Report(s.ctx)
 	}
 	return err

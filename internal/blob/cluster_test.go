@@ -227,7 +227,7 @@ func (c *testCluster) newFiles(smallCount int) (files []testFile) {
 }
 
 func (c *testCluster) uploadFile(node *testNode, file testFile) *Upload {
-	upload, err := node.Upload(c.ctx, testTenant, new(file.Key.GetHash()), bytes.NewReader(file.data))
+	upload, err := node.Upload(c.ctx, testTenant, 0, new(file.Key.GetHash()), bytes.NewReader(file.data))
 	require.NoError(c.tb, err)
 	require.Equal(c.tb, file.FileInfo, upload.FileInfo)
 	return upload

@@ -169,7 +169,7 @@ func TestLargeUploadOutlastsAMove(t *testing.T) {
 		c.advanceMove()
 	})
 	body := io.MultiReader(bytes.NewReader(file.data[:largeSize/2]), move, bytes.NewReader(file.data[largeSize/2:]))
-	_, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, new(file.Key.GetHash()), body)
+	_, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, 0, new(file.Key.GetHash()), body)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, countCommon(c.getHolders(ids.SiteA, file), newNodes), writeQuorum)
 }

@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// maxGateRoutedSize fits TCP's initial window. A larger file would need several round trips on a
+	// connection that is mostly idle, so it uses the one to the fixed partner.
+	maxGateRoutedSize  = 12 << 10
 	maxPartnerAttempts = 3
 	peerSilenceTimeout = 1500 * time.Millisecond
 	// peerCallTimeout is long because repeating a call that only queues would add to the congestion.
@@ -89,9 +92,12 @@ func (s *Service) beginPeerWrite(ctx context.Context, partner ids.NodeID, key id
 	return s.links.BeginCall(message, appendWriteHeader(make([]byte, 0, writeHeaderSize), key, stamp{}), data), nil
 }
 
-// beginFirstPeerWrite returns a nil call and no error if no partner can take the write.
-func (s *Service) beginFirstPeerWrite(ctx context.Context, key ids.FileKey, data []byte) (call *transfer.Call, err error) {
-	if partner, selectErr := s.selectPartner(nil); selectErr == nil {
+// beginFirstPeerWrite returns a nil call and no error if no partner can take the write. It prefers
+// gateNode, whose Ensure then needs no message.
+func (s *Service) beginFirstPeerWrite(ctx context.Context, gateNode ids.NodeID, key ids.FileKey, data []byte) (call *transfer.Call, err error) {
+	if gateNode != 0 && len(data) <= maxGateRoutedSize && !s.links.IsSuspect(gateNode) {
+		call, err = s.beginPeerWrite(ctx, gateNode, key, data)
+	} else if partner, selectErr := s.selectPartner(nil); selectErr == nil {
 		call, err = s.beginPeerWrite(ctx, partner, key, data)
 	}
 	if errors.Is(err, transfer.ErrUnresponsive) {

@@ -72,18 +72,14 @@ func (s *Service) startQuery(options queryOptions, done func([]location)) {
 	for index, key := range options.keys {
 		state := &q.locations[index]
 		// During a move a copy can be on any member, but only the list's copies are sure to be kept.
-		if group := &files.Groups[key.GetGroup()]; options.mode == modePin {
-			state.order = s.orderNodes(group.Nodes)
-		} else {
+		if group := &files.Groups[key.GetGroup()]; options.mode != modePin {
 			state.order = s.orderNodes(group.GetMembers())
+		} else if size, isFound := s.sitePins.getSize(key, sent.epoch); isFound {
+			state.size, state.holderCount = size, writeQuorum
+		} else {
+			state.order = s.orderNodes(group.Nodes)
 		}
 		state.listLength = state.order.length
-		if options.mode != modePin {
-			continue
-		}
-		if size, isFound := s.sitePins.getSize(key, sent.epoch); isFound {
-			state.size, state.holderCount = size, writeQuorum
-		}
 	}
 	q.mutex.Lock()
 	q.advanceAndUnlock(options.isBlocking)

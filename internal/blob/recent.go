@@ -30,8 +30,10 @@ type recentSlot struct {
 	expiry time.Duration
 }
 
+func getSlotIndex(key ids.FileKey) uint32 { return binary.BigEndian.Uint32(key[:]) % recentSlotCount }
+
 func (t *recentTable) lockSlot(key ids.FileKey) *recentSlot {
-	slot := &t.slots[binary.BigEndian.Uint32(key[:])%recentSlotCount]
+	slot := &t.slots[getSlotIndex(key)]
 	slot.mutex.Lock()
 	return slot
 }

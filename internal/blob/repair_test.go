@@ -96,7 +96,7 @@ func startLoad(c *testCluster, node *testNode) (stop func() []testFile) {
 		writers.Go(func() error {
 			for ctx.Err() == nil {
 				file := c.newFile(64)
-				if _, err := node.Upload(c.ctx, testTenant, nil, bytes.NewReader(file.data)); err != nil {
+				if _, err := node.Upload(c.ctx, testTenant, 0, nil, bytes.NewReader(file.data)); err != nil {
 					return err
 				}
 				uploaded[index] = append(uploaded[index], file)

@@ -85,6 +85,21 @@ func (s *Service) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids
 // Ensure does not block, and the caller must not modify files. done must not block, and may run on
 // any goroutine, also before Ensure returns.
 func (s *Service) Ensure(files []ids.FileInfo, isExpected bool, done func(error)) {
+	s.ensureAfterWrites(files, 0, isExpected, done)
+}
+
+// ensureAfterWrites first waits for this node's running writes of files[startIndex:], which confirm
+// them without a lookup.
+func (s *Service) ensureAfterWrites(files []ids.FileInfo, startIndex int, isExpected bool, done func(error)) {
+	epoch := s.options.GetEpoch()
+	for index := startIndex; index < len(files); index++ {
+		if _, isFound := s.sitePins.getSize(files[index].Key, epoch); isFound {
+			continue
+		}
+		if s.writes.addWaiter(files[index].Key, func() { s.ensureAfterWrites(files, index+1, isExpected, done) }) {
+			return
+		}
+	}
 	options, startTime := queryOptions{mode: modePin, keys: getKeys(files)}, time.Now()
 	if isExpected {
 		options.arrivalWait = s.arrivalWaits.getTimeout(startTime)

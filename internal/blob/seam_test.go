@@ -17,6 +17,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/transport"
 )
 
 func TestEnsureWakesOnArrival(t *testing.T) {
@@ -364,4 +365,38 @@ func TestStoppingPartnerIsBypassed(t *testing.T) {
 	sizes, err := node.Resolve(c.ctx, []ids.FileKey{absent.Key, stored.Key})
 	require.NoError(t, err)
 	require.Equal(t, []int64{unknownSize, smallSize}, sizes)
+}
+
+func TestSmallFileIsConfirmedAtTheGateNode(t *testing.T) {
+	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
+		gate, file := c.getNode(ids.SiteB, 2), c.newFile(smallSize)
+		upload, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, gate.self, nil, bytes.NewReader(file.data))
+		require.NoError(t, err)
+		require.NoError(t, upload.WaitForPeer(c.ctx))
+		slot := gate.sitePins.lockSlot(file.Key)
+		defer slot.mutex.Unlock()
+		require.Equal(t, file.FileInfo, slot.file)
+	})
+}
+
+func TestEnsureWaitsForARunningWrite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	gate, file := c.getNode(ids.SiteB, 1), c.newFile(smallSize)
+	c.isPeerGone.Store(true)
+	setStalled := func(isStalled bool) {
+		for _, node := range c.siteNodes[ids.SiteB][1:] {
+			c.network.SetStalled(node, isStalled)
+		}
+	}
+	setStalled(true)
+	gate.startSiteWrite(transport.ChannelBulk, file.Key, file.data, func(bool, error) {}, func() {})
+	results := startEnsure(gate, true, file)
+	running := gate.writes[getSlotIndex(file.Key)].Load()
+	running.mutex.Lock()
+	require.Len(t, running.waiters, 1)
+	running.mutex.Unlock()
+	setStalled(false)
+	require.NoError(t, <-results)
+	c.requireDurable(ids.SiteB, file)
 }

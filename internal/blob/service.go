@@ -67,6 +67,7 @@ type Service struct {
 	backlog  *transfer.Backlog
 	groups   *groupTable
 	arrivals arrivalTable
+	writes   siteWriteTable
 	fetches  flightTable
 	pushes   flightTable
 	resender resender

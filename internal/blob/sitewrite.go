@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -50,6 +51,25 @@ type siteWrite struct {
 	timer      *time.Timer
 	// referenceCount counts the users of data: the undecided write, each running send, and the local put.
 	referenceCount int
+	// waiters are called when the write has stopped.
+	waiters []func()
+}
+
+// siteWriteTable is a direct-mapped table of the running writes. A collision hides the earlier one.
+type siteWriteTable [recentSlotCount]atomic.Pointer[siteWrite]
+
+// addWaiter reports whether a write of key is running, and if so calls resume when it has stopped.
+func (t *siteWriteTable) addWaiter(key ids.FileKey, resume func()) bool {
+	w := t[getSlotIndex(key)].Load()
+	if w == nil || w.key != key {
+		return false
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isFinished {
+		w.waiters = append(w.waiters, resume)
+	}
+	return !w.isFinished
 }
 
 // writeOutcome accumulates the results of one file's writes to the nodes of its list.
@@ -91,6 +111,7 @@ func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, dat
 		order: s.orderNodes(files.Groups[key.GetGroup()].Nodes), done: done, release: release, referenceCount: 1,
 	}
 	targetCount := w.order.getWriteTargetCount()
+	s.writes[getSlotIndex(key)].Store(w)
 	w.mutex.Lock()
 	if targetCount < w.order.upCount {
 		w.startTime, w.timer = time.Now(), time.AfterFunc(substituteDelay, w.replaceStalledNodes)
@@ -195,19 +216,23 @@ func (w *siteWrite) stopAndUnlock() {
 		w.timer.Stop()
 	}
 	w.mutex.Unlock()
+	w.service.writes[getSlotIndex(w.key)].CompareAndSwap(w, nil)
+	for _, resume := range w.waiters {
+		resume()
+	}
 }
 
 func (w *siteWrite) finishAndUnlock() {
+	err := w.outcome.getError(w.order.length)
+	if err == nil {
+		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.stamp.epoch)
+	}
 	w.stopAndUnlock()
 	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
 	for index, node := range w.order.nodes[:w.order.length] {
 		if w.states[index] == targetUnused || w.states[index] == targetFailed {
 			w.service.groups.addHint(w.key.GetGroup(), node)
 		}
-	}
-	err := w.outcome.getError(w.order.length)
-	if err == nil {
-		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.stamp.epoch)
 	}
 	w.done(!w.outcome.isRenewal, err)
 	w.dropReference()

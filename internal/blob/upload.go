@@ -34,7 +34,8 @@ type Upload struct {
 
 // Upload returns once body is durable at this site. The transfer to the peer site starts first, and
 // outlives ctx. expectedHash may be nil. A body with the wrong hash or over MaxFileSize stores nothing.
-func (s *Service) Upload(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (*Upload, error) {
+// gateNode is the node of the peer site that will probably call Ensure for the file, or 0.
+func (s *Service) Upload(ctx context.Context, tenant ids.Tenant, gateNode ids.NodeID, expectedHash *ids.Hash, body io.Reader) (*Upload, error) {
 	buffer, err := s.readHead(ctx, body)
 	if err != nil {
 		return nil, err
@@ -50,7 +51,7 @@ func (s *Service) Upload(ctx context.Context, tenant ids.Tenant, expectedHash *i
 		err = checkHash(*expectedHash, hash)
 	}
 	if err == nil {
-		upload.peerWrite, err = s.beginFirstPeerWrite(ctx, upload.Key, buffer.data)
+		upload.peerWrite, err = s.beginFirstPeerWrite(ctx, gateNode, upload.Key, buffer.data)
 	}
 	if err != nil {
 		s.releaseBuffer(buffer)

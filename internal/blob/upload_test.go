@@ -24,7 +24,7 @@ func TestUploadReachesBothSites(t *testing.T) {
 			file := c.newFile(size)
 			expectedHashes := []*ids.Hash{nil, new(file.Key.GetHash())}
 			for attempt := range 2 {
-				upload, err := node.Upload(c.ctx, testTenant, expectedHashes[(index+attempt)%2], iotest.HalfReader(bytes.NewReader(file.data)))
+				upload, err := node.Upload(c.ctx, testTenant, 0, expectedHashes[(index+attempt)%2], iotest.HalfReader(bytes.NewReader(file.data)))
 				require.NoError(t, err)
 				require.Equal(t, file.FileInfo, upload.FileInfo)
 				require.Equal(t, attempt == 0, upload.IsNew, "size %d", size)
@@ -69,11 +69,11 @@ func TestRejectedUploadStoresNothing(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node := c.getNode(ids.SiteA, 1)
 	for _, file := range c.newFiles(1) {
-		_, err := node.Upload(c.ctx, testTenant, &ids.Hash{1}, bytes.NewReader(file.data))
+		_, err := node.Upload(c.ctx, testTenant, 0, &ids.Hash{1}, bytes.NewReader(file.data))
 		requireCode(t, problem.HashMismatch, err)
 		for _, expectedHash := range []*ids.Hash{nil, new(file.Key.GetHash())} {
 			truncated := io.MultiReader(bytes.NewReader(file.data), iotest.ErrReader(io.ErrUnexpectedEOF))
-			_, err = node.Upload(c.ctx, testTenant, expectedHash, truncated)
+			_, err = node.Upload(c.ctx, testTenant, 0, expectedHash, truncated)
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		}
 	}
@@ -195,7 +195,7 @@ func TestUploadFailsWithoutQuorum(t *testing.T) {
 	c.killNode(ids.NewNodeID(ids.SiteA, 2))
 	c.stopNode(ids.NewNodeID(ids.SiteA, 3))
 	for _, file := range c.newFiles(1) {
-		_, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, nil, bytes.NewReader(file.data))
+		_, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, 0, nil, bytes.NewReader(file.data))
 		requireCode(t, problem.Unavailable, err)
 	}
 	requireNoReservations(c)
@@ -225,7 +225,7 @@ func TestExhaustedBudgetGivesOverloaded(t *testing.T) {
 	c := newTestCluster(t, 1)
 	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
 	require.NoError(t, node.uploadBudget.Acquire(c.ctx, maxUploadBytes))
-	_, err := node.Upload(c.ctx, testTenant, nil, bytes.NewReader(file.data))
+	_, err := node.Upload(c.ctx, testTenant, 0, nil, bytes.NewReader(file.data))
 	requireCode(t, problem.Overloaded, err)
 	node.uploadBudget.Release(maxUploadBytes)
 	c.uploadToBothSites(node, file)

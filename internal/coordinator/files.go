@@ -13,17 +13,17 @@ import (
 	"serafin.example/store/internal/shard"
 )
 
-func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (*blob.Upload, error) {
+func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, gateNode ids.NodeID, expectedHash *ids.Hash, body io.Reader) (*blob.Upload, error) {
 	if err := c.checkNotFenced(); err != nil {
 		return nil, err
 	}
-	return c.options.Files.Upload(ctx, tenant, expectedHash, body)
+	return c.options.Files.Upload(ctx, tenant, gateNode, expectedHash, body)
 }
 
 // PutFile implements service.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
 func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (service.FileReceipt, error) {
-	upload, err := c.uploadFile(ctx, tenant, expectedHash, body)
+	upload, err := c.uploadFile(ctx, tenant, 0, expectedHash, body)
 	if err != nil {
 		return service.FileReceipt{}, err
 	}
@@ -48,9 +48,12 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, expectedHa
 }
 
 // StageFile implements service.Store.
-func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
+func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
+	if target.Key == (ids.EnvelopeKey{}) {
+		target.Key = c.newCreateKey(tenant, target.Request, 0)
+	}
 	epoch := c.options.SiteMap.GetMap().GetEpoch()
-	upload, err := c.uploadFile(ctx, tenant, &expectedHash, body)
+	upload, err := c.uploadFile(ctx, tenant, c.options.Shards.GetPeerLeader(c.getShard(target.Key)), &expectedHash, body)
 	if err != nil {
 		return service.StagedFile{}, err
 	}

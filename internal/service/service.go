@@ -16,7 +16,7 @@ type Store interface {
 	PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (FileReceipt, error)
 	// StageFile stores a part of a multipart request at this site and starts its transfer to the
 	// other site. Only the step that references the file makes it durable at both.
-	StageFile(ctx context.Context, tenant ids.Tenant, expectedHash ids.Hash, body io.Reader) (StagedFile, error)
+	StageFile(ctx context.Context, tenant ids.Tenant, target StageTarget, expectedHash ids.Hash, body io.Reader) (StagedFile, error)
 	// OpenFile returns a reader that verifies bytes before it returns them, and the file's size.
 	OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error)
 
@@ -62,6 +62,13 @@ type FileReceipt struct {
 	// IsNew is false if the site already held the file.
 	IsNew      bool
 	Durability Durability
+}
+
+// StageTarget is the step that will reference a staged file. It affects only the file's route.
+type StageTarget struct {
+	// Key is zero for a create, whose key follows from the idempotency key and the id of Request.
+	Key     ids.EnvelopeKey
+	Request *envelope.Request
 }
 
 // StagedFile is a file that arrived in the same request as the step that references it.

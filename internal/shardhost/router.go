@@ -267,3 +267,8 @@ func (r *router) checkCalls() {
 		routed.done(nil, fmt.Errorf("shard %d on node %s: %w", routed.shard, routed.target, err))
 	}
 }
+
+// GetPeerLeader returns the probable leader of a shard at the peer site, or 0.
+func (h *Host) GetPeerLeader(id ids.Shard) ids.NodeID {
+	return h.router.chooseNode(h.router.self.GetSite().GetPeer(), id, 0)
+}
