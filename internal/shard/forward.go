@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 )
 
@@ -55,9 +56,12 @@ func (l *leader) forwardOperation(o *operation) {
 		if o.mayWriteAtPeer() {
 			// The step reaches the mirror one round trip before the home's reply.
 			if table.mirrorWatchers == nil {
-				table.mirrorWatchers = map[watchKey]*operation{}
+				table.mirrorWatchers, table.forwardedFiles = map[watchKey]*operation{}, map[ids.FileKey]*operation{}
 			}
 			table.mirrorWatchers[o.getWatchKey()], o.isMirrorWatching = o, true
+			for _, file := range o.Request.GetFiles() {
+				table.forwardedFiles[o.getFileKey(file)] = o
+			}
 		}
 	}
 }
@@ -68,7 +72,24 @@ func (l *leader) stopWatchingMirror(o *operation) {
 		if key := o.getWatchKey(); l.operations.mirrorWatchers[key] == o {
 			delete(l.operations.mirrorWatchers, key)
 		}
+		for _, file := range o.Request.GetFiles() {
+			if key := o.getFileKey(file); l.operations.forwardedFiles[key] == o {
+				delete(l.operations.forwardedFiles, key)
+			}
+		}
 	}
+}
+
+func (o *operation) getFileKey(file *envelope.File) ids.FileKey {
+	return ids.NewFileKey(o.key.GetTenant(), ids.Hash(file.Sha256))
+}
+
+// findUnpinnedFiles returns files without those that a forwarded action has pinned at epoch or later.
+func (l *leader) findUnpinnedFiles(files []ids.FileInfo, epoch uint64) []ids.FileInfo {
+	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool {
+		o := l.operations.forwardedFiles[file.Key]
+		return o != nil && o.pinEpoch >= epoch
+	})
 }
 
 // wakeMirrorWatchers resumes the forwarded actions whose steps were just mirrored.

@@ -98,9 +98,11 @@ type operationTable struct {
 	// needsRestart means that every wait may refer to a removed step or to an absent peer.
 	needsRestart bool
 
-	appendQueue     []*operation
-	forwardQueue    []suspension
-	mirrorWatchers  map[watchKey]*operation
+	appendQueue    []*operation
+	forwardQueue   []suspension
+	mirrorWatchers map[watchKey]*operation
+	// forwardedFiles maps the files of mirrorWatchers to an operation that has pinned them at this site.
+	forwardedFiles  map[ids.FileKey]*operation
 	finalityWaiters []finalityWaiter
 	finalityInputs  finalityInputs
 	parked          []suspension

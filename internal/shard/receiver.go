@@ -96,7 +96,7 @@ func (l *leader) checkGate(queued *queuedShipment) {
 	}
 	queued.isChecking = true
 	epoch := l.environment.GetPinEpoch()
-	l.environment.EnsureFiles(queued.gatedFiles, true, func(err error) {
+	l.environment.EnsureFiles(l.findUnpinnedFiles(queued.gatedFiles, epoch), true, func(err error) {
 		queued.isChecking, queued.retryTime = false, l.environment.GetTime().Add(retryDelay)
 		if err == nil {
 			queued.pinEpoch = epoch
