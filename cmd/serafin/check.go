@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,23 +19,32 @@ import (
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/trial"
+	"serafin.example/store/internal/version"
 )
 
+// Without --nodes-per-site, the seed selects one of siteSizeCount sizes from the smallest.
+const siteSizeCount = 3
+
 type checkFlags struct {
-	trial                    trial.Options
-	nodesPerSite             int
-	clusterPath, historyPath string
-	enforcesTiming           bool
+	trial                                       trial.Options
+	nodesPerSite                                int
+	clusterPath, historyPath, evidenceDirectory string
+	enforcesTiming, printsJSON                  bool
+	seriesDuration                              time.Duration
+	parallelCount                               int
 }
 
 func newCheckCommand() *cobra.Command {
 	var flags checkFlags
+	flags.trial.Workload.IsExtended = true
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Check every guarantee under load and random faults",
 		Long: `Start a temporary local cluster, record every request and answer of a workload while random faults overlap,
 audit both sites, and check the record against the guarantees in docs/guarantees.md. On a violation the
-exit status is 1, and the history and the nodes' logs are kept.
+exit status is 1, and the report, the history and the nodes' logs and disks are kept.
+
+With --repeat-for or --parallel, repeat that with consecutive seeds, and print the totals.
 
 With --cluster, run the workload on that cluster and inject no faults. Faults from outside must end within
 --recovery-timeout after the workload. The workload leaves its envelopes there, under the file's tenants.`,
@@ -40,48 +52,85 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 		RunE: func(command *cobra.Command, _ []string) error { return runCheck(command, flags) },
 	}
 	set := command.Flags()
-	set.DurationVar(&flags.trial.Duration, "duration", time.Minute, "duration of the workload and the faults")
-	set.Uint64Var(&flags.trial.Workload.Seed, "seed", 0, "seed of the faults and the workload (default random)")
-	set.Float64Var(&flags.trial.Workload.Rate, "rate", 200, "tasks per second; a task makes about two requests")
+	set.DurationVar(&flags.trial.Duration, "duration", time.Minute, "duration of the workload and the faults of one seed")
+	set.Uint64Var(&flags.trial.Workload.Seed, "seed", 0, "seed of the faults and the workload, or the first of several (default random)")
+	set.Float64Var(&flags.trial.Workload.Rate, "rate", 200, "tasks per second, outside bursts; a task makes about two requests")
 	set.DurationVar(&flags.trial.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "limit of each wait for the cluster after the workload")
 	set.DurationVar(&flags.trial.FileGracePeriod, "file-grace-period", trial.NewClusterOptions().FileGracePeriod,
 		"grace period of the temporary cluster; with --cluster, at most that cluster's")
-	set.IntVar(&flags.nodesPerSite, "nodes-per-site", config.MinNodesPerSite, "nodes at each site of the temporary cluster")
+	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 plus the seed modulo 3)")
 	set.BoolVar(&flags.enforcesTiming, "enforce-timing", false, "count a missed time limit as a violation; needs a machine with idle cores")
+	set.StringVar(&flags.evidenceDirectory, "evidence-dir", os.TempDir(), "parent of each seed's directory, which is kept if there is a finding")
+	set.BoolVar(&flags.printsJSON, "json", false, "print the totals of one seed as JSON, and the report to standard error")
+	set.DurationVar(&flags.seriesDuration, "repeat-for", 0, "start further seeds for this long")
+	set.IntVar(&flags.parallelCount, "parallel", 1, "seeds that run at once, each on its own cluster")
 	set.StringVar(&flags.clusterPath, "cluster", "", "cluster.json of a running cluster")
+	set.BoolVar(&flags.trial.FencesForAudit, "fence-for-audit", false, "with --cluster, also audit each site while the other is fenced; needs operator_token")
 	set.StringVar(&flags.historyPath, "history", "", "check this saved history instead of recording one")
 	command.MarkFlagsMutuallyExclusive("cluster", "history", "nodes-per-site")
+	for _, name := range []string{"repeat-for", "parallel"} {
+		command.MarkFlagsMutuallyExclusive(name, "cluster", "history")
+		command.MarkFlagsMutuallyExclusive(name, "json")
+	}
 	return command
 }
 
 func runCheck(command *cobra.Command, flags checkFlags) error {
+	output := command.OutOrStdout()
+	if flags.printsJSON {
+		output = command.ErrOrStderr()
+	}
 	if flags.historyPath != "" {
 		recorded, err := history.Load(flags.historyPath)
 		if err != nil {
 			return err
 		}
-		return reportVerdict(command, recorded, flags)
+		return reportVerdict(command, output, trial.CheckHistory(recorded, flags.enforcesTiming), flags)
 	}
-	if options := flags.trial; options.Duration <= 0 || !(options.Workload.Rate > 0) || options.RecoveryTimeout <= 0 || options.FileGracePeriod <= 0 {
-		return fmt.Errorf("--duration %s, --rate %g, --recovery-timeout %s and --file-grace-period %s must all be positive",
-			options.Duration, options.Workload.Rate, options.RecoveryTimeout, options.FileGracePeriod)
+	if options := flags.trial; options.Duration <= 0 || !(options.Workload.Rate > 0) || options.RecoveryTimeout <= 0 || options.FileGracePeriod <= 0 || flags.parallelCount <= 0 {
+		return fmt.Errorf("--duration %s, --rate %g, --recovery-timeout %s, --file-grace-period %s and --parallel %d must all be positive",
+			options.Duration, options.Workload.Rate, options.RecoveryTimeout, options.FileGracePeriod, flags.parallelCount)
+	}
+	if flags.trial.FencesForAudit && flags.clusterPath == "" {
+		return errors.New("--fence-for-audit needs --cluster")
 	}
 	if !command.Flags().Changed("seed") {
 		flags.trial.Workload.Seed = uint64(rand.Uint32())
 	}
-	fmt.Fprintf(command.OutOrStdout(), "seed: %d\n", flags.trial.Workload.Seed)
-	directory, err := os.MkdirTemp("", "serafin-check-")
+	if err := os.MkdirAll(flags.evidenceDirectory, 0o700); err != nil {
+		return err
+	}
+	if flags.seriesDuration > 0 || flags.parallelCount > 1 {
+		return runCheckSeries(command, flags)
+	}
+	return checkSeed(command, output, flags)
+}
+
+// checkSeed keeps the seed's directory after a violation or an error, and only the files that are not disks after a warning.
+func checkSeed(command *cobra.Command, output io.Writer, flags checkFlags) error {
+	directory, err := os.MkdirTemp(flags.evidenceDirectory, fmt.Sprintf("serafin-check-%d-", flags.trial.Workload.Seed))
 	if err != nil {
 		return err
 	}
+	var report strings.Builder
+	output = io.MultiWriter(output, &report)
+	fmt.Fprintf(output, "version: %s\nseed: %d\n", version.GetVersion(), flags.trial.Workload.Seed)
 	recorded, err := recordHistory(command.Context(), directory, flags)
-	if err != nil {
+	if command.Context().Err() != nil || recorded == nil && flags.clusterPath != "" {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
-	if err := reportVerdict(command, recorded, flags); err != nil {
-		return errors.Join(fmt.Errorf("%w; the evidence is in %s", err, directory), recorded.Save(filepath.Join(directory, "history.json.gz")))
+	if recorded != nil {
+		verdict := trial.CheckHistory(recorded, flags.enforcesTiming)
+		if err = errors.Join(err, reportVerdict(command, output, verdict, flags)); err == nil && len(verdict.Warnings) == 0 {
+			return os.RemoveAll(directory)
+		}
+		err = errors.Join(err, recorded.Save(filepath.Join(directory, "history.json.gz")), os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.String()), 0o600))
 	}
-	return os.RemoveAll(directory)
+	if err != nil {
+		return fmt.Errorf("%w; the evidence is in %s", err, directory)
+	}
+	fmt.Fprintf(output, "the history and the logs are in %s\n", directory)
+	return os.RemoveAll(filepath.Join(directory, "data"))
 }
 
 func recordHistory(ctx context.Context, directory string, flags checkFlags) (*history.History, error) {
@@ -90,10 +139,16 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 		if err != nil {
 			return nil, err
 		}
+		if flags.trial.FencesForAudit && cluster.OperatorToken == "" {
+			return nil, fmt.Errorf("--fence-for-audit needs operator_token in %s", flags.clusterPath)
+		}
 		return trial.RunExternal(ctx, cluster, flags.trial)
 	}
 	options := trial.NewClusterOptions()
 	options.Directory, options.NodesPerSite, options.FileGracePeriod = directory, flags.nodesPerSite, flags.trial.FileGracePeriod
+	if options.NodesPerSite == 0 {
+		options.NodesPerSite = config.MinNodesPerSite + int(flags.trial.Workload.Seed%siteSizeCount)
+	}
 	cluster, err := devcluster.Start(ctx, options)
 	if err != nil {
 		return nil, err
@@ -102,9 +157,13 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 	return recorded, errors.Join(err, cluster.Stop())
 }
 
-func reportVerdict(command *cobra.Command, recorded *history.History, flags checkFlags) error {
-	verdict := trial.CheckHistory(recorded, flags.enforcesTiming)
-	verdict.PrintReport(command.OutOrStdout())
+func reportVerdict(command *cobra.Command, output io.Writer, verdict trial.Verdict, flags checkFlags) error {
+	verdict.PrintReport(output)
+	if flags.printsJSON {
+		if err := json.NewEncoder(command.OutOrStdout()).Encode(verdict.CountTotals()); err != nil {
+			return err
+		}
+	}
 	if len(verdict.Violations) > 0 {
 		return fmt.Errorf("the history has %d violations", len(verdict.Violations))
 	}

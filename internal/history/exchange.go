@@ -27,6 +27,8 @@ type httpRequest struct {
 	method, path string
 	header       map[string]string
 	body         []byte
+	// pollTime is the silence that a long poll asks for.
+	pollTime time.Duration
 }
 
 // timedBody tracks the gaps between the parts of an answer.
@@ -60,6 +62,7 @@ func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, reque
 	operation.End = operation.Start
 	response, err := r.sendRequest(ctx, operation.Target, request)
 	body.recordProgress()
+	operation.Silence = max(operation.Silence-request.pollTime, 0)
 	if len(request.body) > maxTimedBodySize {
 		operation.Silence = 0
 	}
@@ -90,13 +93,13 @@ func (r *Recorder) fetchAnswer(ctx context.Context, operation *Operation, reques
 }
 
 func (r *Recorder) sendRequest(ctx context.Context, target Target, request httpRequest) (*http.Response, error) {
-	outgoing, err := http.NewRequestWithContext(ctx, request.method, r.ListNodes(target.Node)[0].URL+request.path, bytes.NewReader(request.body))
+	outgoing, err := http.NewRequestWithContext(ctx, request.method, r.members.Load().urls[target.Node]+request.path, bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
 	}
 	// Without GetBody, the transport makes no hidden second attempt of a write.
 	outgoing.GetBody = nil
-	outgoing.Header.Set("Authorization", "Bearer "+r.cluster.Tokens[target.Tenant])
+	outgoing.Header.Set("Authorization", "Bearer "+r.GetCluster().Tokens[target.Tenant])
 	for name, value := range request.header {
 		outgoing.Header.Set(name, value)
 	}

@@ -46,6 +46,11 @@ const (
 	Fence FaultKind = "fence"
 	// Destroy lasts from the loss of all disks of a site until the other site has given up on it.
 	Destroy FaultKind = "destroy"
+	// Crash lasts from an exit that no fault caused until the process has been started again.
+	Crash FaultKind = "crash"
+	// AddNode acts on a site, and lasts until the new node serves. Decommission lasts until its node has exited.
+	AddNode      FaultKind = "add"
+	Decommission FaultKind = "decommission"
 	// Stall is a time in which the recording process was not scheduled. That process also runs the
 	// simulated link of a local cluster.
 	Stall FaultKind = "stall"
@@ -62,7 +67,7 @@ type Fault struct {
 	Peer     string `json:",omitzero"`
 	IsOneWay bool   `json:",omitzero"`
 	Interval
-	// EffectiveStart and EffectiveEnd bound the time in which a Cut was certainly in force.
+	// EffectiveStart and EffectiveEnd bound the time in which a Cut, Kill, Pause or Wipe was certainly in force.
 	EffectiveStart, EffectiveEnd time.Duration `json:",omitzero"`
 }
 

@@ -30,6 +30,8 @@ type History struct {
 	FileGracePeriod     time.Duration
 	// RecoveryErrors holds each timeout of a wait for the cluster to recover.
 	RecoveryErrors []string
+	// Crashes describes each exit of a process that no fault caused, and each panic in a log.
+	Crashes []string
 }
 
 // Kind is the type of an operation.
@@ -43,6 +45,9 @@ const (
 	Purge    Kind = "purge"
 	Upload   Kind = "upload"
 	Download Kind = "download"
+	List     Kind = "list"
+	Feed     Kind = "feed"
+	Status   Kind = "status"
 )
 
 // Target is the receiver and the credential of an HTTP request.
@@ -79,6 +84,10 @@ type Operation struct {
 	Defect     string            `json:",omitzero"`
 	Durability client.Durability `json:",omitzero"`
 	Result     *Result           `json:",omitzero"`
+	BulkSendID string            `json:",omitzero"`
+	// Page is set for each List and Feed, and SiteStatus for a successful Status.
+	Page       *Page              `json:",omitzero"`
+	SiteStatus *client.SiteStatus `json:",omitzero"`
 }
 
 // Result is the state of an envelope that a receipt or a record shows.
@@ -94,7 +103,8 @@ type Result struct {
 
 // Request is a create or an action. It is not modified after its first attempt.
 type Request struct {
-	// ID is unique. It is sent as metadata, so that each step names the request that caused it.
+	// ID is unique. It is sent as metadata, so that each step names the request that caused it, and as the
+	// external id of a create, so that lists and events do.
 	ID  string
 	Key string
 	// RowNumber counts the rows of a bulk send from 1. It is 0 for other requests.
@@ -105,7 +115,11 @@ type Request struct {
 	Parties         []client.Party `json:",omitzero"`
 	Files           []File         `json:",omitzero"`
 	// IsMultipart is true if the request carries the content of Files.
-	IsMultipart bool `json:",omitzero"`
+	IsMultipart bool            `json:",omitzero"`
+	ExpiresAt   time.Time       `json:",omitzero"`
+	SealMode    client.SealMode `json:",omitzero"`
+	// Email is the new address of a reassignment.
+	Email string `json:",omitzero"`
 }
 
 // Step is an entry of an audit trail.
@@ -117,6 +131,13 @@ type Step struct {
 	Site           string
 	PreviousHash   client.Hash
 	FileHashes     []client.Hash
+	Time           time.Time
+	Email          string `json:",omitzero"`
+}
+
+// IsTerminal reports a status after which an envelope never changes.
+func IsTerminal(status client.EnvelopeStatus) bool {
+	return status != client.StatusSent && status != client.StatusAwaitingSeal
 }
 
 // IsSuccess reports a 2xx answer.
@@ -150,6 +171,12 @@ func (o *Operation) String() string {
 	text += fmt.Sprintf(": %d", o.Status)
 	if o.Result != nil {
 		text += fmt.Sprintf(" version %d %s hash %.8s", o.Result.Version, o.Result.Status, o.Result.StepHash)
+	}
+	if o.Page != nil && len(o.Page.Items) == 1 {
+		text += fmt.Sprintf(" version %d %s", o.Page.Items[0].Version, o.Page.Items[0].Status)
+	}
+	if o.SiteStatus != nil {
+		text += fmt.Sprintf(" %+v", *o.SiteStatus)
 	}
 	for _, part := range []string{string(o.Durability), string(o.Code), o.Detail} {
 		if part != "" {

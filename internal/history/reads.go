@@ -70,7 +70,7 @@ func (r *Recorder) addSteps(steps []client.Step) {
 	for _, step := range steps {
 		added := Step{
 			Version: step.Version, Type: step.Type, PartyID: step.PartyID, Key: step.IdempotencyKey,
-			RequestID: step.Metadata[requestIDMetadataName], Site: step.Site, PreviousHash: step.PreviousHash,
+			RequestID: step.Metadata[requestIDMetadataName], Site: step.Site, PreviousHash: step.PreviousHash, Time: step.Time, Email: step.Email,
 		}
 		for _, file := range step.Files {
 			added.FileHashes = append(added.FileHashes, file.SHA256)

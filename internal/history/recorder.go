@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,16 +24,13 @@ const (
 	// minStallDuration is well below the second of silence after which a site counts as gone.
 	minStallDuration      = 250 * time.Millisecond
 	maxIdleConnections    = 128
-	statusPollInterval    = 100 * time.Millisecond
-	statusRequestTimeout  = 5 * time.Second
 	requestIDMetadataName = "request"
 )
 
 // Recorder sends single HTTP requests, never retries, and records each. It is safe for concurrent use.
 type Recorder struct {
-	cluster   *clusterfile.File
+	members   atomic.Pointer[members]
 	transport *http.Transport
-	operator  *client.Client
 	sealKeys  *client.KeySet
 	// runID keeps the idempotency keys of several runs on one cluster apart.
 	runID        uint32
@@ -46,29 +44,33 @@ type Recorder struct {
 	history History
 }
 
+// members is the immutable state of a Recorder that depends on the cluster's nodes.
+type members struct {
+	cluster *clusterfile.File
+	// urls also has the nodes that were removed, because a request may have picked one before.
+	urls map[string]string
+	// statusClient retries, and its requests are not recorded.
+	statusClient *client.Client
+}
+
 // NewRecorder fetches the cluster's seal keys and starts the clock. The caller must call Close.
 func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod time.Duration) (*Recorder, error) {
 	if len(cluster.Tokens) == 0 || len(cluster.GetURLs(Sites[0])) == 0 || len(cluster.GetURLs(Sites[1])) == 0 {
 		return nil, errors.New("the cluster file must list a tenant's token and nodes of sites a and b")
-	}
-	options, err := clusterclient.NewOptions(cluster)
-	if err != nil {
-		return nil, err
 	}
 	tlsConfig, err := cluster.NewTLSConfig()
 	if err != nil {
 		return nil, err
 	}
 	r := &Recorder{
-		cluster: cluster, runID: rand.Uint32(), startTime: time.Now(),
+		runID: rand.Uint32(), startTime: time.Now(),
 		transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
 	}
 	r.history = History{StartTime: r.startTime, Steps: map[client.Hash]Step{}, FileGracePeriod: fileGracePeriod}
-	options.Token = cluster.Tokens[r.ListTenants()[0]]
-	if r.operator, err = client.New(options); err != nil {
+	if err := r.SetCluster(cluster); err != nil {
 		return nil, err
 	}
-	if r.sealKeys, err = r.operator.GetKeys(ctx); err != nil {
+	if r.sealKeys, err = r.members.Load().statusClient.GetKeys(ctx); err != nil {
 		return nil, fmt.Errorf("get the seal keys: %w", err)
 	}
 	ctx, r.stopMonitor = context.WithCancel(context.WithoutCancel(ctx))
@@ -80,18 +82,43 @@ func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod
 func (r *Recorder) Close() {
 	r.stopMonitor()
 	r.transport.CloseIdleConnections()
-	r.operator.CloseIdleConnections()
+	r.members.Load().statusClient.CloseIdleConnections()
 }
+
+// SetCluster directs further requests to the nodes of cluster. Calls must not overlap.
+func (r *Recorder) SetCluster(cluster *clusterfile.File) error {
+	options, err := clusterclient.NewOptions(cluster)
+	if err != nil {
+		return err
+	}
+	options.Token = cluster.Tokens[slices.Min(slices.Collect(maps.Keys(cluster.Tokens)))]
+	next := &members{cluster: cluster, urls: map[string]string{}}
+	if next.statusClient, err = client.New(options); err != nil {
+		return err
+	}
+	if previous := r.members.Load(); previous != nil {
+		maps.Copy(next.urls, previous.urls)
+		previous.statusClient.CloseIdleConnections()
+	}
+	for _, node := range cluster.Nodes {
+		next.urls[node.Name] = node.URL
+	}
+	r.members.Store(next)
+	return nil
+}
+
+// GetCluster returns the file that SetCluster was last given. The caller must not modify it.
+func (r *Recorder) GetCluster() *clusterfile.File { return r.members.Load().cluster }
 
 // GetTime returns the present as an offset of the history.
 func (r *Recorder) GetTime() time.Duration { return time.Since(r.startTime) }
 
 // ListTenants returns the tenants' names in ascending order.
-func (r *Recorder) ListTenants() []string { return slices.Sorted(maps.Keys(r.cluster.Tokens)) }
+func (r *Recorder) ListTenants() []string { return slices.Sorted(maps.Keys(r.GetCluster().Tokens)) }
 
 // ListNodes returns the nodes that target names: a site's nodes, or one node.
 func (r *Recorder) ListNodes(target string) []clusterfile.Node {
-	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(node clusterfile.Node) bool { return node.Site != target && node.Name != target })
+	return slices.DeleteFunc(slices.Clone(r.GetCluster().Nodes), func(node clusterfile.Node) bool { return node.Site != target && node.Name != target })
 }
 
 // PickTarget returns a random one of ListNodes(siteOrNode).
@@ -103,8 +130,16 @@ func (r *Recorder) PickTarget(tenant, siteOrNode string) Target {
 
 // NewRequest returns a request with a new ID and a new idempotency key.
 func (r *Recorder) NewRequest(stepType client.StepType) *Request {
-	id := fmt.Sprintf("%08x-%d", r.runID, r.requestCount.Add(1))
+	id := r.NewID()
 	return &Request{ID: id, Key: id, Type: stepType}
+}
+
+// NewID returns a string that is unique among the runs on a cluster.
+func (r *Recorder) NewID() string { return fmt.Sprintf("%08x-%d", r.runID, r.requestCount.Add(1)) }
+
+// IsOwnID reports whether id has the form of this recorder's ids.
+func (r *Recorder) IsOwnID(id string) bool {
+	return strings.HasPrefix(id, fmt.Sprintf("%08x-", r.runID))
 }
 
 // GetHistory returns what has been recorded so far.
@@ -114,6 +149,7 @@ func (r *Recorder) GetHistory() *History {
 	snapshot := r.history
 	snapshot.Operations, snapshot.Faults = slices.Clone(snapshot.Operations), slices.Clone(snapshot.Faults)
 	snapshot.Steps, snapshot.RecoveryErrors = maps.Clone(snapshot.Steps), slices.Clone(snapshot.RecoveryErrors)
+	snapshot.Crashes = slices.Clone(snapshot.Crashes)
 	return &snapshot
 }
 
@@ -132,6 +168,27 @@ func (r *Recorder) AddFault(fault Fault) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.history.Faults = append(r.history.Faults, fault)
+}
+
+// ListFaults returns the faults that have been recorded so far.
+func (r *Recorder) ListFaults() []Fault {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.history.Faults)
+}
+
+// AddCrash records an unexpected exit or a panic.
+func (r *Recorder) AddCrash(description string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Crashes = append(r.history.Crashes, description)
+}
+
+// AddRecoveryError records that the cluster did not complete a recovery or a procedure in time.
+func (r *Recorder) AddRecoveryError(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.RecoveryErrors = append(r.history.RecoveryErrors, err.Error())
 }
 
 // EndFaults ends the faults in force that isLifted accepts. liftTime is when their removal began.
@@ -160,48 +217,6 @@ func (r *Recorder) monitorStalls(ctx context.Context) {
 		}
 		start = end
 	}
-}
-
-// WaitForStatus polls the status of site until isExpected accepts it or ctx ends.
-func (r *Recorder) WaitForStatus(ctx context.Context, site string, isExpected func(client.SiteStatus) bool) error {
-	var lastFailure error
-	for {
-		requestContext, cancel := context.WithTimeout(ctx, statusRequestTimeout)
-		status, err := r.operator.GetStatus(requestContext, site)
-		cancel()
-		switch {
-		case err == nil && isExpected(status):
-			return nil
-		case err == nil:
-			lastFailure = fmt.Errorf("the status of site %s is %+v", site, status)
-		case ctx.Err() == nil || lastFailure == nil:
-			lastFailure = fmt.Errorf("get the status of site %s: %w", site, err)
-		}
-		if !Sleep(ctx, statusPollInterval) {
-			return lastFailure
-		}
-	}
-}
-
-// IsRepaired reports that all nodes of a site are up and everything has three copies there.
-func IsRepaired(status client.SiteStatus) bool {
-	return status.NodesUp == status.NodesTotal && status.UnderReplicated == 0 && status.ShardsUnavailable == 0
-}
-
-// WaitForRecovery reports whether both sites become repaired and in sync within timeout, and records a failure.
-func (r *Recorder) WaitForRecovery(ctx context.Context, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for _, site := range Sites {
-		err := r.WaitForStatus(ctx, site, func(status client.SiteStatus) bool { return IsRepaired(status) && status.State == client.StateInSync })
-		if err != nil {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.history.RecoveryErrors = append(r.history.RecoveryErrors, fmt.Sprintf("no recovery within %s: %v", timeout, err))
-			return false
-		}
-	}
-	return true
 }
 
 // Sleep waits for duration, and returns false if ctx ends first.

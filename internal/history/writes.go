@@ -22,10 +22,14 @@ func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID stri
 	path := "/v1/envelopes/" + envelopeID + "/actions"
 	var payload any = client.ActionRequest{
 		Type: request.Type, PartyID: request.PartyID, ExpectedVersion: request.ExpectedVersion, Files: request.listFiles(), Metadata: request.getMetadata(),
+		Email: request.Email,
 	}
 	if request.Type == client.StepCreate {
 		operation.Kind, path = Create, "/v1/envelopes"
-		payload = client.CreateRequest{Title: envelopeTitle, Parties: request.Parties, Documents: request.listFiles(), Metadata: request.getMetadata()}
+		payload = client.CreateRequest{
+			Title: envelopeTitle, Parties: request.Parties, Documents: request.listFiles(), Metadata: request.getMetadata(),
+			ExternalID: request.ID, ExpiresAt: request.ExpiresAt, SealMode: request.SealMode,
+		}
 	}
 	if body, isSuccess := r.fetchAnswer(ctx, operation, request.encodePost(path, payload)); isSuccess {
 		var receipt client.Receipt
@@ -43,7 +47,7 @@ func setReceipt(operation *Operation, receipt client.Receipt) {
 		operation.Defect = fmt.Sprintf("the receipt names envelope %q and version %d", receipt.EnvelopeID, receipt.Version)
 		return
 	}
-	operation.EnvelopeID, operation.Durability = receipt.EnvelopeID, receipt.Durability
+	operation.EnvelopeID, operation.Durability, operation.BulkSendID = receipt.EnvelopeID, receipt.Durability, receipt.BulkSendID
 	operation.Result = &Result{Version: receipt.Version, Status: receipt.Status, StepHash: receipt.StepHash}
 }
 
@@ -61,7 +65,7 @@ func (r *Recorder) NewBulkRows(rowCount int, parties []client.Party, documents [
 func (r *Recorder) SendBulk(ctx context.Context, target Target, rows []*Request) []*Operation {
 	encodedRows := make([]map[string]any, len(rows))
 	for index, row := range rows {
-		encodedRows[index] = map[string]any{"parties": row.Parties, "metadata": row.getMetadata()}
+		encodedRows[index] = map[string]any{"parties": row.Parties, "metadata": row.getMetadata(), "external_id": row.ID}
 	}
 	payload := map[string]any{"title": envelopeTitle, "documents": rows[0].listFiles(), "rows": encodedRows}
 	whole := &Operation{Kind: Create, Target: target}

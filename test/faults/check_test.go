@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,11 +29,35 @@ func TestRandomFaults(t *testing.T) {
 	requireNoViolations(t, recorded)
 }
 
+// TestCheckCommandRepeatsSeeds is the short form of the long run, with the extended workload.
+func TestCheckCommandRepeatsSeeds(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--seed=3", "--parallel=2", "--duration=25s",
+		fmt.Sprint("--rate=", getWorkloadOptions().Rate/2), fmt.Sprint("--enforce-timing=", enforcesTiming), "--evidence-dir", t.TempDir()).CombinedOutput()
+	t.Log(string(output))
+	require.NoError(t, err)
+	require.Contains(t, string(output), "seeds: 2 (3 to 4)")
+	require.Contains(t, string(output), "\nviolations: 0\n")
+}
+
+func TestUnexpectedExitIsViolation(t *testing.T) {
+	t.Parallel()
+	options := trial.NewClusterOptions()
+	cluster := testcluster.Start(t, options)
+	require.NoError(t, syscall.Kill(cluster.GetNode("a2").PID, syscall.SIGABRT))
+	recorded, err := trial.RunLocal(t.Context(), cluster.Directory, trial.Options{
+		Workload: getWorkloadOptions(), Duration: time.Millisecond, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
+	})
+	require.NoError(t, err)
+	violations := trial.CheckHistory(recorded, false).Violations
+	require.Len(t, violations, 1)
+	require.Contains(t, violations[0].String(), "no_crash: process a2")
+}
+
 func TestCheckCommandAcceptsRunningCluster(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, trial.NewClusterOptions())
 	cluster.ApplyFaults("kill a1")
-	check := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--duration=3s", "--rate=50", "--cluster", filepath.Join(cluster.Directory, clusterfile.Name))
+	check := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--duration=3s", "--rate=50", "--fence-for-audit", "--cluster", filepath.Join(cluster.Directory, clusterfile.Name))
 	var output strings.Builder
 	check.Stdout, check.Stderr = &output, &output
 	require.NoError(t, check.Start())

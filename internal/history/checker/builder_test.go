@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	testTenant = "demo"
+	testTenant, testEmail = "demo", "p1@example.com"
 	// requestDuration is the duration of each operation, and the gap between two.
 	requestDuration = 10 * time.Millisecond
 	testGracePeriod = time.Minute
 )
+
+var testStartTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // builder writes the history of sequential requests to a store that keeps its promises. A method without
 // an id acts on envelope testID.
@@ -29,7 +31,7 @@ type builder struct {
 }
 
 func newBuilder() *builder {
-	return &builder{History: history.History{Steps: map[client.Hash]history.Step{}, FileGracePeriod: testGracePeriod}, results: map[string][]history.Result{}}
+	return &builder{History: history.History{Steps: map[client.Hash]history.Step{}, FileGracePeriod: testGracePeriod, StartTime: testStartTime}, results: map[string][]history.Result{}}
 }
 
 func (b *builder) addOperation(site string, o operation) *operation {
@@ -44,7 +46,7 @@ func (b *builder) newRequest(stepType client.StepType, partyID string) *history.
 	id := fmt.Sprint("request-", b.requestCount)
 	request := &history.Request{ID: id, Key: id, Type: stepType, PartyID: partyID}
 	if stepType == client.StepCreate {
-		request.Parties = []client.Party{{ID: "p1", Role: client.RoleSigner, Order: 1}, {ID: "p2", Role: client.RoleSigner, Order: 2}}
+		request.Parties = []client.Party{{ID: "p1", Email: testEmail, Role: client.RoleSigner, Order: 1}, {ID: "p2", Role: client.RoleSigner, Order: 2}}
 		request.Files, request.IsMultipart = []history.File{history.NewFile(16)}, true
 	}
 	return request
@@ -54,7 +56,7 @@ func (b *builder) newRequest(stepType client.StepType, partyID string) *history.
 func (b *builder) applyWrite(site, id string, request *history.Request) *operation {
 	step := history.Step{
 		Version: len(b.results[id]) + 1, Type: request.Type, PartyID: request.PartyID, Key: request.Key, RequestID: request.ID, Site: site,
-		FileHashes: listRequestedFiles(&operation{Request: request}),
+		FileHashes: listRequestedFiles(&operation{Request: request}), Email: request.Email, Time: b.StartTime.Add(b.now),
 	}
 	write := operation{Kind: history.Create, Status: http.StatusCreated, EnvelopeID: id, Request: request, Durability: client.TwoSite}
 	if step.Version > 1 {
@@ -63,6 +65,9 @@ func (b *builder) applyWrite(site, id string, request *history.Request) *operati
 	write.Result = &history.Result{Version: step.Version, Status: client.StatusSent, StepHash: sha256.Sum256(fmt.Append(nil, id, step))}
 	if request.Type == client.StepSign && request.PartyID == "p2" {
 		write.Result.Status = client.StatusCompleted
+	}
+	if status, isLast := statusesByLastStep[request.Type]; isLast {
+		write.Result.Status = status
 	}
 	b.Steps[write.Result.StepHash], b.results[id] = step, append(b.results[id], *write.Result)
 	return b.addOperation(site, write)
@@ -126,11 +131,65 @@ func (b *builder) downloadFile(hash client.Hash) *operation {
 	return b.addOperation("b", operation{Kind: history.Download, Status: http.StatusOK, FileHash: hash})
 }
 
+// expireEnvelope appends a step without a request.
+func (b *builder) expireEnvelope() {
+	b.applyWrite("a", testID, &history.Request{Type: client.StepExpire})
+	b.Operations = b.Operations[:len(b.Operations)-1]
+}
+
+// newItem describes a version in which the pending party is the one that has not signed.
+func (b *builder) newItem(version int) history.Item {
+	result := b.results[testID][version-1]
+	item := history.Item{
+		EnvelopeID: testID, Version: version, Status: result.Status, ExternalID: b.Operations[0].Request.ID, PendingPartyIDs: []string{"p1"},
+		EventID: fmt.Sprint("event-", version), Type: b.Steps[result.StepHash].Type, Site: b.Steps[result.StepHash].Site,
+	}
+	for _, hash := range b.ListSteps(result.StepHash) {
+		if b.Steps[hash].Type == client.StepSign {
+			item.PendingPartyIDs = []string{"p2"}
+		}
+	}
+	if result.Status != client.StatusSent {
+		item.PendingPartyIDs = nil
+	}
+	return item
+}
+
+func (b *builder) addPage(kind history.Kind, page history.Page, versions []int) *operation {
+	for _, version := range versions {
+		page.Items = append(page.Items, b.newItem(version))
+	}
+	return b.addOperation("b", operation{Kind: kind, Status: http.StatusOK, Page: &page})
+}
+
+// readEvents returns the next page of one chain of cursors.
+func (b *builder) readEvents(versions ...int) *operation {
+	return b.addPage(history.Feed, history.Page{PassID: "feed"}, versions)
+}
+
+func (b *builder) endFeed() {
+	end := b.readEvents()
+	end.IsAudit, end.Page.IsLast = true, true
+}
+
+// listEnvelopes returns a complete list of one page.
+func (b *builder) listEnvelopes(filter client.ListQuery, versions ...int) *operation {
+	return b.addPage(history.List, history.Page{PassID: fmt.Sprint(b.now), Filter: filter, IsLast: true, IsComplete: true}, versions)
+}
+
+// readStatus returns a status with all nodes and the witness up.
+func (b *builder) readStatus(site string, state client.SiteState) *client.SiteStatus {
+	status := &client.SiteStatus{Site: site, State: state, NodesUp: copyCount, NodesTotal: copyCount, WitnessReachable: true}
+	b.addOperation(site, operation{Kind: history.Status, Status: http.StatusOK, SiteStatus: status})
+	return status
+}
+
 // dropLastStep makes the store forget the last step of an envelope.
 func (b *builder) dropLastStep() { b.results[testID] = b.results[testID][:len(b.results[testID])-1] }
 
 // runDuringFault lets fault settle, calls run, and then ends fault.
 func (b *builder) runDuringFault(fault history.Fault, run func()) {
+	b.now += requestDuration
 	fault.Start, fault.EffectiveStart = b.now, b.now
 	b.now += 2 * settleTime
 	run()

@@ -8,7 +8,12 @@ import (
 )
 
 func checkIdempotency(x *index, report reportFunc) {
+	envelopeIDs := map[createKey][]string{}
 	for _, e := range x.envelopes {
+		if e.create != nil {
+			key := createKey{e.tenant, e.create.Key, e.create.RowNumber}
+			envelopeIDs[key] = append(envelopeIDs[key], e.id)
+		}
 		versionsByKey := map[string]int{}
 		for _, step := range e.steps {
 			if version, isUsed := versionsByKey[step.Key]; isUsed {
@@ -20,8 +25,8 @@ func checkIdempotency(x *index, report reportFunc) {
 	for _, attempts := range x.attempts {
 		checkRepeats(attempts, report)
 	}
-	for _, creates := range x.createGroups {
-		checkCreateKey(creates, report)
+	for key, creates := range x.createGroups {
+		checkCreateKey(creates, envelopeIDs[key], report)
 	}
 }
 
@@ -35,7 +40,7 @@ func checkRepeats(attempts []*operation, report reportFunc) {
 	for _, o := range attempts {
 		switch {
 		case o.Result != nil:
-			if o.EnvelopeID == first.EnvelopeID && *o.Result != *first.Result {
+			if o.EnvelopeID == first.EnvelopeID && (*o.Result != *first.Result || o.BulkSendID != first.BulkSendID) {
 				report("the receipts of %s and %s differ", first, o)
 			}
 		case o.Start < first.End || o.IsRetryable() || o.Code == client.CodePurged:
@@ -47,15 +52,12 @@ func checkRepeats(attempts []*operation, report reportFunc) {
 }
 
 // checkCreateKey allows one envelope for a key, or two if each site got a create before it can have heard of the other.
-func checkCreateKey(creates []*operation, report reportFunc) {
+// envelopeIDs includes those whose receipts were lost.
+func checkCreateKey(creates []*operation, envelopeIDs []string, report reportFunc) {
 	replicationTime := history.Forever
-	var receipts []*operation
 	for _, o := range creates {
 		if o.Durability == client.TwoSite || o.Code == client.CodePurged {
 			replicationTime = min(replicationTime, o.End)
-		}
-		if o.Result != nil && !slices.ContainsFunc(receipts, func(other *operation) bool { return other.EnvelopeID == o.EnvelopeID }) {
-			receipts = append(receipts, o)
 		}
 	}
 	acceptingSites := map[string]bool{}
@@ -70,7 +72,7 @@ func checkCreateKey(creates []*operation, report reportFunc) {
 			report("%s, but no other request can have used the key", o)
 		}
 	}
-	if len(receipts) > max(len(acceptingSites), 1) {
-		report("one idempotency key made %d envelopes: %v", len(receipts), receipts)
+	if len(envelopeIDs) > max(len(acceptingSites), 1) {
+		report("one idempotency key made the envelopes %v: %v", envelopeIDs, creates)
 	}
 }

@@ -20,6 +20,8 @@ type index struct {
 	attempts map[string][]*operation
 	// createGroups holds the creates that share an idempotency key.
 	createGroups map[createKey][]*operation
+	// statuses holds the successful reads of the status.
+	statuses []*operation
 	// envelopesByName also has an entry for each id that was requested as another tenant.
 	envelopesByName map[envelopeName]*envelope
 }
@@ -33,12 +35,15 @@ type envelopeName struct{ tenant, id string }
 
 type envelope struct {
 	envelopeName
+	// operations also has a copy of each page that names the envelope, with only that item.
 	operations []*operation
+	// create is the request of step 1, or nil if it is unknown.
+	create *history.Request
 	// steps is the longest audit trail that was read.
 	steps []history.Step
 	// states[v] is the state at version v. It is empty if steps is, or if their create request is unknown.
 	states []state
-	// isComplete is true if steps ends in a terminal step or with the final audit.
+	// isComplete is true if steps ends in a terminal step, or with the final audit and cannot expire later.
 	isComplete bool
 	// purgeStart is the start of the first purge that may have applied, or history.Forever.
 	purgeStart time.Duration
@@ -63,6 +68,12 @@ func newIndex(recorded *history.History) *index {
 		if o.EnvelopeID != "" {
 			x.addToEnvelope(o)
 		}
+		if o.SiteStatus != nil {
+			x.statuses = append(x.statuses, o)
+		}
+		if o.Page != nil {
+			x.addItems(o)
+		}
 	}
 	for _, e := range x.envelopes {
 		x.loadSteps(e)
@@ -70,6 +81,17 @@ func newIndex(recorded *history.History) *index {
 	}
 	return x
 }
+
+func (x *index) addItems(o *operation) {
+	for position, item := range o.Page.Items {
+		single := *o
+		single.EnvelopeID, single.Page = item.EnvelopeID, &history.Page{PassID: o.Page.PassID, Filter: o.Page.Filter, Items: o.Page.Items[position : position+1]}
+		x.addToEnvelope(&single)
+	}
+}
+
+// getItem returns the item of a page that is among an envelope's operations.
+func getItem(o *operation) history.Item { return o.Page.Items[0] }
 
 func (x *index) addToEnvelope(o *operation) {
 	name := envelopeName{o.Tenant, o.EnvelopeID}
@@ -79,6 +101,9 @@ func (x *index) addToEnvelope(o *operation) {
 		x.envelopesByName[name], x.envelopes = e, append(x.envelopes, e)
 	}
 	e.operations = append(e.operations, o)
+	if o.Kind == history.Create && o.Result != nil {
+		e.create = o.Request
+	}
 	if o.Kind == history.Purge && o.MayHaveApplied() {
 		e.purgeStart = min(e.purgeStart, o.Start)
 	}
@@ -101,9 +126,31 @@ func (x *index) loadSteps(e *envelope) {
 		e.steps = append(e.steps, x.Steps[hash])
 	}
 	if creates := x.attempts[e.steps[0].RequestID]; creates != nil {
-		e.states = replaySteps(creates[0].Request.Parties, e.steps)
-		e.isComplete = longest.IsAudit || longest.Result.Status != client.StatusSent
+		e.create = creates[0].Request
+		e.states = replaySteps(e.create, e.steps)
+		e.isComplete = longest.IsAudit && !e.mayExpire() || history.IsTerminal(longest.Result.Status)
 	}
+}
+
+// mayExpire reports whether the store can append a step without a request.
+func (e *envelope) mayExpire() bool { return e.create != nil && !e.create.ExpiresAt.IsZero() }
+
+// getStepStart returns the earliest time at which a version can have been ordered, or history.Forever.
+func (x *index) getStepStart(e *envelope, version int) time.Duration {
+	if e.steps[version-1].Type == client.StepExpire {
+		return max(x.getStepStart(e, version-1), x.getExpiryTime(e))
+	}
+	return x.getEarliestEffect(e.steps[version-1].RequestID)
+}
+
+// getSeenVersion returns the highest version in a receipt or a record that had arrived before deadline.
+func (e *envelope) getSeenVersion(deadline time.Duration) (version int) {
+	for _, o := range e.operations {
+		if o.Result != nil && o.End < deadline {
+			version = max(version, o.Result.Version)
+		}
+	}
+	return version
 }
 
 // getEarliestEffect returns the start of the first attempt of a request that may have applied, or history.Forever.

@@ -39,6 +39,10 @@ func (x *index) linearize(e *envelope) (timeline []placement) {
 		switch {
 		case o.Result != nil:
 			placed.version = o.Result.Version
+		case o.Page != nil && getItem(o).Type == client.StepPurge:
+			continue // It may precede the deletion at the other site.
+		case o.Page != nil:
+			placed.version = getItem(o).Version
 		case o.Status == http.StatusGone || o.Kind == history.Purge && o.IsSuccess():
 			placed.version = purgedVersion
 		case o.Status == http.StatusNotFound:
@@ -58,10 +62,10 @@ func (x *index) placeRejection(e *envelope, o *operation, floorVersion int) (ver
 		return len(e.steps), false // checkPurge reports it.
 	}
 	for version = max(floorVersion, 1); version < len(e.states); version++ {
-		if x.getEarliestEffect(e.steps[version-1].RequestID) > o.End {
+		if x.getStepStart(e, version) > o.End {
 			return floorVersion, true
 		}
-		if e.states[version].justifiesRejection(o) {
+		if e.states[version].justifiesRejection(o) || x.isOverdueRejection(e, version, o) {
 			return version, false
 		}
 	}
@@ -78,7 +82,7 @@ func checkNoGoingBackwards(x *index, report reportFunc) {
 			case placed.Result != nil && placed.version < placed.MinVersion:
 				report("%s is below min_version %d", placed, placed.MinVersion)
 			case placed.Result != nil && isFirstAttempt && placed.version <= placed.floor.version,
-				(placed.Kind == history.Read || placed.Status == http.StatusNotFound) && placed.version < placed.floor.version:
+				(placed.Kind == history.Read || placed.Kind == history.List || placed.Status == http.StatusNotFound) && placed.version < placed.floor.version:
 				report("%s follows %s", placed, placed.floor)
 			}
 		}
@@ -99,6 +103,7 @@ func checkPurge(x *index, report reportFunc) {
 	for _, e := range x.envelopes {
 		for _, placed := range e.timeline {
 			switch {
+			case placed.Kind == history.Feed: // Events outlive their envelope.
 			case placed.version != purgedVersion && placed.floor.version == purgedVersion:
 				report("%s follows %s", placed, placed.floor)
 			case placed.version == purgedVersion && placed.End < e.purgeStart:
@@ -123,10 +128,10 @@ func checkPurge(x *index, report reportFunc) {
 // mayBeTerminal reports whether a step that ends the envelope may have applied by the end of o.
 func (x *index) mayBeTerminal(e *envelope, o *operation) bool {
 	if e.isComplete {
-		return e.states[len(e.steps)].status != client.StatusSent && x.getEarliestEffect(e.steps[len(e.steps)-1].RequestID) <= o.End
+		return history.IsTerminal(e.states[len(e.steps)].status) && x.getStepStart(e, len(e.steps)) <= o.End
 	}
-	return slices.ContainsFunc(e.operations, func(action *operation) bool {
-		isPossiblyLast := action.Kind == history.Action && action.Request.Type != client.StepView && (action.Result == nil || action.Result.Status != client.StatusSent)
+	return e.mayExpire() || slices.ContainsFunc(e.operations, func(action *operation) bool {
+		isPossiblyLast := action.Kind == history.Action && action.Request.Type != client.StepView && (action.Result == nil || history.IsTerminal(action.Result.Status))
 		return isPossiblyLast && action.MayHaveApplied() && action.Start <= o.End
 	})
 }

@@ -15,17 +15,26 @@ type state struct {
 	status client.EnvelopeStatus
 }
 
+var statusesByLastStep = map[client.StepType]client.EnvelopeStatus{
+	client.StepVoid: client.StatusVoided, client.StepDecline: client.StatusDeclined, client.StepExpire: client.StatusExpired, client.StepSeal: client.StatusCompleted,
+}
+
 // replaySteps returns the state at each version from 0.
-func replaySteps(parties []client.Party, steps []history.Step) []state {
-	states := []state{{}}
+func replaySteps(create *history.Request, steps []history.Step) []state {
+	states, parties := []state{{}}, create.Parties
 	for position, step := range steps {
-		next := state{parties: parties, steps: steps[:position+1], status: client.StatusSent}
+		if partyIndex := findParty(parties, step.PartyID); step.Type == client.StepReassign && partyIndex >= 0 {
+			parties = slices.Clone(parties)
+			parties[partyIndex].Email = step.Email
+		}
+		next := state{parties: parties, steps: steps[:position+1], status: statusesByLastStep[step.Type]}
 		switch {
-		case step.Type == client.StepVoid:
-			next.status = client.StatusVoided
-		case step.Type == client.StepDecline:
-			next.status = client.StatusDeclined
-		case !slices.ContainsFunc(parties, next.isUnfinished):
+		case next.status != "":
+		case slices.ContainsFunc(parties, next.isUnfinished):
+			next.status = client.StatusSent
+		case create.SealMode == client.SealManual:
+			next.status = client.StatusAwaitingSeal
+		default:
 			next.status = client.StatusCompleted
 		}
 		states = append(states, next)
@@ -33,25 +42,55 @@ func replaySteps(parties []client.Party, steps []history.Step) []state {
 	return states
 }
 
-func (s state) isUnfinished(party client.Party) bool {
-	return party.Role != client.RoleCC && !slices.ContainsFunc(s.steps, func(step history.Step) bool {
-		return step.PartyID == party.ID && step.Type != client.StepView
+func findParty(parties []client.Party, partyID string) int {
+	return slices.IndexFunc(parties, func(party client.Party) bool { return party.ID == partyID })
+}
+
+func (s state) hasActed(party client.Party) bool {
+	return slices.ContainsFunc(s.steps, func(step history.Step) bool {
+		return step.PartyID == party.ID && step.Type != client.StepView && step.Type != client.StepReassign
 	})
+}
+
+func (s state) isUnfinished(party client.Party) bool {
+	return party.Role != client.RoleCC && !s.hasActed(party)
+}
+
+// isPending reports whether it is the turn of party.
+func (s state) isPending(party client.Party) bool {
+	isWaiting := slices.ContainsFunc(s.parties, func(other client.Party) bool { return other.Order < party.Order && s.isUnfinished(other) })
+	return s.status == client.StatusSent && s.isUnfinished(party) && !isWaiting
+}
+
+func (s state) listPendingPartyIDs() (partyIDs []string) {
+	for _, party := range s.parties {
+		if s.isPending(party) {
+			partyIDs = append(partyIDs, party.ID)
+		}
+	}
+	return partyIDs
 }
 
 // allowsTransition reports whether request can be the next step, whatever its expected version.
 func (s state) allowsTransition(request *history.Request) bool {
-	if s.status != client.StatusSent || request.Type == client.StepView || request.Type == client.StepVoid {
+	switch {
+	case request.Type == client.StepView:
+		return !history.IsTerminal(s.status)
+	case request.Type == client.StepSeal:
+		return s.status == client.StatusAwaitingSeal
+	case s.status != client.StatusSent || request.Type == client.StepVoid:
 		return s.status == client.StatusSent
 	}
-	position := slices.IndexFunc(s.parties, func(party client.Party) bool { return party.ID == request.PartyID })
+	position := findParty(s.parties, request.PartyID)
 	if position < 0 {
 		return false
 	}
 	party := s.parties[position]
+	if request.Type == client.StepReassign {
+		return !s.hasActed(party)
+	}
 	isWrongRole := request.Type == client.StepSign && party.Role != client.RoleSigner || request.Type == client.StepApprove && party.Role != client.RoleApprover
-	isWaiting := slices.ContainsFunc(s.parties, func(other client.Party) bool { return other.Order < party.Order && s.isUnfinished(other) })
-	return s.isUnfinished(party) && !isWrongRole && !isWaiting
+	return s.isPending(party) && !isWrongRole
 }
 
 // isRejection reports an answer that depends on the steps of an envelope.
@@ -62,7 +101,7 @@ func isRejection(o *operation) bool {
 // justifiesRejection reports whether the rejection o is the right answer in this state.
 func (s state) justifiesRejection(o *operation) bool {
 	if o.Kind == history.Purge {
-		return s.status == client.StatusSent
+		return !history.IsTerminal(s.status)
 	}
 	position := slices.IndexFunc(s.steps, func(step history.Step) bool { return step.Key == o.Request.Key })
 	switch {

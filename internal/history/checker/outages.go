@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +22,7 @@ const (
 
 // stopsProcess reports a fault that makes its target silent.
 func stopsProcess(fault history.Fault) bool {
-	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Fence, history.Destroy}, fault.Kind)
+	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Fence, history.Destroy, history.Crash}, fault.Kind)
 }
 
 // getDowntime returns the fault's interval, extended until the target can store data again.
@@ -80,8 +79,7 @@ func checkSingleSiteEnds(x *index, report reportFunc) {
 }
 
 func checkSingleSiteAnswers(x *index, allowance time.Duration, report reportFunc) {
-	a, b := history.Sites[0], history.Sites[1]
-	outages := slices.Concat(x.listSiteOutages(a), x.listSiteOutages(b), x.listCuts(a, b))
+	outages := x.listSeparations()
 	for _, o := range x.Operations {
 		if o.Durability == client.SingleSite && !overlapsAny(o.Interval, outages, allowance) {
 			report("%s, although both sites and the link were up for the last %s", o, allowance)
@@ -95,7 +93,7 @@ func (x *index) isSettled(target history.Target, interval history.Interval) bool
 	for _, fault := range x.Faults {
 		downtime := getDowntime(fault)
 		isInForce := fault.Contains(interval)
-		isTargetDown := stopsProcess(fault) && (fault.Target == target.Site || fault.Target == target.Node)
+		isTargetDown := (stopsProcess(fault) || fault.Kind == history.Decommission) && (fault.Target == target.Site || fault.Target == target.Node)
 		if downtime.Overlaps(interval) && (!isInForce || isTargetDown || fault.Kind == history.Damage) {
 			return false
 		}
@@ -103,75 +101,60 @@ func (x *index) isSettled(target history.Target, interval history.Interval) bool
 	return !slices.ContainsFunc(x.listSiteOutages(target.Site), interval.Overlaps)
 }
 
-// checkCreatesAccepted demands that a running site accepts a new envelope, whatever it is cut off from.
-func checkCreatesAccepted(x *index, report reportFunc) {
-	for _, o := range x.Operations {
-		if o.Kind != history.Create || !o.Request.IsMultipart || !o.IsRetryable() || o.Status == http.StatusTooManyRequests {
-			continue
-		}
-		isNew := x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}][0] == o
-		isHeld := slices.ContainsFunc(x.Faults, func(fault history.Fault) bool { return fault.Kind == history.HoldBulk && fault.Overlaps(o.Interval) })
-		if isNew && !isHeld && x.isSettled(o.Target, o.Interval) {
-			report("%s", o)
-		}
-	}
+// listWitnessOutages returns the times in which the witness was stopped, or cut from site.
+func (x *index) listWitnessOutages(site string) []history.Interval {
+	return append(x.listDowntimes(func(target string) bool { return target == history.Witness }), x.listCuts(site, history.Witness)...)
 }
 
-// checkNoUnauthorizedHandoff demands that a site orders a step of the other site's envelope only after
-// the witness can have lost that site, and that during a cut no site acknowledges a step for the other.
-func checkNoUnauthorizedHandoff(x *index, report reportFunc) {
-	firstHandoffTimes := map[string]time.Duration{}
-	for _, site := range history.Sites {
-		firstHandoffTimes[site] = x.getFirstHandoffTime(site)
-	}
-	for _, e := range x.envelopes {
-		for _, o := range e.operations {
-			if o.Result == nil || len(e.steps) == 0 {
-				continue
-			}
-			step, isKnown := x.Steps[o.Result.StepHash]
-			if origin := e.steps[0].Site; isKnown && step.Site != origin && o.End < firstHandoffTimes[origin] {
-				report("%s shows a step that site %s ordered, although the witness has always reached site %s", o, step.Site, origin)
-			}
-			if isKnown && o.Request != nil && step.Site != o.Site && x.isInsideFullCut(history.Interval{Start: x.attempts[o.Request.ID][0].Start, End: o.End}) {
-				report("%s acknowledges a step of site %s during a cut", o, step.Site)
-			}
-		}
-	}
-}
-
-// getFirstHandoffTime returns when site first became unreachable for the witness, or was drained.
-func (x *index) getFirstHandoffTime(site string) time.Duration {
-	first := history.Forever
-	for _, outage := range slices.Concat(x.listSiteOutages(site), x.listCuts(site, history.Witness)) {
-		first = min(first, outage.Start)
-	}
+// listDowntimes returns the times in which a target that isIncluded accepts was stopped.
+func (x *index) listDowntimes(isIncluded func(target string) bool) (downtimes []history.Interval) {
 	for _, fault := range x.Faults {
-		if fault.Kind == history.Drain && fault.Target == site {
-			first = min(first, fault.Start)
+		if stopsProcess(fault) && isIncluded(fault.Target) {
+			downtimes = append(downtimes, getDowntime(fault))
 		}
 	}
-	return first
+	return downtimes
 }
 
-func (x *index) isInsideFullCut(interval history.Interval) bool {
+// listNodeDowntimes returns the times in which any node of site was stopped.
+func (x *index) listNodeDowntimes(site string) []history.Interval {
+	return x.listDowntimes(func(target string) bool { return strings.HasPrefix(target, site) })
+}
+
+func (x *index) listIntervals(kinds ...history.FaultKind) (intervals []history.Interval) {
+	for _, fault := range x.Faults {
+		if slices.Contains(kinds, fault.Kind) {
+			intervals = append(intervals, fault.Interval)
+		}
+	}
+	return intervals
+}
+
+// listSeparations returns the times in which the sites may have been unable to reach each other.
+func (x *index) listSeparations() []history.Interval {
+	a, b := history.Sites[0], history.Sites[1]
+	return slices.Concat(x.listSiteOutages(a), x.listSiteOutages(b), x.listCuts(a, b))
+}
+
+// wasInForce reports whether a fault that isIncluded accepts was certainly in force throughout interval.
+func (x *index) wasInForce(interval history.Interval, isIncluded func(history.Fault) bool) bool {
 	return slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
 		effective := history.Interval{Start: fault.EffectiveStart, End: fault.EffectiveEnd}
-		return fault.IsCutBetween(history.Sites[0], history.Sites[1]) && !fault.IsOneWay && effective.Contains(interval)
+		return isCertain(fault) && effective.Contains(interval) && isIncluded(fault)
 	})
 }
 
-func checkNoHang(x *index, report reportFunc) {
-	for _, o := range x.Operations {
-		if o.Silence <= hangLimit+deliveryAllowance {
-			continue
-		}
-		isExcused := slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
-			isPaused := fault.Kind == history.Pause && (fault.Target == o.Site || fault.Target == o.Node)
-			return (isPaused || fault.Kind == history.Stall) && fault.Overlaps(o.Interval)
-		})
-		if !isExcused {
-			report("%s was silent for %s", o, o.Silence.Round(time.Millisecond))
-		}
-	}
+// isCertain reports a fault that takes effect at a known time, and is complete.
+func isCertain(fault history.Fault) bool {
+	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Cut}, fault.Kind) && !fault.IsOneWay
+}
+
+func isLinkCut(fault history.Fault) bool {
+	return fault.IsCutBetween(history.Sites[0], history.Sites[1])
+}
+
+// separatesSites reports a cut of the link or a stopped site. The end of a node's fault, or an added node,
+// may start one node of a stopped site, which is no majority.
+func separatesSites(fault history.Fault) bool {
+	return isLinkCut(fault) || stopsProcess(fault) && fault.IsSiteTarget()
 }

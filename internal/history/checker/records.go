@@ -26,6 +26,9 @@ var finalStatusesByKind = map[history.Kind][]int{
 	history.Purge:    {http.StatusNoContent, http.StatusNotFound, http.StatusConflict},
 	history.Upload:   {http.StatusOK, http.StatusCreated},
 	history.Download: {http.StatusOK, http.StatusPartialContent, http.StatusNotFound},
+	history.List:     {http.StatusOK},
+	history.Feed:     {http.StatusOK},
+	history.Status:   {http.StatusOK},
 }
 
 func checkValidAnswers(x *index, report reportFunc) {
@@ -104,7 +107,7 @@ func checkFixedSeals(x *index, report reportFunc) {
 	for _, e := range x.envelopes {
 		var terminal, sealed *operation
 		for _, o := range e.operations {
-			if o.Result != nil && o.Result.Status != client.StatusSent && terminal == nil {
+			if o.Result != nil && history.IsTerminal(o.Result.Status) && terminal == nil {
 				terminal = o
 			}
 			if o.Result != nil && o.Result.Seal != "" && sealed == nil {
@@ -113,7 +116,7 @@ func checkFixedSeals(x *index, report reportFunc) {
 		}
 		for _, o := range e.operations {
 			switch {
-			case terminal == nil || o.Result == nil || o.Result.Status == client.StatusSent && o.Result.Version < terminal.Result.Version:
+			case terminal == nil || o.Result == nil || !history.IsTerminal(o.Result.Status) && o.Result.Version < terminal.Result.Version:
 			case o.Result.StepHash != terminal.Result.StepHash || o.Result.Status != terminal.Result.Status:
 				report("%s differs from the terminal state of %s", o, terminal)
 			case sealed != nil && o.Kind == history.Read && o.Result.Seal != sealed.Result.Seal:
@@ -126,6 +129,9 @@ func checkFixedSeals(x *index, report reportFunc) {
 func checkStepsMatchRequests(x *index, report reportFunc) {
 	for _, e := range x.envelopes {
 		for _, step := range e.steps {
+			if step.Type == client.StepExpire {
+				continue // checkExpiry judges it.
+			}
 			attempts := x.attempts[step.RequestID]
 			if attempts == nil || !matchesRequest(step, attempts[0].Request) || step.Version > 1 && attempts[0].EnvelopeID != e.id {
 				report("no client requested step %+v of envelope %s", step, e.id)
@@ -148,7 +154,7 @@ func checkStepsMatchRequests(x *index, report reportFunc) {
 }
 
 func matchesRequest(step history.Step, request *history.Request) bool {
-	return step.Type == request.Type && step.PartyID == request.PartyID && (request.RowNumber != 0 || step.Key == request.Key) &&
+	return step.Type == request.Type && step.PartyID == request.PartyID && step.Email == request.Email && (request.RowNumber != 0 || step.Key == request.Key) &&
 		(request.ExpectedVersion == 0 || request.ExpectedVersion == step.Version-1) &&
 		slices.EqualFunc(step.FileHashes, request.Files, func(hash client.Hash, file history.File) bool { return hash == file.Hash })
 }
@@ -184,11 +190,14 @@ func checkTenantIsolation(x *index, report reportFunc) {
 			}
 		}
 	}
-	for _, o := range x.Operations {
-		owner, isOwned := owners[o.EnvelopeID]
-		if isOwned && owner != o.Tenant && !o.IsRetryable() && o.Status != http.StatusNotFound {
-			report("%s was sent by tenant %s, but the envelope belongs to %s", o, o.Tenant, owner)
+	for _, e := range x.envelopes {
+		for _, o := range e.operations {
+			if owner, isOwned := owners[e.id]; isOwned && owner != o.Tenant && !o.IsRetryable() && o.Status != http.StatusNotFound {
+				report("%s was sent by tenant %s, but the envelope belongs to %s", o, o.Tenant, owner)
+			}
 		}
+	}
+	for _, o := range x.Operations {
 		isForeign := func(hash client.Hash) bool { return !sentFiles[tenantFile{o.Tenant, hash}] }
 		if o.IsSuccess() && slices.ContainsFunc(listRequestedFiles(o), isForeign) {
 			report("%s uses a file that tenant %s never sent", o, o.Tenant)
@@ -211,7 +220,7 @@ func checkConvergence(x *index, report reportFunc) {
 			continue
 		}
 		first, second := audits[0], audits[1]
-		if first.Status != second.Status || first.Result != nil && second.Result != nil && first.Result.Digest != second.Result.Digest {
+		if first.Status != second.Status || first.Result != nil && second.Result != nil && first.Result.Digest != second.Result.Digest && !isExpiryBetween(first, second) {
 			report("%s differs from %s", first, second)
 		}
 	}
@@ -225,5 +234,16 @@ func checkConvergence(x *index, report reportFunc) {
 		if download.IsRetryable() {
 			report("the audit has no answer: %s", download)
 		}
+	}
+	for _, pages := range slices.Concat(x.listPasses(history.List), x.listPasses(history.Feed)) {
+		if last := pages[len(pages)-1]; last.IsAudit && last.IsRetryable() {
+			report("the audit has no answer: %s", last)
+		}
+	}
+}
+
+func checkNoCrash(x *index, report reportFunc) {
+	for _, description := range x.Crashes {
+		report("%s", description)
 	}
 }

@@ -13,18 +13,20 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
 )
 
-// Injector is safe for concurrent use. It applies one command at a time.
+// Injector is safe for concurrent use.
 type Injector struct {
 	directory string
 	recorder  *history.Recorder
-	mutex     sync.Mutex
+	// mutex serializes the commands, and the recorder's changes of members.
+	mutex sync.Mutex
 }
 
-// New returns an injector for the local cluster in directory.
+// New returns an injector for the local cluster in directory. SetMode also works without a directory, on any cluster.
 func New(directory string, recorder *history.Recorder) *Injector {
 	return &Injector{directory: directory, recorder: recorder}
 }
@@ -33,11 +35,14 @@ func New(directory string, recorder *history.Recorder) *Injector {
 //
 //	snapshot NODE   copies the node's disk while the node is paused
 //	rollback NODE   kills the node and replaces its disk with the snapshot
+//
+// A command on a node that has been decommissioned has no effect.
 func (i *Injector) ApplyCommands(ctx context.Context, commands ...string) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, command := range commands {
-		if err := i.applyCommand(ctx, strings.Fields(command)...); err != nil {
+		words := strings.Fields(command)
+		if err := i.applyCommand(ctx, words...); err != nil && !i.isRemovedNode(words[len(words)-1]) {
 			return fmt.Errorf("%s: %w", command, err)
 		}
 	}
@@ -65,14 +70,14 @@ func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
 func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	endFaults := func(kinds ...history.FaultKind) {
 		i.recorder.EndFaults(startTime, func(fault history.Fault) bool {
-			return slices.Contains(kinds, fault.Kind) && (len(words) == 1 || i.includesTarget(words[1], fault.Target))
+			return slices.Contains(kinds, fault.Kind) && (len(words) == 1 || includesTarget(words[1], fault.Target))
 		})
 	}
 	switch words[0] {
 	case "heal":
 		endFaults(history.Cut, history.HoldBulk)
 	case "start":
-		endFaults(history.Kill, history.Wipe, history.Rollback)
+		endFaults(history.Kill, history.Wipe, history.Rollback, history.Crash)
 	case "resume":
 		endFaults(history.Pause)
 	default:
@@ -90,7 +95,28 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	}
 }
 
-func (i *Injector) includesTarget(outer, inner string) bool {
+// startFault records a fault that is not a command, and returns the function that ends it.
+func (i *Injector) startFault(kind history.FaultKind, target string) (end func()) {
+	i.recorder.AddFault(history.Fault{Kind: kind, Target: target, Interval: history.Interval{Start: i.recorder.GetTime(), End: history.Forever}})
+	return func() { i.endFaults(target, kind) }
+}
+
+func (i *Injector) endFaults(target string, kinds ...history.FaultKind) {
+	i.recorder.EndFaults(i.recorder.GetTime(), func(fault history.Fault) bool { return fault.Target == target && slices.Contains(kinds, fault.Kind) })
+}
+
+// hasFault reports whether a fault of one of kinds is in force on a process, or on its site.
+func (i *Injector) hasFault(process string, kinds ...history.FaultKind) bool {
+	return slices.ContainsFunc(i.recorder.ListFaults(), func(fault history.Fault) bool {
+		return fault.End == history.Forever && slices.Contains(kinds, fault.Kind) && includesTarget(fault.Target, process)
+	})
+}
+
+func (i *Injector) readCluster() (*clusterfile.File, error) {
+	return clusterfile.Read(filepath.Join(i.directory, clusterfile.Name))
+}
+
+func includesTarget(outer, inner string) bool {
 	return outer == inner || slices.Contains(history.Sites, outer) && strings.HasPrefix(inner, outer)
 }
 

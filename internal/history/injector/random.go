@@ -3,10 +3,13 @@ package injector
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/client"
+	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/history"
 )
 
@@ -14,110 +17,187 @@ const (
 	// A fault lasts from minFaultDuration, which is below every failure detector's timeout, to
 	// maxFaultDuration, which is beyond every handoff.
 	minFaultDuration, maxFaultDuration = 200 * time.Millisecond, 8 * time.Second
-	// meanGap is the mean time between two faults of one track.
-	meanGap = 8 * time.Second
+	// The seed selects the mean time between two episodes of a track. A short one gives many overlaps. A long
+	// one lets the cluster settle, which the checks of availability need.
+	minMeanGap, maxMeanGap = 5 * time.Second, 20 * time.Second
+	// The tracks of operators' procedures have gaps that are procedureGapFactor times as long.
+	procedureGapFactor = 2
+	// One in siteEpisodesPerWipe episodes of the sites' track wipes a site.
+	siteEpisodesPerWipe = 8
+	// A site grows by at most maxAddedNodes beyond its initial size.
+	maxAddedNodes = 2
 )
 
-// episode is a sequence of phases with a random time between them. The last phase lifts the fault.
-type episode [][]string
+// schedule is the state of one InjectRandomFaults.
+type schedule struct {
+	*Injector
+	// loadContext ends with the workload, after which no episode starts and every fault is lifted at once.
+	// procedureContext ends a recovery timeout later.
+	loadContext, procedureContext context.Context
+	// exclusion is shared by all episodes, except for the loss of a site's disks.
+	exclusion sync.RWMutex
+}
 
 // track is a series of episodes. The tracks run independently, so their faults overlap.
 type track struct {
-	drawEpisode func(*rand.Rand) episode
-	// site is set if the site must be repaired before each episode.
-	site string
+	runEpisode func(*rand.Rand) error
+	meanGap    time.Duration
 }
 
 // InjectRandomFaults applies overlapping faults until ctx ends, and lifts them before it returns. seed
-// determines the faults of each track and their durations.
+// determines the faults of each track and their durations. An operator's procedure that has not completed
+// recoveryTimeout after ctx is recorded as a recovery error.
 //
 // The faults stay within the promises: a site loses one disk at a time, and the next only after its
-// repair. The witness is never rolled back.
-func (i *Injector) InjectRandomFaults(ctx context.Context, seed uint64) error {
-	tracks := []track{{drawEpisode: drawSiteEpisode}, {drawEpisode: drawLinkEpisode}, {drawEpisode: drawWitnessEpisode}}
-	for _, site := range history.Sites {
-		nodes := i.recorder.ListNodes(site)
-		tracks = append(tracks, track{site: site, drawEpisode: func(random *rand.Rand) episode {
-			return drawNodeEpisode(random, nodes[random.IntN(len(nodes))].Name)
-		}})
-	}
+// repair, or it loses all disks while it is in sync. The witness is never rolled back.
+func (i *Injector) InjectRandomFaults(ctx context.Context, seed uint64, recoveryTimeout time.Duration) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for index, current := range tracks {
-		group.Go(func() error { return i.runTrack(ctx, current, rand.New(rand.NewPCG(seed, uint64(index+1)))) })
+	procedureContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		history.Sleep(procedureContext, recoveryTimeout)
+		cancel()
+	})()
+	s := &schedule{Injector: i, loadContext: ctx, procedureContext: procedureContext}
+	for index, current := range s.listTracks(drawDuration(rand.New(rand.NewPCG(seed, 0)), minMeanGap, maxMeanGap)) {
+		group.Go(func() error { return s.runTrack(current, rand.New(rand.NewPCG(seed, uint64(index+1)))) })
 	}
 	return group.Wait()
 }
 
-func (i *Injector) runTrack(ctx context.Context, current track, random *rand.Rand) error {
-	for history.Sleep(ctx, drawDuration(random, 0, 2*meanGap)) {
-		if current.site != "" && i.recorder.WaitForStatus(ctx, current.site, history.IsRepaired) != nil {
-			break
-		}
-		for index, phase := range current.drawEpisode(random) {
-			if index > 0 {
-				history.Sleep(ctx, drawDuration(random, minFaultDuration, maxFaultDuration))
-			}
-			if err := i.ApplyCommands(context.WithoutCancel(ctx), phase...); err != nil {
-				return err
-			}
+func (s *schedule) listTracks(meanGap time.Duration) []track {
+	tracks := []track{
+		{s.failSite, meanGap},
+		{func(random *rand.Rand) error { return s.applyShared(random, drawLinkEpisode(random)) }, meanGap},
+		{func(random *rand.Rand) error { return s.applyShared(random, drawWitnessEpisode(random)) }, meanGap},
+		{s.changeMode, procedureGapFactor * meanGap},
+	}
+	for _, site := range history.Sites {
+		maxNodeCount := len(s.recorder.ListNodes(site)) + maxAddedNodes
+		tracks = append(tracks,
+			track{func(random *rand.Rand) error { return s.failNode(random, site) }, meanGap},
+			track{func(random *rand.Rand) error { return s.changeMembers(random, site, maxNodeCount) }, procedureGapFactor * meanGap})
+	}
+	return tracks
+}
+
+func (s *schedule) runTrack(current track, random *rand.Rand) error {
+	for history.Sleep(s.loadContext, drawDuration(random, 0, 2*current.meanGap)) {
+		if err := current.runEpisode(random); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// drawDuration favors short durations, which end a fault in the middle of the reaction to it.
+// runShared calls run beside the episodes of other tracks, unless the workload has ended.
+func (s *schedule) runShared(run func() error) error {
+	s.exclusion.RLock()
+	defer s.exclusion.RUnlock()
+	if s.loadContext.Err() != nil {
+		return nil
+	}
+	return run()
+}
+
+// runProcedure is runShared for an operator's procedure, whose failure is a finding about the cluster.
+func (s *schedule) runProcedure(procedure func(context.Context) error) error {
+	return s.runShared(func() error {
+		if err := procedure(s.procedureContext); err != nil {
+			s.recorder.AddRecoveryError(err)
+		}
+		return nil
+	})
+}
+
+func (s *schedule) applyShared(random *rand.Rand, phases episode) error {
+	return s.runShared(func() error { return s.applyEpisode(random, phases) })
+}
+
+func (s *schedule) applyEpisode(random *rand.Rand, phases episode) error {
+	for index, phase := range phases {
+		if index > 0 {
+			s.waitDuringFault(random)
+		}
+		if err := s.ApplyCommands(context.WithoutCancel(s.loadContext), phase...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *schedule) waitDuringFault(random *rand.Rand) {
+	history.Sleep(s.loadContext, drawDuration(random, minFaultDuration, maxFaultDuration))
+}
+
+func (s *schedule) failNode(random *rand.Rand, site string) error {
+	return s.runShared(func() error {
+		if s.recorder.WaitForStatus(s.loadContext, site, history.IsRepaired) != nil {
+			return nil // The workload has ended. The audit judges the repair.
+		}
+		return s.applyEpisode(random, drawNodeEpisode(random, pickUniform(random, s.recorder.ListNodes(site)...).Name))
+	})
+}
+
+func (s *schedule) failSite(random *rand.Rand) error {
+	site := pickUniform(random, history.Sites...)
+	if random.IntN(siteEpisodesPerWipe) != 0 {
+		return s.applyShared(random, drawSiteEpisode(random, site))
+	}
+	isWiped, err := s.wipeSite(random, site)
+	if isWiped {
+		// The other tracks continue during the rebuild. The survivor has the only copy, so it must not be wiped or stopped.
+		s.waitForSync()
+	}
+	return err
+}
+
+// wipeSite destroys all disks of site under load, at a time when all its acknowledged writes are two_site.
+func (s *schedule) wipeSite(random *rand.Rand, site string) (isWiped bool, err error) {
+	s.exclusion.Lock()
+	defer s.exclusion.Unlock()
+	if !s.waitForSync() {
+		return false, nil
+	}
+	return true, s.applyEpisode(random, newWipeEpisode(site))
+}
+
+// waitForSync returns false if the workload ends first.
+func (s *schedule) waitForSync() bool {
+	for _, site := range history.Sites {
+		if s.recorder.WaitForStatus(s.loadContext, site, history.IsRecovered) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *schedule) changeMode(random *rand.Rand) error {
+	site, mode := pickUniform(random, history.Sites...), pickUniform(random, client.ModeDraining, client.ModeFenced)
+	return s.runProcedure(func(ctx context.Context) error {
+		if err := s.SetMode(ctx, site, mode); err != nil {
+			return err
+		}
+		s.waitDuringFault(random)
+		return s.SetMode(ctx, site, client.ModeActive)
+	})
+}
+
+func (s *schedule) changeMembers(random *rand.Rand, site string, maxNodeCount int) error {
+	return s.runProcedure(func(ctx context.Context) error {
+		nodes := s.recorder.ListNodes(site)
+		if len(nodes) == config.MinNodesPerSite || len(nodes) < maxNodeCount && random.IntN(2) == 0 {
+			return s.addNode(ctx, site)
+		}
+		return s.decommissionNode(ctx, pickUniform(random, nodes...).Name)
+	})
+}
+
+// drawDuration favors short durations if minimum is positive. A short fault ends in the middle of the reaction to it.
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
 	fraction := random.Float64()
 	if minimum > 0 {
 		fraction *= fraction
 	}
 	return minimum + time.Duration(fraction*float64(maximum-minimum))
-}
-
-func pickUniform[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
-
-func newKillEpisode(target string) episode { return episode{{"kill " + target}, {"start " + target}} }
-
-func newPauseEpisode(target string) episode {
-	return episode{{"pause " + target}, {"resume " + target}}
-}
-
-func newWipeEpisode(target string) episode { return episode{{"wipe " + target}, {"start " + target}} }
-
-func drawNodeEpisode(random *rand.Rand, node string) episode {
-	rollback := episode{{"snapshot " + node}, {"rollback " + node}, {"start " + node}}
-	return pickUniform(random, newKillEpisode(node), newPauseEpisode(node), newWipeEpisode(node), rollback)
-}
-
-func drawSiteEpisode(random *rand.Rand) episode {
-	site := pickUniform(random, history.Sites...)
-	peer := history.GetPeerSite(site)
-	return pickUniform(random,
-		newKillEpisode(site), newKillEpisode(site), newPauseEpisode(site), newPauseEpisode(site),
-		episode{{"kill " + site}, {"start " + site}, {"kill " + peer}, {"start " + peer}},
-		episode{{"kill " + site}, {"kill " + peer, "start " + site}, {"start " + peer}},
-	)
-}
-
-func drawLinkEpisode(random *rand.Rand) episode {
-	site := pickUniform(random, history.Sites...)
-	peer := history.GetPeerSite(site)
-	linkCut, witnessCut := "cut "+site+" "+peer, "cut "+site+" witness"
-	const oneWay = " --one-way"
-	return append(pickUniform(random,
-		episode{{linkCut}},
-		episode{{linkCut + oneWay}},
-		episode{{linkCut, witnessCut}},
-		episode{{linkCut}, {witnessCut}},
-		episode{{witnessCut}, {linkCut}},
-		episode{{linkCut + oneWay, witnessCut + oneWay}},
-		episode{{linkCut, "cut witness " + site + oneWay}},
-		episode{{linkCut, witnessCut, "cut " + peer + " witness"}},
-		episode{{linkCut}, {"heal"}, {linkCut}},
-		episode{{"hold bulk"}},
-	), []string{"heal"})
-}
-
-func drawWitnessEpisode(random *rand.Rand) episode {
-	return pickUniform(random, newKillEpisode(history.Witness), newPauseEpisode(history.Witness), newWipeEpisode(history.Witness))
 }

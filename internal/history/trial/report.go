@@ -14,6 +14,8 @@ import (
 // exampleCount is the number of violations that are printed per check.
 const exampleCount = 5
 
+const warningsLabel = "missed time limits, not enforced"
+
 // Verdict is the result of checking a history.
 type Verdict struct {
 	History *history.History
@@ -34,30 +36,56 @@ func CheckHistory(recorded *history.History, enforcesTiming bool) Verdict {
 	return verdict
 }
 
-// PrintReport prints the counts, and if anything is wrong, examples and all faults.
-func (v Verdict) PrintReport(output io.Writer) {
-	outcomes, faults, faultCount := map[string]int{}, map[string]int{}, 0
+// Totals counts the operations by outcome, the faults by type, and the findings by check.
+type Totals struct {
+	Operations map[string]int `json:"operations"`
+	Faults     map[string]int `json:"faults"`
+	Violations map[string]int `json:"violations"`
+	Warnings   map[string]int `json:"warnings"`
+}
+
+func newTotals() Totals {
+	return Totals{map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}}
+}
+
+// CountTotals counts the history and the findings.
+func (v Verdict) CountTotals() Totals {
+	totals := newTotals()
 	for _, operation := range v.History.Operations {
-		switch {
-		case operation.Durability != "":
-			outcomes[string(operation.Durability)]++
-		case operation.Status == 0:
-			outcomes["no answer"]++
-		default:
-			outcomes[fmt.Sprintf("HTTP %d", operation.Status)]++
-		}
+		totals.Operations[describeOutcome(operation)]++
 	}
 	for _, fault := range v.History.Faults {
-		if fault.Kind != history.Stall {
-			faults[describeFaultType(fault)]++
-			faultCount++
+		if fault.Kind != history.Stall && fault.Kind != history.Crash {
+			totals.Faults[describeFaultType(fault)]++
 		}
 	}
-	fmt.Fprintf(output, "operations: %d%s\nfaults: %d%s\n", len(v.History.Operations), formatCounts(outcomes), faultCount, formatCounts(faults))
-	fmt.Fprintf(output, "violations: %d\n", len(v.Violations))
+	for _, violation := range v.Violations {
+		totals.Violations[violation.Check]++
+	}
+	for _, warning := range v.Warnings {
+		totals.Warnings[warning.Check]++
+	}
+	return totals
+}
+
+func (t Totals) addTotals(other Totals) {
+	addCounts(t.Operations, other.Operations)
+	addCounts(t.Faults, other.Faults)
+	addCounts(t.Violations, other.Violations)
+	addCounts(t.Warnings, other.Warnings)
+}
+
+func (t Totals) printCounts(output io.Writer) {
+	fmt.Fprintf(output, "operations: %s\nfaults: %s\nviolations: %s\n", formatCounts(t.Operations), formatCounts(t.Faults), formatCounts(t.Violations))
+}
+
+// PrintReport prints the counts, and if anything is wrong, examples and all faults.
+func (v Verdict) PrintReport(output io.Writer) {
+	totals := v.CountTotals()
+	totals.printCounts(output)
 	printLines(output, checker.SummarizeViolations(v.Violations, exampleCount))
 	if len(v.Warnings) > 0 {
-		fmt.Fprintf(output, "missed time limits, not enforced: %d\n", len(v.Warnings))
+		fmt.Fprintf(output, "%s: %s\n", warningsLabel, formatCounts(totals.Warnings))
 		printLines(output, checker.SummarizeViolations(v.Warnings, exampleCount))
 	}
 	if len(v.Violations)+len(v.Warnings) > 0 {
@@ -66,11 +94,22 @@ func (v Verdict) PrintReport(output io.Writer) {
 	}
 }
 
+func describeOutcome(operation *history.Operation) string {
+	switch {
+	case operation.Durability != "":
+		return string(operation.Durability)
+	case operation.Status == 0:
+		return "no answer"
+	default:
+		return fmt.Sprintf("HTTP %d", operation.Status)
+	}
+}
+
 func describeFaultType(fault history.Fault) string {
 	switch {
 	case fault.Kind == history.Cut || fault.Kind == history.HoldBulk:
 		return string(fault.Kind)
-	case fault.IsSiteTarget():
+	case fault.IsSiteTarget() && fault.Kind != history.AddNode:
 		return string(fault.Kind) + " site"
 	case fault.Target == history.Witness:
 		return string(fault.Kind) + " witness"
@@ -79,15 +118,29 @@ func describeFaultType(fault history.Fault) string {
 	}
 }
 
+func addCounts(sums, counts map[string]int) {
+	for name, count := range counts {
+		sums[name] += count
+	}
+}
+
+func sumCounts(counts map[string]int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+// formatCounts returns the sum, followed by its parts.
 func formatCounts(counts map[string]int) string {
 	if len(counts) == 0 {
-		return ""
+		return "0"
 	}
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprintf("%s: %d", name, counts[name]))
 	}
-	return " (" + strings.Join(parts, ", ") + ")"
+	return fmt.Sprintf("%d (%s)", sumCounts(counts), strings.Join(parts, ", "))
 }
 
 func printLines[T any](output io.Writer, lines []T) {

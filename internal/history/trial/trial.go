@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
@@ -24,6 +25,8 @@ type Options struct {
 	// RecoveryTimeout bounds each wait for the cluster once the faults have ended.
 	RecoveryTimeout time.Duration
 	FileGracePeriod time.Duration
+	// FencesForAudit makes RunExternal also audit each site while the other is fenced.
+	FencesForAudit bool
 }
 
 // RunExternal records the workload and the audit on a cluster whose faults, if any, come from outside.
@@ -36,13 +39,25 @@ func RunExternal(ctx context.Context, cluster *clusterfile.File, options Options
 	loadContext, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
 	workload.Run(loadContext, recorder, options.Workload)
-	AuditTogether(ctx, recorder, options.RecoveryTimeout)
+	if AuditTogether(ctx, recorder, options.RecoveryTimeout) && options.FencesForAudit {
+		operator := injector.New("", recorder)
+		setMode := func(mode client.SiteMode) func(string) error {
+			return func(site string) error {
+				// An interrupted run must not leave a site fenced.
+				modeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.RecoveryTimeout)
+				defer cancel()
+				return operator.SetMode(modeContext, site, mode)
+			}
+		}
+		err = auditAlone(ctx, recorder, options.RecoveryTimeout, setMode(client.ModeFenced), setMode(client.ModeActive))
+	}
 	recorded := recorder.GetHistory()
 	recorded.HasUnrecordedFaults = true
-	return recorded, ctx.Err()
+	return recorded, errors.Join(err, ctx.Err())
 }
 
 // RunLocal records the workload under random faults, and the audit, on the running local cluster in directory.
+// With an error it may also return what it has recorded.
 func RunLocal(ctx context.Context, directory string, options Options) (*history.History, error) {
 	cluster, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
 	if err != nil {
@@ -54,18 +69,32 @@ func RunLocal(ctx context.Context, directory string, options Options) (*history.
 	}
 	defer recorder.Close()
 	faults := injector.New(directory, recorder)
+	watchContext, stopWatch := context.WithCancel(ctx)
+	var watcher errgroup.Group
+	watcher.Go(func() error { return faults.WatchProcesses(watchContext) })
+	err = runFaultsAndAudit(ctx, recorder, faults, options)
+	stopWatch()
+	err = errors.Join(err, watcher.Wait(), faults.RecordPanics(), ctx.Err())
+	return recorder.GetHistory(), err
+}
+
+func runFaultsAndAudit(ctx context.Context, recorder *history.Recorder, faults *injector.Injector, options Options) error {
 	loadContext, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
 	var group errgroup.Group
-	group.Go(func() error { return faults.InjectRandomFaults(loadContext, options.Workload.Seed) })
+	group.Go(func() error {
+		return faults.InjectRandomFaults(loadContext, options.Workload.Seed, options.RecoveryTimeout)
+	})
 	workload.Run(loadContext, recorder, options.Workload)
 	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("inject faults: %w", err)
+		return fmt.Errorf("inject faults: %w", err)
 	}
-	if AuditTogether(ctx, recorder, options.RecoveryTimeout) {
-		err = AuditAlone(ctx, recorder, faults, options.RecoveryTimeout)
+	if !AuditTogether(ctx, recorder, options.RecoveryTimeout) {
+		return nil
 	}
-	return recorder.GetHistory(), errors.Join(err, ctx.Err())
+	return auditAlone(ctx, recorder, options.RecoveryTimeout,
+		func(site string) error { return faults.ApplyCommands(ctx, "kill "+site) },
+		func(site string) error { return faults.ApplyCommands(ctx, "start "+site) })
 }
 
 // AuditTogether waits for the cluster to recover, which it reports, and audits both sites.
@@ -75,23 +104,24 @@ func AuditTogether(ctx context.Context, recorder *history.Recorder, timeout time
 		return false
 	}
 	workload.RepeatWrites(ctx, recorder, timeout)
+	workload.AuditPages(ctx, recorder, timeout)
 	workload.Audit(ctx, recorder, timeout, history.Sites...)
 	return true
 }
 
-// AuditAlone audits each site while the other is killed, so that no answer can come from the other site.
+// auditAlone audits each site while the other is stopped, so that no answer can come from the other site.
 // It also tests that in_sync means that every shard can be handed off.
-func AuditAlone(ctx context.Context, recorder *history.Recorder, faults *injector.Injector, timeout time.Duration) error {
+func auditAlone(ctx context.Context, recorder *history.Recorder, timeout time.Duration, stopSite, startSite func(site string) error) error {
 	for _, site := range history.Sites {
 		if !recorder.WaitForRecovery(ctx, timeout) {
 			return nil
 		}
 		peer := history.GetPeerSite(site)
-		if err := faults.ApplyCommands(ctx, "kill "+peer); err != nil {
+		if err := stopSite(peer); err != nil {
 			return err
 		}
 		workload.Audit(ctx, recorder, timeout, site)
-		if err := faults.ApplyCommands(ctx, "start "+peer); err != nil {
+		if err := startSite(peer); err != nil {
 			return err
 		}
 	}

@@ -69,40 +69,54 @@ func RepeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.
 	_ = group.Wait() // Failures are in the history.
 }
 
-// Audit reads every acknowledged envelope, its files and every acknowledged upload at each of sites.
+// Audit reads at each of sites every envelope that an answer has named, its files and every acknowledged upload.
 // timeout bounds the retries of one request.
 func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duration, sites ...string) {
 	a := &auditor{recorder: recorder, timeout: timeout}
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
+	auditAtSites := func(audit func(site string)) {
+		group.Go(func() error {
+			for _, site := range sites {
+				audit(site)
+			}
+			return nil
+		})
+	}
 	recorded := recorder.GetHistory()
 	operations, isAudited := recorded.Operations, map[string]bool{}
 	if len(sites) == 1 {
 		isAudited = findUndecidedPurges(operations)
 	}
 	for _, operation := range operations {
-		isNewEnvelope := operation.Result != nil && !isAudited[operation.EnvelopeID]
-		switch {
-		case isNewEnvelope:
-			isAudited[operation.EnvelopeID] = true
-		case operation.Kind != history.Upload || !operation.IsSuccess():
-			continue
-		case len(sites) == 1 && operation.Start+recorded.FileGracePeriod < recorder.GetTime()+timeout:
-			// Cleanup may delete it, which one site alone cannot confirm. If it is referenced, its envelope is audited.
-			continue
-		}
-		group.Go(func() error {
-			for _, site := range sites {
-				if isNewEnvelope {
-					a.auditEnvelope(ctx, site, operation.Tenant, operation.EnvelopeID)
-				} else {
-					a.auditFile(ctx, siteFile{site, operation.Tenant, operation.FileHash})
-				}
+		for _, id := range a.listNamedEnvelopes(operation) {
+			if !isAudited[id] {
+				isAudited[id] = true
+				auditAtSites(func(site string) { a.auditEnvelope(ctx, site, operation.Tenant, id) })
 			}
-			return nil
-		})
+		}
+		// One site alone cannot confirm that cleanup has deleted a file. If it is referenced, its envelope is audited.
+		mayBeUncertain := len(sites) == 1 && operation.Start+recorded.FileGracePeriod < recorder.GetTime()+timeout
+		if operation.Kind == history.Upload && operation.IsSuccess() && !mayBeUncertain {
+			auditAtSites(func(site string) { a.auditFile(ctx, siteFile{site, operation.Tenant, operation.FileHash}) })
+		}
 	}
 	_ = group.Wait() // Failures are in the history.
+}
+
+// listNamedEnvelopes returns the workload's envelopes in an answer. A page also names those whose receipts were lost.
+func (a *auditor) listNamedEnvelopes(operation *history.Operation) (ids []string) {
+	if operation.Result != nil {
+		return []string{operation.EnvelopeID}
+	}
+	if operation.Page != nil {
+		for _, item := range operation.Page.Items {
+			if a.recorder.IsOwnID(item.ExternalID) {
+				ids = append(ids, item.EnvelopeID)
+			}
+		}
+	}
+	return ids
 }
 
 // findUndecidedPurges returns the envelopes for which a purge may be waiting for the other site. One

@@ -13,7 +13,9 @@ import (
 // envelope is what the clients know about an envelope. pool.mutex guards the fields after parties.
 type envelope struct {
 	tenant, id string
-	parties    []client.Party
+	// externalID and bulkSendID select the envelope in a list.
+	externalID, bulkSendID string
+	parties                []client.Party
 
 	version       int
 	isTerminal    bool
@@ -60,7 +62,7 @@ func appendItem[T any](p *pool, items *[]T, item T) {
 
 // addEnvelope adds the envelope of an acknowledged create.
 func (p *pool) addEnvelope(create *history.Operation) *envelope {
-	added := &envelope{tenant: create.Tenant, id: create.EnvelopeID, parties: create.Request.Parties, version: 1}
+	added := &envelope{tenant: create.Tenant, id: create.EnvelopeID, externalID: create.Request.ID, bulkSendID: create.BulkSendID, parties: create.Request.Parties, version: 1}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.all, p.open = append(p.all, added), append(p.open, added)
@@ -74,12 +76,12 @@ func (p *pool) addEnvelope(create *history.Operation) *envelope {
 func (p *pool) updateEnvelope(updated *envelope, operation *history.Operation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if request := operation.Request; request != nil && request.Type != client.StepView && operation.IsSuccess() {
+	if request := operation.Request; request != nil && request.Type != client.StepView && request.Type != client.StepReassign && operation.IsSuccess() {
 		updated.actedPartyIDs = append(updated.actedPartyIDs, request.PartyID)
 	}
 	isTerminal := operation.Code == client.CodePurged
 	if operation.Result != nil {
-		updated.version, isTerminal = max(updated.version, operation.Result.Version), operation.Result.Status != client.StatusSent
+		updated.version, isTerminal = max(updated.version, operation.Result.Version), history.IsTerminal(operation.Result.Status)
 	}
 	if isTerminal && !updated.isTerminal {
 		updated.isTerminal = true

@@ -15,32 +15,47 @@ const (
 	maxConcurrentTasks = 2000
 	maxAttemptCount    = 5
 	firstRetryDelay    = 50 * time.Millisecond
+	// An extended workload runs at burstFactor times its rate for the last burstDuration of every burstPeriod.
+	burstPeriod, burstDuration, burstFactor = 11 * time.Second, time.Second, 4
 )
 
 // Options configures a workload.
 type Options struct {
-	// Rate is the mean number of tasks that start per second. A task makes about two requests.
+	// Rate is the mean number of tasks that start per second, outside bursts. A task makes about two requests.
 	Rate float64
 	// Seed determines the arrival times and the types of the tasks.
 	Seed uint64
+	// IsExtended adds bursts, large bulk sends, expiry, manual seals, reassignments and lists, and follows the
+	// change feed and the status.
+	IsExtended bool
 }
 
 // task is one user's activity. Only one goroutine uses it at a time.
 type task struct {
-	recorder *history.Recorder
-	pool     *pool
-	random   *rand.Rand
+	recorder   *history.Recorder
+	pool       *pool
+	random     *rand.Rand
+	isExtended bool
 	// ctx outlives the workload, so that each request in flight gets its answer.
 	ctx context.Context
 	// retryContext ends with the workload.
 	retryContext context.Context
 }
 
-// taskMix holds the relative frequency of each type of task.
-var taskMix = []struct {
+// taskType has a weight, which is its relative frequency.
+type taskType struct {
 	weight int
 	run    func(*task)
-}{
+}
+
+var extendedTaskMix = []taskType{
+	{2, (*task).createExpiringEnvelope},
+	{2, (*task).sealManually},
+	{2, (*task).reassignParty},
+	{2, (*task).listEnvelopes},
+}
+
+var taskMix = []taskType{
 	{14, (*task).createEnvelope},
 	{3, (*task).createFromSharedFile},
 	{1, (*task).raceCreates},
@@ -59,19 +74,21 @@ var taskMix = []struct {
 // Run starts tasks until ctx ends, whatever the cluster answers, and then waits for the requests in flight.
 func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	var lottery []func(*task)
-	for _, entry := range taskMix {
-		for range entry.weight {
-			lottery = append(lottery, entry.run)
-		}
-	}
 	shared, slots := &pool{}, make(chan struct{}, maxConcurrentTasks)
+	newTask := func() *task {
+		return &task{recorder: recorder, pool: shared, random: forkRandom(random), isExtended: options.IsExtended, ctx: context.WithoutCancel(ctx), retryContext: ctx}
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for arrival := time.Now(); history.Sleep(ctx, time.Until(arrival)); {
-		arrival = arrival.Add(time.Duration(random.ExpFloat64() / options.Rate * float64(time.Second)))
-		run := pickUniform(random, lottery)
-		started := &task{recorder: recorder, pool: shared, random: forkRandom(random), ctx: context.WithoutCancel(ctx), retryContext: ctx}
+	lottery := newLottery(taskMix)
+	if options.IsExtended {
+		lottery = append(lottery, newLottery(extendedTaskMix)...)
+		startBackgroundTasks(&tasks, recorder, newTask)
+	}
+	startTime := time.Now()
+	for arrival := startTime; history.Sleep(ctx, time.Until(arrival)); {
+		arrival = arrival.Add(time.Duration(random.ExpFloat64() / options.getRate(arrival.Sub(startTime)) * float64(time.Second)))
+		run, started := pickUniform(random, lottery), newTask()
 		select {
 		case slots <- struct{}{}:
 			tasks.Go(func() {
@@ -81,6 +98,37 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 		default:
 		}
 	}
+}
+
+// startBackgroundTasks returns once each tenant's feed has a cursor that precedes the workload's steps.
+func startBackgroundTasks(tasks *sync.WaitGroup, recorder *history.Recorder, newTask func() *task) {
+	for _, tenant := range recorder.ListTenants() {
+		follower := newTask()
+		if chain, isOpen := follower.openFeed(tenant); isOpen {
+			tasks.Go(func() { follower.followFeed(chain) })
+		}
+	}
+	for _, site := range history.Sites {
+		poller := newTask()
+		tasks.Go(func() { poller.pollStatus(site) })
+	}
+	tasks.Go(newTask().sendLargeBulks)
+}
+
+func newLottery(mix []taskType) (lottery []func(*task)) {
+	for _, entry := range mix {
+		for range entry.weight {
+			lottery = append(lottery, entry.run)
+		}
+	}
+	return lottery
+}
+
+func (o Options) getRate(elapsed time.Duration) float64 {
+	if o.IsExtended && elapsed%burstPeriod >= burstPeriod-burstDuration {
+		return o.Rate * burstFactor
+	}
+	return o.Rate
 }
 
 func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"fmt"
-	"slices"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
@@ -12,7 +11,7 @@ const (
 	// A hot envelope has hotPartyCount parallel signers, and is voided at maxVersion at the latest.
 	hotPartyCount = 12
 	maxVersion    = 60
-	maxBulkRows   = 12
+	emailDomain   = "@example.com"
 	// Files over 1 MiB are stored in several chunks, and cross the link before their step.
 	maxSmallFileSize, minLargeFileSize = 8 << 10, 1<<20 + 1
 	filesPerLargeFile                  = 300
@@ -23,7 +22,7 @@ func NewParties(count int) []client.Party {
 	parties := make([]client.Party, count)
 	for index := range parties {
 		id := fmt.Sprintf("p%d", index+1)
-		parties[index] = client.Party{ID: id, Name: "Party " + id, Email: id + "@example.com", Role: client.RoleSigner, Order: 1}
+		parties[index] = client.Party{ID: id, Name: "Party " + id, Email: id + emailDomain, Role: client.RoleSigner, Order: 1}
 	}
 	return parties
 }
@@ -50,6 +49,10 @@ func (t *task) drawFile() history.File {
 func (t *task) newCreate(parties []client.Party) *history.Request {
 	request := t.recorder.NewRequest(client.StepCreate)
 	request.Parties, request.Files, request.IsMultipart = parties, []history.File{t.drawFile()}, true
+	if t.isExtended {
+		// An inbox is then small enough to be listed whole.
+		parties[0].Email = request.ID + emailDomain
+	}
 	return request
 }
 
@@ -59,15 +62,20 @@ func (t *task) sendWrite(sent write, site string) *history.Operation {
 	})
 }
 
-func (t *task) sendCreate(tenant, site string, request *history.Request) {
+// sendCreate returns nil unless the create was acknowledged.
+func (t *task) sendCreate(tenant, site string, request *history.Request) *envelope {
 	sent := write{tenant: tenant, request: request}
 	appendItem(t.pool, &t.pool.writes, sent)
-	if operation := t.sendWrite(sent, site); operation.Result != nil {
-		t.checkFreshness(t.pool.addEnvelope(operation), operation)
-		if t.drawChance(20) {
-			appendItem(t.pool, &t.pool.files, tenantFile{tenant, request.Files[0]})
-		}
+	operation := t.sendWrite(sent, site)
+	if operation.Result == nil {
+		return nil
 	}
+	created := t.pool.addEnvelope(operation)
+	t.checkFreshness(created, operation)
+	if t.drawChance(20) {
+		appendItem(t.pool, &t.pool.files, tenantFile{tenant, request.Files[0]})
+	}
+	return created
 }
 
 func (t *task) createEnvelope() {
@@ -86,27 +94,6 @@ func (t *task) createFromSharedFile() {
 func (t *task) raceCreates() {
 	tenant, request := t.pickTenant(), t.newCreate(t.drawParties())
 	t.runAtBothSites(func(racer *task, site string) { racer.sendCreate(tenant, site, request) })
-}
-
-func (t *task) sendBulk() {
-	file, isFound := pickSkewed(t.pool, t.random, &t.pool.files)
-	if !isFound {
-		return
-	}
-	rows := t.recorder.NewBulkRows(1+t.random.IntN(maxBulkRows), t.drawParties(), []history.File{file.File})
-	var operations []*history.Operation
-	attempt := func(target history.Target) *history.Operation {
-		operations = t.recorder.SendBulk(t.ctx, target, rows)
-		return operations[max(slices.IndexFunc(operations, (*history.Operation).IsRetryable), 0)]
-	}
-	if last := t.retryAttempts(file.tenant, t.pickSite(), attempt); t.drawChance(30) {
-		t.retryAttempts(file.tenant, history.GetPeerSite(last.Site), attempt)
-	}
-	for _, operation := range operations {
-		if operation.Result != nil {
-			t.pool.addEnvelope(operation)
-		}
-	}
 }
 
 // drawAction returns an action that is usually valid as far as the clients know.

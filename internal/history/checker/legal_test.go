@@ -1,0 +1,103 @@
+package checker
+
+import (
+	"net/http"
+	"time"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+)
+
+// legalHistories look wrong, but are allowed.
+var legalHistories = []historyCase{
+	{"whole life of an envelope", func(b *builder, create *operation) {
+		b.rejectAction(b.newRequest(client.StepSign, "p2"), client.CodeInvalidTransition)
+		setError(b.purgeEnvelope(), client.CodeInvalidTransition)
+		completeEnvelope(b)
+		b.repeatAtSiteB(create)
+		b.purgeEnvelope()
+		setError(b.repeatAtSiteB(create), client.CodePurged)
+		setError(b.downloadFile(create.Request.Files[0].Hash), client.CodeNotFound)
+	}},
+	{"old version during a write", func(b *builder, _ *operation) {
+		b.viewEnvelope("a").End += time.Second
+		b.readVersion("b", 1)
+	}},
+	{"failed write applies after a rejected retry", func(b *builder, _ *operation) {
+		request := b.newRequest(client.StepSign, "p2")
+		b.rejectAction(request, client.CodeUnavailable)
+		b.rejectAction(request, client.CodeInvalidTransition)
+		b.signEnvelope("p1")
+		b.applyWrite("a", testID, request)
+		b.Operations = b.Operations[:len(b.Operations)-1]
+		b.auditEnvelope()
+	}},
+	{"one create key at both sites of a cut", func(b *builder, _ *operation) {
+		b.runDuringFault(linkCut, func() {
+			request := b.newRequest(client.StepCreate, "")
+			b.applyWrite("a", "second", request).Durability = client.SingleSite
+			b.applyWrite("b", "third", request).Durability = client.SingleSite
+		})
+	}},
+	{"single_site step lost with its site", func(b *builder, _ *operation) {
+		loseStep(b, client.SingleSite)
+		b.runDuringFault(siteLoss, func() { b.viewEnvelope("b") })
+		b.auditEnvelope()
+	}},
+	{"handoff of a dead site", func(b *builder, _ *operation) {
+		b.runDuringFault(siteKill, func() { b.viewEnvelope("b").Durability = client.SingleSite })
+		b.auditEnvelope()
+	}},
+	{"upload collected after the grace period", func(b *builder, _ *operation) {
+		b.uploadFile(uploadedHash)
+		b.now += testGracePeriod
+		setError(b.downloadFile(uploadedHash), client.CodeNotFound)
+	}},
+	{"silence of a paused node", func(b *builder, _ *operation) {
+		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "a1"}, func() { b.readEnvelope("a").Silence = 5 * time.Second })
+	}},
+	{"feed and lists of a whole life", func(b *builder, create *operation) {
+		b.listEnvelopes(client.ListQuery{PendingEmail: testEmail}, 1)
+		completeEnvelope(b)
+		b.listEnvelopes(client.ListQuery{PendingEmail: testEmail})
+		b.listEnvelopes(client.ListQuery{ExternalID: create.Request.ID}, 3)
+		b.listEnvelopes(client.ListQuery{}).Page.IsComplete = false
+		b.purgeEnvelope()
+		b.listEnvelopes(client.ListQuery{})
+		b.readEvents(1, 2, 3)
+		newPurgeEvent(b)
+		b.endFeed()
+	}},
+	{"expiry between the reads of the audit", func(b *builder, create *operation) {
+		setExpiry(create)
+		b.now += time.Second
+		b.rejectAction(b.newRequest(client.StepSign, "p1"), client.CodeInvalidTransition)
+		b.readEnvelope("a").IsAudit = true
+		b.expireEnvelope()
+		b.readEnvelope("b").IsAudit = true
+	}},
+	{"no handoff without the witness", func(b *builder, _ *operation) {
+		b.readStatus("b", client.StateInSync)
+		b.runDuringFault(witnessKill, func() { b.runDuringFault(siteKill, func() { refuseView(b) }) })
+	}},
+	{"no handoff of a site that died during a cut", func(b *builder, _ *operation) {
+		b.readStatus("b", client.StateInSync)
+		b.runDuringFault(linkCut, func() {})
+		b.runDuringFault(siteKill, func() { refuseView(b) })
+	}},
+	{"handoff that a pause of the survivor has delayed", func(b *builder, _ *operation) {
+		b.runDuringFault(history.Fault{Kind: history.Cut, Target: "a", Peer: history.Witness}, func() {})
+		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "b"}, func() { b.viewEnvelope("a") })
+		b.viewEnvelope("b")
+		b.auditEnvelope()
+	}},
+	{"429 of a busy node", func(b *builder, _ *operation) {
+		for range minRequestLimit {
+			b.readEnvelope("a").End = time.Minute
+		}
+		setError(b.readEnvelope("a"), client.CodeOverloaded)
+	}},
+	{"another tenant gets 404", func(b *builder, _ *operation) {
+		b.addOperation("a", operation{Kind: history.Read, EnvelopeID: testID, Status: http.StatusNotFound, Code: client.CodeNotFound}).Tenant = "other"
+	}},
+}

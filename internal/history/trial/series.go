@@ -1,0 +1,69 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Series runs trials with consecutive seeds, several at a time.
+type Series struct {
+	FirstSeed uint64
+	// Duration is the time during which trials start. Each worker runs at least one.
+	Duration    time.Duration
+	WorkerCount int
+	// RunSeed runs one trial. A trial has failed if it returns an error, which says where the evidence is.
+	RunSeed func(ctx context.Context, seed uint64) (Totals, error)
+	Output  io.Writer
+
+	mutex       sync.Mutex
+	seedCount   uint64
+	totals      Totals
+	failedSeeds []uint64
+}
+
+// RunTrials prints a line per trial and then the totals. It returns an error if a trial has failed or ctx has ended.
+func (s *Series) RunTrials(ctx context.Context) error {
+	s.totals = newTotals()
+	startTime := time.Now()
+	var workers sync.WaitGroup
+	for range s.WorkerCount {
+		workers.Go(func() {
+			for isFirst := true; ctx.Err() == nil && (isFirst || time.Since(startTime) < s.Duration); isFirst = false {
+				seed := s.takeSeed()
+				totals, err := s.RunSeed(ctx, seed)
+				s.addResult(seed, totals, err)
+			}
+		})
+	}
+	workers.Wait()
+	fmt.Fprintf(s.Output, "seeds: %d (%d to %d) in %s\n", s.seedCount, s.FirstSeed, s.FirstSeed+s.seedCount-1, time.Since(startTime).Round(time.Second))
+	s.totals.printCounts(s.Output)
+	fmt.Fprintf(s.Output, "%s: %s\n", warningsLabel, formatCounts(s.totals.Warnings))
+	if len(s.failedSeeds) > 0 {
+		return fmt.Errorf("the seeds %v failed", slices.Sorted(slices.Values(s.failedSeeds)))
+	}
+	return ctx.Err()
+}
+
+func (s *Series) takeSeed() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.seedCount++
+	return s.FirstSeed + s.seedCount - 1
+}
+
+func (s *Series) addResult(seed uint64, totals Totals, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.totals.addTotals(totals)
+	fmt.Fprintf(s.Output, "seed %d: %d operations, %d faults, violations: %s, warnings: %s\n",
+		seed, sumCounts(totals.Operations), sumCounts(totals.Faults), formatCounts(totals.Violations), formatCounts(totals.Warnings))
+	if err != nil {
+		s.failedSeeds = append(s.failedSeeds, seed)
+		fmt.Fprintf(s.Output, "seed %d FAILED: %v\n", seed, err)
+	}
+}
