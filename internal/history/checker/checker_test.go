@@ -45,11 +45,9 @@ func loseStep(b *builder, durability client.Durability) {
 // setExpiry makes the envelope overdue from one second on.
 func setExpiry(create *operation) { create.Request.ExpiresAt = testStartTime.Add(time.Second) }
 
-func newPurgeEvent(b *builder) *operation {
-	page := b.readEvents(len(b.results[testID]))
-	event := &page.Page.Items[0]
+func readPurgeEvent(b *builder) {
+	event := &b.readEvents(len(b.results[testID])).Page.Items[0]
 	event.Version, event.Type, event.EventID = event.Version+1, client.StepPurge, "purge"
-	return page
 }
 
 func refuseView(b *builder) { setError(b.viewEnvelope("b"), client.CodeUnavailable) }

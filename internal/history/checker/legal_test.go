@@ -65,7 +65,7 @@ var legalHistories = []historyCase{
 		b.purgeEnvelope()
 		b.listEnvelopes(client.ListQuery{})
 		b.readEvents(1, 2, 3)
-		newPurgeEvent(b)
+		readPurgeEvent(b)
 		b.endFeed()
 	}},
 	{"expiry between the reads of the audit", func(b *builder, create *operation) {

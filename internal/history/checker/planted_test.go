@@ -219,7 +219,7 @@ var plantedBugs = map[string][]historyCase{
 			b.readEvents(1, 2, 3)
 			b.endFeed()
 		}},
-		{"purge event without a purge", func(b *builder, _ *operation) { completeEnvelope(b); b.readEvents(1, 2, 3); newPurgeEvent(b) }},
+		{"purge event without a purge", func(b *builder, _ *operation) { completeEnvelope(b); b.readEvents(1, 2, 3); readPurgeEvent(b) }},
 		{"event of a step that never became final", func(b *builder, _ *operation) {
 			refuseView(b)
 			b.readEvents(1, 2)
