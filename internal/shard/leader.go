@@ -151,7 +151,7 @@ func (l *leader) trackPeerCall(reply func(*Reply)) func(*Reply) {
 func (l *leader) flushWork() {
 	l.now, l.wakeTime = l.environment.GetTime(), time.Time{}
 	l.source.captureSnapshot(l.environment)
-	l.machine.histories.evictOldEntries()
+	l.machine.histories.active.evictOldEntries()
 	l.updatePeerView()
 	l.restartOperationsIfNeeded()
 	l.proposer.runCallbacks()

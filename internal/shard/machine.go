@@ -83,7 +83,9 @@ func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
 }
 
 func (m *machine) runCommand(batch Batch, command *Command, result *outcome) {
-	m.histories.evictOldEntries()
+	m.histories.active.evictOldEntries()
+	// Only a command evicts bulk rows, so the leader still finds those of maxProposalsInFlight commands when it answers them.
+	m.histories.bulk.evictOldEntries()
 	m.batch, m.outcome = batch, result
 	switch {
 	case m.isHalted():
@@ -215,7 +217,7 @@ func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte)
 	if err := target.appendStep(stored, encoded); err != nil {
 		return err
 	}
-	m.histories.currentSize += target.size - previousSize
+	m.histories.recordGrowth(target, target.size-previousSize)
 	if stored.Step.Version == 1 {
 		m.histories.filter.addKey(target.key)
 	}

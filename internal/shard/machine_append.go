@@ -122,7 +122,7 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 	}
 	target := decision.history
 	if target == nil {
-		target = m.histories.addEmptyHistory(key)
+		target = m.histories.addEmptyHistory(key, requested.Request.IsBulk)
 	}
 	if target.state.IsExpiryDue(timeUnixMicro) && requested.Request.Type != envelope.StepType_STEP_TYPE_EXPIRE {
 		// The action is too late. The leader rejects it once this step is final.

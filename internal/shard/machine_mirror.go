@@ -64,7 +64,7 @@ func (m *machine) ingestEntry(entry *Entry) error {
 	}
 	key := ids.EnvelopeKey(entry.EnvelopeKey)
 	if stored.GetStep().GetVersion() == 1 && m.histories.findHistory(key) == nil {
-		return m.writeStep(m.histories.addEmptyHistory(key), stored, encoded)
+		return m.writeStep(m.histories.addEmptyHistory(key, stored.Step.Request.IsBulk), stored, encoded)
 	}
 	if m.outcome.isObserved {
 		m.outcome.mirroredActions = append(m.outcome.mirroredActions, watchKey{key, newRequestDigest(stored.Step.Request.RequestId)})

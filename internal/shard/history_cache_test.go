@@ -32,6 +32,22 @@ func TestRestartedReplicaFindsEveryCreateWhileItsFilterLoads(t *testing.T) {
 	require.Less(t, positiveCount, envelopeCount/100)
 }
 
+func TestBulkRowsEvictNoActiveEnvelope(t *testing.T) {
+	const rowCount = 20_000
+	pair := newSitePair(t)
+	pair.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(rowCount, 0)))
+	for firstNumber := 0; firstNumber < rowCount; firstNumber += 100 {
+		rows := make([]*Append, 100)
+		for index := range rows {
+			rows[index] = newLifecycleAppend(firstNumber+index, 0)
+			rows[index].Request.IsBulk = true
+		}
+		pair.submitCall(ids.SiteA, encodeWriteCall(rows...))
+	}
+	// The pair stores no steps, so an evicted envelope does not exist.
+	require.EqualValues(t, 2, pair.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(rowCount, 1)))[0].Receipt.GetVersion())
+}
+
 func TestStepsReadNoStorage(t *testing.T) {
 	pair := newSitePair(t)
 	for number := range 2 {
