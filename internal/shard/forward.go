@@ -38,6 +38,7 @@ func (l *leader) forwardCreate(o *operation) bool {
 }
 
 func (l *leader) adoptCreate(o *operation) {
+	l.stopWatchingMirror(o) // The watch has the old key.
 	key := o.key.WithOrigin(l.machine.options.Site)
 	o.Operation = o.NewAttempt(false) // The caller may still read the original.
 	o.key, o.EnvelopeKey, o.isCreateForPeer = key, key[:], false

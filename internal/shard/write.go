@@ -72,6 +72,9 @@ func (l *leader) ensureKeyIsFreeAtPeer(o *operation) bool {
 	switch {
 	case o.isKeyFreeAtPeer || l.peer.isAbsent || l.hasLease():
 		return true
+	case o.Request.IdempotencyKey == "" && !o.Request.IsBulk:
+		// The key derives from a random request id, which only this site has received.
+		return true
 	case o.probeResult == nil && !l.protocol.IsMirrorOpen:
 		l.lease.waiters = append(l.lease.waiters, o.suspend())
 	default:

@@ -70,6 +70,13 @@ func (o *oracle) checkReceipt(r *request, receipt *shard.Receipt) {
 		o.failCheck("receipt matches", "the receipt of %v names version %d, which is not its step", r, receipt.Version)
 	}
 	o.checkNotPurged(r, key)
+	if isCreate(r.operation.Request) && r.getKey().GetOrigin() != r.site.id {
+		if key == r.getKey() {
+			o.coverage["bulk row created at the peer"]++
+		} else {
+			o.coverage["bulk row adopted"]++
+		}
+	}
 	if !receipt.IsTwoSite {
 		o.coverage["single_site receipt"]++
 		if r.startTime > o.lastLossTime {

@@ -90,6 +90,10 @@ func isExpiry(request *envelope.Request) bool {
 }
 
 func getWriteIdentity(key ids.EnvelopeKey, request *envelope.Request) writeIdentity {
+	if request.IsBulk {
+		// Either site may create the row.
+		key = key.WithOrigin(ids.SiteA)
+	}
 	return writeIdentity{key, string(request.Fingerprint)}
 }
 

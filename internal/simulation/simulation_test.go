@@ -52,6 +52,7 @@ var requiredPaths = []string{
 	"two_site receipt", "single_site receipt", "single_site upload", "record", "rejection", "forwarded operation",
 	"file deleted", "delete refused by a pin", "released files", "re-pin", "expiry", "list page", "feed consumer moved",
 	"proposal lost", "proposal committed after a leader change", "call to a deposed leader", "repeated call", "pause inside an event",
+	"bulk row created at the peer", "bulk row adopted",
 }
 
 func TestMain(m *testing.M) {

@@ -17,6 +17,9 @@ var tenant = ids.NewTenant("simulation")
 
 var parties = []*envelope.Party{{Id: "first", Order: 1}, {Id: "second", Order: 2}}
 
+// One in bulkRowInterval creates is a row of a bulk send.
+const bulkRowInterval = 3
+
 // write is a create or an action that a client can send again, to either site.
 type write struct {
 	key     ids.EnvelopeKey
@@ -130,6 +133,7 @@ func (l *workload) newWrite(key ids.EnvelopeKey, request *envelope.Request, file
 func (l *workload) newCreate(mayReuseFiles bool) write {
 	key := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, fmt.Sprint("key-", len(l.writes)), 0))
 	request := &envelope.Request{Type: envelope.StepType_STEP_TYPE_CREATE, Title: "contract", Parties: parties}
+	request.IsBulk = l.isFaultPhase() && len(l.writes)%bulkRowInterval == 0
 	if l.isFaultPhase() && l.drawBool(l.profile.expiryRate) {
 		request.ExpiresAtUnixMicro = clockOrigin.Add(l.now + l.drawDuration(100*time.Millisecond, 5*time.Second)).UnixMicro()
 	}
@@ -181,13 +185,22 @@ func (l *workload) sendWrite(target *site, sent write) *request {
 	key := sent.key
 	if isCreate(sent.request) {
 		key = key.WithOrigin(target.id)
-		if _, isKnown := l.oracle.firstCreateTimes[key]; !isKnown {
-			l.oracle.firstCreateTimes[key], l.keys = l.now, append(l.keys, key)
+		l.recordCreate(key)
+		// A bulk row names the origin of row 0, and falls back to the site that received it.
+		if origin := ids.Site(sent.request.RequestId[0] % 2); sent.request.IsBulk && origin != target.id {
+			key = key.WithOrigin(origin)
+			l.recordCreate(key)
 		}
 	}
 	r := l.newRequest(target, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: sent.request})
 	r.prepareFiles(sent.staged)
 	return r
+}
+
+func (l *workload) recordCreate(key ids.EnvelopeKey) {
+	if _, isKnown := l.oracle.firstCreateTimes[key]; !isKnown {
+		l.oracle.firstCreateTimes[key], l.keys = l.now, append(l.keys, key)
+	}
 }
 
 // sendWithRetries often repeats a write at the other site after a 503.
