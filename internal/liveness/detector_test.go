@@ -164,6 +164,41 @@ func TestVerdictFollowsOutageOfPeerSite(t *testing.T) {
 	}
 }
 
+func TestVerdictEndsSoonAfterAFence(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		setFenced := func(isFenced bool) {
+			for _, node := range s.listRunning(siteB) {
+				node.isFenced = isFenced
+			}
+		}
+		setFenced(true)
+		s.runFor(4*time.Second + s.drawDuration(3*time.Second))
+		require.True(s.t, s.holdsForAll(siteA, hasVerdict))
+		setFenced(false)
+		s.requireWithin(3*time.Second, siteB, hasNoVerdict)
+		s.requireWithin(1000*ms, siteA, hasNoVerdict)
+	})
+}
+
+func TestStallsExtendTheTimeoutOnlyForAWhile(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		stalled := s.drawNodes(siteA, 1)
+		for _, stall := range []time.Duration{500 * ms, 300 * ms, 300 * ms, 300 * ms} {
+			s.setPaused(true, stalled...)
+			if stall > 300*ms {
+				s.runFor(stall)
+			} else {
+				s.requireThroughout(stall, siteA, findsUp(stalled...))
+			}
+			s.setPaused(false, stalled...)
+			s.runFor(500 * ms)
+		}
+		s.runFor(maxSlackTicks * slackDecayTicks * tickInterval)
+		s.setPaused(true, stalled...)
+		s.requireWithin(270*ms+2*s.getSiteLag(), siteA, findsDown(stalled...))
+	})
+}
+
 func TestVerdictAtFortyNodes(t *testing.T) {
 	t.Parallel()
 	s := startSimulation(t, 0, 40, 40)

@@ -47,6 +47,8 @@ type target struct {
 	isUnreachable bool
 	// isSuspected is true if a probe other than a regular heartbeat is unanswered.
 	isSuspected bool
+	// probeTick is the prober's tickCount at the last probe.
+	probeTick int
 	// remainingRetryTicks is the number of ticks at which an unreachable node is still probed.
 	remainingRetryTicks int
 }
@@ -161,7 +163,7 @@ func (p *prober) sendHeartbeat(t *target) {
 	if !t.isAwaited && !p.isInTick {
 		t.awaitedTicks = -1
 	}
-	t.isAwaited = true
+	t.isAwaited, t.probeTick = true, p.tickCount
 	t.pendingCount++
 	p.output.probes = append(p.output.probes, probe{t.node, t.isConnected})
 }
@@ -191,14 +193,20 @@ func (p *prober) scheduleNextRetry() {
 // not know it, and after a cut its retransmissions have backed off.
 func (p *prober) isStale(t *target) bool { return p.config.isRemote && t.isConnected && p.isSilent(t) }
 
+// isProbeDropped reports whether the last probe is too old for a reply. A fenced node drops probes on
+// a working connection, and after its return the retry would otherwise wait for probeTimeout.
+func (p *prober) isProbeDropped(t *target) bool {
+	return p.config.isRemote && p.tickCount-t.probeTick >= p.config.silenceTicks+coldRoundTripCount*p.roundTripTicks
+}
+
 func (p *prober) retryTarget(t *target) {
 	switch {
 	case t.remainingRetryTicks == 0:
 		return
 	case t.pendingCount == 0:
 		p.sendProbe(t)
-	case p.isStale(t):
-		t.isConnected = false
+	case p.isStale(t) || p.isProbeDropped(t):
+		t.isConnected, t.probeTick = false, p.tickCount
 		p.output.staleControlNodes = append(p.output.staleControlNodes, t.node)
 		return // The next tick dials again.
 	case t.remainingRetryTicks == 1:

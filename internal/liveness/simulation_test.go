@@ -29,8 +29,10 @@ type simulatedNode struct {
 	*detector
 	clockOffset      time.Duration
 	isDead, isPaused bool
-	deferred         []func()
-	connections      map[ids.NodeID]*simulatedConnection
+	// isFenced drops the messages of the peer site, whose connections keep working, and sends it none.
+	isFenced    bool
+	deferred    []func()
+	connections map[ids.NodeID]*simulatedConnection
 }
 
 // simulation runs the detectors of both sites on a virtual clock.
@@ -202,6 +204,9 @@ func (s *simulation) sendMessage(node *simulatedNode, to ids.NodeID, sent *probe
 	}
 	if connection.isBroken = connection.isBroken || s.isCut(forward); !connection.isBroken {
 		s.schedule(max(connection.establishTime-s.now, 0)+s.getDelay(forward), connection.target, func() {
+			if isCrossSite(forward) && (node.isFenced || connection.target.isFenced) {
+				return
+			}
 			connection.target.recordMessage(node.self)
 			deliver(connection.target)
 		})
