@@ -60,6 +60,7 @@ type Coordinator struct {
 	statusCalls singleflight.Group
 	feedWatches feedWatches
 	space       spaceGuard
+	rejoin      rejoinGuard
 }
 
 var _ service.Store = (*Coordinator)(nil)
@@ -71,6 +72,7 @@ func New(options Options) *Coordinator {
 	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
 	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
 	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
+	c.rejoin.isComplete(c.hasRejoined)
 	return c
 }
 

@@ -45,7 +45,16 @@ func (c *Coordinator) CheckReadiness() error {
 	if !c.options.Shards.AreReplicasSeeded() {
 		return problem.Unavailablef(problem.ReasonStarting, "a shard on node %s is being rebuilt or has halted", c.options.Transport.GetSelf())
 	}
-	return c.checkNotFenced()
+	if err := c.checkNotFenced(); err != nil {
+		if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
+			c.rejoin.reset()
+		}
+		return err
+	}
+	if !c.rejoin.isComplete(c.hasRejoined) {
+		return problem.Unavailablef(problem.ReasonStarting, "site %s is learning which envelopes site %s has taken over", c.site, c.site.GetPeer())
+	}
+	return nil
 }
 
 // callSiteNodes calls every live node of this site, and returns the replies of those that answered.

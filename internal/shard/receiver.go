@@ -96,7 +96,8 @@ func (l *leader) checkGate(queued *queuedShipment) {
 	}
 	queued.isChecking = true
 	epoch := l.environment.GetPinEpoch()
-	l.environment.EnsureFiles(l.findUnpinnedFiles(queued.gatedFiles, epoch), true, func(err error) {
+	// The gated entries of a detached peer precede its outage, so their files are no longer in flight.
+	l.environment.EnsureFiles(l.findUnpinnedFiles(queued.gatedFiles, epoch), !l.peer.report.GetIsDetached(), func(err error) {
 		queued.isChecking, queued.retryTime = false, l.environment.GetTime().Add(retryDelay)
 		if err == nil {
 			queued.pinEpoch = epoch
