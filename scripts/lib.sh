@@ -38,3 +38,21 @@ summarize_report() {
 				acknowledged, failed, single_site, longest_wait, cpu, generator_cores, lag
 		}' "$1"
 }
+
+# With FORMAT=csv a script prints the input of scripts/plot, and its other lines become comments.
+is_csv() { [[ ${FORMAT:-text} == csv ]]; }
+
+print_note() { if is_csv; then echo "# $*"; else echo "$*"; fi; }
+
+# format_number is an awk function that keeps three significant digits, or all digits before the point.
+format_number='function format_number(value) { return sprintf(value >= 100 ? "%.0f" : "%.3g", value) }'
+
+# print_series REPORT RESULT ORIGIN_MS prints "seconds,p50,p99,failed" for each interval with actions. REPORT and RESULT are
+# from `serafin bench --series --output RESULT`. The seconds count from ORIGIN_MS, a Unix time, to the interval's start.
+print_series() {
+	local offset_ms=$(($(date -d "$(jq -r .start_time "$2")" +%s%3N) - $3))
+	awk -v offset_ms="$offset_ms" "$format_number"'
+		$1 ~ /^[0-9.]+$/ && NF == 10 && $2 + $7 > 0 {
+			printf "%.2f,%s,%s,%d\n", $1 + offset_ms / 1000, format_number($3), format_number($4), $7
+		}' "$1"
+}

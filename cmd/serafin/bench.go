@@ -126,6 +126,7 @@ func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultCo
 	flags.BoolVar(&options.Retries, "retries", false, "retry and fail over like an application, instead of counting each failed attempt")
 	flags.Int64Var(&options.FileSize, "file-size", defaultFileSize, "bytes per file")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultConcurrency, "limit of requests in flight")
+	flags.DurationVar(&options.SeriesInterval, "series-interval", time.Second, "width of an entry of the time series")
 	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which load begins, for several copies")
 	profilePath := flags.String("cpu-profile", "", "write a CPU profile of the generator to this file")
 	output := addBenchOutputFlags(command)
@@ -157,7 +158,7 @@ func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultCo
 func addBenchOutputFlags(command *cobra.Command) *benchOutput {
 	output := &benchOutput{}
 	command.Flags().BoolVar(&output.isJSON, "json", false, "print JSON instead of text")
-	command.Flags().BoolVar(&output.includesSeries, "series", false, "include the per-second time series in the text")
+	command.Flags().BoolVar(&output.includesSeries, "series", false, "include the time series in the text")
 	command.Flags().StringVar(&output.path, "output", "", "also write JSON, with mergeable histograms, to this file")
 	return output
 }

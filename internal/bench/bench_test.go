@@ -273,3 +273,13 @@ func TestMergeEqualsRecordingEverythingInOneCopy(t *testing.T) {
 	_, err = MergeFiles(paths[:1])
 	require.ErrorContains(t, err, "histogram is missing")
 }
+
+func TestSeriesHasOneEntryPerInterval(t *testing.T) {
+	options := (&fakeStore{}).start(t)
+	options.SeriesInterval = 250 * time.Millisecond
+	result, err := RunMix(t.Context(), options, newTestMix())
+	require.NoError(t, err)
+	require.Len(t, result.Series, 2)
+	require.Equal(t, getTotal(t, result, totalAllActions).Count, result.Series[0].Actions.Count+result.Series[1].Actions.Count)
+	require.Contains(t, formatText(t, result), "\n0.25 ")
+}

@@ -2,6 +2,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -27,6 +28,8 @@ type Options struct {
 	FileSize int64 `json:"file_size"`
 	// Concurrency limits requests in flight. In a closed loop it is the number of workers.
 	Concurrency int `json:"concurrency"`
+	// SeriesInterval is the width of an entry of Result.Series. 0 means one second.
+	SeriesInterval time.Duration `json:"series_interval_ns,omitempty"`
 	// StartTime is when load begins, warm-up included. Zero means as soon as set-up is done.
 	StartTime time.Time `json:"-"`
 }
@@ -35,8 +38,11 @@ func (o Options) validate() error {
 	return errors.Join(
 		checkRange("file-size", o.FileSize, minFileSize, maxFileSize),
 		checkRange("concurrency", o.Concurrency, 1, 1<<20),
+		checkRange("series-interval", o.getSeriesInterval(), 10*time.Millisecond, time.Hour),
 	)
 }
+
+func (o Options) getSeriesInterval() time.Duration { return cmp.Or(o.SeriesInterval, time.Second) }
 
 // MixOptions configures the open-loop workload.
 type MixOptions struct {

@@ -125,6 +125,7 @@ func (g *generator) getStartTime() (time.Time, error) {
 
 func (g *generator) createRecorder(startTime time.Time, warmUp, duration time.Duration) *recorder {
 	recorder := newRecorder(startTime.Add(warmUp), duration)
+	recorder.result.Options = g.options
 	if !g.options.StartTime.IsZero() {
 		recorder.result.StartTime = g.options.StartTime.Add(warmUp).UTC() // Exactly equal in all copies.
 	}
@@ -133,7 +134,7 @@ func (g *generator) createRecorder(startTime time.Time, warmUp, duration time.Du
 
 func (g *generator) buildResult(mode string, duration time.Duration, firstCPU, lastCPU cpuSample) *Result {
 	result := &g.recorder.result
-	result.Mode, result.Options, result.DurationSeconds = mode, g.options, duration.Seconds()
+	result.Mode, result.DurationSeconds = mode, duration.Seconds()
 	result.setCPUUsage(firstCPU, lastCPU)
 	return result
 }

@@ -54,7 +54,7 @@ func readResult(path string) (*Result, error) {
 	}
 	if result.Lag == nil ||
 		slices.ContainsFunc(result.Operations, func(o *Operation) bool { return o == nil || o.Latency == nil }) ||
-		slices.ContainsFunc(result.Series, func(s *Second) bool { return s == nil || s.Actions.Latency == nil || s.Others.Latency == nil }) {
+		slices.ContainsFunc(result.Series, func(s *Interval) bool { return s == nil || s.Actions.Latency == nil || s.Others.Latency == nil }) {
 		return nil, errors.New("a histogram is missing")
 	}
 	return &result, nil
@@ -66,6 +66,8 @@ func (r *Result) mergeResult(other *Result) error {
 		return fmt.Errorf("modes %q and %q differ", other.Mode, r.Mode)
 	case !r.StartTime.Equal(other.StartTime):
 		return fmt.Errorf("start times %v and %v differ; give all copies the same --start-at and --warm-up", other.StartTime, r.StartTime)
+	case r.Options.getSeriesInterval() != other.Options.getSeriesInterval():
+		return fmt.Errorf("series intervals %v and %v differ", other.Options.getSeriesInterval(), r.Options.getSeriesInterval())
 	case r.Mix != nil && r.Mix.Duration != other.Mix.Duration:
 		return fmt.Errorf("durations %v and %v differ", other.Mix.Duration, r.Mix.Duration)
 	}
@@ -81,9 +83,9 @@ func (r *Result) mergeResult(other *Result) error {
 	for _, operation := range other.Operations {
 		mergeOperation(&r.Operations, operation.Class, operation.Site, operation)
 	}
-	for index, second := range other.Series {
-		r.getSecond(index).Actions.mergeStatistics(&second.Actions)
-		r.getSecond(index).Others.mergeStatistics(&second.Others)
+	for index, interval := range other.Series {
+		r.getInterval(index).Actions.mergeStatistics(&interval.Actions)
+		r.getInterval(index).Others.mergeStatistics(&interval.Others)
 	}
 	// Every copy measures the same server processes, so their CPU times overlap and do not add up.
 	if r.ServerCPU == nil || (other.ServerCPU != nil && other.ServerCPU.Seconds > r.ServerCPU.Seconds) {

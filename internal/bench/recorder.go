@@ -125,11 +125,11 @@ func (r *recorder) recordOperation(class, site string, intendedTime time.Time, r
 	operation.FirstStartSeconds = min(operation.FirstStartSeconds, offset.Seconds())
 	operation.LastEndSeconds = max(operation.LastEndSeconds, (offset + latency).Seconds())
 	operation.addOutcome(code, latency, result)
-	second := r.result.getSecond(int(offset / time.Second))
+	interval := r.result.getInterval(int(offset / r.result.Options.getSeriesInterval()))
 	if isActionClass(class) {
-		second.Actions.addOutcome(code, latency, result)
+		interval.Actions.addOutcome(code, latency, result)
 	} else {
-		second.Others.addOutcome(code, latency, result)
+		interval.Others.addOutcome(code, latency, result)
 	}
 }
 

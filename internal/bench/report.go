@@ -38,9 +38,9 @@ func newTable(text *strings.Builder, header string) *tabwriter.Writer {
 
 func (r *Result) writeSeries(text *strings.Builder) {
 	table := newTable(text, "second\tactions\tp50 ms\tp99 ms\tlongest ms\tsingle_site\terrors\tothers\tp99 ms\terrors")
-	for index, second := range r.Series {
-		actions, others := &second.Actions, &second.Others
-		fmt.Fprintf(table, "%d\t%d\t%.1f\t%.1f\t%.1f\t%d\t%d\t%d\t%.1f\t%d\n", index,
+	for index, interval := range r.Series {
+		actions, others := &interval.Actions, &interval.Others
+		fmt.Fprintf(table, "%.10g\t%d\t%.1f\t%.1f\t%.1f\t%d\t%d\t%d\t%.1f\t%d\n", float64(index)*r.Options.getSeriesInterval().Seconds(),
 			actions.Count, actions.Latency.GetPercentileMS(50), actions.Latency.GetPercentileMS(99), actions.LongestWaitMS,
 			actions.SingleSiteCount, actions.CountErrors(), others.Count, others.Latency.GetPercentileMS(99), others.CountErrors())
 	}

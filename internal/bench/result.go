@@ -32,8 +32,8 @@ type Result struct {
 	Operations []*Operation `json:"operations"`
 	// Totals aggregates Operations over classes and sites.
 	Totals []*Operation `json:"totals"`
-	// Series has one entry per second of intended start.
-	Series []*Second `json:"series"`
+	// Series has one entry per Options.SeriesInterval of intended start.
+	Series []*Interval `json:"series"`
 	// SkippedActionCount counts actions that were not sent, because an earlier action of their
 	// envelope failed or too many envelopes were in progress.
 	SkippedActionCount int64 `json:"skipped_actions"`
@@ -71,8 +71,8 @@ type Operation struct {
 	Statistics
 }
 
-// Second describes the operations that were intended to start in one second.
-type Second struct {
+// Interval describes the operations that were intended to start in one interval of the series.
+type Interval struct {
 	Actions Statistics `json:"actions"`
 	// Others are reads, downloads and plain uploads.
 	Others Statistics `json:"others"`
@@ -161,9 +161,9 @@ func findOperation(rows []*Operation, class, site string) *Operation {
 	return nil
 }
 
-func (r *Result) getSecond(index int) *Second {
+func (r *Result) getInterval(index int) *Interval {
 	for len(r.Series) <= index {
-		r.Series = append(r.Series, &Second{
+		r.Series = append(r.Series, &Interval{
 			Actions: Statistics{Latency: newHistogram(coarseDigits)},
 			Others:  Statistics{Latency: newHistogram(coarseDigits)},
 		})
