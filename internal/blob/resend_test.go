@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,4 +18,22 @@ func TestWriteToSilentPartnerIsRepeatedWithoutAWaiter(t *testing.T) {
 	c.network.SetStalled(ids.NewNodeID(ids.SiteB, 1), true)
 	c.uploadFile(local, file)
 	c.waitUntil(func(t *assert.CollectT) { require.GreaterOrEqual(t, len(c.getHolders(ids.SiteB, file)), writeQuorum) })
+}
+
+func TestVerdictCancelsOnlyTheWaitsThatPrecedeIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	node := c.getNode(ids.SiteA, 1)
+	earlier, cancel := node.verdict.deriveContext(c.ctx)
+	defer cancel()
+	c.isPeerGone.Store(true)
+	node.NotifyLivenessChanged()
+	<-earlier.Done()
+	require.ErrorIs(t, context.Cause(earlier), ErrPeerGone)
+
+	c.isPeerGone.Store(false)
+	later, cancel := node.verdict.deriveContext(c.ctx)
+	defer cancel()
+	node.NotifyLivenessChanged()
+	require.NoError(t, later.Err())
 }

@@ -71,6 +71,7 @@ type Service struct {
 	fetches  flightTable
 	pushes   flightTable
 	resender resender
+	verdict  verdictSignal
 	cleanup  cleanupState
 
 	// placementChanged wakes runMoves.

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -253,14 +254,16 @@ func (u *Upload) waitForFirstWrite(ctx context.Context) error {
 	}
 }
 
-func (u *Upload) pushUntilDurable(ctx context.Context) error {
+func (u *Upload) pushUntilDurable(parent context.Context) error {
+	ctx, cancel := u.service.verdict.deriveContext(parent)
+	defer cancel()
 	for startTime := time.Now(); ctx.Err() == nil; {
 		if err := u.service.Push(ctx, []ids.FileInfo{u.FileInfo}); err == nil || errors.Is(err, ErrPeerGone) {
 			return err
 		}
 		_ = ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(startTime), maxRetryDelay))
 	}
-	return ctx.Err()
+	return cmp.Or(parent.Err(), context.Cause(ctx))
 }
 
 // maxRetryDelay is the longest pause between attempts, and so between checks of IsPeerSiteGone.
