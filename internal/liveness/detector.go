@@ -202,6 +202,7 @@ func (d *detector) advanceTick(clockTick int) {
 	}
 	if d.plannedClockTick != 0 {
 		d.site.slack.recordStall(clockTick - d.plannedClockTick)
+		d.peer.slack.recordStall(clockTick - d.plannedClockTick)
 	}
 	d.lastClockTick, d.plannedClockTick = clockTick, 0
 	d.site.advanceTicks(clockTick, elapsedTicks)

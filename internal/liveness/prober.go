@@ -66,7 +66,7 @@ type prober struct {
 	isInTick                 bool
 	roundTripTicks           int
 	retryIndex               int
-	// slack is used inside the site only, where there is no round trip estimate.
+	// slack never delays the verdict on the peer site.
 	slack slack
 }
 
@@ -96,7 +96,19 @@ func (p *prober) getOverdueTicks(t *target) int {
 	if !t.isConnected {
 		roundTripCount = coldRoundTripCount
 	}
-	return t.awaitedTicks - roundTripCount*p.roundTripTicks - p.slack.getTicks()
+	overdueTicks := t.awaitedTicks - roundTripCount*p.roundTripTicks
+	if !p.config.isRemote {
+		overdueTicks -= p.slack.getTicks()
+	}
+	return overdueTicks
+}
+
+// isTimedOut applies the slack to a node of the peer site, but only until it is silent.
+func (p *prober) isTimedOut(t *target) bool {
+	if p.config.isRemote {
+		return p.getOverdueTicks(t) >= min(p.config.timeoutTicks+p.slack.getTicks(), p.config.silenceTicks)
+	}
+	return p.getOverdueTicks(t) >= p.config.timeoutTicks
 }
 
 func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= p.config.silenceTicks }
@@ -135,7 +147,7 @@ func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 				t.awaitedTicks += elapsedTicks
 			}
 			needsSweep = needsSweep || t == partner && p.getOverdueTicks(t) >= p.config.sweepTicks
-			t.isUnreachable = t.isUnreachable || p.getOverdueTicks(t) >= p.config.timeoutTicks
+			t.isUnreachable = t.isUnreachable || p.isTimedOut(t)
 		}
 	}
 	if partner = p.getPartner(); partner != nil && clockTick/p.config.heartbeatTicks != p.lastHeartbeatPeriod {
@@ -250,6 +262,7 @@ func (p *prober) recordReply(sent probe, delayTicks int) {
 	case hadOutage && hasReturned:
 		p.output.staleDataNodes = append(p.output.staleDataNodes, t.node)
 	case sent.isTimed:
+		p.slack.recordStall(delayTicks - p.roundTripTicks)
 		p.roundTripTicks = min(delayTicks, maxRoundTripTicks)
 	}
 	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true}

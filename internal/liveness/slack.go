@@ -9,7 +9,7 @@ const (
 	slackDecayTicks = 60
 )
 
-// slack extends the timeouts inside a site after stalls that ended by themselves: late replies, and late
+// slack extends the timeout of a node after stalls that ended by themselves: late replies, and late
 // ticks of this process. A quiet site so keeps a short timeout, and a starved one avoids needless elections.
 type slack struct {
 	// remainingTicks is the time until the slack is 0.
