@@ -88,9 +88,9 @@ func (c *Coordinator) handleInBackground(method transport.Method, scope transpor
 	})
 }
 
-// checkNotFenced keeps a fenced site, and a node that a partition has fenced off from its site, from
-// accepting work that it could not replicate.
-func (c *Coordinator) checkNotFenced() error {
+// checkNotFencedOrIsolated keeps a fenced site, and a node that cannot reach a majority of its site,
+// from accepting work that it could not replicate.
+func (c *Coordinator) checkNotFencedOrIsolated() error {
 	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
 		return problem.Unavailablef(problem.ReasonFenced, "site %s is fenced; use site %s", c.site, c.site.GetPeer())
 	}

@@ -92,7 +92,7 @@ func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*
 			referenced, keys = append(referenced, file), append(keys, key)
 		}
 	}
-	if err := c.checkNotFenced(); err != nil || len(keys) == 0 {
+	if err := c.checkNotFencedOrIsolated(); err != nil || len(keys) == 0 {
 		return result, err
 	}
 	sizes, err := c.options.Files.Resolve(ctx, keys)
@@ -110,7 +110,7 @@ func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*
 
 // PurgeEnvelope implements service.Store.
 func (c *Coordinator) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error {
-	if err := c.checkNotFenced(); err != nil {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return err
 	}
 	_, err := c.submitOperation(ctx, c.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_PURGE, EnvelopeKey: key[:]})
@@ -122,7 +122,7 @@ func (c *Coordinator) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) er
 
 // GetEnvelope implements service.Store.
 func (c *Coordinator) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (service.Record, error) {
-	if err := c.checkNotFenced(); err != nil {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return service.Record{}, err
 	}
 	result, err := c.submitOperation(ctx, c.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_READ, EnvelopeKey: key[:]})

@@ -54,7 +54,7 @@ func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query ser
 	} else if query.Cursor != "" && !read.positions.decodePayload(scope.decodeCursor(query.Cursor)) {
 		return service.FeedPage{}, newCursorError(query.Cursor)
 	}
-	if err := c.checkNotFenced(); err != nil {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return service.FeedPage{}, err
 	}
 	hasEvents, err := read.readAllShards(ctx)
@@ -139,7 +139,7 @@ func (r *feedRead) waitForEvents(ctx context.Context, deadline time.Time, stop <
 			}
 		case <-ticker.C:
 			progress.Report(ctx)
-			if err := r.checkNotFenced(); err != nil {
+			if err := r.checkNotFencedOrIsolated(); err != nil {
 				return err
 			}
 		case <-timer.C:

@@ -14,7 +14,7 @@ import (
 )
 
 func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, gateNode ids.NodeID, expectedHash *ids.Hash, body io.Reader) (*blob.Upload, error) {
-	if err := c.checkNotFenced(); err != nil {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
 	return c.options.Files.Upload(ctx, tenant, gateNode, expectedHash, body)
@@ -67,7 +67,7 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 
 // OpenFile implements service.Store.
 func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error) {
-	if err := c.checkNotFenced(); err != nil {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
 	return c.options.Files.Open(ctx, key)

@@ -32,7 +32,7 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 	scope := cursorScope{format: cursorFormatList, clusterID: c.options.ClusterID, tenant: tenant, filter: query.Term[:]}
 	after, before, err := getListRange(query, scope)
 	if err == nil {
-		err = c.checkNotFenced()
+		err = c.checkNotFencedOrIsolated()
 	}
 	if err != nil {
 		return service.ListPage{}, err

@@ -45,7 +45,7 @@ func (c *Coordinator) CheckReadiness() error {
 	if !c.options.Shards.AreReplicasSeeded() {
 		return problem.Unavailablef(problem.ReasonStarting, "a shard on node %s is being rebuilt or has halted", c.options.Transport.GetSelf())
 	}
-	if err := c.checkNotFenced(); err != nil {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
 		if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
 			c.rejoin.reset()
 		}
