@@ -73,6 +73,8 @@ func (p *pebbleMachine) Scan(start, end []byte, visit func(key, value []byte) bo
 
 func (p *pebbleMachine) Set(key, value []byte) { panicOnError(p.batch.Set(key, value, nil)) }
 
+func (p *pebbleMachine) Insert(key, value []byte) { p.Set(key, value) }
+
 func (p *pebbleMachine) Delete(key []byte) { panicOnError(p.batch.Delete(key, nil)) }
 
 func (p *pebbleMachine) DeleteRange(start, end []byte) {

@@ -36,6 +36,8 @@ type Storage interface {
 // Batch collects the writes of one command, which are committed atomically. It copies its arguments.
 type Batch interface {
 	Set(key, value []byte)
+	// Insert is Set for a key that does not exist. If a Delete follows soon, storage may omit both.
+	Insert(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(start, end []byte)
 }

@@ -188,7 +188,7 @@ func (m *machine) writeEntry(entry *Entry) {
 	record := encodeRecord(m.buffers.value, m.header.LogHash, entry)
 	m.buffers.value = record
 	m.header.LogHash, m.header.LogTotals = getRecordHash(record), m.header.LogTotals.addEntry(entry)
-	m.batch.Set(m.buffers.makeLogKey(m.header.Protocol.LogPosition), record)
+	m.batch.Insert(m.buffers.makeLogKey(m.header.Protocol.LogPosition), record)
 	if m.outcome.isObserved {
 		m.outcome.records = append(m.outcome.records, bytes.Clone(record))
 	}

@@ -111,9 +111,9 @@ func (m *machine) updateIndexes(target *history) {
 			m.batch.Delete(b.makeListKey(target.key, term, &b.before))
 		}
 	}
-	for _, term := range b.after.terms {
-		if !b.before.hasRow(term, b.after.status) {
-			m.batch.Set(b.makeListKey(target.key, term, &b.after), nil)
+	for index, term := range b.after.terms {
+		if !b.before.hasRow(term, b.after.status) && !slices.Contains(b.after.terms[:index], term) {
+			m.batch.Insert(b.makeListKey(target.key, term, &b.after), nil)
 		}
 	}
 	switch expiryTime := b.after.expiryTime; expiryTime {

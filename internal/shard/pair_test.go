@@ -95,6 +95,8 @@ func (g *instantGroup) Set(key, value []byte) {
 	}
 }
 
+func (g *instantGroup) Insert(key, value []byte) { g.Set(key, value) }
+
 func (g *instantGroup) Delete(key []byte) {
 	g.pair.writeCount++
 	if g.isLeaderApplying {
@@ -147,20 +149,24 @@ func encodeWriteCall(appends ...*Append) []byte {
 }
 
 // runPairBenchmark measures the shard's own work for one step, summed over six replicas and both leaders.
-func runPairBenchmark(b *testing.B, stepsPerCall int, newAppend func(index int) *Append) {
+// Creates go to site a.
+func runPairBenchmark(b *testing.B, actionSite ids.Site, stepsPerCall int, newAppend func(index int) *Append) {
 	pair, calls := newSitePair(b), make([][]byte, (b.N+stepsPerCall-1)/stepsPerCall)
+	sites := make([]ids.Site, len(calls))
 	for callIndex := range calls {
 		appends := make([]*Append, stepsPerCall)
 		for index := range appends {
 			appends[index] = newAppend(callIndex*stepsPerCall + index)
 		}
-		calls[callIndex] = encodeWriteCall(appends...)
+		if calls[callIndex] = encodeWriteCall(appends...); !isCreate(appends[0].Request) {
+			sites[callIndex] = actionSite
+		}
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
 	startCPUTime := getProcessCPUTime()
-	for _, call := range calls {
-		if results := pair.submitCall(ids.SiteA, call); len(results) == 0 || !results[0].Receipt.GetIsTwoSite() {
+	for index, call := range calls {
+		if results := pair.submitCall(sites[index], call); len(results) == 0 || !results[0].Receipt.GetIsTwoSite() {
 			b.Fatalf("results are %v; expected two_site receipts", results)
 		}
 	}
@@ -171,17 +177,20 @@ func runPairBenchmark(b *testing.B, stepsPerCall int, newAppend func(index int) 
 	b.ReportMetric(float64(pair.messageCount)/float64(b.N), "messages/op")
 }
 
-func BenchmarkPairAction(b *testing.B) {
+// newMixedAppend interleaves the steps of many envelopes.
+func newMixedAppend(index int) *Append {
 	const openEnvelopeCount = 200
-	runPairBenchmark(b, 1, func(index int) *Append {
-		round := index / openEnvelopeCount
-		return newLifecycleAppend(round/lifecycleLength*openEnvelopeCount+index%openEnvelopeCount, round%lifecycleLength)
-	})
+	round := index / openEnvelopeCount
+	return newLifecycleAppend(round/lifecycleLength*openEnvelopeCount+index%openEnvelopeCount, round%lifecycleLength)
 }
+
+func BenchmarkPairAction(b *testing.B) { runPairBenchmark(b, ids.SiteA, 1, newMixedAppend) }
+
+func BenchmarkPairForwardedAction(b *testing.B) { runPairBenchmark(b, ids.SiteB, 1, newMixedAppend) }
 
 func BenchmarkPairBulkRow(b *testing.B) {
 	document := newLifecycleAppend(0, 0).Request.Files
-	runPairBenchmark(b, 64, func(index int) *Append {
+	runPairBenchmark(b, ids.SiteA, 64, func(index int) *Append {
 		row := newLifecycleAppend(index, 0)
 		row.Request.IsBulk, row.Request.Files, row.Request.Parties = true, document, row.Request.Parties[:1]
 		return row

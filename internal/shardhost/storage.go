@@ -71,6 +71,8 @@ func (b *prefixedBatch) Set(key, value []byte) {
 	mustSucceed(b.batch.Set(b.addPrefix(key), value, nil))
 }
 
+func (b *prefixedBatch) Insert(key, value []byte) { b.Set(key, value) }
+
 func (b *prefixedBatch) Delete(key []byte) { mustSucceed(b.batch.Delete(b.addPrefix(key), nil)) }
 
 func (b *prefixedBatch) DeleteRange(start, end []byte) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -68,6 +69,9 @@ func (s *memoryStorage) commitBatch(batch memoryBatch) (changedKeys [][]byte) {
 	for _, next := range batch {
 		index, _ := s.findIndex(next.start)
 		removed := s.getRange(next.start, next.end)
+		if next.isInsert && len(removed) > 0 {
+			panic(fmt.Errorf("inserted key %x exists", next.start))
+		}
 		for _, old := range removed {
 			s.digest ^= old.computeHash()
 			changedKeys = append(changedKeys, old.key)
@@ -85,6 +89,7 @@ func (s *memoryStorage) commitBatch(batch memoryBatch) (changedKeys [][]byte) {
 type replacement struct {
 	start, end []byte
 	rows       []row
+	isInsert   bool
 }
 
 // memoryBatch is a shard.Batch. As in a node, its writes are not readable before the commit.
@@ -92,11 +97,16 @@ type memoryBatch []replacement
 
 func (b *memoryBatch) replaceKey(key []byte, rows ...row) {
 	end := slices.Concat(key, []byte{0})
-	*b = append(*b, replacement{end[:len(key)], end, rows})
+	*b = append(*b, replacement{start: end[:len(key)], end: end, rows: rows})
 }
 
 func (b *memoryBatch) Set(key, value []byte) {
 	b.replaceKey(key, row{bytes.Clone(key), append([]byte{}, value...)})
+}
+
+func (b *memoryBatch) Insert(key, value []byte) {
+	b.Set(key, value)
+	(*b)[len(*b)-1].isInsert = true
 }
 
 func (b *memoryBatch) Delete(key []byte) { b.replaceKey(key) }
