@@ -77,19 +77,12 @@ func (s *Service) tryPartners(ctx context.Context, attempt func(ids.NodeID) erro
 
 // beginPeerWrite sends a small file to partner, after waiting for a congested link.
 func (s *Service) beginPeerWrite(ctx context.Context, partner ids.NodeID, key ids.FileKey, data []byte) (*transfer.Call, error) {
-	for startTime := time.Now(); s.links.IsCongested(partner); {
-		if s.links.IsSuspect(partner) {
-			return nil, transfer.ErrUnresponsive
-		}
-		if time.Since(startTime) >= maxAdmissionWait {
-			return nil, problem.Errorf(problem.Overloaded, "the link to the other site has been saturated for %s", maxAdmissionWait)
-		}
-		if err := ctxtime.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
-			return nil, err
-		}
-	}
 	message := transfer.Message{Node: partner, Channel: transport.ChannelBulk, Method: methodWrite, Timeout: peerCallTimeout, IsWrite: true}
-	return s.links.BeginCall(message, appendWriteHeader(make([]byte, 0, writeHeaderSize), key, stamp{}), data), nil
+	call, err := s.links.BeginWrite(ctx, message, maxAdmissionWait, appendWriteHeader(make([]byte, 0, writeHeaderSize), key, stamp{}), data)
+	if errors.Is(err, transfer.ErrCongested) {
+		return nil, problem.Errorf(problem.Overloaded, "the link to the other site has been saturated for %s", maxAdmissionWait)
+	}
+	return call, err
 }
 
 // beginFirstPeerWrite returns a nil call and no error if no partner can take the write. It prefers

@@ -275,7 +275,8 @@ func (s *Service) startLookup(node ids.NodeID, request lookup, done func([]answe
 		return
 	}
 	timeout := queryTimeout + time.Duration(request.waitMilliseconds)*time.Millisecond
-	message := transfer.Message{Node: node, Channel: transport.ChannelBulk, Method: methodLookUp, Timeout: timeout}
+	// On ChannelBulk a lookup would queue behind file bodies.
+	message := transfer.Message{Node: node, Channel: transport.ChannelRequest, Method: methodLookUp, Timeout: timeout}
 	s.links.StartCall(message, func(reply []byte, err error) {
 		if err != nil {
 			done(nil, err)

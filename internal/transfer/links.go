@@ -67,6 +67,8 @@ type Links struct {
 type link struct {
 	// streamWindow holds one element per unacknowledged chunk, over all streams to the node.
 	streamWindow chan struct{}
+	// admission holds one element while a write waits in BeginWrite, and writeEnded wakes that write.
+	admission, writeEnded chan struct{}
 
 	mutex     sync.Mutex
 	replyTime time.Time
@@ -92,7 +94,9 @@ func NewLinks(options Options) *Links {
 func (l *Links) getLink(node ids.NodeID) *link {
 	found, ok := l.links.Load(node)
 	if !ok {
-		found, _ = l.links.LoadOrStore(node, &link{streamWindow: make(chan struct{}, streamWindowSize)})
+		found, _ = l.links.LoadOrStore(node, &link{
+			streamWindow: make(chan struct{}, streamWindowSize), admission: make(chan struct{}, 1), writeEnded: make(chan struct{}, 1),
+		})
 	}
 	return found.(*link)
 }
@@ -149,6 +153,10 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 	if !writeStartTime.IsZero() {
 		k.pendingWriteCount--
 		k.pendingWriteBytes -= byteCount
+		select {
+		case k.writeEnded <- struct{}{}:
+		default:
+		}
 		if !k.isFailed {
 			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
 		}

@@ -70,6 +70,30 @@ func TestSlowNodeIsCongestedButNotAbandoned(t *testing.T) {
 	require.False(t, pair.client.IsCongested(serverID) || pair.client.IsWriteStalled(serverID))
 }
 
+func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
+	pair := newTestPair(t)
+	requests := make(chan *transport.Request, 2)
+	pair.server.options.Transport.Handle(methodTest, transport.ScopeSite, func(request *transport.Request) { requests <- request })
+	pair.client.BeginCall(testWrite, make([]byte, maxPendingWriteBytes+1))
+	congesting := <-requests
+	_, err := pair.client.BeginWrite(t.Context(), testWrite, time.Millisecond, []byte("refused"))
+	require.ErrorIs(t, err, ErrCongested)
+
+	var writing sync.WaitGroup
+	for _, payload := range []string{"first", "second"} {
+		writing.Go(func() {
+			_, err := pair.client.BeginWrite(t.Context(), testWrite, testTimeout, []byte(payload))
+			assert.NoError(t, err)
+		})
+		waitUntil(t, func() bool { return len(pair.client.getLink(serverID).admission) > 0 })
+	}
+	require.Empty(t, requests)
+	congesting.Reply()
+	writing.Wait()
+	require.Equal(t, "first", string((<-requests).Payload))
+	require.Equal(t, "second", string((<-requests).Payload))
+}
+
 // testSink returns its description and chunks as the reply to the commit.
 type testSink struct {
 	content []byte
