@@ -35,6 +35,8 @@ const (
 	Pause    FaultKind = "pause"
 	Wipe     FaultKind = "wipe"
 	Rollback FaultKind = "rollback"
+	// Terminate is a graceful shutdown of a node. It lasts until the node is killed, if it has not exited by then.
+	Terminate FaultKind = "terminate"
 	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
 	Cut FaultKind = "cut"
 	// HoldBulk stops the transfer of files between the sites.

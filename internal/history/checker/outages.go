@@ -22,7 +22,7 @@ const (
 
 // stopsProcess reports a fault that makes its target silent.
 func stopsProcess(fault history.Fault) bool {
-	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Fence, history.Destroy, history.Crash}, fault.Kind)
+	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Fence, history.Destroy, history.Crash, history.Terminate}, fault.Kind)
 }
 
 // getDowntime returns the fault's interval, extended until the target can store data again.
@@ -81,7 +81,9 @@ func checkSingleSiteEnds(x *index, report reportFunc) {
 func checkSingleSiteAnswers(x *index, allowance time.Duration, report reportFunc) {
 	outages := x.listSeparations()
 	for _, o := range x.Operations {
-		if o.Durability == client.SingleSite && !overlapsAny(o.Interval, outages, allowance) {
+		// A row of a bulk send can be answered long after the request began.
+		decision := history.Interval{Start: max(o.Start, o.End-hangLimit), End: o.End}
+		if o.Durability == client.SingleSite && !overlapsAny(decision, outages, allowance) {
 			report("%s, although both sites and the link were up for the last %s", o, allowance)
 		}
 	}

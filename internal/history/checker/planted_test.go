@@ -284,6 +284,10 @@ var plantedBugs = map[string][]historyCase{
 		}},
 	},
 	"status_follows_faults": {
+		{"incomplete list in the audit", func(b *builder, _ *operation) {
+			list := b.listEnvelopes(client.ListQuery{}, 1)
+			list.IsAudit, list.Page.IsComplete = true, false
+		}},
 		{"alone without a fault", func(b *builder, _ *operation) { b.readStatus("a", client.StateAlone) }},
 		{"cut unnoticed", func(b *builder, _ *operation) {
 			b.runDuringFault(linkCut, func() { b.readStatus("a", client.StateCatchingUp) })
@@ -309,6 +313,12 @@ var plantedBugs = map[string][]historyCase{
 		}},
 	},
 	"single_site_ends": {
+		{"late row of a bulk send that began in a cut", func(b *builder, _ *operation) {
+			b.runDuringFault(linkCut, func() {
+				row := b.createEnvelope("a", "second")
+				row.Durability, row.End = client.SingleSite, row.End+10*time.Second
+			})
+		}},
 		{"3 s after a cut", func(b *builder, _ *operation) {
 			b.runDuringFault(linkCut, func() {})
 			b.now += 3 * time.Second

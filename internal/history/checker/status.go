@@ -39,9 +39,14 @@ func checkInSyncIsTrue(x *index, report reportFunc) {
 	}
 }
 
-// checkStatusFollowsFaults compares the status with the faults of the last settleTime.
+// checkStatusFollowsFaults compares the status with the faults of the last settleTime, and with the lists of the audit.
 func checkStatusFollowsFaults(x *index, report reportFunc) {
 	separations, stalls := x.listSeparations(), x.listIntervals(history.Stall)
+	for _, o := range x.Operations {
+		if o.Kind == history.List && o.IsAudit && o.IsSuccess() && !o.Page.IsComplete && !overlapsAny(o.Interval, stalls, settleTime) {
+			report("%s is not complete, although both sites had reported in_sync", o)
+		}
+	}
 	for _, o := range x.statuses {
 		status, recent := o.SiteStatus, history.Interval{Start: o.Start - settleTime, End: o.End}
 		isOwnProcess := func(target string) bool { return target == o.Site || target == o.Node }

@@ -51,7 +51,7 @@ func (i *Injector) recordCrashes() (crashed []string, err error) {
 		pids[node.Name] = node.PID
 	}
 	for process, pid := range pids {
-		if pid == 0 && !i.hasFault(process, history.Kill, history.Wipe, history.Rollback) {
+		if pid == 0 && !i.hasFault(process, exitKinds...) {
 			i.recorder.AddCrash(fmt.Sprintf("process %s had exited at %.3f s; see logs/%s.log", process, i.recorder.GetTime().Seconds(), process))
 			i.startFault(history.Crash, process)
 			crashed = append(crashed, process)
@@ -62,7 +62,7 @@ func (i *Injector) recordCrashes() (crashed []string, err error) {
 
 // restartCrashed leaves a process that has been killed meanwhile to the command that ends that fault.
 func (i *Injector) restartCrashed(ctx context.Context, process string) error {
-	if i.hasFault(process, history.Kill, history.Wipe, history.Rollback) {
+	if i.hasFault(process, exitKinds...) {
 		return nil
 	}
 	return i.ApplyCommands(ctx, "start "+process)

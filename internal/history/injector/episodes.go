@@ -21,7 +21,8 @@ func newWipeEpisode(target string) episode { return episode{{"wipe " + target}, 
 
 func drawNodeEpisode(random *rand.Rand, node string) episode {
 	rollback := episode{{"snapshot " + node}, {"rollback " + node}, {"start " + node}}
-	return pickUniform(random, newKillEpisode(node), newPauseEpisode(node), newWipeEpisode(node), rollback)
+	shutdown := episode{{"terminate " + node}, {"kill " + node, "start " + node}}
+	return pickUniform(random, newKillEpisode(node), newPauseEpisode(node), newWipeEpisode(node), rollback, shutdown)
 }
 
 func drawSiteEpisode(random *rand.Rand, site string) episode {

@@ -11,12 +11,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
 )
+
+// exitKinds holds the faults during which a process may be absent.
+var exitKinds = []history.FaultKind{history.Kill, history.Wipe, history.Rollback, history.Terminate}
 
 // Injector is safe for concurrent use.
 type Injector struct {
@@ -35,6 +39,7 @@ func New(directory string, recorder *history.Recorder) *Injector {
 //
 //	snapshot NODE   copies the node's disk while the node is paused
 //	rollback NODE   kills the node and replaces its disk with the snapshot
+//	terminate NODE  sends SIGTERM; `kill NODE` must follow
 //
 // A command on a node that has been decommissioned has no effect.
 func (i *Injector) ApplyCommands(ctx context.Context, commands ...string) error {
@@ -57,6 +62,8 @@ func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
 		return i.saveSnapshot(ctx, words[1])
 	case len(words) == 2 && words[0] == string(history.Rollback):
 		err = i.restoreSnapshot(ctx, words[1])
+	case len(words) == 2 && words[0] == string(history.Terminate):
+		err = i.terminateNode(words[1])
 	default:
 		err = devcluster.ApplyFault(ctx, i.directory, words...)
 	}
@@ -89,7 +96,7 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 		case history.Cut:
 			fault.Peer = words[2]
 		case history.Kill, history.Wipe, history.Rollback:
-			endFaults(history.Pause)
+			endFaults(history.Pause, history.Terminate)
 		}
 		i.recorder.AddFault(fault)
 	}
@@ -118,6 +125,23 @@ func (i *Injector) readCluster() (*clusterfile.File, error) {
 
 func includesTarget(outer, inner string) bool {
 	return outer == inner || slices.Contains(history.Sites, outer) && strings.HasPrefix(inner, outer)
+}
+
+func (i *Injector) terminateNode(name string) error {
+	cluster, err := i.readCluster()
+	if err != nil {
+		return err
+	}
+	position := slices.IndexFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.Name == name })
+	if position < 0 {
+		return fmt.Errorf("%q is not a node of the local cluster", name)
+	}
+	if pid := cluster.Nodes[position].PID; pid > 0 {
+		if err := syscall.Kill(pid, syscall.SIGTERM); !errors.Is(err, syscall.ESRCH) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (i *Injector) getPaths(node string) (dataDirectory, snapshotDirectory string, err error) {

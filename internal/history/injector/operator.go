@@ -56,7 +56,7 @@ func (i *Injector) sendMode(ctx context.Context, site string, mode client.SiteMo
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	nodes := slices.DeleteFunc(i.recorder.ListNodes(site), func(node clusterfile.Node) bool {
-		return i.hasFault(node.Name, history.Kill, history.Pause, history.Wipe, history.Rollback)
+		return i.hasFault(node.Name, history.Pause) || i.hasFault(node.Name, exitKinds...)
 	})
 	if len(nodes) == 0 {
 		return errors.New("no node is running")
@@ -108,7 +108,7 @@ func (i *Injector) decommissionNode(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	defer i.endFaults(name, history.Kill, history.Pause, history.Wipe, history.Rollback, history.Crash)
+	defer i.endFaults(name, append([]history.FaultKind{history.Pause, history.Crash}, exitKinds...)...)
 	return i.updateMembers(node.GetSite().String())
 }
 

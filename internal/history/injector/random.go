@@ -22,8 +22,8 @@ const (
 	minMeanGap, maxMeanGap = 5 * time.Second, 20 * time.Second
 	// The tracks of operators' procedures have gaps that are procedureGapFactor times as long.
 	procedureGapFactor = 2
-	// One in siteEpisodesPerWipe episodes of the sites' track wipes a site.
-	siteEpisodesPerWipe = 8
+	// One in siteEpisodesPerIsolated episodes of the sites' track is isolated, and lasts until the cluster has settled.
+	siteEpisodesPerIsolated, isolatedFaultDuration = 5, 6 * time.Second
 	// A site grows by at most maxAddedNodes beyond its initial size.
 	maxAddedNodes = 2
 )
@@ -34,7 +34,7 @@ type schedule struct {
 	// loadContext ends with the workload, after which no episode starts and every fault is lifted at once.
 	// procedureContext ends a recovery timeout later.
 	loadContext, procedureContext context.Context
-	// exclusion is shared by all episodes, except for the loss of a site's disks.
+	// exclusion is shared by all episodes, except for isolated ones.
 	exclusion sync.RWMutex
 }
 
@@ -141,25 +141,29 @@ func (s *schedule) failNode(random *rand.Rand, site string) error {
 
 func (s *schedule) failSite(random *rand.Rand) error {
 	site := pickUniform(random, history.Sites...)
-	if random.IntN(siteEpisodesPerWipe) != 0 {
+	if random.IntN(siteEpisodesPerIsolated) != 0 {
 		return s.applyShared(random, drawSiteEpisode(random, site))
 	}
-	isWiped, err := s.wipeSite(random, site)
-	if isWiped {
-		// The other tracks continue during the rebuild. The survivor has the only copy, so it must not be wiped or stopped.
-		s.waitForSync()
-	}
+	err := s.applyIsolated(pickUniform(random, newWipeEpisode(site), newWipeEpisode(site), newKillEpisode(site), newPauseEpisode(site)))
+	// The other tracks continue during the recovery. After a wipe the survivor has the only copy, so it must stay up.
+	s.waitForSync()
 	return err
 }
 
-// wipeSite destroys all disks of site under load, at a time when all its acknowledged writes are two_site.
-func (s *schedule) wipeSite(random *rand.Rand, site string) (isWiped bool, err error) {
+// applyIsolated applies a fault of two phases while the sites are in sync and no other fault is in force. All
+// acknowledged writes are then two_site, and the other site must take over.
+func (s *schedule) applyIsolated(phases episode) error {
 	s.exclusion.Lock()
 	defer s.exclusion.Unlock()
 	if !s.waitForSync() {
-		return false, nil
+		return nil
 	}
-	return true, s.applyEpisode(random, newWipeEpisode(site))
+	ctx := context.WithoutCancel(s.loadContext)
+	if err := s.ApplyCommands(ctx, phases[0]...); err != nil {
+		return err
+	}
+	history.Sleep(s.loadContext, isolatedFaultDuration)
+	return s.ApplyCommands(ctx, phases[1]...)
 }
 
 // waitForSync returns false if the workload ends first.
