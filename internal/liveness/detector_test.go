@@ -104,6 +104,15 @@ func TestOnlyNodeCutFromItsSiteIsIsolated(t *testing.T) {
 	})
 }
 
+func TestIsolationResetsTheDataConnectionsOnce(t *testing.T) {
+	siteNodes := newSimulation(t, 0, 3, 3).sites[siteA]
+	d := newDetector(siteNodes[0], siteNodes, nil, 0)
+	for clockTick := 1; clockTick < 10*isolationTicks; clockTick++ {
+		d.advanceTick(clockTick)
+	}
+	require.ElementsMatch(t, siteNodes[1:], d.takeEffects().staleDataNodes)
+}
+
 func TestSiteConvergesAfterPartitionAndLostBroadcasts(t *testing.T) {
 	runSeeds(t, startSimulation, func(s *simulation) {
 		s.broadcastLossRate = 0.5

@@ -2,6 +2,7 @@ package shardhost
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,23 @@ import (
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/transport/transporttest"
 )
+
+func TestIsolatedNodeFailsItsCallsBeforeTheirDeadline(t *testing.T) {
+	self := ids.NewNodeID(ids.SiteA, 1)
+	network := transporttest.NewNetwork(t)
+	siteNodes := []ids.NodeID{self, ids.NewNodeID(ids.SiteA, 2), ids.NewNodeID(ids.SiteA, 3)}
+	for _, node := range siteNodes[1:] {
+		require.NoError(t, network.StartTransport(node).Close())
+	}
+	caller, results := startTestHost(t, network.StartTransport(self), siteNodes...), make(chan error, 1)
+	caller.StartCall(0, &shard.Call{}, time.Hour, func(_ *shard.Reply, err error) { results <- err })
+	select {
+	case err := <-results:
+		require.Error(t, err)
+	case <-time.After(testTimeout):
+		t.Fatalf("the call has not ended after %s", testTimeout)
+	}
+}
 
 func TestCallFromNewPeerLeaderEndsCallsToTheOldOne(t *testing.T) {
 	callerID, oldID, newID := ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1), ids.NewNodeID(ids.SiteB, 2)
