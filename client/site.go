@@ -52,6 +52,8 @@ type SiteStatus struct {
 	ShardsHandedOff int `json:"shards_handed_off"`
 	// ShardsTakenOver counts shards in which this site is home of envelopes created at the other site.
 	ShardsTakenOver int `json:"shards_taken_over"`
+	// FilesLost counts the files that this site has found at neither site.
+	FilesLost int `json:"files_lost"`
 }
 
 // LostStep is a single_site step that was removed when the other site was declared destroyed.
@@ -98,4 +100,18 @@ func (c *Client) DeclarePeerDestroyed(ctx context.Context, survivingSite string)
 		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", extraIdleTimeout: declareIdleTimeout,
 	})
 	return result.LostSteps, err
+}
+
+// AcceptLostFiles makes site give up on the files that SiteStatus.FilesLost counts, and returns their
+// SHA-256 hashes in hexadecimal. It requires an operator's token.
+func (c *Client) AcceptLostFiles(ctx context.Context, site string) ([]string, error) {
+	restricted, err := c.RestrictToSite(site)
+	if err != nil {
+		return nil, err
+	}
+	type response struct {
+		LostFiles []string `json:"lost_files"`
+	}
+	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/accept-lost-files"})
+	return result.LostFiles, err
 }

@@ -18,9 +18,10 @@ func newSiteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "site", Short: "Drain, resume, fence or give up on a site"}
 	flags := &siteFlags{clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)}
 	command.AddCommand(
-		flags.newModeCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", siteadmin.Operator.DrainSite),
-		flags.newModeCommand("resume", "Return a drained or fenced site to normal operation", siteadmin.Operator.ResumeSite),
-		flags.newModeCommand("fence", "Make a site refuse requests and go silent, so that the other site takes over", siteadmin.Operator.FenceSite),
+		flags.newProcedureCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", siteadmin.Operator.DrainSite),
+		flags.newProcedureCommand("resume", "Return a drained or fenced site to normal operation", siteadmin.Operator.ResumeSite),
+		flags.newProcedureCommand("fence", "Make a site refuse requests and go silent, so that the other site takes over", siteadmin.Operator.FenceSite),
+		flags.newProcedureCommand("accept-lost-files", "Stop waiting for the files that neither site has; an upload still restores them", siteadmin.Operator.AcceptLostFiles),
 		flags.newDeclareDestroyedCommand(),
 	)
 	return command
@@ -33,7 +34,7 @@ func newSiteSubcommand(name, summary string) *cobra.Command {
 	}
 }
 
-func (f *siteFlags) newModeCommand(name, summary string, run func(siteadmin.Operator, context.Context, string) error) *cobra.Command {
+func (f *siteFlags) newProcedureCommand(name, summary string, run func(siteadmin.Operator, context.Context, string) error) *cobra.Command {
 	command := newSiteSubcommand(name, summary)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		operator, err := f.newOperator(command, arguments[0])

@@ -34,6 +34,14 @@ groups:
           summary: "{{ $value }} shards and file groups have fewer than three copies at site {{ $labels.site }}."
           runbook: runbook.md#machine
 
+      - alert: SerafinFilesLost
+        expr: max by (site) (serafin_lost_files) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} has found files of which neither site has an intact copy."
+          runbook: runbook.md#lost-file
+
       - alert: SerafinDiskNearlyFull
         expr: serafin_disk_free_bytes / serafin_disk_size_bytes < 0.1
         for: 5m

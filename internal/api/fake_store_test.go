@@ -227,3 +227,7 @@ func (s *fakeStore) SetSiteMode(ctx context.Context, mode service.SiteMode) erro
 func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) ([]service.LostStep, error) {
 	return nil, s.runLocked(ctx, func() error { return nil })
 }
+
+func (s *fakeStore) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {
+	return []ids.Hash{{1}}, s.runLocked(ctx, func() error { return nil })
+}

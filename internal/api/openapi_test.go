@@ -156,7 +156,8 @@ func TestServerMatchesDocument(t *testing.T) {
 	status, readiness := testRequest{method: "GET", path: "/v1/status"}, testRequest{method: "GET", path: "/readyz"}
 	mode := testRequest{"PUT", "/v1/admin/site/mode", `{"mode":"active"}`, asJSON}.withHeaders(withToken(c.operatorToken))
 	declare := testRequest{"POST", "/v1/admin/site/declare-peer-destroyed", "", withToken(c.operatorToken)}
-	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare}
+	accept := testRequest{"POST", "/v1/admin/site/accept-lost-files", "", withToken(c.operatorToken)}
+	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare, accept}
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -169,7 +170,7 @@ func TestServerMatchesDocument(t *testing.T) {
 
 	checkAll(409, purge)
 	checkAll(201, put, post, create, asMultipart(create))
-	checkAll(200, put, post, get, head, action, asMultipart(action), read, bulk, status, readiness, declare,
+	checkAll(200, put, post, get, head, action, asMultipart(action), read, bulk, status, readiness, declare, accept,
 		action.withBody(strings.Replace(fullActionJSON, ":0,", ":3,", 1)).withHeaders(headers{"Idempotency-Key": "sign"}), read,
 		get.withPath("/healthz"), get.withPath("/v1/keys"), get.withPath("/openapi.json"))
 	withOptions := func(r testRequest) testRequest {
@@ -203,7 +204,7 @@ func TestServerMatchesDocument(t *testing.T) {
 	for _, request := range tenantRequests {
 		checkAll(403, request.withHeaders(withToken(c.operatorToken)))
 	}
-	checkAll(403, mode.withHeaders(withToken(c.tenantToken)), declare.withHeaders(withToken(c.tenantToken)))
+	checkAll(403, mode.withHeaders(withToken(c.tenantToken)), declare.withHeaders(withToken(c.tenantToken)), accept.withHeaders(withToken(c.tenantToken)))
 
 	for code, requests := range map[problem.Code][]testRequest{
 		problem.InvalidRequest:    {post},

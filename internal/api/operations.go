@@ -75,6 +75,18 @@ func (c *call) declarePeerDestroyed() error {
 	return c.writeValue(map[string][]service.LostStep{"lost_steps": append([]service.LostStep{}, lostSteps...)})
 }
 
+func (c *call) acceptLostFiles() error {
+	hashes, err := c.Store.AcceptLostFiles(c.ctx)
+	if err != nil {
+		return err
+	}
+	encoded := make([]string, len(hashes))
+	for index, hash := range hashes {
+		encoded[index] = hash.String()
+	}
+	return c.writeValue(map[string][]string{"lost_files": encoded})
+}
+
 func getProfile(writer http.ResponseWriter, request *http.Request) error {
 	progress.Suspend(request.Context()) // A profile takes as long as the operator asks.
 	switch request.PathValue("name") {

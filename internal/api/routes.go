@@ -43,6 +43,7 @@ var documentedRoutes = []route{
 	{"/v1/status", AccessTenant | AccessOperator, operations{http.MethodGet: (*call).getStatus}},
 	{"/v1/admin/site/mode", AccessOperator, operations{http.MethodPut: (*call).setSiteMode}},
 	{"/v1/admin/site/declare-peer-destroyed", AccessOperator, operations{http.MethodPost: (*call).declarePeerDestroyed}},
+	{"/v1/admin/site/accept-lost-files", AccessOperator, operations{http.MethodPost: (*call).acceptLostFiles}},
 	{"/v1/keys", AccessPublic, operations{http.MethodGet: (*call).getKeys}},
 	{"/healthz", AccessPublic, operations{http.MethodGet: (*call).getHealth}},
 	{"/readyz", AccessPublic, operations{http.MethodGet: (*call).getReadiness}},

@@ -27,6 +27,7 @@ const (
 type cleanupState struct {
 	collectedKeys *lru.Cache[ids.FileKey, struct{}]
 	lostFiles     lostFileSet
+	losses        lossTable
 }
 
 func (s *Service) startCleanup() (err error) {

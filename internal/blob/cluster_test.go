@@ -162,6 +162,7 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	started := &testNode{packs: packs, transport: c.network.StartTransport(node)}
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
+		LossPath:     filepath.Join(c.getDirectory(node), "lost-files"),
 		GetPeerNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite().GetPeer()] },
 		GetPlacement: func() *placement.Files {
 			if frozen, isFrozen := c.frozenPlacements.Load(node); isFrozen {

@@ -122,7 +122,7 @@ func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids
 		startBatches(func(found *location) bool { return found.holderCount > 0 && !found.isDurable() }, s.pullFromSite)
 	}
 	running.Wait()
-	return failures.files
+	return s.dropAcceptedLosses(ctx, failures.files)
 }
 
 // drainBatch releases one unit of drainBatches, and returns the failed files.
@@ -156,7 +156,13 @@ func (s *Service) pullFromPeer(ctx context.Context, reads []*chunkRead) error {
 		if err != nil {
 			return err
 		}
-		return decodeChunks(reply, reads)
+		err = decodeChunks(reply, reads)
+		for _, read := range reads {
+			if read.answer == answerAbsent {
+				s.recordLoss(ctx, read.key, lossOwed)
+			}
+		}
+		return err
 	})
 }
 

@@ -6,7 +6,6 @@ package blob
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -40,6 +39,10 @@ func (l *lostFileSet) addKey(key ids.FileKey) {
 	if len(l.keys) < maxLostFiles {
 		l.keys[key] = struct{}{}
 	}
+	l.wakeRestore()
+}
+
+func (l *lostFileSet) wakeRestore() {
 	select {
 	case l.added <- struct{}{}:
 	default:
@@ -55,15 +58,16 @@ func (l *lostFileSet) takeKeys() []ids.FileKey {
 }
 
 func (s *Service) startScrub() error {
-	s.cleanup.lostFiles.added = make(chan struct{}, 1)
 	return errors.Join(s.startTask(func(ctx context.Context) { s.options.Packs.RunScrub(ctx, s.readGuarded) }), s.startTask(s.restoreLostFiles))
 }
 
 func (s *Service) restoreLostFiles(ctx context.Context) {
 	lost := &s.cleanup.lostFiles
+	defer s.cleanup.losses.saveOrWarn()
 	for {
 		select {
 		case <-lost.added:
+		case <-s.recheckLosses(ctx):
 		case <-ctx.Done():
 		}
 		if ctxtime.Sleep(ctx, restoreDelay) != nil {
@@ -94,7 +98,7 @@ func (s *Service) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed 
 	}
 	for index, err := range runFlights(ctx, missing, s.startFetch) {
 		if errors.Is(err, errAbsent) {
-			slog.Error("no intact copy of a file is left at either site; upload it again if it is in use", "sha256", missing[index].Key.GetHash().String())
+			s.recordLoss(ctx, missing[index].Key, lossDamaged)
 		} else if err != nil {
 			failed = append(failed, missing[index].Key)
 		}

@@ -205,12 +205,15 @@ func (s *Service) Check(ctx context.Context, files []ids.FileInfo) error {
 			return newNoAnswerError(file.Key)
 		}
 	}
-	for index, err := range runFlights(ctx, missing, s.startFetch) {
-		if err != nil {
-			return newFileUnavailableError(missing[index].Key, err)
+	for index, fetchErr := range runFlights(ctx, missing, s.startFetch) {
+		if errors.Is(fetchErr, errAbsent) {
+			s.recordLoss(ctx, missing[index].Key, lossReferenced)
+		}
+		if fetchErr != nil && err == nil {
+			err = newFileUnavailableError(missing[index].Key, fetchErr)
 		}
 	}
-	return nil
+	return err
 }
 
 // FindAbsent returns the files that this site certainly lacks. It fails if any file is in doubt.

@@ -47,6 +47,8 @@ type Options struct {
 	Packs     *pack.Store
 	// SpoolDirectory holds large uploads whose hash is not known in advance. New empties it.
 	SpoolDirectory string
+	// LossPath is the file that lists the files of which neither site has a copy.
+	LossPath string
 	// GetPeerNodes returns the members of the peer site in ascending order.
 	GetPeerNodes func() []ids.NodeID
 	// GetPlacement returns the newest placement that is on this node's disk. Call NotifyPlacementChanged after a change.
@@ -111,6 +113,8 @@ func New(options Options) (*Service, error) {
 	// Pins do not survive a restart, so no cleanup round that has already begun may delete a file.
 	options.Packs.SetEpochFloor(options.GetEpoch() + 1)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.cleanup.lostFiles.added = make(chan struct{}, 1)
+	s.cleanup.losses.loadLosses(options.LossPath)
 	s.placementChanged = make(chan struct{}, 1)
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
 	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure})

@@ -35,6 +35,7 @@ const (
 	methodSiteSummary
 	methodDeclareDestroyed
 	methodConsentToFence
+	methodAcceptLostFiles
 )
 
 // Options configures a Coordinator.
@@ -71,6 +72,7 @@ func New(options Options) *Coordinator {
 	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
 	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
 	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
+	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
 	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
 	c.rejoin.isComplete(c.hasRejoined)
 	return c

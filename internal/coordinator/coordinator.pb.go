@@ -78,9 +78,12 @@ type Summary struct {
 	FilesStored           int64 `protobuf:"varint,5,opt,name=files_stored,json=filesStored,proto3" json:"files_stored,omitempty"`
 	UnderReplicated       int32 `protobuf:"varint,6,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	// The nodes whose free space is within the reserve.
-	FullNodes     []uint32 `protobuf:"varint,7,rep,packed,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FullNodes []uint32 `protobuf:"varint,7,rep,packed,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty"`
+	// The concatenated keys of the files that are at neither site. Several nodes may report one.
+	LostFileKeys         []byte `protobuf:"bytes,8,opt,name=lost_file_keys,json=lostFileKeys,proto3" json:"lost_file_keys,omitempty"`
+	IsLostFileReferenced bool   `protobuf:"varint,9,opt,name=is_lost_file_referenced,json=isLostFileReferenced,proto3" json:"is_lost_file_referenced,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -162,13 +165,27 @@ func (x *Summary) GetFullNodes() []uint32 {
 	return nil
 }
 
+func (x *Summary) GetLostFileKeys() []byte {
+	if x != nil {
+		return x.LostFileKeys
+	}
+	return nil
+}
+
+func (x *Summary) GetIsLostFileReferenced() bool {
+	if x != nil {
+		return x.IsLostFileReferenced
+	}
+	return false
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"9\n" +
 	"\x0eSummaryRequest\x12'\n" +
-	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\xb4\x02\n" +
+	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\x91\x03\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -178,7 +195,9 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\ffiles_stored\x18\x05 \x01(\x03R\vfilesStored\x12)\n" +
 	"\x10under_replicated\x18\x06 \x01(\x05R\x0funderReplicated\x12\x1d\n" +
 	"\n" +
-	"full_nodes\x18\a \x03(\rR\tfullNodesB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"full_nodes\x18\a \x03(\rR\tfullNodes\x12$\n" +
+	"\x0elost_file_keys\x18\b \x01(\fR\flostFileKeys\x125\n" +
+	"\x17is_lost_file_referenced\x18\t \x01(\bR\x14isLostFileReferencedB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

@@ -45,7 +45,12 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostS
 		case <-time.After(time.Second):
 			progress.Report(ctx)
 		case collected := <-replies:
-			return c.mergeDeclarations(collected)
+			lostSteps, err := c.mergeDeclarations(collected)
+			if err == nil {
+				// The steps that listed these files are gone. After a failure the status still shows them.
+				_, _ = c.AcceptLostFiles(ctx)
+			}
+			return lostSteps, err
 		}
 	}
 }

@@ -13,6 +13,8 @@ func (s *Summary) addSummary(other *Summary) {
 	s.IsWitnessRecovering = s.IsWitnessRecovering || other.IsWitnessRecovering
 	s.FilesStored += other.FilesStored
 	s.UnderReplicated += other.UnderReplicated
+	s.LostFileKeys = append(s.LostFileKeys, other.LostFileKeys...)
+	s.IsLostFileReferenced = s.IsLostFileReferenced || other.IsLostFileReferenced
 }
 
 // indexShards maps each shard that has a leader to its summary. If a deposed leader reported too, the
@@ -41,8 +43,9 @@ func computeStatus(local, peer *Summary, shardCount int) service.Status {
 	status := service.Status{
 		State: service.InSync, NodesUp: int(local.NodeCount), WitnessReachable: 2*local.WitnessReachableCount > local.NodeCount,
 		FilesStored: local.FilesStored, UnderReplicated: int(local.UnderReplicated), ShardsTotal: shardCount,
+		FilesLost: len(decodeFileKeys(local.LostFileKeys)),
 	}
-	isInSync := !local.IsWitnessRecovering && !peer.GetIsWitnessRecovering()
+	isInSync := !local.IsWitnessRecovering && !peer.GetIsWitnessRecovering() && !local.IsLostFileReferenced && !peer.GetIsLostFileReferenced()
 	localShards, peerShards := local.indexShards(), peer.indexShards()
 	for index := range uint32(shardCount) {
 		own, other := localShards[index].GetHeader(), peerShards[index].GetHeader()

@@ -115,6 +115,7 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	if c.space.isDiskFull(c.options.CheckFreeSpace) {
 		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
 	}
+	summary.SetLostFiles(c.options.Files.ListLostFiles())
 	if request.IncludesRepair {
 		stats := c.options.Files.GetStats()
 		summary.FilesStored = stats.FilesStored

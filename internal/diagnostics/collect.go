@@ -65,7 +65,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	report.Shards, report.HaltedShards = CountShards(conditions)
 	slices.SortFunc(report.HaltedShards, func(a, b HaltedShard) int { return cmp.Compare(a.Shard, b.Shard) })
 	report.Owed = Backlog{Records: status.RecordsOwed, Files: status.FilesOwed, Bytes: status.BytesOwed}
-	report.FilesStored, report.UnderReplicated = status.FilesStored, status.UnderReplicated
+	report.FilesStored, report.FilesLost, report.UnderReplicated = status.FilesStored, status.FilesLost, status.UnderReplicated
 	report.MovingShards, report.MovingFileGroups, report.GCRoundsCompleted = own.MovingShards, own.MovingFileGroups, own.GCRoundsCompleted
 	return report
 }

@@ -115,6 +115,10 @@ func (l *findingList) addSiteFindings(site *SiteReport) {
 	if site.Owed != (Backlog{}) {
 		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
 	}
+	if site.FilesLost > 0 {
+		l.addFinding(SeverityCritical, "files_lost", fmt.Sprintf("Upload the files again, or run 'serafin site accept-lost-files %s'.", site.Site),
+			"Site %s has found %d files of which neither site has an intact copy.", site.Site, site.FilesLost)
+	}
 	if site.UnderReplicated > 0 {
 		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself. Stop no further node of the site until it ends.",
 			"%d shards and file groups have fewer than three current copies at site %s.", site.UnderReplicated, site.Site)

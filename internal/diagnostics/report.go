@@ -39,6 +39,8 @@ type SiteReport struct {
 	SecondsLeft *float64     `json:"seconds_left,omitempty"`
 
 	FilesStored int64 `json:"files_stored"`
+	// FilesLost counts the files that the site has found at neither site.
+	FilesLost int `json:"files_lost"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.
 	UnderReplicated   int    `json:"under_replicated"`
 	MovingShards      int    `json:"moving_shards"`

@@ -20,9 +20,11 @@ import (
 type NodeSample struct {
 	NodeReport
 	// Conditions has one element per shard that the node leads.
-	Conditions      []shard.Condition
-	FilesStored     int64
-	UnderReplicated int
+	Conditions           []shard.Condition
+	FilesStored          int64
+	UnderReplicated      int
+	LostFiles            []ids.FileKey
+	IsLostFileReferenced bool
 
 	// The remaining fields are this node's view of its site.
 	Mode                           service.SiteMode
@@ -63,6 +65,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 		Mode: siteMap.GetSiteMode(), IsPeerSiteGone: options.Liveness.IsPeerSiteGone(), SiteNodeCount: len(siteMap.GetNodes()),
 		GCRoundsCompleted: siteMap.GetCleanupRoundCount(),
 	}
+	sample.LostFiles, sample.IsLostFileReferenced = options.Files.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {
 		if options.Liveness.IsUp(node) {
 			sample.SiteNodeUpCount++
@@ -136,6 +139,7 @@ func (s *siteSample) listSummaries() (summaries []*coordinator.Summary) {
 		summary := &coordinator.Summary{
 			NodeCount: 1, IsWitnessRecovering: node.Witness == WitnessRecovering, FilesStored: node.FilesStored, UnderReplicated: int32(node.UnderReplicated),
 		}
+		summary.SetLostFiles(node.LostFiles, node.IsLostFileReferenced)
 		if node.Witness != WitnessUnreachable {
 			summary.WitnessReachableCount = 1
 		}

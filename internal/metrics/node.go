@@ -58,6 +58,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("owed_files", "Files that received records reference and this site has yet to fetch.", float64(owedFileCount))
 	emitGauge("owed_bytes", "Size of the owed files.", float64(owedByteCount))
 	emitGauge("stored_files", "This node's share of the site's distinct files.", float64(sample.FilesStored))
+	emitGauge("lost_files", "Files that this node has found at neither site. Several nodes may count one.", float64(len(sample.LostFiles)))
 	emitGauge("under_replicated_groups", "This node's share of the shards and file groups with fewer than three current copies.", float64(sample.UnderReplicated))
 }
 

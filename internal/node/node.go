@@ -212,6 +212,7 @@ func (n *node) startServices() (err error) {
 	n.applySiteMode()
 	n.files, err = blob.New(blob.Options{
 		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetPeerNodes: n.getPeerNodes,
+		LossPath:     filepath.Join(n.dataDirectory, "lost-files"),
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
 		GetEpoch: func() uint64 { return n.siteMap.GetMap().GetEpoch() },
 		IsUp:     n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,

@@ -45,6 +45,8 @@ type Store interface {
 	SetSiteMode(ctx context.Context, mode SiteMode) error
 	// DeclarePeerDestroyed gives up on everything that only the other site held.
 	DeclarePeerDestroyed(ctx context.Context) ([]LostStep, error)
+	// AcceptLostFiles gives up on the files that Status.FilesLost counts, and returns their hashes.
+	AcceptLostFiles(ctx context.Context) ([]ids.Hash, error)
 }
 
 // Durability is the failure that an acknowledged write survives.
@@ -159,6 +161,8 @@ type Status struct {
 	ShardsHandedOff int `json:"shards_handed_off"`
 	// ShardsTakenOver counts shards in which this site is home of envelopes created at the other site.
 	ShardsTakenOver int `json:"shards_taken_over"`
+	// FilesLost counts the files that this site has found at neither site.
+	FilesLost int `json:"files_lost"`
 }
 
 // LostStep is a single_site step that was removed because the only copies of its file, or of the

@@ -103,6 +103,19 @@ func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string
 	return nil
 }
 
+// AcceptLostFiles tells site to give up on the files that neither site has, and prints each.
+func (o Operator) AcceptLostFiles(ctx context.Context, site string) error {
+	hashes, err := o.Client.AcceptLostFiles(ctx, site)
+	if err != nil {
+		return fmt.Errorf("accept the lost files of site %s: %w", site, err)
+	}
+	for _, hash := range hashes {
+		fmt.Fprintf(o.Output, "lost file: sha256=%s\n", hash)
+	}
+	fmt.Fprintf(o.Output, "Lost files accepted at site %s: %d.\n", site, len(hashes))
+	return nil
+}
+
 // CheckSiteIdentity returns an error if the nodes configured for site belong to the other one. It
 // prevents a mistyped URL from applying a procedure to the wrong site.
 func (o Operator) CheckSiteIdentity(ctx context.Context, site string) error {
