@@ -10,6 +10,12 @@ import (
 	"time"
 )
 
+const (
+	defaultPageSize  = 50
+	maxPageSize      = 1000
+	pageGrowthFactor = 5
+)
+
 // ErrIncompleteList ends an iteration in which a page was not complete.
 var ErrIncompleteList = errors.New("the list may lack envelopes, because the answering site is not in sync with the other site")
 
@@ -65,10 +71,11 @@ func (c *Client) ListEnvelopes(ctx context.Context, query ListQuery) (ListPage, 
 }
 
 // IterateEnvelopes yields the items of all pages from query.Cursor on. An error is the last value. If a
-// page was not complete, ErrIncompleteList follows the last item.
+// page was not complete, ErrIncompleteList follows the last item. Without query.Limit the pages grow from
+// the default to the maximum size, so that both the first item and the last arrive soon.
 func (c *Client) IterateEnvelopes(ctx context.Context, query ListQuery) iter.Seq2[EnvelopeSummary, error] {
 	return func(yield func(EnvelopeSummary, error) bool) {
-		query, isComplete := query, true
+		query, isComplete, isGrowing := query, true, query.Limit == 0
 		for {
 			page, err := c.ListEnvelopes(ctx, query)
 			if err != nil {
@@ -82,6 +89,9 @@ func (c *Client) IterateEnvelopes(ctx context.Context, query ListQuery) iter.Seq
 			}
 			if query.Cursor, isComplete = page.NextCursor, isComplete && page.IsComplete; query.Cursor == "" {
 				break
+			}
+			if isGrowing {
+				query.Limit = min(pageGrowthFactor*max(query.Limit, defaultPageSize), maxPageSize)
 			}
 		}
 		if !isComplete {

@@ -24,8 +24,8 @@ type manifest struct {
 
 var currentManifest = manifest{Format: "serafin-export", Version: 1}
 
-// WriteExport verifies record and writes its export. copyFile must write exactly the file's bytes or fail.
-// After an error the output must be discarded.
+// WriteExport verifies record and writes its export. copyFile is called in the order of ListFiles, and must write
+// exactly the file's bytes or fail. After an error the output must be discarded.
 func WriteExport(output io.Writer, record *client.Record, keys *client.KeySet, copyFile func(File, io.Writer) error) error {
 	if err := record.Verify(keys); err != nil {
 		return err

@@ -41,17 +41,17 @@ func createFile(path string, writeContent func(io.Writer) error) error {
 	return directory.Sync()
 }
 
-// newFileCopier returns a function that downloads one of files and advances a common progress bar.
-func (s Session) newFileCopier(ctx context.Context, files []archive.File) (func(archive.File, io.Writer) error, *progressBar) {
+func (s Session) newFileProgressBar(files []archive.File) *progressBar {
 	var totalSize int64
 	for _, file := range files {
 		totalSize += file.Size
 	}
-	bar := newProgressBar(s.notes, totalSize, "bytes")
-	return func(file archive.File, destination io.Writer) error {
-		_, err := s.Client.DownloadFile(ctx, file.SHA256, io.MultiWriter(destination, bar))
-		return err
-	}, bar
+	return newProgressBar(s.notes, totalSize, "bytes")
+}
+
+func (s Session) copyFile(ctx context.Context, file archive.File, destination io.Writer, bar *progressBar) error {
+	_, err := s.Client.DownloadFile(ctx, file.SHA256, io.MultiWriter(destination, bar))
+	return err
 }
 
 // downloadResult is the JSON output for one file.
@@ -75,18 +75,23 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 		return err
 	}
-	copyFile, bar := s.newFileCopier(ctx, files)
+	bar := s.newFileProgressBar(files)
 	defer bar.erase()
-	for _, file := range files {
-		path := filepath.Join(outputDirectory, file.GetLocalName())
-		if hasContent(path, file) {
+	for result, err := range mapConcurrently(ctx, files, func(ctx context.Context, file archive.File) (downloadResult, error) {
+		result := downloadResult{File: file, Path: filepath.Join(outputDirectory, file.GetLocalName())}
+		if hasContent(result.Path, file) {
 			bar.addProgress(file.Size)
-		} else if err := createFile(path, func(output io.Writer) error { return copyFile(file, output) }); err != nil {
-			return fmt.Errorf("file %d: %w", file.Number, err)
+			return result, nil
 		}
-		bar.erase()
-		s.printResult(downloadResult{File: file, Path: path}, "%s", path)
-		if err := s.flushResults(); err != nil {
+		return result, createFile(result.Path, func(output io.Writer) error { return s.copyFile(ctx, file, output, bar) })
+	}) {
+		if err != nil {
+			return fmt.Errorf("file %d: %w", result.Number, err)
+		}
+		if err := bar.runWhileErased(func() error {
+			s.printResult(result, "%s", result.Path)
+			return s.flushResults()
+		}); err != nil {
 			return err
 		}
 	}

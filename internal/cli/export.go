@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 
 	"serafin.example/store/client"
@@ -31,8 +33,23 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 		return err
 	}
 	outputPath = cmp.Or(outputPath, archive.SanitizeName(envelopeID)+".zip")
-	copyFile, bar := s.newFileCopier(ctx, archive.ListFiles(record))
-	err = createFile(outputPath, func(output io.Writer) error { return archive.WriteExport(output, record, keys, copyFile) })
+	files := archive.ListFiles(record)
+	bar := s.newFileProgressBar(files)
+	err = createFile(outputPath, func(output io.Writer) error {
+		takeContent, stopPrefetching := iter.Pull2(s.prefetchFiles(ctx, files, bar))
+		defer stopPrefetching()
+		return archive.WriteExport(output, record, keys, func(file archive.File, entry io.Writer) error {
+			content, err, _ := takeContent()
+			switch {
+			case err != nil:
+				return err
+			case content == nil:
+				return s.copyFile(ctx, file, entry, bar)
+			}
+			_, err = content.WriteTo(entry)
+			return err
+		})
+	})
 	if bar.erase(); err != nil {
 		return err
 	}
@@ -41,6 +58,18 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 		s.printNote("The envelope has status %s and no seal, so the export cannot prove its origin.", record.Status)
 	}
 	return nil
+}
+
+// prefetchFiles yields the content of each file, or nil for one that is too large to hold in memory.
+func (s Session) prefetchFiles(ctx context.Context, files []archive.File, bar *progressBar) iter.Seq2[*bytes.Buffer, error] {
+	const maxPrefetchSize = 1 << 20
+	return mapConcurrently(ctx, files, func(ctx context.Context, file archive.File) (*bytes.Buffer, error) {
+		if file.Size < 0 || file.Size > maxPrefetchSize {
+			return nil, nil
+		}
+		content := bytes.NewBuffer(make([]byte, 0, file.Size))
+		return content, s.copyFile(ctx, file, content, bar)
+	})
 }
 
 // PrintKeys prints the public seal keys. The JSON form is the JWK set that VerifyExport takes.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/term"
@@ -16,10 +17,11 @@ const (
 	eraseLine        = "\r\x1b[K"
 )
 
-// progressBar draws one line on a terminal, and nothing on any other output.
+// progressBar draws one line on a terminal, and nothing on any other output. It is safe for concurrent use.
 type progressBar struct {
 	terminal         io.Writer // nil if the output is not a terminal
 	unit             string
+	mutex            sync.Mutex
 	doneCount, total int64
 	lastDrawTime     time.Time
 }
@@ -39,6 +41,8 @@ func newProgressBar(output io.Writer, total int64, unit string) *progressBar {
 }
 
 func (b *progressBar) addProgress(count int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.doneCount += count
 	if b.terminal == nil || time.Since(b.lastDrawTime) < redrawInterval && b.doneCount < b.total {
 		return
@@ -55,8 +59,14 @@ func (b *progressBar) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (b *progressBar) erase() {
+func (b *progressBar) erase() { _ = b.runWhileErased(func() error { return nil }) }
+
+// runWhileErased keeps the bar off the terminal until writeOutput returns.
+func (b *progressBar) runWhileErased(writeOutput func() error) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if b.terminal != nil {
 		fmt.Fprint(b.terminal, eraseLine)
 	}
+	return writeOutput()
 }

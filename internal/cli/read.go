@@ -74,23 +74,21 @@ func (s Session) ListEnvelopes(ctx context.Context, query client.ListQuery, limi
 	if limit < 0 {
 		return fmt.Errorf("--limit %d is negative", limit)
 	}
-	printedCount, isComplete := 0, true
-	for {
+	fetchedCount, printedCount, isComplete := 0, 0, true
+	err := prefetchPages(ctx, func(ctx context.Context) (client.ListPage, bool, error) {
 		if query.Limit = maxPageSize; limit > 0 {
-			query.Limit = min(limit-printedCount, maxPageSize)
+			query.Limit = min(limit-fetchedCount, maxPageSize)
 		}
 		page, err := s.Client.ListEnvelopes(ctx, query)
-		if err != nil {
-			return err
-		}
+		fetchedCount, query.Cursor = fetchedCount+len(page.Envelopes), page.NextCursor
+		return page, query.Cursor != "" && (limit == 0 || fetchedCount < limit), err
+	}, func(page client.ListPage) error {
 		s.printSummaries(page.Envelopes, printedCount == 0)
-		if err := s.flushResults(); err != nil {
-			return err
-		}
-		printedCount, isComplete, query.Cursor = printedCount+len(page.Envelopes), isComplete && page.IsComplete, page.NextCursor
-		if query.Cursor == "" || limit > 0 && printedCount >= limit {
-			break
-		}
+		printedCount, isComplete = printedCount+len(page.Envelopes), isComplete && page.IsComplete
+		return s.flushResults()
+	})
+	if err != nil {
+		return err
 	}
 	if query.Cursor != "" {
 		s.printNote("More envelopes may follow: pass --limit 0 for all, or --cursor %s", query.Cursor)
@@ -157,11 +155,12 @@ func (s Session) PrintFeed(ctx context.Context, options FeedOptions) error {
 			err = nil
 		}
 	} else {
-		for page := (client.EventPage{HasMore: true}); page.HasMore && err == nil; {
-			if page, err = s.Client.ReadEvents(ctx, client.EventQuery{Cursor: cursor, Limit: maxPageSize}); err == nil {
-				err = handlePage(page)
-			}
-		}
+		query := client.EventQuery{Cursor: cursor, Limit: maxPageSize}
+		err = prefetchPages(ctx, func(ctx context.Context) (client.EventPage, bool, error) {
+			page, err := s.Client.ReadEvents(ctx, query)
+			query.Cursor = page.Cursor
+			return page, page.HasMore, err
+		}, handlePage)
 	}
 	if options.CursorPath == "" && cursor != options.Cursor {
 		s.printNote("Continue with --cursor %s", cursor)

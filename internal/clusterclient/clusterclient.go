@@ -9,6 +9,9 @@ import (
 	"serafin.example/store/internal/clusterfile"
 )
 
+// maxIdleConnections replaces the default of 2, beyond which concurrent requests keep opening connections.
+const maxIdleConnections = 64
+
 // NewOptions returns the cluster's sites, in the order of the file, and a transport that trusts its
 // certificate authority. The caller sets the token.
 func NewOptions(cluster *clusterfile.File) (client.Options, error) {
@@ -16,7 +19,7 @@ func NewOptions(cluster *clusterfile.File) (client.Options, error) {
 	if err != nil {
 		return client.Options{}, err
 	}
-	options := client.Options{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+	options := client.Options{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections}}
 	for _, node := range cluster.Nodes {
 		if !slices.ContainsFunc(options.Sites, func(site client.Site) bool { return site.Name == node.Site }) {
 			options.Sites = append(options.Sites, client.Site{Name: node.Site, URLs: cluster.GetURLs(node.Site)})
