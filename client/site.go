@@ -52,7 +52,7 @@ type SiteStatus struct {
 	ShardsHandedOff int `json:"shards_handed_off"`
 	// ShardsTakenOver counts shards in which this site is home of envelopes created at the other site.
 	ShardsTakenOver int `json:"shards_taken_over"`
-	// FilesLost counts the files that this site has found at neither site.
+	// FilesLost counts the files that this site has found at neither site. It is 0 with a tenant's token.
 	FilesLost int `json:"files_lost"`
 }
 

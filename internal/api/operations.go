@@ -47,7 +47,14 @@ func (c *call) getStatus() error {
 	if err != nil {
 		return err
 	}
-	return c.writeValue(status)
+	if c.identity.IsOperator {
+		return c.writeValue(status)
+	}
+	// The outer member hides the count of lost files, which may be those of other tenants.
+	return c.writeValue(struct {
+		service.Status
+		FilesLost *int `json:"files_lost,omitempty"`
+	}{Status: status})
 }
 
 func (c *call) setSiteMode() error {
