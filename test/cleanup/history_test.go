@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
@@ -60,8 +61,7 @@ func (l *recordedLoad) recordWait(wait time.Duration, failure *history.Operation
 }
 
 // sendBulk returns the envelopes of the last attempt.
-func (l *recordedLoad) sendBulk(site string, rowCount int, documents []history.File) (envelopeIDs []string) {
-	rows := l.recorder.NewBulkRows(rowCount, workload.NewParties(1), documents)
+func (l *recordedLoad) sendBulk(site string, rows []*history.Request) (envelopeIDs []string) {
 	var operations []*history.Operation
 	l.retryAttempts(site, func(ctx context.Context, target history.Target) *history.Operation {
 		operations = l.recorder.SendBulk(ctx, target, rows)
@@ -73,6 +73,17 @@ func (l *recordedLoad) sendBulk(site string, rowCount int, documents []history.F
 		}
 	}
 	return envelopeIDs
+}
+
+// waitForRow reports whether a list shows the envelope of row within the test's timeout.
+func (l *recordedLoad) waitForRow(site string, row *history.Request) bool {
+	for start := time.Now(); time.Since(start) < testcluster.Timeout && history.Sleep(l.t.Context(), retryDelay); {
+		query := client.ListQuery{ExternalID: row.ID, Limit: 1}
+		if len(l.recorder.ListEnvelopes(l.t.Context(), l.recorder.PickTarget(testcluster.Tenant, site), l.recorder.NewID(), query).Page.Items) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *recordedLoad) voidAndPurge(site, envelopeID string) {
@@ -95,7 +106,7 @@ func (l *recordedLoad) churnReferences(site string, files []history.File, delay 
 	time.Sleep(delay)
 	var rows sync.WaitGroup
 	defer rows.Wait()
-	for _, envelopeID := range l.sendBulk(site, churnRowCount, files) {
+	for _, envelopeID := range l.sendBulk(site, l.recorder.NewBulkRows(churnRowCount, workload.NewParties(1), files)) {
 		rows.Go(func() {
 			l.retryAttempts(site, func(ctx context.Context, target history.Target) *history.Operation {
 				return l.recorder.ReadEnvelope(ctx, target, envelopeID, 0)
@@ -134,7 +145,14 @@ func TestRecordedBulkSendsRacePurgesAndCleanup(t *testing.T) {
 	t.Cleanup(stopLoad)
 	var createdCount atomic.Int64
 	for _, site := range history.Sites {
-		tasks.Go(func() { createdCount.Add(int64(len(load.sendBulk(site, *rowCount, documents)))) })
+		rows := recorder.NewBulkRows(*rowCount, workload.NewParties(1), documents)
+		tasks.Go(func() { createdCount.Add(int64(len(load.sendBulk(site, rows)))) })
+		tasks.Go(func() {
+			// From here on, only the rows keep the documents.
+			if site == "a" && assert.True(t, load.waitForRow(site, rows[0])) {
+				load.voidAndPurge(site, holder.EnvelopeID)
+			}
+		})
 		tasks.Go(func() {
 			// The longer delays let the grace period expire, so that the bulk send races the delete.
 			for cycle := 0; !isStopped.Load(); cycle++ {
@@ -142,7 +160,6 @@ func TestRecordedBulkSendsRacePurgesAndCleanup(t *testing.T) {
 			}
 		})
 	}
-	tasks.Go(func() { load.voidAndPurge("a", holder.EnvelopeID) })
 	time.Sleep(100 * time.Millisecond)
 	for _, commands := range [][2]string{{"cut a b", "heal"}, {"kill b", "start b"}} {
 		require.NoError(t, faults.ApplyCommands(t.Context(), commands[0]))
@@ -153,8 +170,8 @@ func TestRecordedBulkSendsRacePurgesAndCleanup(t *testing.T) {
 		f.waitForRounds()
 	}
 	stopLoad()
-	t.Logf("%d rows were created; the longest wait was %s, for %v", createdCount.Load(), load.longestWait.Round(time.Millisecond), load.slowestFailure)
-	require.Positive(t, createdCount.Load())
+	t.Logf("the longest wait was %s, for %v", load.longestWait.Round(time.Millisecond), load.slowestFailure)
+	require.EqualValues(t, len(history.Sites)**rowCount, createdCount.Load())
 	f.waitForRounds()
 
 	trial.AuditTogether(t.Context(), recorder, testcluster.Timeout)
