@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/wakeup"
 )
 
 // nodeMask is a set of indexes into a group's list.
@@ -58,12 +59,7 @@ func newGroupTable(self ids.NodeID, getPlacement func() *placement.Files, isUp f
 	}
 }
 
-func (t *groupTable) wakeRepair() {
-	select {
-	case t.workAdded <- struct{}{}:
-	default:
-	}
-}
+func (t *groupTable) wakeRepair() { wakeup.Notify(t.workAdded) }
 
 // getOtherMembers is empty if this node is not in list.
 func (t *groupTable) getOtherMembers(list []ids.NodeID) nodeMask {

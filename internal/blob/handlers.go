@@ -27,7 +27,7 @@ func (s *Service) handleWrite(request *transport.Request) {
 	}
 	sendResult := func(isNew bool, err error) {
 		reply, err := encodeWriteResult(isNew, err)
-		transfer.Answer(request, reply, err)
+		request.Answer(reply, err)
 	}
 	release := func() { s.inboundBudget.Release(cost) }
 	finish := func(isNew bool, err error) {
@@ -70,7 +70,7 @@ func (s *Service) handleLookUp(request *transport.Request) {
 			request.Reply(encodeAnswers(answers...))
 		})
 	default:
-		s.startLocalLookup(decoded, func(answers []answer, err error) { transfer.Answer(request, encodeAnswers(answers...), err) })
+		s.startLocalLookup(decoded, func(answers []answer, err error) { request.Answer(encodeAnswers(answers...), err) })
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
 )
 
 const (
@@ -41,10 +42,7 @@ func (s *Service) getFileNodes(group ids.FileGroup) []ids.NodeID {
 // NotifyPlacementChanged starts the work that a new result of Options.GetPlacement requires. It does not block.
 func (s *Service) NotifyPlacementChanged() {
 	s.groups.wakeRepair()
-	select {
-	case s.placementChanged <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.placementChanged)
 }
 
 func (s *Service) hasMovedSince(group ids.FileGroup, sent stamp) bool {

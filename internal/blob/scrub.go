@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/wakeup"
 )
 
 const (
@@ -42,12 +43,7 @@ func (l *lostFileSet) addKey(key ids.FileKey) {
 	l.wakeRestore()
 }
 
-func (l *lostFileSet) wakeRestore() {
-	select {
-	case l.added <- struct{}{}:
-	default:
-	}
-}
+func (l *lostFileSet) wakeRestore() { wakeup.Notify(l.added) }
 
 func (l *lostFileSet) takeKeys() []ids.FileKey {
 	l.mutex.Lock()

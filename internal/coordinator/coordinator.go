@@ -80,13 +80,7 @@ func New(options Options) *Coordinator {
 
 func (c *Coordinator) handleInBackground(method transport.Method, scope transport.Scope, serve func(payload []byte) ([]byte, error)) {
 	c.options.Transport.Handle(method, scope, func(request *transport.Request) {
-		go func() {
-			if reply, err := serve(request.Payload); err != nil {
-				request.Fail(err)
-			} else {
-				request.Reply(reply)
-			}
-		}()
+		go func() { request.Answer(serve(request.Payload)) }()
 	})
 }
 

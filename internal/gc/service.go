@@ -129,11 +129,7 @@ func (s *Service) registerHandler(method transport.Method, scope transport.Scope
 		}
 		go func() {
 			defer s.handlerSlots.Release(1)
-			if reply, err := serveEncoded(request.Payload); err != nil {
-				request.Fail(err)
-			} else {
-				request.Reply(reply)
-			}
+			request.Answer(serveEncoded(request.Payload))
 		}()
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/wakeup"
 )
 
 // FileName is the file in which a node stores the changes. It contains private seal keys.
@@ -145,9 +146,4 @@ func (r *Ring) writeState(s *state) error {
 	return nil
 }
 
-func (r *Ring) wakeExchanger() {
-	select {
-	case r.wakeSignal <- struct{}{}:
-	default:
-	}
-}
+func (r *Ring) wakeExchanger() { wakeup.Notify(r.wakeSignal) }

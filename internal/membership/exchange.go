@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
 )
 
 // methodExchange takes the sender's document, and returns the rosters that the receiver has in a newer version.
@@ -86,10 +87,7 @@ func (d *Directory) RunExchanges(ctx context.Context, network *transport.Transpo
 	defer e.calls.Wait()
 	changes := make(chan struct{}, 1)
 	d.Subscribe(func() {
-		select {
-		case changes <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(changes)
 	})
 	var members []ids.NodeID
 	for tickCount := 1; ; tickCount++ {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"serafin.example/store/internal/wakeup"
 )
 
 // See journal/pack-compaction.md.
@@ -108,10 +110,7 @@ func (t *packTable) trackStateLocked(id packID, state *packState) {
 		return
 	}
 	t.due[id] = struct{}{}
-	select {
-	case t.dueAdded <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(t.dueAdded)
 }
 
 // updateState ignores streamed packs and the zero id.

@@ -49,11 +49,7 @@ func (m *Manager) registerHandlers() {
 			isStarted := m.startTask(func() {
 				ctx, cancel := context.WithTimeout(m.lifetime, callTimeout)
 				defer cancel()
-				if reply, err := handle(ctx, request); err != nil {
-					request.Fail(err)
-				} else {
-					request.Reply(reply)
-				}
+				request.Answer(handle(ctx, request))
 			})
 			if !isStarted {
 				request.Fail(errClosed)

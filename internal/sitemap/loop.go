@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"serafin.example/store/internal/wakeup"
 )
 
 const (
@@ -50,10 +52,7 @@ func (m *Manager) wakeLoops() {
 	defer m.mutex.Unlock()
 	m.lastWakeTime = time.Now()
 	for _, wake := range m.wakeChannels {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(wake)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
 )
 
 const (
@@ -68,23 +69,14 @@ func NewBacklog(links *Links, prepare PrepareFunc) *Backlog {
 			if err == nil {
 				reply, err = b.addExport(reply)
 			}
-			Answer(request, reply, err)
+			request.Answer(reply, err)
 		})
 	})
 	links.options.Transport.Handle(methodReadExport, transport.ScopeCluster, func(request *transport.Request) {
 		fragment, err := b.readExport(request.Payload)
-		Answer(request, fragment, err)
+		request.Answer(fragment, err)
 	})
 	return b
-}
-
-// Answer fails request with err, or sends reply if err is nil.
-func Answer(request *transport.Request, reply []byte, err error) {
-	if err != nil {
-		request.Fail(err)
-		return
-	}
-	request.Reply(reply)
 }
 
 func (b *Backlog) addExport(data []byte) (ticket []byte, err error) {
@@ -218,10 +210,7 @@ func (b *Backlog) requestFragment(state *pull, offset, size int, sendTime time.D
 		b.pacerMutex.Lock()
 		b.pacer.FinishFragment(time.Since(b.origin), sendTime, size, err == nil)
 		b.pacerMutex.Unlock()
-		select {
-		case b.fragmentFinished <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(b.fragmentFinished)
 		switch {
 		case err != nil:
 			state.fail(err)

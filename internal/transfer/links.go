@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
 )
 
 const (
@@ -153,10 +154,7 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 	if !writeStartTime.IsZero() {
 		k.pendingWriteCount--
 		k.pendingWriteBytes -= byteCount
-		select {
-		case k.writeEnded <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(k.writeEnded)
 		if !k.isFailed {
 			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
 		}

@@ -130,11 +130,7 @@ func (r *Receiver) consumeStream(ctx context.Context, open *transport.Request, q
 		case sentCount != chunkCount:
 			err = fmt.Errorf("sender has sent %d chunks, but %d have arrived", sentCount, chunkCount)
 		case getKind(request) == kindCommit:
-			if reply, err := sink.Commit(ctx); err != nil {
-				request.Fail(err)
-			} else {
-				request.Reply(reply)
-			}
+			request.Answer(sink.Commit(ctx))
 			return errors.New("stream has ended")
 		default:
 			err = sink.WriteChunk(ctx, request.Payload[streamHeaderSize:])

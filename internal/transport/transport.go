@@ -237,3 +237,12 @@ func (r *Request) Fail(err error) {
 		r.connection.enqueueReply(frameFailure, r.callID, [][]byte{[]byte(err.Error())})
 	}
 }
+
+// Answer calls Fail if err is not nil, and otherwise Reply.
+func (r *Request) Answer(reply []byte, err error) {
+	if err != nil {
+		r.Fail(err)
+	} else {
+		r.Reply(reply)
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
 )
 
 // methodHeartbeat takes a HeartbeatRequest and returns a HeartbeatReply.
@@ -107,10 +108,7 @@ func (s *server) requestSaveLocked() bool {
 	if s.arbiter.ledger.GetCounter() == s.durableCounter {
 		return false
 	}
-	select {
-	case s.wakeWriter <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.wakeWriter)
 	return true
 }
 
