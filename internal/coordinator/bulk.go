@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 	"iter"
-	"sync"
+	"time"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -13,13 +13,8 @@ import (
 )
 
 const (
-	// Signers queue behind the rows in flight on their shard. About 200 per shard halve their p99, and
-	// cost the bulk send 30% of its speed; see journal/bulk-send-window.md.
-	maxBatchRows    = 64
-	maxBatchSize    = 256 << 10
-	batchesPerShard = 3
-	// maxBatchCount bounds the memory of one bulk send.
-	maxBatchCount = 128
+	maxBatchRows = 64
+	maxBatchSize = 256 << 10
 )
 
 // rowBatch holds rows of one shard.
@@ -38,7 +33,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	if err != nil {
 		return err
 	}
-	origin := c.site
+	origin, startTime := c.site, time.Now()
 	for batch := range c.batchRows(tenant, bulk, origin, 0, 1, pins) {
 		first := c.submitBatch(ctx, batch)
 		if first[0].Err != nil && !problem.HasCode(first[0].Err, problem.Purged) {
@@ -53,7 +48,8 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for results := range c.submitBatches(ctx, c.batchRows(tenant, bulk, origin, 1, bulk.RowCount, pins)) {
+	window := newBulkWindow(c.options.ShardCount, time.Since(startTime))
+	for results := range c.submitBatches(ctx, window, c.batchRows(tenant, bulk, origin, 1, bulk.RowCount, pins)) {
 		progress.Report(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -96,22 +92,30 @@ func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin
 }
 
 // submitBatches closes the returned channel after the last result. The caller must drain it.
-func (c *Coordinator) submitBatches(ctx context.Context, batches iter.Seq[*rowBatch]) <-chan []service.RowResult {
+func (c *Coordinator) submitBatches(ctx context.Context, window *bulkWindow, batches iter.Seq[*rowBatch]) <-chan []service.RowResult {
 	results := make(chan []service.RowResult)
 	go func() {
 		defer close(results)
-		var running sync.WaitGroup
-		slots := make(chan struct{}, min(batchesPerShard*c.options.ShardCount, maxBatchCount))
+		runningCount, latencies := 0, make(chan time.Duration, maxBatchCount)
 		for batch := range batches {
-			if slots <- struct{}{}; ctx.Err() != nil {
+			for ; len(latencies) > 0 || runningCount >= window.getBatchCount(); runningCount-- {
+				window.recordLatency(<-latencies)
+			}
+			if ctx.Err() != nil {
 				break
 			}
-			running.Go(func() {
-				results <- c.submitBatch(ctx, batch)
-				<-slots
-			})
+			runningCount++
+			go func() {
+				startTime := time.Now()
+				rows := c.submitBatch(ctx, batch)
+				latency := time.Since(startTime)
+				results <- rows
+				latencies <- latency
+			}()
 		}
-		running.Wait()
+		for range runningCount {
+			<-latencies
+		}
 	}()
 	return results
 }

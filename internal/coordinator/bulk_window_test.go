@@ -1,0 +1,27 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBulkWindowSettlesAtTheToleratedDelay(t *testing.T) {
+	const shardCount, roundTrip = 12, 35 * time.Millisecond
+	for name, test := range map[string]struct {
+		// serviceTime is the cluster's time for one batch.
+		serviceTime   time.Duration
+		expectedCount int
+	}{
+		"limited by delay":  {time.Millisecond, 50},
+		"limited by memory": {time.Microsecond, maxBatchCount},
+		"overloaded":        {time.Second, minBatchesPerShard * shardCount},
+	} {
+		window := newBulkWindow(shardCount, roundTrip)
+		for range 1000 {
+			window.recordLatency(max(roundTrip, time.Duration(window.getBatchCount())*test.serviceTime))
+		}
+		require.InDelta(t, test.expectedCount, window.getBatchCount(), 1, name)
+	}
+}
