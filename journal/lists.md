@@ -68,3 +68,19 @@ was saturated. All pages were complete.
 After the block cache was enlarged (block-cache.md), `scripts/measure-lists` gave a p99 of 10.4 and 18.7 ms for an inbox and
 24.6 and 26.2 ms for the list by status, at 100,000 and 1,000,000 envelopes and a load average near 75. Both are under 50 ms;
 the inbox still grew.
+
+## Why the inbox grows
+
+I suspected tombstones, but this fill deletes no list row. One database was filled through the state machine and then asked for
+12 rows of a random inbox, as one shard is for a page of 50. Each cell is p50 / p99 in µs of 1,500 queries, in three rounds on a shared machine.
+
+| | 100,000 envelopes | 1,000,000 envelopes |
+| --- | --- | --- |
+| Size on disk; tables that a read consults | 58 MB; 1 | 620 MB; 4 to 5 |
+| Scanning the list rows | 20 / 73, 20 / 86, 19 / 74 | 37 / 139, 40 / 149, 36 / 189 |
+| Loading the 12 histories | 158 / 509, 163 / 361, 154 / 321 | 446 / 1,165, 317 / 762, 266 / 881 |
+
+So the cause is the depth of the LSM tree, block cache misses once the data exceeds the cache, and a compaction that was still
+running after the fill. Nearly 90% of the time goes to histories. Loading them with point lookups, which Bloom filters can answer, gained
+nothing in a second run: a p50 of 433, 307 and 322 µs against 431, 291 and 305. Fetching positions first would load 50 histories instead
+of 144, but add a round of calls to every page to save under 1 ms on each node. Nothing was changed.

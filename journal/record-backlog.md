@@ -42,6 +42,16 @@ the peer for its idempotency key. A read there costs one round trip, and a secon
 whole create to the peer would save the first, but an interrupted forward followed by a local create would turn one
 request into two envelopes.
 
+A create without an `Idempotency-Key` no longer asks, since no other site can have its random request id. That does not move the
+benchmark's p99, whose creates all have keys. For those, two round trips are 2.0 times the healthy latency, and I found no safe way
+to one. These were argued, not built:
+
+| Option | Why not |
+| --- | --- |
+| Append while the lookup is in flight | If the peer has the key, a second envelope exists. No rule voids a single step. |
+| Forward the create, and answer 503 if the forward is interrupted | One round trip, and no duplicate. But the envelope is private to the detached site: if that site fails during the catch-up, the site that accepted the create can neither read nor sign it. |
+| Send the returning site a Bloom filter of the backlog's keys | It covers the past, and express copies cover later `two_site` creates. It also needs a timed promise to issue no `single_site` receipt, which is a new kind of lease. A create that a list has shown before its express copy arrived could still be duplicated. |
+
 ## The pacer mistook a busy host for a full link
 
 With the load average above 120, three catch-up tests drained at 50 kB/s on an idle link. On separate machines, nodes

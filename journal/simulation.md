@@ -136,3 +136,9 @@ Two more mutations survive 2,000 seeds:
   the peer was absent.
 - The network repeats forwarded writes, but such a copy counts as a submission of its own. A repeated copy could take effect after
   the first was rejected, so "a rejection is final" relies on a transport that never repeats a call.
+
+## Forwarded bulk rows
+
+One create in three is now a row of a bulk send, which names a fixed origin at whichever site it is sent to. Within 2,000 seeds this
+found a crash: a row that fell back to its own site kept its mirror watch under the old key, and an express copy of that row later
+dereferenced the finished operation. With the fix, 3,000 seeds passed.
