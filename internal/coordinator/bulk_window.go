@@ -4,9 +4,8 @@ import "time"
 
 const (
 	// toleratedBulkDelay is how long a batch may queue. Signers share the shards' logs, so they queue as long.
-	toleratedBulkDelay     = 15 * time.Millisecond
-	minBatchesPerShard     = 2
-	initialBatchesPerShard = 3
+	toleratedBulkDelay = 15 * time.Millisecond
+	minBatchesPerShard = 3
 	// maxBatchCount bounds the memory of one bulk send.
 	maxBatchCount = 128
 	// windowStep changes the window by up to half of its size in each round trip.
@@ -22,11 +21,8 @@ type bulkWindow struct {
 }
 
 func newBulkWindow(shardCount int, firstRowLatency time.Duration) *bulkWindow {
-	return &bulkWindow{
-		size:        float64(min(initialBatchesPerShard*shardCount, maxBatchCount)),
-		minSize:     float64(min(minBatchesPerShard*shardCount, maxBatchCount/2)),
-		baseLatency: firstRowLatency,
-	}
+	size := float64(min(minBatchesPerShard*shardCount, maxBatchCount))
+	return &bulkWindow{size: size, minSize: size, baseLatency: firstRowLatency}
 }
 
 func (w *bulkWindow) getBatchCount() int { return int(w.size) }
