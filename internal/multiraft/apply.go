@@ -18,11 +18,28 @@ const (
 	catchUpRetentionFactor = 32
 )
 
+// maxInlineCommandSize is the size above which a command takes too long to apply for the event loop.
+const maxInlineCommandSize = 32 << 10
+
 // applyEntries applies committed entries, which are durable in this replica's log. It needs no fsync:
-// a crash loses a suffix of the batches, each with its applied index, and the log then replays them.
+// a crash loses a suffix of the writes, each with its applied index, and the log then replays them.
 func (g *Group) applyEntries(entries []*raftpb.Entry) {
+	batch := g.host.options.DB.NewBatch()
+	defer batch.Close()
 	for _, entry := range entries {
-		err := commitBatch(g.host.options.DB, pebble.NoSync, func(batch *pebble.Batch) error { return g.applyEntry(batch, entry) })
+		if len(entry.Data) > maxInlineCommandSize {
+			g.mailbox.job.LeaveLoop()
+		}
+		batch.Reset()
+		err := g.applyEntry(batch, entry)
+		if err == nil {
+			err = g.deferWrites(batch)
+		}
+		if err == nil && isMembershipChange(entry) {
+			// A replica that forgot the change would need the old voters, which may be gone, to learn of its commit.
+			g.commitWrites()
+			err = g.host.writeBack.syncQueued()
+		}
 		if err != nil {
 			g.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 		}

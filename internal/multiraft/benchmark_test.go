@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"encoding/binary"
-	"flag"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -18,8 +17,6 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport/transporttest"
 )
-
-var minSyncInterval = flag.Duration("min-sync-interval", 0, "Options.MinSyncInterval in BenchmarkCommit")
 
 const (
 	benchmarkGroupCount   = 12
@@ -68,7 +65,7 @@ func startBenchmarkHosts(b *testing.B, onApplied func(uint64)) (hosts []*Host, l
 			DB: db, FS: vfs.Default, SnapshotDirectory: filepath.Join(directory, "snapshots"), Transport: network.StartTransport(node),
 			NewStateMachine: func(group *Group) StateMachine { return &storeMachine{group: group, onApplied: onApplied} },
 			IsUp:            func(ids.NodeID) bool { return true }, ReportFailure: func(ids.NodeID) {}, OnFatal: func(err error) { b.Error(err) },
-			MinSyncInterval: *minSyncInterval,
+			Log: openTestLog(b, vfs.Default, filepath.Join(directory, "commit.log")),
 		})
 		require.NoError(b, err)
 		require.NoError(b, host.Start())

@@ -23,6 +23,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/transport/transporttest"
+	"serafin.example/store/internal/wal"
 )
 
 const (
@@ -55,6 +56,7 @@ type process struct {
 	node      ids.NodeID
 	memory    *vfs.MemFS
 	db        *pebble.DB
+	log       *wal.Log
 	transport *transport.Transport
 	host      *Host
 
@@ -128,6 +130,8 @@ type cluster struct {
 	tb                 testing.TB
 	network            *transporttest.Network
 	retainedLogEntries uint64
+	usesLog            bool
+	onFatal            func(error)
 	filter             atomic.Pointer[messageFilter]
 	messageCount       atomic.Int64
 	commandNumber      atomic.Int64
@@ -141,7 +145,7 @@ type cluster struct {
 // newCluster starts nodes. It fails the test at the end if a history has a violation.
 func newCluster(tb testing.TB, retainedLogEntries uint64, nodes ...ids.NodeID) *cluster {
 	c := &cluster{
-		tb: tb, network: transporttest.NewNetwork(tb), retainedLogEntries: retainedLogEntries,
+		tb: tb, network: transporttest.NewNetwork(tb), retainedLogEntries: retainedLogEntries, usesLog: true, onFatal: func(err error) { tb.Error(err) },
 		processes: map[ids.NodeID]*process{}, isDown: map[ids.NodeID]bool{}, histories: map[GroupID]*history{},
 	}
 	c.setFilter(nil)
@@ -210,6 +214,12 @@ func (c *cluster) getGroup(node ids.NodeID, id GroupID) *Group {
 	return c.getProcess(node).host.GetGroup(id)
 }
 
+func openTestLog(tb testing.TB, fs vfs.FS, path string) *wal.Log {
+	log, err := wal.Open(wal.Options{FS: fs, Path: path, Streams: []wal.StreamID{wal.StreamRaft}})
+	require.NoError(tb, err)
+	return log
+}
+
 // openNode returns a process whose host has not started.
 func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 	p := &process{node: node, memory: memory, transport: c.network.StartTransport(node)}
@@ -220,8 +230,11 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 	var err error
 	p.db, err = OpenDB(fs, "records")
 	require.NoError(c.tb, err)
+	if c.usesLog {
+		p.log = openTestLog(c.tb, fs, "commit.log")
+	}
 	p.host, err = NewHost(Options{
-		DB: p.db, FS: fs, SnapshotDirectory: "snapshots", Transport: p.transport, RetainedLogEntries: c.retainedLogEntries,
+		DB: p.db, Log: p.log, FS: fs, SnapshotDirectory: "snapshots", Transport: p.transport, RetainedLogEntries: c.retainedLogEntries,
 		NewStateMachine: func(group *Group) StateMachine {
 			return &listMachine{group: group, process: p, history: c.getHistory(group.GetID())}
 		},
@@ -231,7 +244,7 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 			return !c.isDown[other]
 		},
 		ReportFailure: func(ids.NodeID) {},
-		OnFatal:       func(err error) { c.tb.Errorf("node %s: %v", node, err) },
+		OnFatal:       func(err error) { c.onFatal(fmt.Errorf("node %s: %w", node, err)) },
 	})
 	require.NoError(c.tb, err)
 	c.mutex.Lock()
@@ -261,6 +274,7 @@ func (c *cluster) stopNode(node ids.NodeID) *vfs.MemFS {
 	p.stopOnce.Do(func() {
 		p.setOperationHook(func(errorfs.Op) error { return nil })
 		p.host.Close()
+		assert.NoError(c.tb, p.log.Close())
 		assert.NoError(c.tb, p.db.Close())
 	})
 	return p.crashImage

@@ -33,7 +33,7 @@ func OpenDB(fs vfs.FS, directory string) (*pebble.DB, error) {
 
 func newDBOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 paddingFS{fs},
+		FS:                 fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
 		CacheSize:          blockCacheSize,

@@ -24,6 +24,8 @@ type DiskState struct {
 // diskStates holds the DiskState of this node and the last one seen from each other node.
 type diskStates struct {
 	db *pebble.DB
+	// recordNumber counts the commits, with or without data. It belongs to the log writer.
+	recordNumber uint64
 
 	mutex   sync.Mutex
 	own     DiskState
@@ -35,20 +37,37 @@ type diskStates struct {
 func loadDiskStates(db *pebble.DB) (*diskStates, error) {
 	d := &diskStates{db: db, seen: map[ids.NodeID]DiskState{}, unsaved: map[ids.NodeID]struct{}{}}
 	var format StoredFormat
-	switch err := getRecord(db, []byte(formatKey), &format); {
+	err := getRecord(db, []byte(formatKey), &format)
+	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return d, d.resetDisk()
 	case err != nil:
-		return nil, err
+	case format.Version == 1:
+		err = commitBatch(db, pebble.Sync, putFormat)
 	case format.Version != formatVersion:
-		return nil, fmt.Errorf("records DB has Raft format version %d, but this build supports only %d", format.Version, formatVersion)
+		err = fmt.Errorf("records DB has Raft format version %d, but this build supports only 1 to %d", format.Version, formatVersion)
 	}
-	var stored StoredDiskState
-	if err := getRecord(db, []byte(diskStateKey), &stored); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	return d, d.readStates()
+}
+
+func putFormat(batch *pebble.Batch) error {
+	return putRecord(batch, []byte(formatKey), &StoredFormat{Version: formatVersion})
+}
+
+func (d *diskStates) readStates() error {
+	var stored, position StoredDiskState
+	if err := getRecord(d.db, []byte(diskStateKey), &stored); err != nil {
+		return err
+	}
+	if err := getRecord(d.db, []byte(recordNumberKey), &position); err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	d.recordNumber = position.Counter
 	d.own = DiskState{stored.StoreId, stored.Counter}
-	return d, scanRange(db, getPrefixRange([]byte(seenDiskStatePrefix)), func(key, value []byte) (bool, error) {
+	return scanRange(d.db, getPrefixRange([]byte(seenDiskStatePrefix)), func(key, value []byte) (bool, error) {
 		var seen StoredDiskState
 		node, err := decodeIDKey(seenDiskStatePrefix, key)
 		err = errors.Join(err, seen.UnmarshalVT(value))
@@ -66,16 +85,14 @@ func (d *diskStates) resetDisk() error {
 				return err
 			}
 		}
-		return errors.Join(
-			putRecord(batch, []byte(formatKey), &StoredFormat{Version: formatVersion}),
-			putDiskState(batch, []byte(diskStateKey), state))
+		return errors.Join(putFormat(batch), putDiskState(batch, []byte(diskStateKey), state), batch.Delete([]byte(recordNumberKey), nil))
 	})
 	if err != nil {
 		return fmt.Errorf("initialize the Raft store: %w", err)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.own = state
+	d.own, d.recordNumber = state, 0
 	clear(d.seen)
 	clear(d.unsaved)
 	return nil
@@ -107,34 +124,33 @@ func (d *diskStates) recordSeen(node ids.NodeID, state DiskState) (hasChanged bo
 	return false
 }
 
-// commitSynced makes the writes of fill durable together with the next counter value and the states
-// seen since the previous call. Calls must not overlap.
-func (d *diskStates) commitSynced(fill func(*pebble.Batch) error) error {
-	next := d.getOwn()
-	next.Counter++
-	err := commitBatch(d.db, pebble.Sync, func(batch *pebble.Batch) error {
-		return errors.Join(fill(batch), d.putUnsaved(batch), putDiskState(batch, []byte(diskStateKey), next))
-	})
-	if err == nil {
-		d.mutex.Lock()
-		d.own.Counter++
-		d.mutex.Unlock()
-	}
-	return err
-}
-
-// saveSeen makes the seen states durable. It leaves the counter unchanged, or idle nodes would make each
-// other write forever. It must not overlap with commitSynced.
-func (d *diskStates) saveSeen() error { return commitBatch(d.db, pebble.Sync, d.putUnsaved) }
-
-func (d *diskStates) putUnsaved(batch *pebble.Batch) error {
+func (d *diskStates) hasUnsaved() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	return len(d.unsaved) > 0
+}
+
+// prepareCommit adds the next record number, the states seen since the previous call and, if hasData, the
+// next counter value. Raising the counter without data would make idle nodes make each other write forever.
+func (d *diskStates) prepareCommit(batch *pebble.Batch, hasData bool) (recordID DiskState, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.recordNumber++
+	recordID = DiskState{d.own.StoreID, d.recordNumber}
+	err = putDiskState(batch, []byte(recordNumberKey), recordID)
+	if hasData {
+		err = errors.Join(err, putDiskState(batch, []byte(diskStateKey), DiskState{d.own.StoreID, d.own.Counter + 1}))
+	}
 	for node := range d.unsaved {
-		if err := putDiskState(batch, encodeIDKey(seenDiskStatePrefix, node), d.seen[node]); err != nil {
-			return err
-		}
+		err = errors.Join(err, putDiskState(batch, encodeIDKey(seenDiskStatePrefix, node), d.seen[node]))
 	}
 	clear(d.unsaved)
-	return nil
+	return recordID, err
+}
+
+// raiseCounter follows each durable commit with data.
+func (d *diskStates) raiseCounter() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.own.Counter++
 }

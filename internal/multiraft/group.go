@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
 )
 
@@ -33,7 +34,8 @@ type Group struct {
 	keys       *groupKeys
 	logger     *slog.Logger
 
-	mailbox    mailbox
+	mailbox mailbox
+	// goroutines also counts the job, from start until its last run.
 	goroutines sync.WaitGroup
 	// The copies of machine and leader for other goroutines.
 	publishedMachine atomic.Pointer[StateMachine]
@@ -42,11 +44,16 @@ type Group struct {
 	// The fields below belong to the group's goroutine.
 
 	// ctx ends when the group stops.
-	ctx     context.Context //nolint:containedctx // Scopes the goroutines that send snapshots.
-	machine StateMachine
-	node    *raft.RawNode
-	log     logStore
-	outbox  outbox
+	ctx    context.Context //nolint:containedctx // Scopes the goroutines that send snapshots.
+	cancel context.CancelFunc
+	// current holds the events being handled.
+	current    events
+	isRestored bool
+	machine    StateMachine
+	node       *raft.RawNode
+	log        logStore
+	outbox     outbox
+	writes     stateWrites
 
 	// Raft's state as of the last refreshRole.
 	role         raft.StateType
@@ -81,9 +88,9 @@ func loadGroup(host *Host, id GroupID, replica *StoredReplica) (*Group, error) {
 		return nil, fmt.Errorf("the replica of group %d on this disk belongs to node %s, not to %s", id, g.self.Node, node)
 	}
 	g.logger = slog.With("group", id, "replica", g.self.String())
-	g.mailbox.notification = make(chan struct{}, 1)
+	g.mailbox.job = eventloop.NewJob(eventloop.PriorityInput, g.runOnce)
 	g.quiescence.followers = map[uint64]*followerState{}
-	g.log = logStore{db: host.options.DB, keys: g.keys, fail: g.fail}
+	g.log = logStore{db: host.options.DB, keys: g.keys, fail: g.fail, commitWrites: g.commitWrites}
 	err := g.log.load()
 	if err == nil {
 		g.node, err = raft.NewRawNode(&raft.Config{
@@ -167,11 +174,13 @@ func callGroup[T any](ctx context.Context, g *Group, function func() (T, error))
 }
 
 func (g *Group) start() {
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	g.goroutines.Add(1)
 	g.mailbox.setOpen(true)
 	machine := g.host.options.NewStateMachine(g)
 	g.machine = machine
 	g.publishedMachine.Store(&machine)
-	g.goroutines.Go(g.run)
+	g.mailbox.job.Schedule()
 }
 
 func (g *Group) stop() {
@@ -184,28 +193,35 @@ func (g *Group) fail(err error) {
 	g.host.options.OnFatal(fmt.Errorf("raft group %d: %w", g.id, err))
 	g.mailbox.setOpen(false)
 	g.host.ticker.setSubscribed(&g.mailbox, false)
+	g.cancel()
+	g.goroutines.Done()
 	runtime.Goexit()
 }
 
-func (g *Group) run() {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	g.ctx = ctx
-	g.machine.Restore()
-	g.refreshRole()
-	g.sendWakeToAll()
-	g.startFastElection()
-	var current events
-	for current.signals&signalStop == 0 {
-		g.updateTicking()
-		if !g.hasWork() {
-			<-g.mailbox.notification
-		}
-		current = g.mailbox.takeEvents(current)
-		g.handleEvents(&current)
+// runOnce is the group's job. It handles the pending events.
+func (g *Group) runOnce() {
+	if g.publishedMachine.Load() == nil || g.ctx.Err() != nil {
+		return
 	}
-	cancel()
-	g.shutDown()
+	if !g.isRestored {
+		g.isRestored = true
+		g.machine.Restore()
+		g.refreshRole()
+		g.sendWakeToAll()
+		g.startFastElection()
+	}
+	g.current = g.mailbox.takeEvents(g.current)
+	g.handleEvents(&g.current)
+	if g.current.signals&signalStop != 0 {
+		g.cancel()
+		g.shutDown()
+		g.goroutines.Done()
+		return
+	}
+	g.updateTicking()
+	if g.hasWork() {
+		g.mailbox.job.Schedule()
+	}
 }
 
 func (g *Group) hasWork() bool {
@@ -232,6 +248,7 @@ func (g *Group) handleEvents(current *events) {
 	}
 	if current.signals&signalTick != 0 {
 		g.handleTick()
+		g.submitWrites()
 	}
 	if current.signals&signalCampaign != 0 {
 		g.campaignIfDue()
@@ -270,6 +287,7 @@ func (g *Group) shutDown() {
 		g.resolveConfirmations()
 	}
 	g.machine.Close()
+	g.commitWrites()
 }
 
 func (g *Group) stepMessages(messages []*raftpb.Message) {

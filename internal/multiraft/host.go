@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wal"
 )
 
 const (
@@ -31,6 +32,7 @@ type Host struct {
 	options   Options
 	disk      *diskStates
 	writer    *logWriter
+	writeBack *writeBack
 	ticker    *ticker
 	snapshots *snapshotReceiver
 	// snapshotSendSlots holds one element per outgoing snapshot.
@@ -53,9 +55,15 @@ func NewHost(options Options) (*Host, error) {
 		options.RetainedLogEntries = defaultRetainedLogEntries
 	}
 	h := &Host{options: options, ticker: newTicker(), snapshotSendSlots: make(chan struct{}, maxOutgoingSnapshots)}
+	h.writeBack = &writeBack{db: options.DB, onFatal: options.OnFatal}
 	var err error
 	if h.disk, err = loadDiskStates(options.DB); err != nil {
 		return nil, err
+	}
+	if options.Log != nil {
+		if err := options.Log.OpenStream(wal.StreamRaft, logRecovery{h}); err != nil {
+			return nil, err
+		}
 	}
 	if h.snapshots, err = newSnapshotReceiver(h); err != nil {
 		return nil, err
@@ -96,7 +104,6 @@ func (h *Host) startWithFrameHandler(handleFrame transport.Handler) error {
 		return errors.New("multiraft host was already started or closed")
 	}
 	h.isStarted = true
-	go h.writer.run()
 	h.options.Transport.Handle(methodFrame, transport.ScopeSite, handleFrame)
 	h.options.Transport.Handle(methodSnapshotChunk, transport.ScopeSite, h.snapshots.handleChunk)
 	for _, group := range *h.groups.Load() {
@@ -111,14 +118,16 @@ func (h *Host) Close() {
 	defer h.mutex.Unlock()
 	wasRunning := h.isStarted && !h.isClosed
 	h.isClosed = true
-	if !wasRunning {
-		return
+	if wasRunning {
+		for _, group := range *h.groups.Load() {
+			group.stop()
+		}
+		h.snapshots.close()
+		h.writer.close()
 	}
-	for _, group := range *h.groups.Load() {
-		group.stop()
+	if err := h.writeBack.close(); err != nil && !errors.Is(err, ErrStopped) {
+		h.options.OnFatal(err)
 	}
-	h.snapshots.close()
-	h.writer.close()
 }
 
 // ListGroups returns the ids of the hosted groups in ascending order.

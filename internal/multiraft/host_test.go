@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,7 +85,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 		return putRecord(batch, []byte(formatKey), &StoredFormat{Version: formatVersion + 1})
 	}))
 	_, err := NewHost(p.host.options)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestInvalidMessagesAreRejected(t *testing.T) {
@@ -128,10 +129,14 @@ func TestInvalidMessagesAreRejected(t *testing.T) {
 	c.waitForReplicas(0, threeNodes...)
 }
 
+// Without the write-ahead log, a commit syncs the DB, as a large one always does.
 func TestFailedFsyncEndsProcess(t *testing.T) {
 	const childVariable = "MULTIRAFT_TEST_FAILS_FSYNC"
-	if os.Getenv(childVariable) != "" {
-		c := newCluster(t, 0, node1)
+	if usesLog, err := strconv.ParseBool(os.Getenv(childVariable)); err == nil {
+		c := newCluster(t, 0)
+		c.onFatal = func(err error) { pebbleLogger{}.Fatalf("%v", err) }
+		c.usesLog = usesLog
+		c.startNode(node1, vfs.NewCrashableMem())
 		c.createGroup(0, node1)
 		c.commitCommands(0, 1)
 		c.getProcess(node1).setOperationHook(func(operation errorfs.Op) error {
@@ -144,10 +149,12 @@ func TestFailedFsyncEndsProcess(t *testing.T) {
 		t.Fatal("the proposal got a result")
 	}
 	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=20s") //nolint:gosec // This test binary.
-	child.Env = append(os.Environ(), childVariable+"=1")
-	output, err := child.CombinedOutput()
-	require.ErrorContains(t, err, "exit status 1")
-	require.Regexp(t, "the node stops.*injected fsync failure", string(output))
-	require.NotContains(t, string(output), "got a result")
+	for _, usesLog := range []bool{true, false} {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=20s") //nolint:gosec // This test binary.
+		child.Env = append(os.Environ(), childVariable+"="+strconv.FormatBool(usesLog))
+		output, err := child.CombinedOutput()
+		require.ErrorContains(t, err, "exit status 1")
+		require.Regexp(t, "the node stops.*injected fsync failure", string(output))
+		require.NotContains(t, string(output), "got a result")
+	}
 }

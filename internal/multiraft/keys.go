@@ -14,17 +14,21 @@ import (
 //	g GROUP ...      the state machine's keys
 //	n d              StoredDiskState of this disk
 //	n f              StoredFormat
+//	n l              the number of the last record of the write-ahead log that the DB includes
 //	n r GROUP        StoredReplica
 //	n s NODE         StoredDiskState last seen from NODE
 //	r GROUP a        AppliedState
 //	r GROUP h        StoredHardState
 //	r GROUP l INDEX  LogEntry
-const formatVersion = 1
+//
+// Version 1 lacks only "n l" and the write-ahead log, so opening it just raises the version.
+const formatVersion = 2
 
 const (
 	statePrefix         = "g"
 	diskStateKey        = "nd"
 	formatKey           = "nf"
+	recordNumberKey     = "nl"
 	replicaPrefix       = "nr"
 	seenDiskStatePrefix = "ns"
 	raftPrefix          = "r"

@@ -26,6 +26,8 @@ type logStore struct {
 	keys *groupKeys
 	// fail does not return.
 	fail func(error)
+	// commitWrites makes the entries that have left the cache readable in db.
+	commitWrites func()
 
 	applied   *AppliedState
 	hardState *StoredHardState
@@ -145,6 +147,7 @@ func (s *logStore) Entries(startIndex, endIndex, maxBytes uint64) ([]*raftpb.Ent
 	result := entryList{nextIndex: startIndex, maxBytes: maxBytes}
 	firstCachedIndex := s.getFirstCachedIndex()
 	if startIndex < firstCachedIndex {
+		s.commitWrites()
 		if err := s.readEntries(&result, min(endIndex, firstCachedIndex)); err != nil {
 			s.fail(err)
 		}

@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"serafin.example/store/internal/eventloop"
+	"serafin.example/store/internal/wal"
 )
 
 // logWrite is one group's share of a group commit. It may have no data, only responses that must
@@ -35,32 +38,38 @@ func (w *logWrite) hasData() bool { return len(w.entries) > 0 || w.hardState != 
 // The queue is bounded by Raft's flow control and by the state machines' limits on their proposals.
 type logWriter struct {
 	host *Host
-	// notification has capacity 1.
-	notification chan struct{}
-	stopped      chan struct{}
-	outbox       outbox
-	keyBuffer    []byte
+	job  *eventloop.Job
+	// failed is closed after a storage error.
+	failed chan struct{}
 
-	isSeenSaveScheduled, isSeenSaveDue atomic.Bool
+	// These belong to the running commit, or else to job.
+	committing        []*logWrite
+	hasData           bool
+	outbox            outbox
+	keyBuffer, record []byte
+
+	isSeenSaveScheduled, isSeenSaveDue, isClosed atomic.Bool
 
 	// Every MsgApp of the node passes through appends, so that none overtakes another.
 	appendMutex sync.Mutex
 	appends     outbox
 
-	mutex     sync.Mutex
-	queue     []*logWrite
-	isClosing bool
+	mutex        sync.Mutex
+	queue        []*logWrite
+	isCommitting bool
 }
 
 func newLogWriter(host *Host) *logWriter {
-	return &logWriter{host: host, notification: make(chan struct{}, 1), stopped: make(chan struct{})}
+	w := &logWriter{host: host, failed: make(chan struct{})}
+	w.job = eventloop.NewJob(eventloop.PriorityBatch, w.startCommit)
+	return w
 }
 
 func (w *logWriter) submit(write *logWrite) {
 	w.mutex.Lock()
 	w.queue = append(w.queue, write)
 	w.mutex.Unlock()
-	notify(w.notification)
+	w.job.Schedule()
 }
 
 // scheduleSeenSave stores the seen disk states even if no group commit follows. They are the only evidence
@@ -70,7 +79,7 @@ func (w *logWriter) scheduleSeenSave() {
 		time.AfterFunc(tickInterval, func() {
 			w.isSeenSaveScheduled.Store(false)
 			w.isSeenSaveDue.Store(true)
-			notify(w.notification)
+			w.job.Schedule()
 		})
 	}
 }
@@ -88,62 +97,84 @@ func (w *logWriter) sendAppends() {
 	w.appends.sendFrames(w.host)
 }
 
-// waitForWrites returns once all submitted writes are durable.
+// waitForWrites returns once all submitted writes are durable in the DB itself.
 func (w *logWriter) waitForWrites() error {
 	barrier := make(chan struct{})
 	w.submit(&logWrite{barrier: barrier})
 	select {
 	case <-barrier:
-		return nil
-	case <-w.stopped:
+		return w.host.writeBack.syncQueued()
+	case <-w.failed:
 		return errors.New("the Raft log writer has stopped")
 	}
 }
 
-// close commits the queued writes and the seen disk states.
+// close commits the queued writes and the seen disk states. It ignores an error, which was reported as fatal.
 func (w *logWriter) close() {
-	w.mutex.Lock()
-	w.isClosing = true
-	w.mutex.Unlock()
-	notify(w.notification)
-	<-w.stopped
+	w.isSeenSaveDue.Store(true)
+	_ = w.waitForWrites()
+	w.isClosed.Store(true)
+	_ = w.waitForWrites()
 }
 
-func (w *logWriter) run() {
-	defer close(w.stopped)
-	var writes []*logWrite
-	var nextSyncTime time.Duration
-	for isClosing := false; !isClosing; writes = clearSlice(writes) {
-		<-w.notification
-		time.Sleep(nextSyncTime - readClock())
-		w.mutex.Lock()
-		writes, w.queue, isClosing = w.queue, writes, w.isClosing
+// startCommit is the writer's job.
+func (w *logWriter) startCommit() {
+	w.mutex.Lock()
+	if w.isCommitting {
 		w.mutex.Unlock()
-		w.sendAppends()
-		var err error
-		if isSaveDue := w.isSeenSaveDue.Swap(false); isClosing || slices.ContainsFunc(writes, (*logWrite).hasData) {
-			nextSyncTime = readClock() + w.host.options.MinSyncInterval
-			err = w.commitWrites(writes)
-		} else if isSaveDue {
-			err = w.host.disk.saveSeen()
-		}
-		if err != nil {
-			w.host.options.OnFatal(fmt.Errorf("write the Raft log: %w", err))
-			return
-		}
-		w.deliverResponses(writes)
+		return
+	}
+	w.committing, w.queue, w.isCommitting = w.queue, clearSlice(w.committing), true
+	w.mutex.Unlock()
+	w.sendAppends()
+	w.hasData = slices.ContainsFunc(w.committing, (*logWrite).hasData)
+	if isSaveDue := w.isSeenSaveDue.Swap(false); !w.hasData && (!isSaveDue || w.isClosed.Load() || !w.host.disk.hasUnsaved()) {
+		w.finishCommit(nil)
+		return
+	}
+	batch := w.host.options.DB.NewBatch()
+	defer batch.Close()
+	recordID, err := w.host.disk.prepareCommit(batch, w.hasData)
+	for _, write := range w.committing {
+		err = errors.Join(err, w.putWrite(batch, write))
+	}
+	if err == nil {
+		err = w.host.writeBack.addLogWrites(batch)
+	}
+	switch log := w.host.options.Log; {
+	case err != nil:
+		w.finishCommit(err)
+	case log == nil || logRecordHeaderSize+batch.Len() > wal.MaxPayloadSize:
+		go func() { w.finishCommit(w.host.writeBack.syncQueued()) }()
+	default:
+		w.record = appendLogRecord(w.record[:0], recordID, batch)
+		log.Append(wal.StreamRaft, w.record, w.finishCommit)
 	}
 }
 
-func (w *logWriter) commitWrites(writes []*logWrite) error {
-	return w.host.disk.commitSynced(func(batch *pebble.Batch) error {
-		for _, write := range writes {
-			if err := w.putWrite(batch, write); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+func (w *logWriter) finishCommit(err error) {
+	if err != nil {
+		w.host.options.OnFatal(fmt.Errorf("write the Raft log: %w", err))
+		close(w.failed)
+		return
+	}
+	if w.hasData {
+		w.host.disk.raiseCounter()
+	}
+	w.deliverResponses(w.committing)
+	w.mutex.Lock()
+	w.isCommitting = false
+	hasWork := len(w.queue) > 0 || w.isSeenSaveDue.Load() || w.hasAppends()
+	w.mutex.Unlock()
+	if hasWork {
+		w.job.Schedule()
+	}
+}
+
+func (w *logWriter) hasAppends() bool {
+	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
+	return len(w.appends.messages) > 0
 }
 
 func (w *logWriter) putWrite(batch *pebble.Batch, write *logWrite) error {

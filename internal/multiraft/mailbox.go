@@ -1,6 +1,10 @@
 package multiraft
 
-import "sync"
+import (
+	"sync"
+
+	"serafin.example/store/internal/eventloop"
+)
 
 // A mailbox drops Raft messages beyond these limits. Raft repeats them.
 const (
@@ -29,8 +33,8 @@ type events struct {
 
 // mailbox passes events from any goroutine to a group's goroutine. No method blocks.
 type mailbox struct {
-	// notification has capacity 1.
-	notification chan struct{}
+	// job handles the events.
+	job *eventloop.Job
 
 	mutex   sync.Mutex
 	isOpen  bool
@@ -52,7 +56,7 @@ func (m *mailbox) post(shouldNotify bool, add func(*events)) bool {
 	}
 	m.mutex.Unlock()
 	if isOpen && shouldNotify {
-		notify(m.notification)
+		m.job.Schedule()
 	}
 	return isOpen
 }
@@ -87,11 +91,4 @@ func (m *mailbox) takeEvents(handled events) events {
 	defer m.mutex.Unlock()
 	taken, m.pending = m.pending, taken
 	return taken
-}
-
-func notify(notification chan<- struct{}) {
-	select {
-	case notification <- struct{}{}:
-	default:
-	}
 }

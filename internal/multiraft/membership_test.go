@@ -132,6 +132,10 @@ func TestLogIsTrimmedByBytes(t *testing.T) {
 		c.commitCommand(0, c.newCommand(commandSize))
 	}
 	c.waitForReplicas(0, node1)
+	inspectMachine(c, node1, 0, func(m *listMachine) any {
+		m.group.commitWrites()
+		return nil
+	})
 	require.Equal(t, 11, c.countKeys(node1, newGroupKeys(0).log))
 }
 

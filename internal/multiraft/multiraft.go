@@ -1,7 +1,7 @@
 // Package multiraft runs many Raft groups on one node, over one Pebble DB and one transport.
 //
-// Each Group has a goroutine that owns its raft.RawNode and its StateMachine. All groups of a Host
-// share one log writer, which makes their appends durable with one fsync, and one ticker, which
+// Each Group has a job of the event loop, called the group's goroutine here, that owns its raft.RawNode
+// and its StateMachine. All groups of a Host share one log writer, which makes their appends durable with one fsync, and one ticker, which
 // serves only the groups that are not quiescent.
 //
 // lease.go argues why lease reads are safe, quiescence.go why an idle group can stop its timers, and
@@ -18,6 +18,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wal"
 )
 
 var (
@@ -54,7 +55,7 @@ type StateMachine interface {
 	// Restore loads the state from the DB: before any other call, and after a snapshot was installed.
 	Restore()
 	// Apply adds the writes of a committed command to batch, under Group.GetKeyPrefix. The batch is
-	// not indexed. It is committed, without fsync, before any other call. Apply may retain command but
+	// not indexed. Its writes reach the DB later; see Group.PrepareRead. Apply may retain command but
 	// must not modify it.
 	Apply(batch *pebble.Batch, command []byte)
 	// SetLeader(true) is called once an entry of this replica's own term has applied. Until
@@ -72,6 +73,8 @@ type StateMachine interface {
 type Options struct {
 	// DB comes from OpenDB. The caller closes it after the Host.
 	DB *pebble.DB
+	// Log makes small group commits durable. Without it each one syncs DB. The caller closes it after the Host.
+	Log *wal.Log
 	// FS is the file system that was passed to OpenDB.
 	FS vfs.FS
 	// SnapshotDirectory holds snapshots while they arrive. NewHost deletes its content. It should be on
@@ -90,10 +93,6 @@ type Options struct {
 	// RetainedLogEntries is the number of applied entries that a replica keeps for followers that lag,
 	// unless they exceed retainedLogBytes. Zero selects defaultRetainedLogEntries.
 	RetainedLogEntries uint64
-	// MinSyncInterval is the least time between the starts of two group commits. At 3,000 proposals/s,
-	// 2 ms saves over half of the fsyncs and a tenth of the CPU time, but adds 1.5 ms to the median commit
-	// latency, so the default is 0. Set it for a disk with few IOPS. See journal/multiraft-batching.md.
-	MinSyncInterval time.Duration
 }
 
 var clockOrigin = time.Now()

@@ -128,6 +128,7 @@ func (g *Group) updateTicking() {
 		g.host.ticker.setSubscribed(&g.mailbox, needsTicks)
 		if !needsTicks {
 			g.log.evictEntries(0)
+			g.submitWrites()
 		}
 	}
 }

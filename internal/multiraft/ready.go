@@ -61,7 +61,7 @@ func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
 	// New entries behind a pending write cannot apply before the next group commit ends, so their appends
 	// wait for its start and leave together (journal/multiraft-batching.md). Others leave at once.
 	if hasAppend && hasPendingWrite {
-		notify(g.host.writer.notification)
+		g.host.writer.job.Schedule()
 	} else if hasAppend {
 		g.host.writer.sendAppends()
 	}

@@ -117,6 +117,7 @@ func (g *Group) offerSnapshot(staged *stagedSnapshot) {
 // ingestion. Earlier writes must be complete, or they would add entries to the emptied log.
 func (g *Group) installSnapshot() {
 	staged := g.stagedSnapshot
+	g.commitWrites()
 	err := errors.Join(g.host.writer.waitForWrites(), staged.addRaftTable(g.log.hardState))
 	if err == nil {
 		_, err = g.host.options.DB.IngestAndExcise(context.Background(), staged.paths, nil, nil, g.keys.state)

@@ -35,6 +35,7 @@ func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
 		g.node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
+	g.commitWrites()
 	iterator, err := newIterator(g.host.options.DB, g.keys.state)
 	if err != nil {
 		g.fail(err)

@@ -35,6 +35,7 @@ import (
 	"serafin.example/store/internal/shardhost"
 	"serafin.example/store/internal/sitemap"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wal"
 	"serafin.example/store/internal/witness"
 )
 
@@ -61,6 +62,7 @@ type node struct {
 	liveness  *liveness.Monitor
 	keys      *keyring.Exchanger
 	records   *pebble.DB
+	log       *wal.Log
 	packs     *pack.Store
 	raft      *multiraft.Host
 	siteMap   *sitemap.Manager
@@ -71,6 +73,9 @@ type node struct {
 
 // Run serves until ctx ends or the node is decommissioned, and then stops gracefully. A storage failure ends the process.
 func Run(ctx context.Context, process *config.Process, dataDirectory string) error {
+	if os.Getenv("X_HUGE") != "0" {
+		requestHugePages()
+	}
 	n := &node{process: process, dataDirectory: dataDirectory}
 	defer func() {
 		for index := range n.cleanups {
@@ -121,7 +126,13 @@ func (n *node) openStorage() (err error) {
 		return fmt.Errorf("open the records in %s: %w", n.dataDirectory, err)
 	}
 	n.closeOnStop(n.records)
-	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess}); err != nil {
+	if n.log, err = wal.Open(wal.Options{
+		FS: vfs.Default, Path: filepath.Join(n.dataDirectory, "commit.log"), Streams: []wal.StreamID{wal.StreamRaft, wal.StreamPack},
+	}); err != nil {
+		return err
+	}
+	n.closeOnStop(n.log)
+	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess}); err != nil {
 		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
 	}
 	n.closeOnStop(n.packs)
@@ -181,7 +192,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 		return err
 	}
 	n.raft, err = multiraft.NewHost(multiraft.Options{
-		DB: n.records, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
+		DB: n.records, Log: n.log, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
 		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: stopProcess,
 		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
 			if group.GetID() == sitemap.GroupID {

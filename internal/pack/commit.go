@@ -4,54 +4,72 @@ import (
 	"errors"
 	"sync"
 
+	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/wal"
 )
 
 // maxBatchBytes bounds the time for which one batch occupies the disk.
 const maxBatchBytes = 8 << 20
 
-// committer is the goroutine that orders all changes. For each batch it decides which records to
+// committer is the job that orders all changes. For each batch it decides which records to
 // write, makes them durable with one sync, applies them to the index and completes the requests.
 type committer struct {
-	store        *Store
-	log          logWriter
-	checkpointer *checkpointer
-	verifiers    sync.WaitGroup
+	store         *Store
+	log           logWriter
+	checkpointer  *checkpointer
+	verifiers     sync.WaitGroup
+	job           *eventloop.Job
+	writeAheadLog *wal.Log
+	// logResults has the answer of writeAheadLog while isLogging, and result that of the last run.
+	logResults, result    chan error
+	isLogging, isFinished bool
 
 	// The state of the current batch.
-	accepted []*request
-	records  []*logRecord
+	batch, accepted, tasks []*request
+	records                []*logRecord
 	// uploadTimes holds the upload time, in Unix microseconds, of each accepted upload.
 	uploadTimes map[ids.FileKey]int64
 }
 
-// runUntilClosed returns once the queue is closed and empty and the index is durable.
-func (c *committer) runUntilClosed() error {
-	var batch []*request
-	for {
-		var isOpen bool
-		if batch, isOpen = c.store.queue.takeBatch(batch[:0], maxBatchBytes); !isOpen {
-			break
+// runOnce finishes the current batch and starts the next. Once the queue is closed and empty, it makes
+// the index durable.
+func (c *committer) runOnce() {
+	if c.isLogging {
+		select {
+		case err := <-c.logResults:
+			c.isLogging = false
+			c.finishBatch(c.applyAccepted(c.log.finishLoggedBatch(c.records, err)))
+		default:
+			return
 		}
-		c.commitBatch(batch)
-		clear(batch)
 	}
-	c.verifiers.Wait()
-	c.log.sealPack()
-	return c.checkpointer.flushChanges()
+	var isOpen bool
+	if c.batch, isOpen = c.store.queue.takeBatch(c.batch[:0], maxBatchBytes); isOpen {
+		c.startBatch(c.batch)
+		clear(c.batch)
+	} else if !c.isFinished {
+		c.isFinished = true
+		c.job.LeaveLoop()
+		c.verifiers.Wait()
+		c.log.sealPack()
+		c.result <- c.checkpointer.flushChanges()
+	}
 }
 
-func (c *committer) commitBatch(batch []*request) {
+func (c *committer) startBatch(batch []*request) {
 	s := c.store
 	if err := errors.Join(s.disk.getFatalError(), c.checkpointer.startIfDue()); err != nil {
 		s.queue.completeRequests(err, batch...)
 		return
 	}
+	if len(batch) == 0 {
+		return
+	}
 	spaceErr := s.disk.checkFreeSpace()
-	var tasks []*request
 	for _, r := range batch {
 		if r.task != nil {
-			tasks = append(tasks, r)
+			c.tasks = append(c.tasks, r)
 			continue
 		}
 		var err error
@@ -66,14 +84,21 @@ func (c *committer) commitBatch(batch []*request) {
 			c.planUpload(r)
 		}
 	}
-	s.queue.completeRequests(c.writeAccepted(), c.accepted...)
+	c.writeAccepted()
+}
+
+// finishBatch completes the accepted requests with err, and runs the batch's tasks.
+func (c *committer) finishBatch(err error) {
+	c.store.queue.completeRequests(err, c.accepted...)
+	for _, r := range c.tasks {
+		c.job.LeaveLoop()
+		c.store.queue.completeRequests(r.task(c), r)
+	}
 	clear(c.accepted)
 	clear(c.records)
+	clear(c.tasks)
 	clear(c.uploadTimes)
-	c.accepted, c.records = c.accepted[:0], c.records[:0]
-	for _, r := range tasks {
-		s.queue.completeRequests(r.task(c), r)
-	}
+	c.accepted, c.records, c.tasks = c.accepted[:0], c.records[:0], c.tasks[:0]
 }
 
 func (c *committer) planUpload(r *request) {
@@ -124,14 +149,33 @@ func (c *committer) planDelete(r *request) {
 	}
 }
 
-func (c *committer) writeAccepted() error {
+func (c *committer) writeAccepted() {
 	if len(c.accepted) == 0 {
-		return nil
+		c.finishBatch(nil)
+		return
 	}
 	for _, r := range c.accepted {
 		c.records = append(c.records, &r.logRecord)
 	}
-	logEnd, byteCount, err := c.log.appendBatch(c.records)
+	if c.writeAheadLog == nil || !c.log.canLogBatch(c.records) {
+		c.job.LeaveLoop()
+		c.finishBatch(c.applyAccepted(c.log.appendBatch(c.records)))
+		return
+	}
+	redo, err := c.log.beginLoggedBatch(c.records)
+	if err != nil {
+		c.finishBatch(c.applyAccepted(location{}, 0, err))
+		return
+	}
+	c.isLogging = true
+	c.writeAheadLog.Append(wal.StreamPack, redo, func(err error) {
+		c.logResults <- err
+		c.job.Schedule()
+	})
+}
+
+// applyAccepted takes the result of writing the batch.
+func (c *committer) applyAccepted(logEnd location, byteCount int64, err error) error {
 	for _, r := range c.accepted {
 		switch {
 		case r.kind == kindDelete && err != nil:

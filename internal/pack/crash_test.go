@@ -15,7 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/wal"
 )
+
+const logFileName = "commit.log"
 
 // acknowledgedState is what a store has promised about one file.
 type acknowledgedState struct {
@@ -30,9 +33,10 @@ type crashImage struct {
 
 // crashWorkload runs concurrent changes and compactions, and takes crash images before random file system operations.
 type crashWorkload struct {
-	files  map[ids.FileKey]testFile
-	mutex  sync.Mutex
-	random *rand.Rand
+	usesLog bool
+	files   map[ids.FileKey]testFile
+	mutex   sync.Mutex
+	random  *rand.Rand
 	crashImage
 	images []crashImage
 }
@@ -111,8 +115,8 @@ func (w *crashWorkload) findViolation(s *Store, states map[ids.FileKey]acknowled
 }
 
 // runCrashRounds crashes a store repeatedly, also during recovery, and returns the first violation.
-func runCrashRounds(t *testing.T, seed uint64, wrapFS func(vfs.FS) vfs.FS) error {
-	w := &crashWorkload{files: map[ids.FileKey]testFile{}, random: rand.New(rand.NewPCG(seed, 0))}
+func runCrashRounds(t *testing.T, seed uint64, usesLog bool, wrapFS func(vfs.FS) vfs.FS) error {
+	w := &crashWorkload{usesLog: usesLog, files: map[ids.FileKey]testFile{}, random: rand.New(rand.NewPCG(seed, 0))}
 	w.crashImage = crashImage{fs: vfs.NewCrashableMem(), states: map[ids.FileKey]acknowledgedState{}}
 	var workerFiles [4][]testFile
 	for index := range 32 {
@@ -125,19 +129,19 @@ func runCrashRounds(t *testing.T, seed uint64, wrapFS func(vfs.FS) vfs.FS) error
 		workerFiles[index%len(workerFiles)] = append(workerFiles[index%len(workerFiles)], file)
 	}
 	for round := range 3 {
-		s := openTestStore(t, errorfs.Wrap(wrapFS(linkLockingFS{w.fs, &w.mutex}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		s, closeStore := w.openStore(t, errorfs.Wrap(wrapFS(linkLockingFS{w.fs, &w.mutex}), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				w.takeImage(1)
 			}
 			return nil
-		})), testDirectory, smallLimits)
+		})))
 		var workers sync.WaitGroup
 		for index, files := range workerFiles {
 			workers.Go(func() { w.changeFiles(t, s, rand.New(rand.NewPCG(seed, uint64(10*round+index))), files) })
 		}
 		workers.Wait()
 		w.takeImage(100)
-		require.NoError(t, s.Close())
+		closeStore()
 		for _, image := range w.images {
 			if err := w.checkImage(t, image); err != nil {
 				return err
@@ -148,10 +152,27 @@ func runCrashRounds(t *testing.T, seed uint64, wrapFS func(vfs.FS) vfs.FS) error
 	return nil
 }
 
-func (w *crashWorkload) checkImage(t *testing.T, image crashImage) error {
-	s, err := openStore(Options{FS: image.fs.CrashClone(vfs.CrashCloneCfg{}), Directory: testDirectory}, smallLimits)
+func (w *crashWorkload) openStore(t *testing.T, fs vfs.FS) (s *Store, closeStore func()) {
+	options := Options{FS: fs, Directory: testDirectory, OnFatal: func(err error) { t.Errorf("fatal error: %v", err) }}
+	var err error
+	if w.usesLog {
+		options.Log, err = wal.Open(wal.Options{FS: fs, Path: "/" + logFileName, Streams: []wal.StreamID{wal.StreamPack}})
+		require.NoError(t, err)
+	}
+	s, err = openStore(options, smallLimits)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, s.Close()) }()
+	s.SetEpochFloor(1)
+	return s, func() {
+		require.NoError(t, s.Close())
+		if w.usesLog {
+			require.NoError(t, options.Log.Close())
+		}
+	}
+}
+
+func (w *crashWorkload) checkImage(t *testing.T, image crashImage) error {
+	s, closeStore := w.openStore(t, image.fs.CrashClone(vfs.CrashCloneCfg{}))
+	defer closeStore()
 	if err := w.findViolation(s, image.states); err != nil {
 		return err
 	}
@@ -167,12 +188,16 @@ func TestCrashKeepsAcknowledgedChanges(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, runCrashRounds(t, seed, func(fs vfs.FS) vfs.FS { return fs }))
+			require.NoError(t, runCrashRounds(t, seed, false, func(fs vfs.FS) vfs.FS { return fs }))
+		})
+		t.Run(fmt.Sprint("write-ahead log, seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, runCrashRounds(t, seed, true, func(fs vfs.FS) vfs.FS { return fs }))
 		})
 	}
 }
 
-// unsyncedFS ignores the data syncs of the packs in one subdirectory.
+// unsyncedFS ignores the data syncs of the packs in one subdirectory, or of the file with that name.
 type unsyncedFS struct {
 	vfs.FS
 	subdirectory string
@@ -184,7 +209,7 @@ func (unsyncedFile) SyncData() error { return nil }
 
 func (u unsyncedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := u.FS.Create(path, category)
-	if err == nil && isInSubdirectory(path, u.subdirectory) {
+	if err == nil && (isInSubdirectory(path, u.subdirectory) || u.PathBase(path) == u.subdirectory) {
 		file = unsyncedFile{file}
 	}
 	return file, err
@@ -192,7 +217,10 @@ func (u unsyncedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func TestCrashTestDetectsMissingSync(t *testing.T) {
 	for _, subdirectory := range []string{logDirectory, streamedDirectory} {
-		require.Error(t, runCrashRounds(t, 0, func(fs vfs.FS) vfs.FS { return unsyncedFS{fs, subdirectory} }), subdirectory)
+		require.Error(t, runCrashRounds(t, 0, false, func(fs vfs.FS) vfs.FS { return unsyncedFS{fs, subdirectory} }), subdirectory)
+	}
+	for _, name := range []string{logDirectory, logFileName} {
+		require.Error(t, runCrashRounds(t, 0, true, func(fs vfs.FS) vfs.FS { return unsyncedFS{fs, name} }), name)
 	}
 }
 

@@ -4,23 +4,19 @@ import (
 	"errors"
 	"log/slog"
 
+	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
 )
 
 const (
-	// paddingLength zeros follow a batch that extends the pack. The next batches then overwrite
-	// allocated blocks, and their syncs write no file metadata. See journal/pack-sync-strategy.md.
-	paddingLength = 256 << 10
-	// maxPaddedBatchLength is the batch length above which writing the bytes twice costs more than
-	// the metadata.
-	maxPaddedBatchLength = paddingLength / 2
 	// writeLength is the length at which a part of a batch is sent to the disk while the next is encoded.
 	writeLength = 1 << 20
 	// maxAppendAttempts limits how often one batch is rewritten because its pack was detached.
 	maxAppendAttempts = 3
 )
 
-var padding [paddingLength]byte
+// maxLoggedBatchLength is the batch length above which writing the bytes twice costs more than a sync of the pack.
+var maxLoggedBatchLength = int64(eventloop.Tune("LOGGED", 128)) << 10
 
 // logRecord is a record to append. appendBatch sets location.
 type logRecord struct {
@@ -33,15 +29,17 @@ type logRecord struct {
 // it is full, after an error or after a restart.
 type logWriter struct {
 	disk      *disk
+	redo      *redoStore
 	packBytes int64
 	// onFailedBatch receives a pack that may hold records which never reach the index.
 	onFailedBatch func(packID)
 	id            packID
 	// file is nil if the next batch starts a pack.
 	file *diskFile
-	// syncedLength is the end of the last batch; fileLength includes the padding.
-	syncedLength, fileLength int64
-	buffer                   []byte
+	// syncedLength is the end of the last durable batch.
+	syncedLength int64
+	buffer       []byte
+	redoRecord   []byte
 }
 
 // appendBatch makes records durable with one sync. It returns the end of the log and the number of
@@ -49,21 +47,66 @@ type logWriter struct {
 func (w *logWriter) appendBatch(records []*logRecord) (logEnd location, byteCount int64, err error) {
 	for range maxAppendAttempts {
 		if byteCount, err = w.writeBatch(records); err == nil {
-			logEnd = location{pack: w.id, offset: uint32(w.syncedLength)}
-			if w.syncedLength >= w.packBytes {
-				w.sealPack()
-			}
-			return logEnd, byteCount, nil
+			return w.finishBatch(), byteCount, nil
 		}
-		if w.file != nil && w.syncedLength > 0 {
-			w.onFailedBatch(w.id)
-		}
-		// Overwriting the failed batch could leave some of its records after newer ones.
-		w.sealPack()
+		w.abandonBatch()
 		if !errors.Is(err, errDetached) {
 			break
 		}
 		slog.Error("the active pack is lost; writing the batch to a new pack", "error", err)
+	}
+	return location{}, 0, err
+}
+
+// finishBatch returns the end of the log.
+func (w *logWriter) finishBatch() location {
+	if w.syncedLength >= w.packBytes {
+		w.sealPack()
+	}
+	return location{pack: w.id, offset: uint32(w.syncedLength)}
+}
+
+func (w *logWriter) abandonBatch() {
+	if w.file != nil && w.syncedLength > 0 {
+		w.onFailedBatch(w.id)
+	}
+	// Overwriting the failed batch could leave some of its records after newer ones.
+	w.sealPack()
+}
+
+// canLogBatch reports whether records may go through the write-ahead log. Starting or ending a pack needs a sync.
+func (w *logWriter) canLogBatch(records []*logRecord) bool {
+	var length int64
+	for _, record := range records {
+		length += record.getRecordLength()
+	}
+	return w.file != nil && length <= maxLoggedBatchLength && w.syncedLength+length < w.packBytes
+}
+
+// beginLoggedBatch writes records without a sync, and returns the record for the write-ahead log.
+func (w *logWriter) beginLoggedBatch(records []*logRecord) (redo []byte, err error) {
+	w.buffer = w.buffer[:0]
+	if _, err = w.writeRecords(records); err != nil {
+		w.abandonBatch()
+		return nil, err
+	}
+	w.redo.setUnsynced(w.file)
+	w.redoRecord = append(appendRedoHeader(w.redoRecord[:0], w.id, w.syncedLength), w.buffer...)
+	return w.redoRecord, nil
+}
+
+// finishLoggedBatch is the rest of appendBatch, once the write-ahead log has answered with logErr.
+func (w *logWriter) finishLoggedBatch(records []*logRecord, logErr error) (logEnd location, byteCount int64, err error) {
+	byteCount = int64(len(w.buffer))
+	if err = w.disk.checkSync(w.file.path, logErr); err == nil {
+		err = w.file.checkAttached(w.syncedLength + byteCount)
+	}
+	if err == nil {
+		w.syncedLength += byteCount
+		return w.finishBatch(), byteCount, nil
+	}
+	if w.abandonBatch(); errors.Is(err, errDetached) {
+		return w.appendBatch(records)
 	}
 	return location{}, 0, err
 }
@@ -75,7 +118,7 @@ func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error
 		if w.file, err = w.disk.createFile(w.disk.getPackPath(w.id, ids.FileKey{})); err != nil {
 			return 0, err
 		}
-		w.syncedLength, w.fileLength = 0, 0
+		w.syncedLength = 0
 		w.buffer = appendPreamble(w.buffer, w.id)
 	}
 	endOffset, err := w.writeRecords(records)
@@ -83,17 +126,7 @@ func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error
 		return 0, err
 	}
 	byteCount = endOffset - w.syncedLength
-	if endOffset > w.fileLength {
-		w.fileLength = endOffset
-		if byteCount <= maxPaddedBatchLength && endOffset < w.packBytes {
-			length := min(paddingLength, w.packBytes-endOffset)
-			if err := w.file.writeBytes(padding[:length], endOffset); err != nil {
-				return 0, err
-			}
-			w.fileLength += length
-		}
-	}
-	if err := w.file.makeDurable(w.fileLength); err != nil {
+	if err := w.file.makeDurable(endOffset); err != nil {
 		return 0, err
 	}
 	w.syncedLength = endOffset
@@ -128,7 +161,7 @@ func (w *logWriter) sealPack() {
 	if w.file == nil {
 		return
 	}
-	err := w.file.Close()
+	err := errors.Join(w.redo.Checkpoint(), w.file.Close())
 	if w.syncedLength == 0 {
 		err = errors.Join(err, w.disk.removeFile(w.file.path))
 	}

@@ -3,6 +3,8 @@ package pack
 import (
 	"fmt"
 	"sync"
+
+	"serafin.example/store/internal/eventloop"
 )
 
 // requestOverheadBytes is charged for each request besides its payload, which bounds their number.
@@ -32,23 +34,18 @@ func (r *request) getCost() int64 { return int64(len(r.payload)) + requestOverhe
 // addRequest to completeRequests.
 type writeQueue struct {
 	maxBytes int64
-	mutex    sync.Mutex
-	changed  sync.Cond
-	waiting  []*request
+	// consumer is scheduled after each change.
+	consumer *eventloop.Job
+
+	mutex   sync.Mutex
+	waiting []*request
 	// usedBytes is the cost of all incomplete requests.
 	usedBytes int64
-	isWoken   bool
 	isClosed  bool
 }
 
-func newWriteQueue(maxBytes int64) *writeQueue {
-	q := &writeQueue{maxBytes: maxBytes}
-	q.changed.L = &q.mutex
-	return q
-}
-
 func (q *writeQueue) addRequest(r *request) error {
-	defer q.changed.Signal()
+	defer q.consumer.Schedule()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -69,18 +66,22 @@ func (q *writeQueue) requeueRequest(r *request) {
 
 // completeRequests releases the requests' share of the bound and calls their callbacks.
 func (q *writeQueue) completeRequests(err error, requests ...*request) {
-	q.updateState(func() {
-		for _, r := range requests {
-			q.usedBytes -= r.getCost()
-		}
-	})
+	q.mutex.Lock()
+	for _, r := range requests {
+		q.usedBytes -= r.getCost()
+	}
+	isClosed := q.isClosed
+	q.mutex.Unlock()
+	if isClosed {
+		q.consumer.Schedule()
+	}
 	for _, r := range requests {
 		r.done(r.result && err == nil, err)
 	}
 }
 
-// wakeConsumer makes takeBatch return even if no request is waiting.
-func (q *writeQueue) wakeConsumer() { q.updateState(func() { q.isWoken = true }) }
+// wakeConsumer makes the consumer run even if no request is waiting.
+func (q *writeQueue) wakeConsumer() { q.consumer.Schedule() }
 
 func (q *writeQueue) close() { q.updateState(func() { q.isClosed = true }) }
 
@@ -88,21 +89,14 @@ func (q *writeQueue) updateState(update func()) {
 	q.mutex.Lock()
 	update()
 	q.mutex.Unlock()
-	q.changed.Signal()
+	q.consumer.Schedule()
 }
 
-// takeBatch waits for requests and appends about maxBytes of them to batch. isOpen is false once the
+// takeBatch appends about maxBytes of the waiting requests to batch. isOpen is false once the
 // queue is closed and every request is complete.
 func (q *writeQueue) takeBatch(batch []*request, maxBytes int) (_ []*request, isOpen bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.waiting) == 0 && !q.isWoken {
-		if q.isClosed && q.usedBytes == 0 {
-			return nil, false
-		}
-		q.changed.Wait()
-	}
-	q.isWoken = false
 	count := 0
 	for byteCount := 0; count < len(q.waiting) && byteCount < maxBytes; count++ {
 		byteCount += headerLength + len(q.waiting[count].payload)
@@ -111,5 +105,8 @@ func (q *writeQueue) takeBatch(batch []*request, maxBytes int) (_ []*request, is
 	remainingCount := copy(q.waiting, q.waiting[count:])
 	clear(q.waiting[remainingCount:])
 	q.waiting = q.waiting[:remainingCount]
-	return batch, true
+	if remainingCount > 0 {
+		q.consumer.Schedule()
+	}
+	return batch, !q.isClosed || q.usedBytes > 0
 }

@@ -21,7 +21,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/wal"
 )
 
 // ChunkSize is the maximum length of a chunk, the unit of checksums and reads.
@@ -45,6 +47,8 @@ type Options struct {
 	// FS defaults to vfs.Default.
 	FS        vfs.FS
 	Directory string
+	// Log makes small batches durable. Without it each one syncs its pack. The caller closes it after the Store.
+	Log *wal.Log
 	// OnFatal is called at most once, after a failed sync or when the index is found damaged. No write
 	// succeeds afterwards. It must not block or call the Store.
 	OnFatal func(error)
@@ -123,7 +127,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	s := &Store{
 		limits:         limits,
 		disk:           d,
-		queue:          newWriteQueue(limits.queueBytes),
+		queue:          &writeQueue{maxBytes: limits.queueBytes},
 		writerSlots:    semaphore.NewWeighted(limits.writerCount),
 		writebackSlots: make(chan struct{}, writebackCount),
 	}
@@ -142,26 +146,35 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory: %w", err)
 	}
+	redo := &redoStore{disk: d}
+	if options.Log != nil {
+		if err := options.Log.OpenStream(wal.StreamPack, redo); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	}
 	checkpointer, err := s.recoverIndex()
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s.startCommitter(checkpointer, lock)
+	s.startCommitter(checkpointer, options.Log, redo, lock)
 	return s, nil
 }
 
-func (s *Store) startCommitter(checkpointer *checkpointer, lock io.Closer) {
+func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Log, redo *redoStore, lock io.Closer) {
 	c := &committer{
-		store:        s,
-		log:          logWriter{disk: s.disk, packBytes: s.limits.packBytes, onFailedBatch: s.index.packs.markUntrackedCopy, id: checkpointer.logEnd.pack},
-		checkpointer: checkpointer,
-		uploadTimes:  make(map[ids.FileKey]int64),
+		store:         s,
+		log:           logWriter{disk: s.disk, redo: redo, packBytes: s.limits.packBytes, onFailedBatch: s.index.packs.markUntrackedCopy, id: checkpointer.logEnd.pack},
+		checkpointer:  checkpointer,
+		uploadTimes:   make(map[ids.FileKey]int64),
+		writeAheadLog: writeAheadLog,
+		logResults:    make(chan error, 1),
+		result:        make(chan error, 1),
 	}
-	result := make(chan error, 1)
-	go func() { result <- c.runUntilClosed() }()
+	c.job = eventloop.NewJob(eventloop.PriorityBatch, c.runOnce)
+	s.queue.consumer = c.job
 	s.closeOnce = sync.OnceValue(func() error {
 		s.queue.close()
-		err := <-result
+		err := <-c.result
 		s.isClosed.Store(true)
 		s.files.close()
 		return errors.Join(err, s.index.db.close(), lock.Close())

@@ -6,48 +6,80 @@
 package rawsocket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxTransferSize bounds the time for which one call can delay the garbage collector.
-const maxTransferSize = 256 << 10
+const maxTransferSize = 320 << 10
 
 // transfer is one direction of a connection. Its callback is allocated once.
 type transfer struct {
 	mutex   sync.Mutex
 	buffer  []byte
 	count   int
-	errno   syscall.Errno
+	err     error
 	attempt func(descriptor uintptr) (isDone bool)
 }
 
-func (t *transfer) initialize(trap uintptr) {
+func (t *transfer) initialize(call func(int, []byte) (int, error)) {
 	t.attempt = func(descriptor uintptr) bool {
-		for {
-			count, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), syscall.MSG_NOSIGNAL, 0, 0)
-			if errno != syscall.EINTR {
-				t.count, t.errno = int(count), errno
-				return errno != syscall.EAGAIN
-			}
+		t.count, t.err = call(int(descriptor), t.buffer)
+		return !errors.Is(t.err, syscall.EAGAIN)
+	}
+}
+
+// Receive reads from a non-blocking socket into a prefix of buffer, which must not be empty.
+func Receive(descriptor int, buffer []byte) (int, error) {
+	return callSocket(syscall.SYS_RECVFROM, descriptor, buffer)
+}
+
+// Send writes a prefix of buffer, which must not be empty, to a non-blocking socket.
+func Send(descriptor int, buffer []byte) (int, error) {
+	return callSocket(syscall.SYS_SENDTO, descriptor, buffer)
+}
+
+func callSocket(trap uintptr, descriptor int, buffer []byte) (int, error) {
+	for {
+		count, _, errno := syscall.RawSyscall6(trap, uintptr(descriptor),
+			uintptr(unsafe.Pointer(&buffer[0])), uintptr(min(len(buffer), maxTransferSize)), syscall.MSG_NOSIGNAL, 0, 0)
+		if errno == 0 {
+			return int(count), nil
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
 		}
 	}
 }
 
+// Detach closes tcp, a syscall.Conn, and returns a non-blocking descriptor of its socket that the runtime does not poll.
+func Detach(tcp net.Conn) (descriptor int, err error) {
+	raw, err := tcp.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	_ = tcp.Close() // It fails only if another goroutine has closed tcp.
+	return descriptor, errors.Join(controlErr, err)
+}
+
 // runOnce transfers a prefix of buffer, which must not be empty. wait is a method of syscall.RawConn.
 func (t *transfer) runOnce(name string, wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
-	t.buffer = buffer[:min(len(buffer), maxTransferSize)]
+	t.buffer = buffer
 	err := wait(t.attempt)
 	t.buffer = nil
 	switch {
 	case err != nil:
 		return 0, err
-	case t.errno != 0:
-		return 0, &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
+	case t.err != nil:
+		return 0, &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.err)}
 	default:
 		return t.count, nil
 	}
@@ -70,8 +102,8 @@ func Wrap(tcp net.Conn) net.Conn {
 		return tcp
 	}
 	c := &connection{Conn: tcp, raw: raw}
-	c.reader.initialize(syscall.SYS_RECVFROM)
-	c.writer.initialize(syscall.SYS_SENDTO)
+	c.reader.initialize(Receive)
+	c.writer.initialize(Send)
 	return c
 }
 

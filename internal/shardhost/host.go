@@ -63,7 +63,7 @@ func New(ctx context.Context, options Options) *Host {
 func (h *Host) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
 	prefix := group.GetKeyPrefix()
 	return &hostedReplica{
-		prefixedReader: prefixedReader{h.options.DB, prefix}, batch: prefixedBatch{prefix: prefix},
+		prefixedReader: prefixedReader{h.options.DB, prefix, group.PrepareRead}, batch: prefixedBatch{prefix: prefix},
 		host: h, group: group, shard: ids.Shard(group.GetID()),
 	}
 }

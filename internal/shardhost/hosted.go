@@ -65,7 +65,8 @@ func (r *hostedReplica) Close() {
 }
 
 func (r *hostedReplica) NewSnapshot() shard.Snapshot {
-	return prefixedSnapshot{prefixedReader{r.host.options.DB.NewSnapshot(), r.prefix}}
+	r.group.PrepareRead(r.prefix, append(r.prefix, 0xff))
+	return prefixedSnapshot{prefixedReader{r.host.options.DB.NewSnapshot(), r.prefix, func(_, _ []byte) {}}}
 }
 
 func (r *hostedReplica) Propose(command []byte) { r.group.Propose(command) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/shard"
 )
 
@@ -22,10 +23,15 @@ func mustSucceed(err error) {
 type prefixedReader struct {
 	source pebble.Reader
 	prefix []byte
+	// prepareRead makes source current for a key range.
+	prepareRead func(start, end []byte)
 }
 
 func (r prefixedReader) Get(key []byte) []byte {
-	value, closer, err := r.source.Get(slices.Concat(r.prefix, key))
+	successor := slices.Concat(r.prefix, key, []byte{0})
+	key = successor[:len(successor)-1]
+	r.prepareRead(key, successor)
+	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
@@ -36,7 +42,9 @@ func (r prefixedReader) Get(key []byte) []byte {
 }
 
 func (r prefixedReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(r.prefix, start), UpperBound: slices.Concat(r.prefix, end)})
+	start, end = slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
+	r.prepareRead(start, end)
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	mustSucceed(err)
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
@@ -71,7 +79,9 @@ func (b *prefixedBatch) Set(key, value []byte) {
 	mustSucceed(b.batch.Set(b.addPrefix(key), value, nil))
 }
 
-func (b *prefixedBatch) Insert(key, value []byte) { b.Set(key, value) }
+func (b *prefixedBatch) Insert(key, value []byte) {
+	mustSucceed(multiraft.InsertKey(b.batch, b.addPrefix(key), value))
+}
 
 func (b *prefixedBatch) Delete(key []byte) { mustSucceed(b.batch.Delete(b.addPrefix(key), nil)) }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,12 +52,12 @@ func (p *pendingCall) finish(payload []byte, err error) {
 // connection is the write queue and the table of pending calls of one TLS connection.
 type connection struct {
 	peer ids.NodeID
-	// wakeWriter has capacity 1 and is closed when the connection fails.
-	wakeWriter chan struct{}
+	// failed is closed when the connection fails.
+	failed chan struct{}
 
 	mutex sync.Mutex
-	// socket is nil until the handshake has completed.
-	socket     net.Conn
+	// wakeWriter is nil until the handshake has completed. It must not block.
+	wakeWriter func()
 	queue      []byte
 	calls      map[uint32]*pendingCall
 	lastCallID uint32
@@ -68,7 +67,7 @@ type connection struct {
 }
 
 func newConnection(peer ids.NodeID) *connection {
-	return &connection{peer: peer, wakeWriter: make(chan struct{}, 1), calls: map[uint32]*pendingCall{}}
+	return &connection{peer: peer, failed: make(chan struct{}), calls: map[uint32]*pendingCall{}}
 }
 
 func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout time.Duration, parts [][]byte) error {
@@ -115,11 +114,8 @@ func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte)
 }
 
 func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte) {
-	if len(c.queue) == 0 {
-		select {
-		case c.wakeWriter <- struct{}{}:
-		default:
-		}
+	if len(c.queue) == 0 && c.wakeWriter != nil {
+		c.wakeWriter()
 	}
 	c.queue = appendFrame(c.queue, kind, method, callID, parts)
 }
@@ -132,35 +128,48 @@ func (c *connection) takeCall(id uint32) *pendingCall {
 	return call
 }
 
-// attachSocket reports false, and closes socket, if the connection has already failed.
-func (c *connection) attachSocket(socket net.Conn) bool {
+// attachWriter marks the connection as established. wake is called whenever the queue stops being empty.
+func (c *connection) attachWriter(wake func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.failure != nil {
-		_ = socket.Close()
-		return false
+	if c.failure == nil {
+		c.wakeWriter = wake
+		wake()
 	}
-	c.socket = socket
-	return true
 }
 
-// runWriter passes the queued frames to write until the connection fails.
-func (c *connection) runWriter(write func([]byte) error) {
-	var buffer []byte
-	for range c.wakeWriter {
-		c.mutex.Lock()
-		buffer, c.queue, c.excessBytes = c.queue, buffer[:0], 0
-		c.mutex.Unlock()
-		if len(buffer) == 0 {
-			continue
-		}
-		if err := write(buffer); err != nil {
-			c.fail(err)
-		}
-		if cap(buffer) > maxRetainedBufferSize && len(buffer) < cap(buffer)/8 {
-			buffer = nil
-		}
+// takeQueue returns the queued frames, and reuses written, which is its previous result.
+func (c *connection) takeQueue(written []byte) (frames []byte) {
+	if cap(written) > maxRetainedBufferSize && len(written) < cap(written)/8 {
+		written = nil
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.wakeWriter == nil {
+		return nil // The failure of the connection would report these frames as not sent.
+	}
+	frames, c.queue, c.excessBytes = c.queue, written[:0], 0
+	return frames
+}
+
+func (c *connection) hasQueuedFrames() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.queue) > 0
+}
+
+func (c *connection) hasFailed() bool {
+	select {
+	case <-c.failed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *connection) waitForFailure() error {
+	<-c.failed
+	return c.failure
 }
 
 // fail closes the connection and fails its pending calls. Only the first call has an effect.
@@ -172,10 +181,9 @@ func (c *connection) fail(cause error) {
 	}
 	calls, class := c.calls, ErrNotSent
 	c.failure, c.calls, c.queue = cause, nil, nil
-	close(c.wakeWriter)
-	if c.socket != nil {
+	close(c.failed)
+	if c.wakeWriter != nil {
 		class = ErrConnectionLost
-		_ = c.socket.Close()
 	}
 	c.mutex.Unlock()
 	err := fmt.Errorf("node %s: %w: %w", c.peer, class, cause)

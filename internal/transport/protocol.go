@@ -35,6 +35,9 @@ const (
 	channelCount
 )
 
+// isPolled is true for the channels on the path of an action, whose small messages the event loop handles.
+func (c Channel) isPolled() bool { return ChannelRaft <= c && c <= ChannelBulk }
+
 // protocolNames holds the ALPN name of each channel, which includes the wire format version.
 var protocolNames = [channelCount]string{
 	"serafin/1/control", "serafin/1/raft", "serafin/1/request", "serafin/1/record",
@@ -133,22 +136,39 @@ func appendFrame(buffer []byte, kind frameKind, method Method, callID uint32, pa
 	return buffer
 }
 
-// frameReader decodes consecutive frames. Each payload is a new allocation.
+// frameReader decodes consecutive frames. Each payload is a new allocation. After a temporary error of
+// source, the next call continues the same frame.
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderSize]byte
+	// current has a payload once the header is complete. filledLength counts the bytes of the part being read.
+	current      frame
+	filledLength int
 }
 
 func (r *frameReader) readFrame() (frame, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+	if r.current.payload == nil {
+		if err := r.fillPart(r.header[:]); err != nil {
+			return frame{}, err
+		}
+		length, kind := binary.BigEndian.Uint32(r.header[:]), frameKind(r.header[8])
+		if length > MaxPayloadSize || kind < frameRequest || kind > frameKeepAlive {
+			return frame{}, fmt.Errorf("invalid frame header: kind %d, payload length %d", kind, length)
+		}
+		r.current = frame{kind: kind, method: Method(r.header[9]), callID: binary.BigEndian.Uint32(r.header[4:]), payload: make([]byte, length)}
+	}
+	if err := r.fillPart(r.current.payload); err != nil {
 		return frame{}, err
 	}
-	length := binary.BigEndian.Uint32(r.header[:])
-	result := frame{callID: binary.BigEndian.Uint32(r.header[4:]), kind: frameKind(r.header[8]), method: Method(r.header[9])}
-	if length > MaxPayloadSize || result.kind < frameRequest || result.kind > frameKeepAlive {
-		return frame{}, fmt.Errorf("invalid frame header: kind %d, payload length %d", result.kind, length)
+	result := r.current
+	r.current = frame{}
+	return result, nil
+}
+
+func (r *frameReader) fillPart(part []byte) error {
+	count, err := io.ReadFull(r.source, part[r.filledLength:])
+	if r.filledLength += count; err == nil {
+		r.filledLength = 0
 	}
-	result.payload = make([]byte, length)
-	_, err := io.ReadFull(r.source, result.payload)
-	return result, err
+	return err
 }

@@ -25,5 +25,5 @@ func (t *Transport) ResetConnections(node ids.NodeID, isSelected func(Channel) b
 func (c *connection) isEstablished() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.socket != nil
+	return c.wakeWriter != nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,31 +60,23 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return errors.Join(err, tcp.Close())
 	}
-	if !outbound.attachSocket(tcp) {
-		return net.ErrClosed
-	}
 	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
 	raw.onRead = monitor.recordResponse
-	go outbound.runWriter(func(frames []byte) error {
-		monitor.expectResponse()
-		return raw.writeEncrypted(secure, frames)
+	return runSession(key.channel, &session{
+		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse,
+		handleFrame: func(received frame) { deliverReply(outbound, received) },
 	})
-	reader := frameReader{source: secure}
-	for {
-		received, err := reader.readFrame()
-		if err != nil {
-			return err
-		}
-		call := outbound.takeCall(received.callID)
-		switch {
-		case call == nil:
-		case received.kind == frameReply:
-			call.finish(received.payload, nil)
-		case received.kind == frameRefusal:
-			call.finish(nil, fmt.Errorf("%w: %s", ErrNotSent, received.payload))
-		default:
-			call.finish(nil, &RemoteError{string(received.payload)})
-		}
+}
+
+func deliverReply(outbound *connection, received frame) {
+	switch call := outbound.takeCall(received.callID); {
+	case call == nil:
+	case received.kind == frameReply:
+		call.finish(received.payload, nil)
+	case received.kind == frameRefusal:
+		call.finish(nil, fmt.Errorf("%w: %s", ErrNotSent, received.payload))
+	default:
+		call.finish(nil, &RemoteError{string(received.payload)})
 	}
 }
 
@@ -121,7 +114,6 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config) error {
 		return err
 	}
 	inbound := newConnection(peer)
-	inbound.attachSocket(tcp)
 	defer inbound.fail(net.ErrClosed)
 	if !t.trackInbound(inbound, true) {
 		return net.ErrClosed
@@ -130,29 +122,22 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config) error {
 	monitor := &responseMonitor{maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
 	raw.onRead = monitor.expectResponse
 	monitor.expectResponse() // The handshake may have read the first frames already.
-	go inbound.runWriter(func(frames []byte) error {
-		monitor.recordResponse()
-		return raw.writeEncrypted(secure, frames)
+	return runSession(Channel(slices.Index(protocolNames[:], secure.ConnectionState().NegotiatedProtocol)), &session{
+		connection: inbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.recordResponse,
+		handleFrame: func(received frame) { t.dispatchRequest(inbound, received) },
 	})
-	return t.dispatchRequests(inbound, frameReader{source: secure})
 }
 
-func (t *Transport) dispatchRequests(inbound *connection, reader frameReader) error {
-	for {
-		received, err := reader.readFrame()
-		if err != nil {
-			return err
-		}
-		if t.isBlocked(inbound.peer) {
-			continue
-		}
-		handler, err := t.findHandler(inbound.peer, received.method)
-		switch {
-		case err == nil:
-			handler(&Request{From: inbound.peer, Payload: received.payload, connection: inbound, callID: received.callID})
-		case received.callID != 0:
-			inbound.enqueueReply(frameRefusal, received.callID, [][]byte{[]byte(err.Error())})
-		}
+func (t *Transport) dispatchRequest(inbound *connection, received frame) {
+	if t.isBlocked(inbound.peer) {
+		return
+	}
+	handler, err := t.findHandler(inbound.peer, received.method)
+	switch {
+	case err == nil:
+		handler(&Request{From: inbound.peer, Payload: received.payload, connection: inbound, callID: received.callID})
+	case received.callID != 0:
+		inbound.enqueueReply(frameRefusal, received.callID, [][]byte{[]byte(err.Error())})
 	}
 }
 

@@ -71,6 +71,14 @@ func (s *socket) writeEncrypted(secure *tls.Conn, plaintext []byte) error {
 	return nil
 }
 
+// takeMerged returns the records that were written while isMerging, and reuses spare for the next ones.
+func (s *socket) takeMerged(spare []byte) (records []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	records, s.merged = s.merged, spare[:0]
+	return records
+}
+
 // responseMonitor reports traffic in one direction that is not followed by traffic in the other. Its
 // timer runs only while a response is due, so an idle connection costs nothing.
 type responseMonitor struct {

@@ -27,8 +27,8 @@ type Options struct {
 	GetAddress func(ids.NodeID) string
 }
 
-// Handler processes a message or call. It runs on the connection's goroutine, in arrival order, or on
-// the sender's goroutine for a message to the same process, so it must not block.
+// Handler processes a message or call. It runs in the arrival order of its connection, usually on the event
+// loop, or on the sender's goroutine for a message to the same process, so it must not block.
 type Handler func(*Request)
 
 type registration struct {

@@ -4,8 +4,12 @@ package transporttest
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,9 +88,30 @@ type gatedListener struct {
 	node    ids.NodeID
 }
 
+// Accept returns one end of a socket pair, because the transport reads the descriptor directly.
 func (l *gatedListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	return &gatedConnection{accepted, l}, err
+	if err != nil {
+		return nil, err
+	}
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	var ends [2]net.Conn
+	for index := 0; index < len(ends) && err == nil; index++ {
+		file := os.NewFile(uintptr(descriptors[index]), "socket pair")
+		ends[index], err = net.FileConn(file)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return nil, errors.Join(err, accepted.Close())
+	}
+	go relayBytes(ends[0], &gatedConnection{accepted, l})
+	go relayBytes(accepted, ends[0])
+	return ends[1], nil
+}
+
+func relayBytes(destination, source net.Conn) {
+	_, _ = io.Copy(destination, source)
+	_, _ = destination.Close(), source.Close()
 }
 
 type gatedConnection struct {
