@@ -22,6 +22,8 @@ change. The binaries ran side by side, three times, on a shared machine with a l
 | Only the leader signs the seal | 61, 61, 61 | 139 | 0 | 42, 40, 41 | 105 | 0 |
 | A separate small cache for new bulk rows | 61, 56, 59 | 139 | 0 | 33, 28, 38 | 105 | 0 |
 
+Decoding calls between nodes without copying then took the allocations to 131 and 95. Its time was lost in the noise.
+
 A read is nearly free in this benchmark, so the first change shows only in the count. In a real bulk send, `Apply` fell from 37% of
 the CPU to 15% with the first four changes. The total fell only from 19.4 to 17.1 s, because inserting into the memtable rose
 from 20% to 33%. My guess is that the lookups had loaded the skiplist nodes that the inserts then used.

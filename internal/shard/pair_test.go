@@ -64,10 +64,17 @@ func (p *sitePair) runEvents() {
 func (p *sitePair) submitCall(site ids.Site, encoded []byte) (results []*Result) {
 	group := p.groups[site]
 	group.postEvent(func() {
-		group.replicas[0].HandleCall(mustDecode[Call](encoded), false, func(reply *Reply) { results = reply.Results })
+		group.replicas[0].HandleCall(decodeCall(encoded), false, func(reply *Reply) { results = reply.Results })
 	})
 	p.runEvents()
 	return results
+}
+
+// decodeCall decodes without copying, as a node does.
+func decodeCall(encoded []byte) *Call {
+	call := &Call{}
+	panicOnError(call.UnmarshalVTUnsafe(encoded))
+	return call
 }
 
 func (g *instantGroup) postEvent(event func()) {
@@ -122,7 +129,7 @@ func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, e
 	g.pair.messageCount += 2
 	peer := g.pair.groups[g.site.GetPeer()]
 	peer.postEvent(func() {
-		peer.replicas[0].HandleCall(cloneMessage(call), true, func(reply *Reply) {
+		peer.replicas[0].HandleCall(decodeCall(mustEncode(call)), true, func(reply *Reply) {
 			g.postEvent(func() { done(cloneMessage(reply), nil) })
 		})
 	})

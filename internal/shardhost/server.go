@@ -33,7 +33,7 @@ func decodeResponse(payload []byte) (response, error) {
 		return response{redirect: ids.NodeID(binary.BigEndian.Uint32(payload[1:]))}, nil
 	case len(payload) > 0 && payload[0] == statusServed:
 		reply := &shard.Reply{}
-		return response{reply: reply}, reply.UnmarshalVT(payload[1:])
+		return response{reply: reply}, reply.UnmarshalVTUnsafe(payload[1:])
 	default:
 		return response{}, fmt.Errorf("shard reply of %d bytes has no valid status", len(payload))
 	}
@@ -44,7 +44,7 @@ func (h *Host) decodeCall(payload []byte) (ids.Shard, *shard.Call, error) {
 	if len(payload) < 4 || int(binary.BigEndian.Uint32(payload)) >= h.options.ShardCount {
 		return 0, nil, errors.New("shard call names no shard of this cluster")
 	}
-	if err := call.UnmarshalVT(payload[4:]); err != nil {
+	if err := call.UnmarshalVTUnsafe(payload[4:]); err != nil {
 		return 0, nil, fmt.Errorf("decode shard call: %w", err)
 	}
 	return ids.Shard(binary.BigEndian.Uint32(payload)), call, nil
