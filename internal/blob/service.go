@@ -70,7 +70,6 @@ type Service struct {
 	groups   *groupTable
 	arrivals arrivalTable
 	writes   siteWriteTable
-	deferred deferredWrites
 	fetches  flightTable
 	pushes   flightTable
 	resender resender
@@ -134,7 +133,6 @@ func New(options Options) (*Service, error) {
 func (s *Service) Close() {
 	if s.ctx.Err() == nil {
 		s.cancel()
-		s.deferred.sendCopies()
 		_ = s.tasks.Acquire(context.Background(), maxTaskCount)
 	}
 }

@@ -26,7 +26,6 @@ type targetState uint8
 
 const (
 	targetUnused targetState = iota
-	targetDeferred
 	targetPending
 	targetStored
 	targetFailed
@@ -109,30 +108,19 @@ func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, dat
 	sent, files := s.getStamp()
 	w := &siteWrite{
 		service: s, channel: channel, key: key, data: data, stamp: sent,
-		order: s.orderNodes(files.Groups[key.GetGroup()].Nodes), done: done, release: release, referenceCount: 1, startTime: time.Now(),
+		order: s.orderNodes(files.Groups[key.GetGroup()].Nodes), done: done, release: release, referenceCount: 1,
 	}
 	targetCount := w.order.getWriteTargetCount()
 	s.writes[getSlotIndex(key)].Store(w)
 	w.mutex.Lock()
-	switch {
-	case targetCount == 0:
+	if targetCount < w.order.upCount {
+		w.startTime, w.timer = time.Now(), time.AfterFunc(substituteDelay, w.replaceStalledNodes)
+	}
+	if targetCount == 0 {
 		w.finishAndUnlock()
-	case w.order.healthyCount >= replicaCount && len(data) <= maxDeferredSize && channel == transport.ChannelBulk:
-		w.states[writeQuorum] = targetDeferred
-		w.referenceCount++
-		s.deferred.addWrite(w)
-		w.sendAndUnlock(0, writeQuorum)
-	default:
-		w.startSubstituteTimer()
-		w.sendAndUnlock(0, targetCount)
+		return
 	}
-}
-
-// startSubstituteTimer requires w.mutex.
-func (w *siteWrite) startSubstituteTimer() {
-	if w.order.upCount > replicaCount {
-		w.timer = time.AfterFunc(substituteDelay-time.Since(w.startTime), w.replaceStalledNodes)
-	}
+	w.sendAndUnlock(0, targetCount)
 }
 
 // writeToSite is the blocking form of startSiteWrite.
@@ -206,7 +194,7 @@ func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
 		w.states[index] = targetFailed
 	}
 	w.outcome.addResult(isNew, err)
-	spareIndex := slices.IndexFunc(w.states[:w.order.upCount], func(state targetState) bool { return state <= targetDeferred })
+	spareIndex := slices.Index(w.states[:w.order.upCount], targetUnused)
 	switch {
 	case w.outcome.storedCount >= getWriteQuorum(w.order.length):
 		w.finishAndUnlock()
@@ -235,14 +223,14 @@ func (w *siteWrite) stopAndUnlock() {
 }
 
 func (w *siteWrite) finishAndUnlock() {
-	states, err := w.states, w.outcome.getError(w.order.length)
+	err := w.outcome.getError(w.order.length)
 	if err == nil {
 		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.stamp.epoch)
 	}
 	w.stopAndUnlock()
 	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
 	for index, node := range w.order.nodes[:w.order.length] {
-		if states[index] == targetUnused || states[index] == targetFailed {
+		if w.states[index] == targetUnused || w.states[index] == targetFailed {
 			w.service.groups.addHint(w.key.GetGroup(), node)
 		}
 	}
