@@ -57,8 +57,10 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 	if err != nil {
 		return service.StagedFile{}, err
 	}
-	if err := upload.WaitForPeer(ctx); err != nil && !errors.Is(err, blob.ErrPeerGone) {
-		return service.StagedFile{}, err
+	if upload.Size > shard.MaxGatedSize {
+		if err := upload.WaitForPeer(ctx); err != nil && !errors.Is(err, blob.ErrPeerGone) {
+			return service.StagedFile{}, err
+		}
 	}
 	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch}, nil
 }

@@ -25,7 +25,7 @@ type fileStatus struct {
 	size  int64
 }
 
-func getFileStatus(info fs.FileInfo) fileStatus {
+func getFileStatus(info vfs.FileInfo) fileStatus {
 	status := fileStatus{size: info.Size()}
 	if system, isNative := info.Sys().(*syscall.Stat_t); isNative {
 		status.inode = system.Ino

@@ -1,10 +1,6 @@
 package pack
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // statOwnPath does not request timestamps. Since Linux 6.13, reading them makes the next write
 // update the inode, which the next sync may have to write too.
@@ -23,20 +19,4 @@ func (f *diskFile) evictCachedPages(offset int64) error {
 		return nil
 	}
 	return unix.Fadvise(int(f.Fd()), offset, 0, unix.FADV_DONTNEED)
-}
-
-// openDirect opens the file again for writes that bypass the page cache, or returns nil.
-func (f *diskFile) openDirect() *os.File {
-	if f.inode == 0 {
-		return nil
-	}
-	file, err := os.OpenFile(f.path, os.O_WRONLY|unix.O_DIRECT, 0)
-	if err != nil {
-		return nil
-	}
-	if info, err := file.Stat(); err != nil || getFileStatus(info).inode != f.inode {
-		_ = file.Close() // nothing was written
-		return nil
-	}
-	return file
 }

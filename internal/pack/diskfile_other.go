@@ -2,12 +2,7 @@
 
 package pack
 
-import "os"
-
 func (f *diskFile) statOwnPath() (fileStatus, error) { return f.disk.statPath(f.path) }
 
 // evictCachedPages is needed on Linux only.
 func (f *diskFile) evictCachedPages(int64) error { return nil }
-
-// openDirect is implemented on Linux only.
-func (f *diskFile) openDirect() *os.File { return nil }

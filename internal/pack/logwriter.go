@@ -36,17 +36,10 @@ type logWriter struct {
 	id            packID
 	// file is nil if the next batch starts a pack.
 	file *diskFile
-<<<<<<< HEAD
 	// syncedLength is the end of the last durable batch.
 	syncedLength int64
 	buffer       []byte
 	redoRecord   []byte
-=======
-	// syncedLength is the end of the last batch; fileLength includes the padding.
-	syncedLength, fileLength int64
-	buffer                   []byte
-	direct                   directWriter
->>>>>>> 662518a (Write large pack batches past the page cache)
 }
 
 // appendBatch makes records durable with one sync. It returns the end of the log and the number of
@@ -141,9 +134,6 @@ func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error
 }
 
 func (w *logWriter) writeRecords(records []*logRecord) (endOffset int64, err error) {
-	if getBatchLength(records) >= minDirectBatchLength && w.direct.seekToOffset(w.file, w.syncedLength) {
-		return w.writeDirect(records)
-	}
 	bufferOffset := w.syncedLength
 	for _, record := range records {
 		if len(w.buffer) >= writeLength {
@@ -156,19 +146,13 @@ func (w *logWriter) writeRecords(records []*logRecord) (endOffset int64, err err
 				return 0, err
 			}
 		}
-		payload := w.encodeHeader(record, bufferOffset+int64(len(w.buffer)))
-		w.buffer = append(w.buffer, payload...)
+		offset := bufferOffset + int64(len(w.buffer))
+		record.location = location{pack: w.id, offset: uint32(offset)}
+		record.syncedLength = uint32(w.syncedLength)
+		payload := record.payload[:record.getPayloadLength()]
+		w.buffer = append(appendHeader(w.buffer, w.id.marker, offset, &record.header, payload), payload...)
 	}
 	return bufferOffset + int64(len(w.buffer)), w.file.writeBytes(w.buffer, bufferOffset)
-}
-
-// encodeHeader appends to w.buffer the header of the record that starts at offset, and returns its payload.
-func (w *logWriter) encodeHeader(record *logRecord, offset int64) (payload []byte) {
-	record.location = location{pack: w.id, offset: uint32(offset)}
-	record.syncedLength = uint32(w.syncedLength)
-	payload = record.payload[:record.getPayloadLength()]
-	w.buffer = appendHeader(w.buffer, w.id.marker, offset, &record.header, payload)
-	return payload
 }
 
 // sealPack ends the active pack. A pack without a durable batch is removed, so that repeated
@@ -177,12 +161,7 @@ func (w *logWriter) sealPack() {
 	if w.file == nil {
 		return
 	}
-<<<<<<< HEAD
 	err := errors.Join(w.redo.Checkpoint(), w.file.Close())
-=======
-	w.direct.closeFile()
-	err := w.file.Close()
->>>>>>> 662518a (Write large pack batches past the page cache)
 	if w.syncedLength == 0 {
 		err = errors.Join(err, w.disk.removeFile(w.file.path))
 	}
