@@ -85,9 +85,9 @@ func (q *kernelQueue) receiveCompletion() {
 	var noWait unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
 	switch expectedLength := q.pendingLength.Load(); {
+	case count == 0 || errno == unix.EINTR: // The kernel reports a pending signal only if it has no event.
 	case errno != 0:
 		q.done(errno)
-	case count == 0:
 	case event.result < 0:
 		q.done(unix.Errno(-event.result))
 	case event.result != expectedLength:
