@@ -131,10 +131,7 @@ func (c *call) authorizeToken(accepted Access) (err error) {
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return problem.Errorf(problem.Unauthenticated, `header Authorization must have the form "Bearer TOKEN"`)
 	}
-	if token = bytes.TrimSpace(token); string(token) != c.token {
-		c.token = string(token)
-	}
-	c.identity, err = c.Verifier.VerifyToken(c.token)
+	c.identity, err = c.Verifier.VerifyToken(string(bytes.TrimSpace(token)))
 	switch {
 	case err != nil:
 		return problem.Errorf(problem.Unauthenticated, "header Authorization: %v", err)

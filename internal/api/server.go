@@ -70,8 +70,6 @@ type call struct {
 	// buffer holds a small request body, and then a small response body.
 	buffer     []byte
 	plainParts plainParts
-	// token is the latest bearer token, which saves the copy of a repeated one.
-	token string
 }
 
 // callState is the part of a call that is reset for each request.

@@ -59,7 +59,8 @@ func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revokedIDs map[string]bool
 // VerifyToken returns the identity in token. The error never contains the token.
 func (v *Verifier) VerifyToken(token string) (Identity, error) {
 	current := v.policy.Load()
-	verified, isCached := current.cache.Get(token)
+	// Get would take an exclusive lock. With Peek a busy token is verified again once per cacheCapacity new ones.
+	verified, isCached := current.cache.Peek(token)
 	if !isCached {
 		var err error
 		if verified, err = current.checkToken(token); err != nil {
