@@ -1,5 +1,7 @@
 # Timeouts and early refusals
 
+The mechanisms here are those of `net/http`. [HTTP server](http-server.md) replaced them and kept the rules.
+
 ## Problem
 
 A request with no progress must get 503 within 4 s, while slow transfers go on for any length of time. The `ReadTimeout` and

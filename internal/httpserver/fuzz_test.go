@@ -79,9 +79,6 @@ func FuzzFraming(f *testing.F) {
 		f.Add([]byte(seed+next), uint8(0))
 	}
 	f.Fuzz(func(t *testing.T, input []byte, readSize uint8) {
-		if bytes.Contains(bytes.ToLower(input), []byte("identity")) {
-			t.Skip("net/http refuses this obsolete transfer coding, and fasthttp ignores it as RFC 2616 did")
-		}
 		actual := parseWithServer(input, len(input)+1)
 		expected, err := parseWithStandardLibrary(input)
 		require.LessOrEqual(t, len(actual), len(expected), "net/http stops with %v, but the server found %q", err, actual)

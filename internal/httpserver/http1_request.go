@@ -14,6 +14,10 @@ import (
 
 const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 
+// errIgnoredEncoding refuses the obsolete coding "identity", which fasthttp ignores. A proxy could
+// frame such a request differently.
+var errIgnoredEncoding = errors.New("header Transfer-Encoding is not chunked")
+
 func (c *connection) readHead() error {
 	c.socket.limitAllReads(c.server.options.HeaderTimeout)
 	for err := c.head.Read(c.reader); err != nil; err = c.head.Read(c.reader) {
@@ -22,6 +26,9 @@ func (c *connection) readHead() error {
 		}
 	}
 	c.request = Request{Method: internMethod(c.head.Method()), ContentLength: int64(c.head.ContentLength())}
+	if c.request.ContentLength != UnknownLength && hasTransferEncoding(c.head.RawHeaders()) {
+		return errIgnoredEncoding
+	}
 	if c.request.ContentLength < UnknownLength {
 		// The request has neither Content-Length nor Transfer-Encoding.
 		c.request.ContentLength = 0
@@ -36,6 +43,16 @@ func (c *connection) readHead() error {
 		c.request.Path = getPath(parsed)
 	}
 	return err
+}
+
+func hasTransferEncoding(rawHeaders []byte) bool {
+	const prefix = "Transfer-Encoding:"
+	for line := range bytes.Lines(rawHeaders) {
+		if len(line) > len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
+			return true
+		}
+	}
+	return false
 }
 
 // getPath does not let an encoded slash separate segments.

@@ -143,6 +143,7 @@ func TestFraming(t *testing.T) {
 		"length and chunks":    {formatPost("/a", "0\r\n\r\n", "Transfer-Encoding: chunked"), "200 /a||", true},
 		"two lengths":          {formatPost("/a", "c", "Content-Length: 0"), invalid, true},
 		"unknown coding":       {formatPost("/a", "c", "Transfer-Encoding: gzip"), invalid, true},
+		"identity coding":      {formatPost("/a", "c", "transfer-encoding: identity"), invalid, true},
 		"invalid escape":       {formatPost("/%zz", ""), invalid, true},
 		"invalid request line": {"invalid\r\n\r\n", invalid, true},
 		"too long header":      {formatPost("/a", "", "Name: "+large), "431 the request's headers are too long\n", true},
