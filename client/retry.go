@@ -13,12 +13,15 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	// During failoverPeriod the backoff stays below failoverBackoff, so that a call resumes soon
-	// after a handoff. Afterwards, and for 429, it grows to Retry-After.
+	// after a handoff. Afterwards it grows to Retry-After.
 	failoverPeriod    = 3 * time.Second
 	failoverBackoff   = 250 * time.Millisecond
 	defaultRetryAfter = time.Second
 	// maxBackoffDoublings prevents overflow; 20 ms doubled this often exceeds a minute.
 	maxBackoffDoublings = 12
+	// After a 429 the delay is at least Retry-After, and doubles this often, because refusals cost the
+	// overloaded cluster CPU time.
+	maxOverloadDoublings = 2
 	// attemptsPerSite is the number of nodes of a site that a call tries before the next site.
 	attemptsPerSite = 2
 )
@@ -59,14 +62,16 @@ func isRetryable(err error) bool {
 	return ok
 }
 
-// computeBackoffLimit returns the upper bound of the jittered delay before the next attempt.
+// computeBackoffLimit returns the upper bound of the jittered delay before the next attempt. The lower bound is half of it.
 func computeBackoffLimit(err error, failureCount int, elapsed time.Duration) time.Duration {
-	limit, isOverloaded := defaultRetryAfter, false
+	limit := defaultRetryAfter
 	if problem, ok := errors.AsType[*Problem](err); ok {
 		limit = cmp.Or(problem.RetryAfter, defaultRetryAfter)
-		isOverloaded = problem.Status == http.StatusTooManyRequests
+		if problem.Status == http.StatusTooManyRequests {
+			return 2 * limit << min(failureCount, maxOverloadDoublings)
+		}
 	}
-	if elapsed < failoverPeriod && !isOverloaded {
+	if elapsed < failoverPeriod {
 		limit = min(limit, failoverBackoff)
 	}
 	return min(limit, initialBackoff<<min(failureCount, maxBackoffDoublings))

@@ -104,7 +104,8 @@ func TestBackoffLimit(t *testing.T) {
 	require.Equal(t, initialBackoff, computeBackoffLimit(unavailable, 0, 0))
 	require.Equal(t, failoverBackoff, computeBackoffLimit(unavailable, 9, 2*time.Second))
 	require.Equal(t, 5*time.Second, computeBackoffLimit(unavailable, 1000, time.Minute))
-	require.Equal(t, 2*time.Second, computeBackoffLimit(overloaded, 9, time.Second))
+	require.Equal(t, 2*overloaded.RetryAfter, computeBackoffLimit(overloaded, 0, 0))
+	require.Equal(t, 8*overloaded.RetryAfter, computeBackoffLimit(overloaded, 9, time.Second))
 	require.Equal(t, defaultRetryAfter, computeBackoffLimit(&NetworkError{}, 1000, time.Minute))
 }
 

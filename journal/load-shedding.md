@@ -5,16 +5,16 @@
 At twice its capacity the cluster sent no 429 (see `real-machines.md`). The fixed limit of 8,192 requests per node is sized for a
 failover, and holds many seconds of work on a small machine, so waits grew until they ended in 503.
 
-## Design
+## First design
 
 A lower fixed limit would refuse requests during every failover. So the limit applies only to a standing queue: three windows of
 0.5 s in which over 90% of the successful small writes took more than 500 ms, while the requests in flight did not fall. A stall
 completes nothing, the backlog after it shrinks, and requests for an unreachable home fail and are not sampled. The limit is the
-completion rate times a target latency. `docs/api.md` has the full rule.
+completion rate times a target latency.
 
 The signal is the 10th percentile, not the minimum: a trace of one overloaded node had windows with 2 to 13 fast writes out of about 400.
 
-## Measurements
+### Measurements
 
 Six nodes, the witness and the proxy ran on 4 cores, and the generator on 8 others. The machine was shared with builds and tests
 (load average 25 to 74 on 32 cores), so identical runs differ by 30%. Capacity is 3,000 to 4,000 actions/s.
@@ -67,6 +67,47 @@ Delaying the 429, which would slow down any client, was not tried.
 | Node a2 paused, load at b | 0.76 s | 0 |
 | Link cut for 3 s | 2.9 s | 2,104, all `home_unreachable` |
 | Round trip of 300 ms | 1.7 s | 0 |
+
+## Second design
+
+The first design left a p99 of 8 s at twice the capacity. `docs/api.md` has the rule that replaced it.
+
+| Cause | Change |
+| --- | --- |
+| The target of 1 s was the mean of all requests. Reads are 60% of them and much faster, so writes waited longer. | The target is the mean latency of writes. |
+| Detection took about 2.5 s, in which the queue grew by as much. | Windows of 0.25 s and a threshold of 400 ms. To stay safe in a failover, the wait must be growing too, and 2 s after a stall are ignored. |
+| Refusals hit all steps alike, so work went into envelopes that could not finish. | Creates get two thirds of the limit. One refusal then removes about ten requests. |
+| The Go client retried after 20 ms. | It waits for 1 to 2 times `Retry-After`, and up to 8 times later. |
+
+Same setup on 4 cores, with 4 s of warm-up and 5 s of load. The machine was shared (load average 50 to 65) and capacity varied
+between 3,500 and 6,000 actions/s, so the runs alternated. "Action" is the server's latency for one action request, and p99 is the
+generator's, which includes up to three earlier steps of the envelope. The changes were measured together, except the target.
+
+| Rule | Load | Goodput per second | 429 per second | Action: mean; share over 2 s | p99 in seconds | 503 |
+| --- | --- | --- | --- | --- | --- | --- |
+| No shedding, just over capacity | 5,000 | 4,141; 4,145; 3,780 | 0 | 0.8 to 0.9 s; up to 0.4% | 4.4; 4.1; 5.5 | 0 |
+| First design | 8,000; 9,000 | 4,914; 4,833 | 128; 181 | 1.2 to 1.3 s; 3.9% in the second | 9.9; not finished after 18 s | 0 |
+| **Target 0.75 s** | 9,000 | 5,583; 4,243; 4,217 | 900 to 1,040 | 0.7 to 0.8 s; up to 0.1% | 4.1; 3.8; 3.7 | 0 |
+| First design, client retries | 9,000 | 3,852 | 3,765 | 0.93 s; 9.2% | | 163 |
+| **Target 0.75 s, client retries** | 9,000 | 4,277; 4,227 | 1,872; 2,042 | 0.7 s; up to 0.1% | | 0 |
+| Target 0.5 s, earlier build | 9,000 | 3,573; 3,625 | 1,100 to 1,150 | 0.54 to 0.58 s | 2.6; 2.8 | 0 |
+| Target 1 s, earlier build and this one | 9,000 | 4,212; 3,239 | 1,130 to 1,320 | 0.9 to 1.0 s; 2.1% in the second | 5.4; 5.8 | 0 |
+
+In a slower period an earlier build gave 3,542 and 3,545 without shedding, and 3,294 and 3,688 with the target of 0.75 s. So shedding
+keeps the goodput of a cluster that is just saturated, 93% in the worst pair. A queue of many seconds gives larger batches and about
+15% more, which is the price of the bound. With eight processes on four cores even 4,000 actions/s wait 0.3 to 0.4 s, so 0.5 s was
+too tight here. A lower target may suit machines with cores of their own; that was not measured.
+
+Two mistakes:
+
+- The first limit came from the completion rate of one window. One with 10 completions set it to a third of the right value. Now
+  the limit starts at the number of requests in flight.
+- Detection at 400 ms refused 448 requests in a run at 3,500 actions/s whose mean latency was 0.59 s, below the target. Now the mean
+  must also reach the target. After that change 3,500 gave no 429, and 10,000 gave a goodput of 6,105 with a p99 of 3.6 s, against
+  4,100 without shedding at 5,500. The table is from before it.
+
+At 3,000 actions/s on the 4 cores, about 70% of capacity, killing site b and pausing node a2 caused no 429 and no failed action, in
+one run each. `TestSimulatedQueue` covers stalls of 0.6 to 2 s at 90% of capacity.
 
 ## Leadership on a slow disk
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,8 +9,12 @@ import (
 	"serafin.example/store/internal/problem"
 )
 
-// maxSampledWriteLength excludes the writes whose latency depends on the client's bandwidth.
-const maxSampledWriteLength = 64 << 10
+const (
+	// maxSampledWriteLength excludes the writes whose latency depends on the client's bandwidth.
+	maxSampledWriteLength = 64 << 10
+	// maxCountedLatency keeps one long transfer or poll from dominating the window in which it ends.
+	maxCountedLatency = 4 * time.Second
+)
 
 // loadShedder collects the windows for a sheddingController and enforces its limit. It has no timer:
 // the first completion or refusal after the end of a window closes it.
@@ -25,41 +30,46 @@ type loadShedder struct {
 }
 
 // admitRequest returns an error with code Overloaded if the requests in flight have reached the limit.
-func (s *loadShedder) admitRequest(now time.Time) error {
-	if !s.isAtLimit() {
+func (s *loadShedder) admitRequest(now time.Time, isCreate bool) error {
+	if !s.isAtLimit(isCreate) {
 		return nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.advanceWindowLocked(now)
-	if !s.isAtLimit() {
+	if !s.isAtLimit(isCreate) {
 		return nil
 	}
 	s.window.refusalCount++
-	return problem.Errorf(problem.Overloaded, "the cluster is overloaded, so this node admits only %d concurrent requests", s.controller.limit)
+	return problem.Errorf(problem.Overloaded, "the cluster is overloaded, and this node has %d concurrent requests", s.requestCount.used.Load())
 }
 
-func (s *loadShedder) isAtLimit() bool {
+func (s *loadShedder) isAtLimit(isCreate bool) bool {
 	limit := s.limit.Load()
+	if !isCreate {
+		limit = limit * 100 / createSharePercent
+	}
 	return limit != 0 && s.requestCount.used.Load() >= limit
 }
 
-// recordCompletion counts an admitted request. Only if isSampled does its latency count.
+// recordCompletion counts an admitted request. isSampled marks a successful small write.
 func (s *loadShedder) recordCompletion(startTime, now time.Time, isSampled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.advanceWindowLocked(now)
-	s.window.completionCount++
+	latency := now.Sub(startTime)
+	s.window.totalLatency += min(latency, maxCountedLatency)
 	if isSampled {
 		s.window.writeCount++
-		if now.Sub(startTime) <= slowWriteLatency {
+		s.window.writeLatency += min(latency, maxCountedLatency)
+		if latency <= slowWriteLatency {
 			s.window.fastWriteCount++
 		}
 	}
 }
 
 func (s *loadShedder) advanceWindowLocked(now time.Time) {
-	if s.window.duration = now.Sub(s.windowStart); s.window.duration < sheddingWindow {
+	if s.window.duration = now.Sub(s.windowStart); !s.window.isComplete() {
 		return
 	}
 	s.window.inFlightCount = s.requestCount.used.Load()
@@ -70,7 +80,8 @@ func (s *loadShedder) advanceWindowLocked(now time.Time) {
 
 // runAdmitted runs handle for a tenant's request, unless admission refuses it.
 func (c *call) runAdmitted(handle func(*call) error) error {
-	if err := c.admission.shedder.admitRequest(c.startTime); err != nil {
+	isCreate := c.request.Method == http.MethodPost && (c.route.pattern == envelopesPattern || c.route.pattern == bulkSendsPattern)
+	if err := c.admission.shedder.admitRequest(c.startTime, isCreate); err != nil {
 		return err
 	}
 	if err := c.reservations.reserveAmount(&c.admission.requestCount, 1); err != nil {
