@@ -3,7 +3,7 @@
 // An idle node sends heartbeats to one node of its own site and to one of the peer site. A missing reply
 // makes it probe that whole site once. What it finds is announced to its own site: a node that is down,
 // or its vote that the peer site is gone. Each node derives the site's verdict from those votes.
-// journal/failure-detection.md gives the reasons and the costs.
+// journal/failure-detection.md gives the reasons and the costs, and journal/failover-time.md the timeouts.
 package liveness
 
 import (

@@ -1,0 +1,113 @@
+# The longest wait when a machine or a site dies
+
+## The problem
+
+At 3,000 actions/s the longest wait was 0.55 to 0.68 s after a node was killed, 1.14 s after one was paused, and 1.25 s after a site
+was killed. The goals are 0.5 s and 1 s. A site's return cost 1.1 to 1.2 s here, and up to 3.2 s on separate machines.
+
+All figures are from one 32-core VM with 3 nodes per site and a 30 ms round trip. The cluster had 18 cores, and other builds ran on the
+rest (load average 30 to 110), which visibly disturbed some runs. Each figure is one run of `serafin bench --retries --series` with
+`serafin fault`. The causes come from a throwaway build that logged every slow gate, peer call and request.
+
+## A machine
+
+Each row adds one change to the row above.
+
+| Change | Killed | Paused |
+| --- | --- | --- |
+| Before | 675 ms | 1,138 ms |
+| The client leaves a silent node after 300 ms instead of 1 s | 568 | 781 |
+| The router takes the peer's leader from that leader's first call, and reports slow calls after 100 ms | 569 | 678 |
+| A node of the own site is down after 150 ms instead of 300 ms (traced build, disturbed run) | 697 | 746 |
+| A staged file is sent again when its node at the peer site is silent | 470 | 479 |
+| All such files are sent again at once, not each after its own 185 ms (with unrelated speed-ups) | 383, 443, 368 | 475, 461, 402 |
+
+**My first guess was wrong.** I expected detection and the search for the new leader to be all of it, and shortening both gained next to
+nothing. The trace showed new leaders after 200 to 300 ms, and then gates that waited 200 to 350 ms more. Files on their way to the dead node
+were lost, nobody waited for them at the sender, and the new leader's gate began its wait for "files in flight" only after the election.
+
+What is left: the election ends 150 to 300 ms after the fault, bounded by the followers' 250 ms promise. The peer learns of it 15 ms later,
+a forwarded action is parked for up to 50 ms, and the shipper asks for the position before it ships, which makes two round trips. The promise was
+not shortened, because detection takes as long.
+
+The client abandons a node sooner only on relative evidence: half of the site has answered the probe, and the node has answered no request
+at all. A call that cannot be repeated still waits 1 s.
+
+## A site
+
+| Change | Longest wait |
+| --- | --- |
+| Before | 1,248 ms |
+| The changes above, and a lease between the sites of 700 ms instead of 800 ms | 1,125, 1,163, 1,302, 1,138 |
+| The verdict ends an upload's wait for the peer, which first finished its attempt (with unrelated speed-ups) | 852, 1,024, 950 |
+
+In the traced runs the verdict came 800 to 900 ms after the fault command started, and the takeover 50 to 100 ms later. The verdict's own
+timing is unchanged: see the comparison below. With 40 nodes per site on this machine, all 256 shards were taken over within 1.2 s, so
+the handoff does not grow with the site. The longest wait there was 1.22 s at 500 actions/s (1.74 s before, with the same client), and 2.1 s
+at 1,000, where the generator itself lagged by up to 0.7 s.
+
+## A site's return
+
+A restarted site passed `/readyz` at once, and clients came back to shards that still took themselves for the home. Each write was held until
+the peer's `Takeover` voided it. That entry queued behind the peer's last attached entries, whose gates waited for files that were lost with the
+site. Now those gates fetch at once, and `/readyz` fails until the takeovers are mirrored. After an outage of 6 s the two changes
+together took the longest wait from 1,102 to 340 ms; after 2 s it was 285 to 463 ms, which is no gain over the 431 ms measured before after 3 s.
+
+After a fence the return cost 2.6 s. A fenced node drops probes on a working connection, and the next probe waited up to 3 s for their timeout.
+A sign of life now resets such a connection. This was checked only in the simulation.
+
+**Not solved for large sites.** With 16 nodes per site the return cost 1.6 s, and with 40 it cost 5.7 s (6.1 s before). The waits are at the
+survivor: its answers need express copies as soon as the peer answers, while the peer still opens several TLS connections to every other node and
+fetches the backlog. Here 80 nodes shared 18 cores for that, so these runs overstate it. I did not profile them. A site that resumes from a pause
+is not covered by the readiness check.
+
+In those two clusters a single node cost 0.52 s (paused) and 0.68 s (killed) with 16 nodes per site. With 40, a pause cost 1.4 s, against 0.55 s before,
+in one run each. That run's cold start had stalls of 0.8 s, which extend the timeouts (below), but the cause is not proven.
+
+## A node cut from its site
+
+Its requests waited for their full timeouts, 3.9 s. Now it resets its data connections and fails its shard calls when it finds itself isolated,
+after about 0.8 s. The local cluster cannot make this cut, so only unit tests cover it.
+
+## Short against long timeouts
+
+`scripts/measure-false-verdicts` gave the last four rows. A node that is wrongly found down counts once per observer, and loses its leaderships if
+its followers believe it. "Short" also halves the lease, the witness's silence and the client's probe timeout; it is the commit "Try short failure timeouts".
+"Long" and "Fixed" change only the two timeouts and set `maxSlackTicks` to 0.
+
+| | Short | Fixed | **Adaptive** | Long |
+| --- | --- | --- | --- | --- |
+| Timeout of a node of the own site | 50 ms | 150 ms | 150 to 550 ms | 500 ms |
+| Silence for the verdict on a site | 250 ms | 600 ms | 600 ms | 1,500 ms |
+| Longest wait, node paused | 497, 447 ms | not run | 475, 461, 402 | 891, 730 |
+| Longest wait, site killed | 646, 540 ms | not run | 852, 1,024, 950 | 2,506, 2,073 |
+| Found down in 20 s; a node pauses for 250 ms every 2 s | 20, 18, 52 | 18, 18 | 2, 2, 4 | 0 |
+| Found down in 15 s; 2 cores, 4 spinning processes, 300 actions/s | 433, 525 | 11, 10 | 0, 0 | 0, 0 |
+| Longest wait in those runs | 9.0, 7.1 s | 7.7, 3.3 s | 0.8, 6.1 s | 1.2, 2.2 s |
+| False verdicts on a site in these runs | 0 | 0 | 0 | 0 |
+
+Below 150 ms the node timeout gains nothing, because the promise and the lost files take over, and it makes a starved cluster much worse. A fixed 150 ms
+still gives needless elections. So the timeout adapts: a reply or an own tick that was late by 50 to 800 ms adds twice that time, up to 400 ms, and this
+decays by 50 ms every 3 s. The price is that a real failure in the 24 s after a stall is found up to 400 ms later. The waits of the starved runs follow
+the other builds more than the variant.
+
+The short verdict would save 0.4 s, and starvation did not trigger it, since nodes that starve together do not count each other's silence. I kept 600 ms
+anyway. Any stall of the link or of a site beyond about 0.4 s would give `single_site` answers, and two TCP retransmissions take 0.6 s. The simulation's
+`TestSuddenDelayGivesNoVerdict`, a round trip that jumps to 500 ms, describes such a case.
+
+80 idle nodes used 0.93 cores, against 0.92 before: the detector's tick is now 50 ms, but it ticks only while a reply is late.
+
+## Silences over 4 s under saturation
+
+`final-check.md` left the cause open. I ran `serafin check --seed 92006 --rate 1500 --duration 40s --enforce-timing` on 3 shared cores, with a build that
+logged the start and duration of each slow handler. It reported 11 silences; the five printed were 4.3 to 4.5 s. Two of them were purges, which could be
+matched with the log:
+
+| Client's wait | Before the handler | In the handler | After it |
+| --- | --- | --- | --- |
+| 4.52 s | 0.50 s | 3.59 s | 0.43 s |
+| 4.53 s | 0.50 s | 3.70 s | 0.33 s |
+
+So the node kept its limit, and the rest was spent in the run queues of the recorder, the proxy and the node. No timeout inside the node can bound that, and
+a lower one would fail more requests during handoffs, so nothing changed. Staging a file still restarts the timer, which this run did not show to matter. The run
+also had two `status_follows_faults` findings: site b called the witness unreachable just after site a had resumed from a pause on those 3 cores.
