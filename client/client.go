@@ -19,7 +19,7 @@ const (
 	defaultRetryTimeout = 30 * time.Second
 	// A silent site costs one stall interval and one probe timeout, 750 ms, which ends before its handoff.
 	// A silent node among responsive ones costs 300 ms.
-	defaultProbeTimeout     = 300 * time.Millisecond
+	defaultProbeTimeout     = 600 * time.Millisecond
 	defaultVersionCacheSize = 10_000
 	// connectionBufferSize lets a request with a small inline file leave in one system call.
 	connectionBufferSize = 16 << 10

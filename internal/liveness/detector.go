@@ -28,11 +28,11 @@ const maxSmallSiteSize = 8
 
 var (
 	smallSiteTiming = timing{
-		site: proberConfig{heartbeatTicks: 2, sweepTicks: 1, timeoutTicks: 1, silenceTicks: 1, retryTicks: 10},
-		peer: proberConfig{heartbeatTicks: 4, sweepTicks: 2, timeoutTicks: 2, silenceTicks: 5, retryTicks: 8, isRemote: true},
+		site: proberConfig{heartbeatTicks: 2, sweepTicks: 3, timeoutTicks: 3, silenceTicks: 3, retryTicks: 10},
+		peer: proberConfig{heartbeatTicks: 4, sweepTicks: 4, timeoutTicks: 4, silenceTicks: 12, retryTicks: 8, isRemote: true},
 	}
 	largeSiteTiming = timing{
-		site: proberConfig{heartbeatTicks: 6, sweepTicks: 1, timeoutTicks: 1, silenceTicks: 1, retryTicks: 40},
+		site: proberConfig{heartbeatTicks: 6, sweepTicks: 3, timeoutTicks: 3, silenceTicks: 3, retryTicks: 40},
 		peer: proberConfig{heartbeatTicks: 6, sweepTicks: 4, timeoutTicks: 4, silenceTicks: 10, retryTicks: 40, isRemote: true},
 	}
 )

@@ -2,7 +2,7 @@ package liveness
 
 const (
 	// maxSlackTicks bounds the delay that recent stalls add to the detection of a real failure.
-	maxSlackTicks = 0
+	maxSlackTicks = 8
 	// outageTicks is the length from which a stall was a failure, and says nothing about the load.
 	outageTicks = 16
 	// slackDecayTicks is the time in which the slack shrinks by one tick.

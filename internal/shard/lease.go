@@ -5,10 +5,10 @@ import "time"
 const (
 	// leaseDuration is shorter than the detection of a silent site, so waiting for leases to expire
 	// adds nothing to a handoff.
-	leaseDuration = 350 * time.Millisecond
+	leaseDuration = 700 * time.Millisecond
 	// leaseSafetyMargin lets the two sites' clock rates differ by 5%.
 	leaseSafetyMargin = leaseDuration / 20
-	probeInterval     = 120 * time.Millisecond
+	probeInterval     = 250 * time.Millisecond
 )
 
 // leaseState holds the lease from the peer, under which reads stay inside the site, and the expiry of

@@ -16,7 +16,7 @@ import (
 
 const (
 	// heartbeatInterval leaves 400 ms of slack before the witness finds a node silent.
-	heartbeatInterval = 1 * tickInterval
+	heartbeatInterval = 3 * tickInterval
 	// maxUnansweredCount is the number of heartbeats without a reply after which the witness is unreachable.
 	maxUnansweredCount = 4
 	callTimeout        = time.Second

@@ -9,7 +9,7 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	// silenceTicks ends before the surviving site reaches its own verdict, so its first request succeeds.
-	silenceTicks = 4
+	silenceTicks = 7
 	// reconnectTicks covers a dial that began during an outage of the witness (2 s) and one heartbeat.
 	reconnectTicks = 25
 )
