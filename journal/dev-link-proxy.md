@@ -30,12 +30,12 @@ the later rows of the second round had an easier machine.
 
 "Timer only" ignores the sockets when the next deadline is within one resolution, to batch reads. Neither it nor the
 coarser timer gained anything measurable, so the guess was wrong at these resolutions, and both were dropped. Fewer loops
-use less CPU at moderate load, but one or two saturate at 100,000 writes per second. The proxy has four loops for messages on
+use less CPU at moderate load, but one or two saturate at 100,000 writes per second. The proxy had four loops for messages on
 a machine of this size. Connections for files have four of their own, so that a 64 KiB copy never precedes a heartbeat.
 
-## Result
+## Result of the first round
 
-The table is in docs/local-cluster.md. Without the proxy, the same messages took a p50 of 0.14 ms at 100/s, 0.08 ms at
+The extra delay had a p50 of 0.24 to 0.86 ms up to 20,000 messages per second, including the receiver's wake-up. Without the proxy, the same messages took a p50 of 0.14 ms at 100/s, 0.08 ms at
 2,000/s and 0.11 to 0.15 ms at 20,000/s, with a p99 of 0.6 to 2.7 ms. The proxy's own share of the median is thus about 0.2 ms
 at 2,000/s, and 0.3 to 0.45 ms at 100/s. At 100,000/s it keeps up, but misses the precision goal: p50 0.8 to 2.7 ms and p99 over 40 ms.
 
@@ -48,7 +48,62 @@ messages per second between the sites cost a tenth of a core in the proxy alone.
 With a real, idle cluster of 40 nodes per site, the `serafin dev` process used 0.08 cores, 88 MB and 7,323 file descriptors
 (one 5 s sample, at a load average of about 9).
 
-Not tried: kernel receive timestamps, which would take the reader's wake-up out of the error, and io_uring.
+## Second round: receive timestamps
+
+Each message paid two wake-ups of a loop: one for the read, from which its delay counted, and one for the delivery. Both cost
+CPU time and both added to the error. A cluster at 3,000 actions/s makes only 6,000 to 9,000 writes per second across the proxy,
+and the proxy used 0.55 to 0.73 cores for them.
+
+The machine was shared again, and its host was short of CPU: where it was sampled, 5 to 7 of the 32 vCPUs were steal time. Medians
+and CPU time are usable. The p99 is not, as shown below. The benchmark now ends a message's delay at the receiver's kernel
+timestamp, for the old proxy too, so these figures exclude the receiver's wake-up and are lower than those above.
+
+Each row adds one change to the previous one. One run of 0.7 s each, as p50 of the extra delay in µs, and cores of the loops:
+
+| Change | 100/s | 20,000/s | Cores at 20,000/s |
+| --- | --- | --- | --- |
+| Deliver before reading, no rounding of deadlines | 364 | 223 | 0.98 |
+| Count the delay from `SO_TIMESTAMPNS`; raw reads and writes | 184 | 64 | 1.14 |
+| Ignore the sockets while the next delivery is under 200 µs away; wake at most every 100 µs | 142 | 91 | 1.05 |
+| Raw wait for the timer | 122 | 66 | 1.06 |
+| One loop for messages instead of three | 158 | 85 | 0.58 |
+
+- **Timestamps** give the precision, because a late read no longer matters. TCP reports the time of the last segment that a read
+  returns, so a byte is never early. Two writes that share a read both get the time of the second, which is why the sockets are
+  not ignored for longer.
+- **One loop** gives the CPU time, because deliveries share wake-ups. A cluster gets a further message loop per 24 processes.
+- **A short time slice** (`sched_setattr`, Linux 6.12) lets a waking loop preempt a node. In a real cluster at 3,000 actions/s the
+  median lateness of a delivery fell from 246 to 150 µs, and in another pair of runs from 267 to 101 µs.
+- **One write for all due segments of a stream.** One loop had saturated at 50,000 writes per second on 1,600 connections (p50 26 ms).
+  On the 36 connections of a small cluster it now needs 0.6 cores at that rate. This change was not measured alone.
+- **The runtime's monitor thread** was my blind spot: the benchmark counts only the loops' threads, and after the changes above the
+  real proxy still used 0.56 to 0.62 cores. `perf` showed 33% in `sysmon`, which polls every 20 µs while goroutines block in system
+  calls. A loop with recent traffic now blocks in raw calls, if at least half of the processors remain free. The process went
+  from 0.57 to 0.45 cores, in runs with 5,600 and 4,200 writes per second.
+
+Old and new alternately, 1 s per cell. The old proxy has one run in the rows with 50,000 and 100,000 messages per second, and three in the
+others. The new one has the last two runs.
+
+| Messages per second | Old p50, µs | New p50, µs | Old cores | New cores |
+| --- | --- | --- | --- | --- |
+| 100 | 636, 609, 455 | 249, 144 | 0.03 | 0.03 to 0.05 |
+| 2,000 on 1,600 connections | 338, 493, 245 | 153, 149 | 0.29 to 0.39 | 0.34 to 0.37 |
+| 9,000 | 336, 669, 230 | 155, 112 | 0.74 to 0.79 | 0.40 to 0.42 |
+| 20,000 | 491, 806, 259 | 355, 278 | 0.84 to 1.05 | 0.51 to 0.52 |
+| 50,000 | 478 | 869, 1,003 | 1.24 | 0.58 to 0.64 |
+| 100,000 on 1,600 connections | 2,333 | 6,371, 2,507 | 2.6 | 2.5 |
+| 2,000 beside 1.1 to 1.2 GB/s of files | 339, 563, 245 | 184, 149 | 1.7 to 1.9 | 1.8 |
+
+In the last pair of runs on a real cluster at 3,000 actions/s, the process used 0.68 cores before and 0.47 after. No message was early;
+the smallest extra delay was 5 µs.
+
+The goal of 0.3 ms at p99 could not be checked. The new p99 was 0.6 to 9 ms up to 50,000 messages per second, and from 9,000/s it was
+usually worse than the old one. I suspected the single loop or the short time slice, but in twelve runs at 20,000/s one, two and three
+loops, with and without the slice, all had a p99 of 6 to 35 ms. The loop's thread had waited in the guest's run queue for only 1 to
+21 ms in all per run, while the guest had 3.5 to 4.9 s of steal time.
+
+Not improved: files still cost 1.5 cores per GB/s, for two copies of each byte. `splice` would need pipes that hold the 16 MB in flight,
+and an unprivileged pipe holds 1 MiB. Two descriptors per connection are inherent in a proxy. io_uring was not tried.
 
 ## Knowing both ends of a connection
 
