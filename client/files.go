@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"net/http"
 	"strings"
@@ -132,11 +131,11 @@ func (c *Client) GetFileSize(ctx context.Context, fileHash Hash) (int64, error) 
 // interrupted download resumes at its offset. The hash is verified at the end, so the caller must
 // discard what was written if there is an error.
 func (c *Client) DownloadFile(ctx context.Context, fileHash Hash, destination io.Writer) (int64, error) {
-	download := &download{destination: destination, hasher: sha256.New(), length: -1}
+	download := &download{destination: destination, hasher: newPipelinedHasher(), length: -1}
 	if err := c.runDownload(ctx, fileHash, download); err != nil {
 		return download.byteCount, err
 	}
-	if actual := Hash(download.hasher.Sum(nil)); actual != fileHash {
+	if actual := download.hasher.finishHash(); actual != fileHash {
 		return download.byteCount, newVerificationError("download of file %s has hash %s", fileHash, actual)
 	}
 	return download.byteCount, nil
@@ -172,7 +171,7 @@ func (c *Client) runDownload(ctx context.Context, fileHash Hash, download *downl
 // download is the position of a download across attempts.
 type download struct {
 	destination io.Writer
-	hasher      hash.Hash // nil for a range
+	hasher      *pipelinedHasher // nil for a range
 	offset      int64
 	length      int64 // -1 for the whole file
 	byteCount   int64
@@ -196,7 +195,7 @@ func (d *download) Write(data []byte) (int, error) {
 	byteCount, err := d.destination.Write(data)
 	d.byteCount += int64(byteCount)
 	if d.hasher != nil {
-		d.hasher.Write(data[:byteCount])
+		d.hasher.addBytes(data[:byteCount])
 	}
 	if err != nil {
 		return byteCount, &callbackError{fmt.Errorf("write downloaded bytes: %w", err)}

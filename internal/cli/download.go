@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,33 +12,6 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/archive"
 )
-
-// createFile writes a new file through a temporary one, so that path never holds partial content. The file
-// is durable on return, because the envelope may be purged next.
-func createFile(path string, writeContent func(io.Writer) error) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%q exists; remove it or choose another path", path)
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	temporary, err := os.CreateTemp(directory.Name(), ".serafin-*.partial")
-	if err != nil {
-		return err
-	}
-	if err = writeContent(temporary); err == nil {
-		err = temporary.Sync()
-	}
-	if err = errors.Join(err, temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	return directory.Sync()
-}
 
 func (s Session) newFileProgressBar(files []archive.File) *progressBar {
 	var totalSize int64
@@ -95,7 +67,7 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 			return err
 		}
 	}
-	return nil
+	return syncDirectory(outputDirectory)
 }
 
 func selectFiles(record *client.Record, numbers []int) ([]archive.File, error) {

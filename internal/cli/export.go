@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/archive"
@@ -51,6 +52,9 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 		})
 	})
 	if bar.erase(); err != nil {
+		return err
+	}
+	if err := syncDirectory(filepath.Dir(outputPath)); err != nil {
 		return err
 	}
 	s.printResult(exportResult{outputPath, record.ID, record.Version, record.Status, record.Seal != ""}, "%s", outputPath)
