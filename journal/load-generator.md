@@ -48,6 +48,42 @@ The wrong guess was that checking would dominate. At 30,000/s the profile is fla
 allocation 11%, JSON decoding 8%, seals 6.5%, hash chains 5%. The best lag at that rate was a p99 of 8 ms, with both
 processes on a busy machine, so a p99 measured at 30,000/s from one copy there carries that much of the generator.
 
+## Second round: a third less, not two thirds
+
+The goal was a third of the CPU time, with the same checks and workload. It was missed: the result is 0.63 to 0.66 of the old time.
+
+The server was a throwaway in-memory one that waits 32 ms per write. Generator and server shared 18 cores, and the machine's
+host was short of CPU, increasingly so during the series. Cores at 10,000 actions/s, in three alternating rounds of 1.5 s after 2 s of warm-up:
+
+| Variant | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| Before | 3.94 | 4.73 | 5.17 |
+| All changes below, 6 threads | 2.48 | 3.11 | 3.32 |
+| And a scheduler instead of a goroutine per envelope | 2.89 | 3.09 | 3.33 |
+
+Each change added to the previous ones, one run each. A run that fell behind did less work, so its figure is too low.
+
+| Change | 3,000/s, real cluster | 20,000/s | Lag p50 at 20,000/s |
+| --- | --- | --- | --- |
+| None | 1.90 | 8.17 | 244 ms, fell behind |
+| Own HTTP/1.1 writer and parser, raw system calls, one poll for canceled requests | 1.14 | 7.94 | 225 ms, fell behind |
+| Reused goroutines, each with its own context | 1.44 | 8.49 | 118 ms, fell behind |
+| Multipart framing by `append`, fewer allocations in the client | 1.29 | 7.35 | 0.08 ms |
+| `GOMAXPROCS` of 8 instead of 18 | not run | 5.46 | 0.04 ms |
+
+- **Reused goroutines** again show no gain of their own that exceeds the noise. They stay because they also end the contention for
+  the shared context, and the time in stack growth fell from 6% to 3% of the profile.
+- **The scheduler** kept envelopes in a heap between their actions, so that 6,000 cold stacks would be neither touched nor scanned.
+  I expected 10%. It gained nothing and was not committed.
+- **Fewer threads** save wake-ups and cache misses, but a generator that lacks threads adds its queueing to every latency. With 10
+  threads it fell behind at 30,000/s in all three runs, while the old one, with 18, kept up in one run of four. With 14 and 18
+  the new one fell behind too, with 3 to 4 cores of steal time, so these runs decide nothing. To be safe the rule went from one thread per
+  5,000 actions/s to one per 2,500, plus four. That rule gives 8 threads at 10,000/s and was not measured again.
+
+What remains is flat: socket writes 14%, allocation 12%, seals 8%, socket reads 6%, parsing records 7%, hash chains 6%. The writes, the
+reads and the signature check alone are a quarter of it. Halving the rest needs a generator with its own record parser and without the
+public client, and then a fault run would no longer measure what an application sees.
+
 ## Telling a paused node from a slow one
 
 A site's death may cost a client 3 s at most, and a paused node accepts connections and says nothing. A fixed attempt

@@ -83,7 +83,7 @@ func NewDefaultMixOptions() MixOptions {
 // EstimateThreadCount returns a GOMAXPROCS that leaves the generator's threads about half idle. Further threads
 // only add wake-ups and cache misses.
 func (o MixOptions) EstimateThreadCount(fileSize int64) int {
-	const minThreadCount, actionsPerThread, bytesPerThread = 4, 5000, 200e6
+	const minThreadCount, actionsPerThread, bytesPerThread = 4, 2500, 200e6
 	return minThreadCount + int(o.Rate/actionsPerThread+o.Rate*float64(fileSize)/bytesPerThread)
 }
 
