@@ -12,3 +12,45 @@ I expected the smaller window to cost no throughput, since the shards apply only
 takes about 58 ms from submission to receipt, not the 45 ms that I had assumed. A person waits for each signature and nobody
 for a row, so the smaller window stays. The baseline does better on one figure and about as well on the other (0.6 s, 92 to 125 ms):
 it inserts a row once, where this store applies it on six replicas with its index rows.
+
+## A window that follows the delay
+
+The goal became 0.5 s with a signers' p99 under 60 ms. It was missed. With a fixed window it is out of reach on any hardware: 2,304 rows
+per 35 ms round trip take 0.76 s. All figures below are from 18 cores of a shared machine whose host withheld 2 to 30% of the CPU. Without
+any bulk send, the p99 of signatures at 3,000 actions/s was between 44 and 230 ms, so only large differences mean anything.
+
+| Batches in flight, one run each | 50,000 rows alone | Beside 3,000 actions/s | Signatures' p99 meanwhile |
+| --- | --- | --- | --- |
+| 16 | 2.07 s | 2.12 s | 97 ms |
+| 36, as before | 1.38 s | 1.45 s | 128 ms |
+| 128 | 0.84 s | 1.00 s | 239 ms |
+| Adaptive, from 24 | 0.92 s | 1.67 s | 123 ms |
+
+Signers share the logs with the rows, so their delay is the batches' delay. The window now grows while the median batch takes at most 15 ms
+longer than the fastest one. It never falls below 36: a busy host delays batches at any window, and a floor of 24 only cost time (3.1 and
+3.6 s against 2.2 and 2.6 s).
+
+| Alternating runs | Fixed at 36 | Adaptive |
+| --- | --- | --- |
+| 30 ms round trip, while the host grew busier | 1.15, 1.18, 1.25 s | 1.31, 1.40, 1.88 s |
+| 80 ms round trip | 2.49, 2.42, 2.56 s | 2.29, 2.25, 2.15 s; later 1.48, 1.65 s |
+
+At 30 ms the adaptive window gained nothing here: in later runs that logged it, the median batch was already more than 15 ms late at 36.
+
+All shards fill their batches at about the same time, so the window travels as a burst. The starts are now spread over a round trip. In five
+pairs beside signers, their p99 was 271, 533, 493, 201 and 307 ms without pacing, and 347, 210, 203, 131 and 134 ms with it. A last paced run
+had 398 ms. The first three unpaced runs had the fixed window. This needs repeating on a quiet machine.
+
+## Where the time goes
+
+The six nodes spent 19.4 s of CPU on 50,000 rows. After shard-cpu.md and deferred commits they spend 13.2 s, which is still 0.73 s on 18 cores.
+
+| Part | Share |
+| --- | --- |
+| Sorting rows and inserting them into the memtable | 27% |
+| Pebble's flushes and compactions | 12% |
+| Applying commands | 15% |
+| The rest of the Raft groups' work | 8% |
+
+Each row becomes six keys on each of six replicas. The client measured only 100 to 230 ms more than the store took, so parsing in parallel
+could save little, and was not built. Neither were smaller commands: at this window one holds about 200 rows, not 1 MiB.

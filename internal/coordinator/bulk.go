@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -101,7 +102,7 @@ func (c *Coordinator) submitBatches(ctx context.Context, window *bulkWindow, bat
 			for ; len(latencies) > 0 || runningCount >= window.getBatchCount(); runningCount-- {
 				window.recordLatency(<-latencies)
 			}
-			if ctx.Err() != nil {
+			if ctxtime.Sleep(ctx, window.reserveStart(time.Now())) != nil {
 				break
 			}
 			runningCount++

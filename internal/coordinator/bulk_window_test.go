@@ -25,3 +25,13 @@ func TestBulkWindowSettlesAtTheToleratedDelay(t *testing.T) {
 		require.InDelta(t, test.expectedCount, window.getBatchCount(), 1, name)
 	}
 }
+
+func TestBulkWindowSpreadsStartsOverOneRoundTrip(t *testing.T) {
+	const roundTrip = 36 * time.Millisecond
+	window, startTime := newBulkWindow(12, roundTrip), time.Unix(1, 0)
+	now := startTime
+	for range window.getBatchCount() + 1 {
+		now = now.Add(window.reserveStart(now))
+	}
+	require.Equal(t, roundTrip-maxPacingCredit, now.Sub(startTime))
+}
