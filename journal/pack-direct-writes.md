@@ -20,6 +20,9 @@ Six times the upload rate was 126 to 155% of `dd`'s rate in the five buffered ru
 machines is close to that 2 s limit, but was not measured again. Lookups now also use the request channel, where they do not queue behind file
 bodies. That change was not measured alone.
 
+One later pair of runs compared the build with the event loop and these changes against commit 17d4e36: 273 against 202 MB/s, a p99 of 950 against
+1,415 ms, and downloads of 4.9 against 4.3 GB/s. `dd` wrote 1.1 GB/s.
+
 ## Direct writes
 
 In a profile, 41% of the nodes' CPU was the `pwrite` of the packs, nearly all of it the kernel clearing new pages for the cache. Commit be6b431
