@@ -44,7 +44,7 @@ func (r logRecovery) Replay(payloads [][]byte) error {
 		}
 		var set writeSet
 		if err := set.addBatch(payload[logRecordHeaderSize:]); err != nil {
-			return fmt.Errorf("Raft record %d: %w", nextNumber, err)
+			return fmt.Errorf("replay Raft record %d: %w", nextNumber, err)
 		}
 		if err := commitBatch(r.options.DB, pebble.NoSync, set.addToBatch); err != nil {
 			return err

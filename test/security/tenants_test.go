@@ -133,7 +133,9 @@ func TestAnswersDoNotDependOnAnotherTenant(t *testing.T) {
 
 	var status map[string]any
 	require.NoError(t, json.Unmarshal([]byte(observers[0].sendRequest(t, newGet("/v1/status")).body), &status))
-	maps.DeleteFunc(status, func(name string, _ any) bool { return !regexp.MustCompile(`file|byte|record|envelope|step`).MatchString(name) })
+	maps.DeleteFunc(status, func(name string, _ any) bool {
+		return !regexp.MustCompile(`file|byte|record|envelope|step`).MatchString(name)
+	})
 	require.ElementsMatch(t, []string{"records_owed", "files_owed", "bytes_owed", "files_stored"}, slices.Collect(maps.Keys(status)), "totals over all tenants")
 
 	// The observer's first upload of the owner's content is new, also in the total of /v1/status.
