@@ -95,7 +95,7 @@ others. The new one has the last two runs.
 | 2,000 beside 1.1 to 1.2 GB/s of files | 339, 563, 245 | 184, 149 | 1.7 to 1.9 | 1.8 |
 
 In the last pair of runs on a real cluster at 3,000 actions/s, the process used 0.68 cores before and 0.47 after. No message was early;
-the smallest extra delay was 5 µs.
+the smallest extra delay was 5 µs. With an idle cluster of 3 nodes per site it used 0.064 cores before and 0.035 after (one 8 s sample each).
 
 The goal of 0.3 ms at p99 could not be checked. The new p99 was 0.6 to 9 ms up to 50,000 messages per second, and from 9,000/s it was
 usually worse than the old one. I suspected the single loop or the short time slice, but in twelve runs at 20,000/s one, two and three

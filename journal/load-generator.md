@@ -77,7 +77,7 @@ Each change added to the previous ones, one run each. A run that fell behind did
   I expected 10%. It gained nothing and was not committed.
 - **Fewer threads** save wake-ups and cache misses, but a generator that lacks threads adds its queueing to every latency. With 10
   threads it fell behind at 30,000/s in all three runs, while the old one, with 18, kept up in one run of four. With 14 and 18
-  the new one fell behind too, with 3 to 4 cores of steal time, so these runs decide nothing. To be safe the rule went from one thread per
+  the new one fell behind too, with about 3 cores of steal time, so these runs decide nothing. To be safe the rule went from one thread per
   5,000 actions/s to one per 2,500, plus four. That rule gives 8 threads at 10,000/s and was not measured again.
 
 What remains is flat: socket writes 14%, allocation 12%, seals 8%, socket reads 6%, parsing records 7%, hash chains 6%. The writes, the
