@@ -29,7 +29,9 @@ it also tests that status at random times.
 
 **Some site faults are isolated.** The first version of that check was nearly vacuous. In seed 102, with 33 faults in 45 s, it judged 269
 of 6,330 actions, and none of the 2,228 that were sent while the other site was down: some fault had always come or gone in the last
-3 s. Now one site fault in five waits for the others to end and lasts 6 s, and the seed draws the density of all faults.
+3 s. Now one site fault in five waits for the others to end and lasts 6 s, and the seed draws the density of all faults. Two later seeds
+of 70 s had 1,518 of 7,313 and 574 of 9,673 actions judged, and of those sent during an outage 247 and none, so the check needs many
+seeds. In the same three seeds a handoff was forbidden at 40, 61 and 43% of the status samples.
 
 **A site is wiped only while it is in sync.** Otherwise `single_site` steps may be lost, and every check of the feed and the lists would
 need an excuse for them. The scenarios cover the declaration.
@@ -42,6 +44,7 @@ otherwise apply after the `resume`. An operator's retrying command has the same 
 | The check expected | What happened |
 | --- | --- |
 | 429 only with 256 requests in flight, as `docs/api.md` said | With files held back, a node answers 429 after 2 s, because its link is saturated. The contract allows that, so the check excuses it and the guarantees state it |
+| No `single_site` and no handoff in `TestOtherMachineDiesBeforeWipedMachineIsRepaired` | Once, under load, the rolled-back node was not admitted before the second node died, so its site did lack two of three. The list of faults had ended the first fault at the start command. The test now records it until the second node returns; the checks are unchanged |
 | The recorded bulk-send race may purge the envelope that holds the files at once | On a slow machine cleanup won, and both bulk sends rightly got 422. The purge now waits for the first row, and every row must succeed |
 
 ## The bulk send that got 503 for 30 s

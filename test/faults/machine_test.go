@@ -103,10 +103,13 @@ func TestOtherMachineDiesBeforeWipedMachineIsRepaired(t *testing.T) {
 				s.waitForActions(client.TwoSite, "a")
 				s.injectFaults(command)
 			}
+			// Node a1 runs, but may not be admitted before a2 dies. Site a then lacks two nodes, and may be handed off.
+			endAbsence := s.recordFault(history.FaultKind(name), "a1")
 			s.injectFaults("kill a2")
 			time.Sleep(refusalDuration)
 			require.NotZero(t, s.GetNode("a1").PID, "node a1 has exited")
 			s.injectFaults("start a2")
+			endAbsence()
 			s.finishScenario()
 		})
 	}
