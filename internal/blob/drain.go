@@ -118,8 +118,14 @@ func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids
 				running.Go(func() { failures.addFiles(s.drainBatch(ctx, batch, source)...) })
 			}
 		}
+		// Pages take turns. If their batches alternated, none would be complete before nearly all are.
+		if s.drainTurn.Acquire(ctx, 1) != nil {
+			failures.addFiles(page...)
+			continue
+		}
 		startBatches(func(found *location) bool { return found.holderCount == 0 }, s.pullFromPeer)
 		startBatches(func(found *location) bool { return found.holderCount > 0 && !found.isDurable() }, s.pullFromSite)
+		s.drainTurn.Release(1)
 	}
 	running.Wait()
 	return s.dropAcceptedLosses(ctx, failures.files)

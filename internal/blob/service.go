@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
@@ -59,6 +60,8 @@ type Options struct {
 	IsUp             func(ids.NodeID) bool
 	ReportFailure    func(ids.NodeID)
 	IsPeerSiteGone   func() bool
+	// Pacing selects how Drain shares the link with live traffic.
+	Pacing pacing.Settings
 }
 
 // Service is one node's part of file replication. Its methods are safe for concurrent use.
@@ -91,7 +94,7 @@ type Service struct {
 	cancel context.CancelFunc
 
 	tasks, uploadBudget, largeUploads, downloadBudget, inboundBudget, fetchBudget *semaphore.Weighted
-	drainBatches, drainWrites                                                     *semaphore.Weighted
+	drainTurn, drainBatches, drainWrites                                          *semaphore.Weighted
 }
 
 // New registers the handlers and starts repair. GetPlacement and GetEpoch must already be current.
@@ -107,6 +110,7 @@ func New(options Options) (*Service, error) {
 		downloadBudget: semaphore.NewWeighted(maxDownloadBytes),
 		inboundBudget:  semaphore.NewWeighted(maxInboundBytes),
 		fetchBudget:    semaphore.NewWeighted(maxFetchBytes),
+		drainTurn:      semaphore.NewWeighted(1),
 		drainBatches:   semaphore.NewWeighted(maxDrainBatches),
 		drainWrites:    semaphore.NewWeighted(maxDrainWriteBytes),
 	}
@@ -118,7 +122,7 @@ func New(options Options) (*Service, error) {
 	s.placementChanged = make(chan struct{}, 1)
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
 	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure})
-	s.backlog = transfer.NewBacklog(s.links, s.prepareBacklog)
+	s.backlog = transfer.NewBacklog(s.links, pacing.NewController(options.Pacing), s.prepareBacklog)
 	transfer.NewReceiver(transfer.ReceiverOptions{
 		Transport: options.Transport, IdleTimeout: transfer.StreamIdleTimeout, OpenSink: s.openSink, StartTask: s.startTask,
 	})

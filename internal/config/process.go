@@ -13,6 +13,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/transport"
 )
 
@@ -27,6 +28,8 @@ type Settings struct {
 	// GatewayAddress, if set, is dialed instead of every process outside this site. The gateway routes
 	// each connection by the server name in its TLS ClientHello, and does not terminate TLS.
 	GatewayAddress string `json:"gateway_address,omitempty"`
+	// Backlog selects how this node paces the files that its site is owed.
+	Backlog pacing.Settings `json:"backlog,omitzero"`
 }
 
 // NeedsAPITLS reports whether the process serves TLS on its API port.

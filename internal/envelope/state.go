@@ -38,9 +38,10 @@ func (s *State) GetVersion() uint32 { return s.version }
 func (s *State) GetStatus() Status { return s.status }
 
 // IsTerminal reports whether the envelope accepts no further step.
-func (s *State) IsTerminal() bool {
-	return s.status != Status_STATUS_SENT && s.status != Status_STATUS_AWAITING_SEAL
-}
+func (s *State) IsTerminal() bool { return s.status.IsTerminal() }
+
+// IsTerminal reports whether an envelope with this status accepts no further step.
+func (s Status) IsTerminal() bool { return s != Status_STATUS_SENT && s != Status_STATUS_AWAITING_SEAL }
 
 // GetCreateTime returns the time of step 1 in Unix microseconds.
 func (s *State) GetCreateTime() int64 { return s.createTimeMicro }

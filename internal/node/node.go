@@ -227,6 +227,7 @@ func (n *node) startServices() (err error) {
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
 		GetEpoch: func() uint64 { return n.siteMap.GetMap().GetEpoch() },
 		IsUp:     n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+		Pacing: process.Backlog,
 	})
 	if err != nil {
 		return err
@@ -266,6 +267,7 @@ func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.
 	site := process.Self.GetSite()
 	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
 	options := shard.Options{Site: site, Sealer: sealer, CacheSize: envelopeCacheSize / replicasPerNode}
+	options.LeadersPerNode = max(process.ShardCount/siteNodeCount, 1)
 	if process.ShardCount > maxAlwaysLeasedShards {
 		options.LeaseIdleTimeout = leaseIdleTimeout
 	}

@@ -12,12 +12,10 @@ const (
 	// minReductionSamples keeps a small window, which has few samples per round, from mistaking noise for a queue.
 	minReductionSamples = 12
 	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
-	minWindow     = 2 << 10
-	initialWindow = 16 << 10
-	maxWindow     = 8 << 20
-	// fragmentsPerWindow keeps a fragment's own transmission time well below targetDelay.
-	fragmentsPerWindow = 16
-	minFragmentSize    = 1 << 10
+	minWindow       = 2 << 10
+	initialWindow   = 16 << 10
+	maxWindow       = 8 << 20
+	minFragmentSize = 1 << 10
 	// MaxFragmentSize is the largest size that ReserveFragment returns.
 	MaxFragmentSize = 128 << 10
 	// growthStep is added to the relative growth of the window in each round without queueing.
@@ -27,6 +25,9 @@ const (
 	fairnessGain = 6
 	// roundLength is in base delays. A longer round overlooks more bursts, and reacts later.
 	roundLength = 2
+	// smoothSpread is the range of round-trip times up to which live traffic has no bursts worth waiting out.
+	smoothSpread     = 6 * time.Millisecond
+	spreadRoundCount = 16
 	// drainFactor shrinks the window below the estimated bandwidth-delay product. The queue then
 	// empties, and every node can measure the base delay, also one that started later.
 	drainFactor = 0.97
@@ -48,6 +49,10 @@ const (
 // The least round-trip time of a round, less the base delay, is the
 // standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
 type Pacer struct {
+	fragmentsPerWindow, maxFragmentSize int
+	// burstTolerance is the multiple of the spread for which a queue must last, beyond a round, to count.
+	burstTolerance int
+
 	window        float64
 	growth        float64
 	inFlightBytes int
@@ -63,13 +68,33 @@ type Pacer struct {
 	roundDelay       time.Duration
 	roundStartTime   time.Duration
 	roundSampleCount int
-	calibration      calibration
+	roundMaxDelay    time.Duration
+	// spread is the moving average of the range of a round's round-trip times.
+	spread      time.Duration
+	calibration calibration
 	// isLimited is true if the pacer delayed a fragment during the round, so that more window was of use.
 	isLimited bool
 }
 
-// NewPacer returns a Pacer that knows nothing about the link.
-func NewPacer() *Pacer { return &Pacer{window: initialWindow, growth: maxGrowth} }
+// NewPacer returns a Pacer that may be alone on its link, so that a fragment must be a small part of the
+// window to keep its own transmission time well below targetDelay.
+func NewPacer() *Pacer {
+	return &Pacer{window: initialWindow, growth: maxGrowth, fragmentsPerWindow: 16, maxFragmentSize: MaxFragmentSize}
+}
+
+// newBurstTolerantPacer returns a Pacer that waits for bursts of live traffic to pass before it takes a queue for
+// its own. Where live files are large for the link, it uses more of the spare capacity than NewPacer and adds more delay.
+func newBurstTolerantPacer() *Pacer {
+	p := NewPacer()
+	p.burstTolerance = 20
+	return p
+}
+
+// NewShardPacer returns a Pacer that shares its link with those of all other shards. Each of its fragments
+// costs the receiver a Raft round, and delays the shard's live requests while it applies.
+func NewShardPacer() *Pacer {
+	return &Pacer{window: initialWindow, growth: maxGrowth, fragmentsPerWindow: 4, maxFragmentSize: 16 << 10}
+}
 
 // GetInFlightBytes returns the size of the fragments that are reserved and not finished.
 func (p *Pacer) GetInFlightBytes() int { return p.inFlightBytes }
@@ -94,7 +119,7 @@ func (p *Pacer) ReserveFragment(now time.Duration, remainingBytes int) (size int
 		p.inFlightBytes += size
 		return size, delay
 	}
-	size = min(max(int(p.window)/fragmentsPerWindow, minFragmentSize), MaxFragmentSize, remainingBytes)
+	size = min(max(int(p.window)/p.fragmentsPerWindow, minFragmentSize), p.maxFragmentSize, remainingBytes)
 	switch {
 	case p.inFlightBytes+size/2 > int(p.window):
 		p.isLimited = true
@@ -127,14 +152,21 @@ func (p *Pacer) FinishFragment(now, sendTime time.Duration, size int, isReceived
 		return
 	}
 	if p.roundDelay == 0 {
-		p.roundDelay, p.roundStartTime, p.roundSampleCount = delay, now, 0
+		p.roundDelay, p.roundMaxDelay, p.roundStartTime, p.roundSampleCount = delay, delay, now, 0
 	}
-	p.roundDelay = min(p.roundDelay, delay)
+	p.roundDelay, p.roundMaxDelay = min(p.roundDelay, delay), max(p.roundMaxDelay, delay)
 	p.roundSampleCount++
-	isConclusive := p.getQueueDelay() <= targetDelay || p.roundSampleCount >= minReductionSamples
-	if isConclusive && now-p.roundStartTime >= roundLength*p.getBaseDelay() {
+	if p.isRoundConclusive(now) {
 		p.finishRound(now)
 	}
+}
+
+func (p *Pacer) isRoundConclusive(now time.Duration) bool {
+	overtime := now - p.roundStartTime - roundLength*p.getBaseDelay()
+	if p.getQueueDelay() <= targetDelay {
+		return overtime >= 0
+	}
+	return p.roundSampleCount >= minReductionSamples && overtime >= time.Duration(p.burstTolerance)*max(p.spread-smoothSpread, 0)
 }
 
 // UpdateBaseDelay takes a round-trip time. Samples from before a backlog starts keep the pacer from
@@ -151,6 +183,7 @@ func (p *Pacer) getQueueDelay() time.Duration {
 }
 
 func (p *Pacer) finishRound(now time.Duration) {
+	p.spread += (p.roundMaxDelay - p.roundDelay - p.spread) / spreadRoundCount
 	switch queueDelay := p.getQueueDelay(); {
 	case queueDelay > targetDelay:
 		p.window *= max(drainFactor*float64(p.getBaseDelay()+p.calibration.getForeignDelay())/float64(p.roundDelay), minReduction)

@@ -39,8 +39,9 @@ type event struct {
 
 type simulation struct {
 	bottleneck
-	random *rand.Rand
-	now    time.Duration
+	settings Settings
+	random   *rand.Rand
+	now      time.Duration
 	// events is in descending order of time.
 	events []event
 	// idleTime is when the queue will be empty.
@@ -82,7 +83,7 @@ func (s *simulation) startLiveTraffic() {
 
 // startNode runs the loop of Backlog.requestFragments for an endless backlog.
 func (s *simulation) startNode(index int) {
-	nodePacer, isSleeping := NewPacer(), false
+	nodePacer, isSleeping := NewController(s.settings), false
 	var requestFragments func()
 	requestFragments = func() {
 		for !isSleeping {
@@ -111,8 +112,8 @@ func (s *simulation) startNode(index int) {
 	s.scheduleEvent(time.Duration(index)*s.startInterval, requestFragments)
 }
 
-func runSimulation(link bottleneck) *simulation {
-	s := &simulation{bottleneck: link, random: rand.New(rand.NewPCG(1, 2)), backlogBytes: make([]int, link.nodeCount)}
+func runSimulation(link bottleneck, settings Settings) *simulation {
+	s := &simulation{bottleneck: link, settings: settings, random: rand.New(rand.NewPCG(1, 2)), backlogBytes: make([]int, link.nodeCount)}
 	s.startLiveTraffic()
 	for index := range link.nodeCount {
 		s.startNode(index)
@@ -160,9 +161,9 @@ func TestPacerFillsSpareCapacityWithLittleDelay(t *testing.T) {
 	} {
 		t.Run(link.name, func(t *testing.T) {
 			t.Parallel()
-			loaded := runSimulation(link)
+			loaded := runSimulation(link, Settings{})
 			link.nodeCount = 0
-			alone := runSimulation(link)
+			alone := runSimulation(link, Settings{})
 			byteCount := 0
 			for _, count := range loaded.backlogBytes {
 				byteCount += count
@@ -175,6 +176,31 @@ func TestPacerFillsSpareCapacityWithLittleDelay(t *testing.T) {
 			assert.Less(t, addedTail, expected.maxAddedTail)
 		})
 	}
+}
+
+func TestOptionalControllersFillALinkWithBurstyLiveTraffic(t *testing.T) {
+	const roundTrip, nodeCount = 30 * time.Millisecond, 3
+	for name, settings := range map[string]Settings{
+		"burst tolerance": {IsBurstTolerant: true},
+		"fixed rate":      {FixedMegabitsPerSecond: 205},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loaded := runSimulation(bottleneck{name, 1000 * megabit, roundTrip, nodeCount, 0, 400_000}, settings)
+			byteCount := 0
+			for _, count := range loaded.backlogBytes {
+				byteCount += count
+			}
+			t.Logf("share %.3f, live delay at p99 %s", loaded.getSpareShare(byteCount), loaded.getLiveDelay(99))
+			assert.GreaterOrEqual(t, loaded.getSpareShare(byteCount), 0.9)
+			assert.Less(t, loaded.getLiveDelay(50), roundTrip/2)
+		})
+	}
+}
+
+func TestFixedRateBoundsItsQueueOnASlowerLink(t *testing.T) {
+	link := bottleneck{"100 Mbit", 100 * megabit, 30 * time.Millisecond, 1, 0, 4 << 10}
+	assert.Less(t, runSimulation(link, Settings{FixedMegabitsPerSecond: 100}).getLiveDelay(99), 2*maxFixedFlightTime)
 }
 
 // runRounds completes every fragment after delay, and returns the time afterwards.

@@ -107,6 +107,8 @@ type Options struct {
 	// CacheSize is the approximate limit for cached envelopes, in bytes. The filter of stored envelopes takes
 	// half as much again.
 	CacheSize int
+	// LeadersPerNode is the usual number of shards that a node leads. They share its CPU budget for the owed lists.
+	LeadersPerNode int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
 	// peer. The first read after that costs one round trip. 0 means no limit.
 	LeaseIdleTimeout time.Duration

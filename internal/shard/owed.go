@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,13 @@ import (
 )
 
 const (
-	owedPageSize      = 128
-	maxOwedPages      = 4
+	// A page ends at owedPageSize records, or once its files have owedPageBytes. The first limit bounds the
+	// time for which a page occupies the leader, and the second the work that is done but not yet settled.
+	owedPageSize  = 64
+	owedPageBytes = 4 << 20
+	maxOwedPages  = 8
+	// owedRestFactor limits the leaders of one node to an eighth of a core for reading their owed lists.
+	owedRestFactor    = 7
 	owedRetryInterval = time.Second
 )
 
@@ -25,7 +31,7 @@ type drainState struct {
 	includesClosed bool
 	// pageCount counts the pages that are being fetched or settled.
 	pageCount    int
-	nextPassTime time.Time
+	nextPageTime time.Time
 	settledPages [][]uint64
 }
 
@@ -35,17 +41,22 @@ type owedItem struct {
 }
 
 // readOwedPage returns the records from cursor on, and the next cursor, which is nil at the end.
-func (m *machine) readOwedPage(cursor []byte) (items []owedItem, nextCursor []byte) {
+func (m *machine) readOwedPage(cursor []byte, maxByteCount int64) (items []owedItem, nextCursor []byte) {
 	start, end := getPrefixRange(prefixOwed)
 	if cursor != nil {
 		start = cursor
 	}
+	var byteCount int64
 	m.storage.Scan(start, end, func(key, value []byte) bool {
-		if len(items) == owedPageSize {
+		if len(items) == owedPageSize || byteCount >= maxByteCount {
 			nextCursor = bytes.Clone(key)
 			return false
 		}
-		items = append(items, owedItem{getOwedSequence(key), mustDecode[OwedRecord](value)})
+		record := mustDecode[OwedRecord](value)
+		items = append(items, owedItem{getOwedSequence(key), record})
+		for _, file := range record.Files {
+			byteCount += file.Size
+		}
 		return true
 	})
 	return items, nextCursor
@@ -71,28 +82,36 @@ func (l *leader) drainOwedFiles() {
 	}
 	if state.isPassFinished && state.pageCount == 0 {
 		if state.includesClosed {
-			state.nextPassTime = l.now.Add(owedRetryInterval)
+			state.nextPageTime = l.now.Add(owedRetryInterval)
 		}
 		state.isPassFinished, state.includesClosed = false, !state.includesClosed
 	}
-	for !state.isPassFinished && state.pageCount < maxOwedPages && l.isDue(state.nextPassTime) {
+	for !state.isPassFinished && state.pageCount < maxOwedPages && l.isDue(state.nextPageTime) {
+		startTime := l.environment.GetTime()
 		var items []owedItem
-		items, state.cursor = l.machine.readOwedPage(state.cursor)
+		items, state.cursor = l.machine.readOwedPage(state.cursor, owedPageBytes)
 		state.isPassFinished = state.cursor == nil
 		if !state.includesClosed {
-			items = slices.DeleteFunc(items, func(item owedItem) bool { return !l.isOpenEnvelope(item.record.EnvelopeKey) })
+			items = slices.DeleteFunc(items, func(item owedItem) bool { return !l.machine.isOpenEnvelope(item.record.EnvelopeKey) })
 		}
 		l.drainPage(items)
+		rest := l.environment.GetTime().Sub(startTime) * owedRestFactor * time.Duration(l.machine.options.LeadersPerNode)
+		state.nextPageTime = l.now.Add(min(rest, owedRetryInterval))
 	}
 }
 
 // isOpenEnvelope bypasses the cache, so that the backlog does not evict the envelopes in use.
-func (l *leader) isOpenEnvelope(key []byte) bool {
+func (m *machine) isOpenEnvelope(key []byte) bool {
 	if len(key) == 0 {
 		return false
 	}
-	found := readHistory(l.machine.storage, ids.EnvelopeKey(key))
-	return !found.isPurged && !found.state.IsTerminal()
+	var lastStep []byte
+	m.storage.Scan(makeStepKey(ids.EnvelopeKey(key), 1), makeStepKey(ids.EnvelopeKey(key), math.MaxUint32), func(_, value []byte) bool {
+		lastStep = append(lastStep[:0], value...)
+		return true
+	})
+	stored := mustDecode[StoredStep](lastStep)
+	return !stored.IsPurge && !stored.GetStep().GetStatus().IsTerminal()
 }
 
 func (l *leader) drainPage(items []owedItem) {
@@ -165,7 +184,7 @@ func (l *leader) findLostFiles(files []ids.FileInfo, done func(absent []ids.File
 
 // cutBackPage settles the owed list from cursor on, and removes the steps whose files are lost.
 func (l *leader) cutBackPage(cursor []byte, lostSteps []service.LostStep, done func([]service.LostStep, error)) {
-	items, nextCursor := l.machine.readOwedPage(cursor)
+	items, nextCursor := l.machine.readOwedPage(cursor, math.MaxInt64)
 	l.findLostFiles(getOwedFiles(items), func(absent []ids.FileInfo, err error) {
 		if err != nil {
 			done(lostSteps, err)

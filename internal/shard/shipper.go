@@ -14,7 +14,7 @@ const (
 	// maxTailSize bounds the newest records that stay in memory until they are shipped.
 	maxTailSize = 2 << 20
 	// toleratedHoldTime is how long the peer may take to commit a shipment before that counts as queueing.
-	toleratedHoldTime = 10 * time.Millisecond
+	toleratedHoldTime = 5 * time.Millisecond
 )
 
 // shipper is the sending end of the record channel. It pipelines shipments and, after any failure,

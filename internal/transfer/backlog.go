@@ -43,7 +43,7 @@ type Backlog struct {
 	fragmentFinished chan struct{}
 
 	pacerMutex sync.Mutex
-	pacer      *pacing.Pacer
+	pacer      pacing.Controller
 
 	exportMutex   sync.Mutex
 	exports       map[uint64]*export
@@ -59,9 +59,9 @@ type export struct {
 type PrepareFunc func(request []byte, done func(reply []byte, err error))
 
 // NewBacklog registers the handlers that serve other nodes' pulls.
-func NewBacklog(links *Links, prepare PrepareFunc) *Backlog {
+func NewBacklog(links *Links, pacer pacing.Controller, prepare PrepareFunc) *Backlog {
 	b := &Backlog{
-		links: links, origin: pacing.GetOrigin(time.Now()), pacer: pacing.NewPacer(), exports: map[uint64]*export{},
+		links: links, origin: pacing.GetOrigin(time.Now()), pacer: pacer, exports: map[uint64]*export{},
 		turn: make(chan struct{}, 1), fragmentFinished: make(chan struct{}, 1),
 	}
 	links.options.Transport.Handle(methodPrepareExport, transport.ScopeCluster, func(request *transport.Request) {

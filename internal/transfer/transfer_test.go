@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/transport/transporttest"
 )
@@ -171,14 +172,14 @@ func TestLostChunkFailsCommit(t *testing.T) {
 
 func TestConcurrentPullsReturnTheirReplies(t *testing.T) {
 	pair := newTestPair(t)
-	server := NewBacklog(pair.server, func(request []byte, done func([]byte, error)) {
+	server := NewBacklog(pair.server, pacing.NewPacer(), func(request []byte, done func([]byte, error)) {
 		if len(request) == 0 {
 			done(nil, errors.New("request is empty"))
 			return
 		}
 		done(request, nil)
 	})
-	client := NewBacklog(pair.client, nil)
+	client := NewBacklog(pair.client, pacing.NewPacer(), nil)
 	var pulls sync.WaitGroup
 	for seed, size := range []int{1, 1 << 10, 100_001, 1 << 20} {
 		pulls.Go(func() {
@@ -192,7 +193,7 @@ func TestConcurrentPullsReturnTheirReplies(t *testing.T) {
 	pulls.Wait()
 	_, err := client.Pull(t.Context(), serverID, nil)
 	require.ErrorContains(t, err, "request is empty")
-	require.Zero(t, client.pacer.GetInFlightBytes())
+	require.Zero(t, client.pacer.(*pacing.Pacer).GetInFlightBytes())
 	server.exportMutex.Lock()
 	defer server.exportMutex.Unlock()
 	require.Zero(t, server.exportedBytes)
