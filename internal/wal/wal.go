@@ -37,7 +37,7 @@ const (
 	checkpointDelay = time.Second
 )
 
-var checkpointSegments = int(eventloop.Tune("CKPT", 1))
+var checkpointBytes = int(eventloop.Tune("CKPT", 1024)) << 10
 var minInterval = eventloop.Tune("WINDOW", 0) * time.Microsecond
 
 // Options configures a Log.
@@ -74,8 +74,10 @@ type Log struct {
 	recovered []record
 	stores    map[StreamID]Store
 	// device is nil until all streams are open.
-	device               *device
-	segments             segmentTable
+	device   *device
+	segments segmentTable
+	// writtenBytes counts the writes since the start of the last checkpoint.
+	writtenBytes         int
 	lastSequence         uint64
 	waiting              []pendingRecord
 	isWriting            bool
@@ -177,6 +179,8 @@ func (l *Log) startWrite() {
 	}
 	length, failure := roundUpToBlock(length), l.failure
 	offset, isExtension, hasSpace := l.segments.reserveSpace(length)
+	l.writtenBytes += length
+	l.isCheckpointDue = l.isCheckpointDue || !hasSpace
 	l.startCheckpointIfDue()
 	if !hasSpace && failure == nil {
 		l.mutex.Unlock()
@@ -228,9 +232,10 @@ func (l *Log) requestCheckpoint() {
 
 // startCheckpointIfDue requires the mutex.
 func (l *Log) startCheckpointIfDue() {
-	if l.isCheckpointing || l.failure != nil || !l.isCheckpointDue && len(l.segments.closed) < checkpointSegments {
+	if l.isCheckpointing || l.failure != nil || !l.isCheckpointDue && l.writtenBytes < checkpointBytes {
 		return
 	}
+	l.writtenBytes = 0
 	l.isCheckpointing, l.isCheckpointDue = true, false
 	l.segments.beginCheckpoint()
 	l.activity.Go(func() {
