@@ -15,9 +15,9 @@ import (
 
 var (
 	// maxPassDuration is the work after which the jobs that are still queued run in parallel.
-	maxPassDuration = Tune("PASS", 2000) * time.Microsecond
+	maxPassDuration = Tune("PASS", 500) * time.Microsecond
 	// maxInlineDuration is the run time above which a job's next run gets its own goroutine.
-	maxInlineDuration = Tune("INLINE", 2000) * time.Microsecond
+	maxInlineDuration = Tune("INLINE", 500) * time.Microsecond
 	yieldInterval     = Tune("YIELD", 5000) * time.Microsecond
 )
 

@@ -38,7 +38,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 		if err == nil && isMembershipChange(entry) {
 			// A replica that forgot the change would need the old voters, which may be gone, to learn of its commit.
 			g.commitWrites()
-			err = g.host.writeBack.syncQueued()
+			err = g.host.logWrites.syncWrites()
 		}
 		if err != nil {
 			g.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))

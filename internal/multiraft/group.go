@@ -89,6 +89,7 @@ func loadGroup(host *Host, id GroupID, replica *StoredReplica) (*Group, error) {
 	}
 	g.logger = slog.With("group", id, "replica", g.self.String())
 	g.mailbox.job = eventloop.NewJob(eventloop.PriorityInput, g.runOnce)
+	g.writes.queue.db = host.options.DB
 	g.quiescence.followers = map[uint64]*followerState{}
 	g.log = logStore{db: host.options.DB, keys: g.keys, fail: g.fail, commitWrites: g.commitWrites}
 	err := g.log.load()

@@ -32,7 +32,7 @@ type Host struct {
 	options   Options
 	disk      *diskStates
 	writer    *logWriter
-	writeBack *writeBack
+	logWrites *logWriteBack
 	ticker    *ticker
 	snapshots *snapshotReceiver
 	// snapshotSendSlots holds one element per outgoing snapshot.
@@ -55,7 +55,7 @@ func NewHost(options Options) (*Host, error) {
 		options.RetainedLogEntries = defaultRetainedLogEntries
 	}
 	h := &Host{options: options, ticker: newTicker(), snapshotSendSlots: make(chan struct{}, maxOutgoingSnapshots)}
-	h.writeBack = &writeBack{db: options.DB, onFatal: options.OnFatal}
+	h.logWrites = &logWriteBack{queue: writeQueue{db: options.DB}}
 	var err error
 	if h.disk, err = loadDiskStates(options.DB); err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func (h *Host) Close() {
 		h.snapshots.close()
 		h.writer.close()
 	}
-	if err := h.writeBack.close(); err != nil && !errors.Is(err, ErrStopped) {
+	if err := h.logWrites.close(); err != nil && !errors.Is(err, ErrStopped) {
 		h.options.OnFatal(err)
 	}
 }

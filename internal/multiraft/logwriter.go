@@ -103,7 +103,7 @@ func (w *logWriter) waitForWrites() error {
 	w.submit(&logWrite{barrier: barrier})
 	select {
 	case <-barrier:
-		return w.host.writeBack.syncQueued()
+		return w.host.logWrites.syncWrites()
 	case <-w.failed:
 		return errors.New("the Raft log writer has stopped")
 	}
@@ -139,13 +139,13 @@ func (w *logWriter) startCommit() {
 		err = errors.Join(err, w.putWrite(batch, write))
 	}
 	if err == nil {
-		err = w.host.writeBack.addLogWrites(batch)
+		err = w.host.logWrites.addBatch(batch)
 	}
 	switch log := w.host.options.Log; {
 	case err != nil:
 		w.finishCommit(err)
 	case log == nil || logRecordHeaderSize+batch.Len() > wal.MaxPayloadSize:
-		go func() { w.finishCommit(w.host.writeBack.syncQueued()) }()
+		go func() { w.finishCommit(w.host.logWrites.syncWrites()) }()
 	default:
 		w.record = appendLogRecord(w.record[:0], recordID, batch)
 		log.Append(wal.StreamRaft, w.record, w.finishCommit)

@@ -21,7 +21,7 @@ type logRecovery struct{ *Host }
 
 // Checkpoint succeeds after Close, which has synced everything or reported a fatal error.
 func (r logRecovery) Checkpoint() error {
-	if err := r.writeBack.syncQueued(); !errors.Is(err, ErrStopped) {
+	if err := r.logWrites.syncWrites(); !errors.Is(err, ErrStopped) {
 		return err
 	}
 	return nil

@@ -12,11 +12,15 @@ const (
 	maxOpenByteCount = 256 << 10
 )
 
+// maxSubmittedByteCount is the backlog above which a group waits for its writes.
+const maxSubmittedByteCount = 2 << 20
+
 // stateWrites holds a group's applied writes until they are in the DB.
 type stateWrites struct {
 	// open is nil or has not been submitted.
 	open      *writeSet
 	submitted []*writeSet
+	queue     writeQueue
 }
 
 func (g *Group) deferWrites(batch *pebble.Batch) error {
@@ -31,14 +35,37 @@ func (g *Group) deferWrites(batch *pebble.Batch) error {
 	return err
 }
 
+// queueOpenSet reports whether it has added the open set to an empty queue.
+func (w *stateWrites) queueOpenSet() (isFirst bool) {
+	open := w.open
+	if open == nil {
+		return false
+	}
+	w.open, w.submitted = nil, append(w.submitted, open)
+	return w.queue.addSet(open)
+}
+
 func (g *Group) submitWrites() {
 	g.writes.dropCommitted()
-	if open := g.writes.open; open != nil {
-		g.writes.open, g.writes.submitted = nil, append(g.writes.submitted, open)
-		if g.host.writeBack.submitWrites(open) {
-			g.commitWrites()
-		}
+	byteCount := 0
+	for _, set := range g.writes.submitted {
+		byteCount += set.byteCount
 	}
+	if byteCount > maxSubmittedByteCount {
+		g.commitWrites()
+	} else if g.writes.queueOpenSet() {
+		g.goroutines.Go(func() {
+			if err := g.commitQueuedWrites(); err != nil {
+				g.host.options.OnFatal(err)
+			}
+		})
+	}
+}
+
+// commitQueuedWrites may run on any goroutine. The log's writes go first, because an applied index must
+// not pass the end of the log, and a trim must not precede the entries that it deletes.
+func (g *Group) commitQueuedWrites() error {
+	return g.writes.queue.commitSets(g.host.logWrites.commitWrites)
 }
 
 func (w *stateWrites) dropCommitted() {
@@ -48,8 +75,8 @@ func (w *stateWrites) dropCommitted() {
 // commitWrites makes the DB show all applied commands and all stored log entries.
 func (g *Group) commitWrites() {
 	g.mailbox.job.LeaveLoop()
-	g.submitWrites()
-	if err := g.host.writeBack.commitQueued(); err != nil {
+	g.writes.queueOpenSet()
+	if err := g.commitQueuedWrites(); err != nil {
 		g.fail(err)
 	}
 	g.writes.dropCommitted()

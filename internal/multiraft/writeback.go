@@ -7,114 +7,93 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// maxQueuedWriteBytes is the backlog above which a submitter commits by itself.
-const maxQueuedWriteBytes = 32 << 20
+// Writes reach the DB in the background, so that no request waits for the memtable. A crash loses a
+// suffix of each queue: the write-ahead log restores the Raft logs, and those restore the state
+// machines. See journal/write-ahead-log.md.
 
-// writeBack commits writes to the DB in the background, in the order of their submission, so that no
-// request waits for the memtable. A crash loses a suffix of them: the write-ahead log restores the Raft
-// logs, and those restore the state machines. See journal/write-ahead-log.md.
-type writeBack struct {
-	db      *pebble.DB
-	onFatal func(error)
-	workers sync.WaitGroup
+// writeQueue commits write sets in order.
+type writeQueue struct {
+	db *pebble.DB
 	// commitMutex is held from taking sets out of the queue until they are committed.
 	commitMutex sync.Mutex
 	// failure keeps any set from following one that was lost.
 	failure error
 
 	mutex sync.Mutex
-	// logWrites collects the writes of group commits. They precede every set that is submitted later.
-	logWrites   *writeSet
-	queue       []*writeSet
-	queuedBytes int
-	hasWorker   bool
-	isClosed    bool
+	sets  []*writeSet
 }
 
-func (w *writeBack) addLogWrites(batch *pebble.Batch) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.logWrites == nil {
-		w.logWrites = &writeSet{}
+// commitSets returns once all queued sets are readable. prepare, unless it is nil, runs after the sets
+// have been selected and before they are committed.
+func (q *writeQueue) commitSets(prepare func() error) error {
+	q.commitMutex.Lock()
+	defer q.commitMutex.Unlock()
+	q.mutex.Lock()
+	sets := q.sets
+	q.sets = nil
+	q.mutex.Unlock()
+	if q.failure == nil && prepare != nil {
+		q.failure = prepare()
 	}
-	return w.logWrites.addBatch(batch.Repr())
-}
-
-// submitWrites reports whether the queue is so long that the caller must call commitQueued.
-func (w *writeBack) submitWrites(set *writeSet) (isFull bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.queueLogWrites()
-	w.queue, w.queuedBytes = append(w.queue, set), w.queuedBytes+set.byteCount
-	if !w.hasWorker && !w.isClosed {
-		w.hasWorker = true
-		w.workers.Go(w.runWorker)
-	}
-	return w.queuedBytes > maxQueuedWriteBytes
-}
-
-func (w *writeBack) queueLogWrites() {
-	if set := w.logWrites; set != nil {
-		w.queue, w.queuedBytes, w.logWrites = append(w.queue, set), w.queuedBytes+set.byteCount, nil
-	}
-}
-
-func (w *writeBack) runWorker() {
-	for hasWork := true; hasWork; {
-		if err := w.commitQueued(); err != nil {
-			w.onFatal(err)
-			return
+	for index := 0; index < len(sets) && q.failure == nil; index++ {
+		if err := commitBatch(q.db, pebble.NoSync, sets[index].addToBatch); err != nil {
+			q.failure = fmt.Errorf("write to the records DB: %w", err)
+		} else {
+			sets[index].isCommitted.Store(true)
 		}
-		w.mutex.Lock()
-		hasWork = len(w.queue) > 0
-		w.hasWorker = hasWork
-		w.mutex.Unlock()
 	}
+	return q.failure
 }
 
-// commitQueued returns once all submitted writes are readable.
-func (w *writeBack) commitQueued() error {
-	w.commitMutex.Lock()
-	defer w.commitMutex.Unlock()
-	w.mutex.Lock()
-	w.queueLogWrites()
-	sets := w.queue
-	w.queue, w.queuedBytes = nil, 0
-	w.mutex.Unlock()
-	for _, set := range sets {
-		if w.failure == nil {
-			w.failure = commitBatch(w.db, pebble.NoSync, set.addToBatch)
-		}
-		if w.failure != nil {
-			return fmt.Errorf("write to the records DB: %w", w.failure)
-		}
-		set.isCommitted.Store(true)
-	}
-	return w.failure
+// addSet reports whether the queue was empty.
+func (q *writeQueue) addSet(set *writeSet) (wasEmpty bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.sets = append(q.sets, set)
+	return len(q.sets) == 1
 }
 
-// syncQueued returns once all submitted writes are durable. It fails after close.
-func (w *writeBack) syncQueued() error {
-	w.mutex.Lock()
+// logWriteBack holds the writes of group commits until they are in the DB.
+type logWriteBack struct {
+	queue writeQueue
+	// closeMutex is read-locked during a sync.
+	closeMutex sync.RWMutex
+	isClosed   bool
+}
+
+func (w *logWriteBack) addBatch(batch *pebble.Batch) error {
+	q := &w.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.sets) == 0 {
+		q.sets = append(q.sets, &writeSet{})
+	}
+	return q.sets[0].addBatch(batch.Repr())
+}
+
+// commitWrites returns once all added writes are readable.
+func (w *logWriteBack) commitWrites() error { return w.queue.commitSets(nil) }
+
+// syncWrites returns once all added writes, and all earlier commits of the DB, are durable. It fails after close.
+func (w *logWriteBack) syncWrites() error {
+	w.closeMutex.RLock()
+	defer w.closeMutex.RUnlock()
 	if w.isClosed {
-		w.mutex.Unlock()
 		return ErrStopped
 	}
-	w.workers.Add(1)
-	defer w.workers.Done()
-	w.mutex.Unlock()
-	if err := w.commitQueued(); err != nil {
+	if err := w.commitWrites(); err != nil {
 		return err
 	}
-	return w.db.LogData(nil, pebble.Sync)
+	return w.queue.db.LogData(nil, pebble.Sync)
 }
 
 // close syncs all writes. The DB is not used afterwards.
-func (w *writeBack) close() error {
-	err := w.syncQueued()
-	w.mutex.Lock()
+func (w *logWriteBack) close() error {
+	if err := w.syncWrites(); err != nil {
+		return err
+	}
+	w.closeMutex.Lock()
+	defer w.closeMutex.Unlock()
 	w.isClosed = true
-	w.mutex.Unlock()
-	w.workers.Wait()
-	return err
+	return nil
 }

@@ -73,9 +73,6 @@ type node struct {
 
 // Run serves until ctx ends or the node is decommissioned, and then stops gracefully. A storage failure ends the process.
 func Run(ctx context.Context, process *config.Process, dataDirectory string) error {
-	if os.Getenv("X_HUGE") != "0" {
-		requestHugePages()
-	}
 	n := &node{process: process, dataDirectory: dataDirectory}
 	defer func() {
 		for index := range n.cleanups {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"crypto/tls"
 	"net"
 )
@@ -18,12 +19,23 @@ type session struct {
 	handleFrame func(frame)
 }
 
+// bufferedConnection saves crypto/tls from making a system call for each record of 16 KiB.
+type bufferedConnection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
 // runSession serves a session until its connection fails, and closes its socket.
 func runSession(channel Channel, s *session) error {
 	defer s.tcp.Close()
 	s.reader.source = s.secure
 	if channel.isPolled() {
 		return runPolled(s)
+	}
+	if channel != ChannelControl {
+		s.socket.Conn = &bufferedConnection{s.socket.Conn, bufio.NewReaderSize(s.socket.Conn, maxWriteSize)}
 	}
 	return runBlocking(s)
 }

@@ -37,7 +37,7 @@ const (
 	checkpointDelay = time.Second
 )
 
-var checkpointBytes = int(eventloop.Tune("CKPT", 1024)) << 10
+var checkpointBytes = int(eventloop.Tune("CKPT", 256)) << 10
 var minInterval = eventloop.Tune("WINDOW", 0) * time.Microsecond
 
 // Options configures a Log.
