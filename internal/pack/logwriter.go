@@ -16,7 +16,7 @@ const (
 )
 
 // maxLoggedBatchLength is the batch length above which writing the bytes twice costs more than a sync of the pack.
-var maxLoggedBatchLength = int64(eventloop.Tune("LOGGED", 128)) << 10
+var maxLoggedBatchLength = int64(eventloop.Tune("LOGGED", 64)) << 10
 
 // logRecord is a record to append. appendBatch sets location.
 type logRecord struct {
