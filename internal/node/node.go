@@ -96,6 +96,8 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) err
 		}
 		return err
 	}
+	n.liveness.Subscribe(n.connectToLiveNodes)
+	n.connectToLiveNodes()
 	n.startFileCleanup()
 	n.keys.FetchChanges()
 	return n.serveAPI(ctx)

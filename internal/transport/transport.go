@@ -190,6 +190,16 @@ func (t *Transport) getConnection(key route) (*connection, error) {
 	return t.outbound[key], nil
 }
 
+// Connect dials the connections to a node that actions use, unless they exist.
+func (t *Transport) Connect(node ids.NodeID) {
+	for channel := range channelCount {
+		isUnused := channel == ChannelRaft && node.GetSite() != t.options.Self.GetSite() || channel == ChannelRecord && node.GetSite() == t.options.Self.GetSite()
+		if channel.isPolled() && !isUnused && node != t.options.Self {
+			_, _ = t.getConnection(route{node, channel}) // The first request repeats a failed attempt.
+		}
+	}
+}
+
 // Close closes the listener and all connections, and fails all pending calls.
 func (t *Transport) Close() error {
 	t.mutex.Lock()
