@@ -22,6 +22,9 @@ Each row adds one change to the row above.
 | A staged file is sent again when its node at the peer site is silent | 470 | 479 |
 | All such files are sent again at once, not each after its own 185 ms (with unrelated speed-ups) | 383, 443, 368 | 475, 461, 402 |
 
+Two later runs, on a more disturbed machine, gave 530 and 495 ms for the kill, 484 and 459 ms for the pause, and 538 and 151 ms when the node resumed.
+So 0.5 s is usually met, with no margin.
+
 **My first guess was wrong.** I expected detection and the search for the new leader to be all of it, and shortening both gained next to
 nothing. The trace showed new leaders after 200 to 300 ms, and then gates that waited 200 to 350 ms more. Files on their way to the dead node
 were lost, nobody waited for them at the sender, and the new leader's gate began its wait for "files in flight" only after the election.
@@ -39,7 +42,7 @@ at all. A call that cannot be repeated still waits 1 s.
 | --- | --- |
 | Before | 1,248 ms |
 | The changes above, and a lease between the sites of 700 ms instead of 800 ms | 1,125, 1,163, 1,302, 1,138 |
-| The verdict ends an upload's wait for the peer, which first finished its attempt (with unrelated speed-ups) | 852, 1,024, 950 |
+| The verdict ends an upload's wait for the peer, which first finished its attempt (with unrelated speed-ups) | 852, 1,024, 950; later 990, 1,048 |
 
 In the traced runs the verdict came 800 to 900 ms after the fault command started, and the takeover 50 to 100 ms later. The verdict's own
 timing is unchanged: see the comparison below. With 40 nodes per site on this machine, all 256 shards were taken over within 1.2 s, so
@@ -54,7 +57,7 @@ site. Now those gates fetch at once, and `/readyz` fails until the takeovers are
 together took the longest wait from 1,102 to 340 ms; after 2 s it was 285 to 463 ms, which is no gain over the 431 ms measured before after 3 s.
 
 After a fence the return cost 2.6 s. A fenced node drops probes on a working connection, and the next probe waited up to 3 s for their timeout.
-A sign of life now resets such a connection. This was checked only in the simulation.
+A sign of life now resets such a connection. With that and the changes above, the same run took 533 ms.
 
 **Not solved for large sites.** With 16 nodes per site the return cost 1.6 s, and with 40 it cost 5.7 s (6.1 s before). The waits are at the
 survivor: its answers need express copies as soon as the peer answers, while the peer still opens several TLS connections to every other node and
@@ -94,6 +97,8 @@ the other builds more than the variant.
 The short verdict would save 0.4 s, and starvation did not trigger it, since nodes that starve together do not count each other's silence. I kept 600 ms
 anyway. Any stall of the link or of a site beyond about 0.4 s would give `single_site` answers, and two TCP retransmissions take 0.6 s. The simulation's
 `TestSuddenDelayGivesNoVerdict`, a round trip that jumps to 500 ms, describes such a case.
+
+The adaptive timeouts then ran for 7 minutes at 500 actions/s, at a load average that fell from 41 to 13: no node was found down, and there was no verdict.
 
 80 idle nodes used 0.93 cores, against 0.92 before: the detector's tick is now 50 ms, but it ticks only while a reply is late.
 

@@ -24,8 +24,8 @@ machines writes stopped at both sites for as long as the disks were full (`real-
 
 ## Measurement
 
-One run on a shared machine at 100 actions/s with retries. Site a's data directories were on a tmpfs, which `fallocate` filled into the reserve for 19 s.
-The site fenced itself after 10 s and resumed 9 s after the space was freed. The longest wait was 9.0 s, no action failed, and the audit found every record and
-file. The resume cost 2.6 s; `failover-time.md` has the cause. The committed tests cover the rules and the consent, but fill no disk.
+Two runs on a shared machine at 100 actions/s with retries. Site a's data directories were on a tmpfs, which `fallocate` filled into the reserve for 19 and 18 s.
+The site fenced itself after 10 and 8 s, and resumed 9 s after the space was freed. The longest waits were 9.0 and 8.0 s, no action failed, and the audits found every record and
+file. The resume cost 2.6 s in the first run, and 0.53 s after the fixes in `failover-time.md`. The committed tests cover the rules and the consent, but fill no disk.
 
 A site that gets less space than its backlog needs will fill and fence itself again, at the cost of another stall.
