@@ -13,15 +13,14 @@ import (
 	"time"
 )
 
-var (
-	// maxPassDuration is the work after which the jobs that are still queued run in parallel.
-	maxPassDuration = Tune("PASS", 500) * time.Microsecond
-	// maxInlineDuration is the run time above which a job's next run gets its own goroutine.
-	maxInlineDuration = Tune("INLINE", 500) * time.Microsecond
-	yieldInterval     = Tune("YIELD", 5000) * time.Microsecond
-)
-
 const (
+	// maxPassDuration is the work after which the jobs that are still queued run in parallel.
+	maxPassDuration = 500 * time.Microsecond
+	// maxInlineDuration is the run time above which a job's next run gets its own goroutine.
+	maxInlineDuration = 500 * time.Microsecond
+	// yieldInterval is below the 10 ms after which the runtime's monitor takes the processor from a
+	// goroutine, and then polls every 20 µs.
+	yieldInterval = 5 * time.Millisecond
 	// stallTimeout is the run time after which the loop continues without the current job.
 	stallTimeout = time.Millisecond
 	// stallCheckInterval bounds a stall during which no other goroutine schedules a job.
@@ -102,7 +101,6 @@ func (l *loop) runUntilReplaced() {
 		if !l.runPass(now) {
 			return
 		}
-		// After 10 ms without a switch, the runtime's monitor takes the processor away and polls every 20 µs.
 		if now-yieldTime > yieldInterval {
 			runtime.Gosched()
 			yieldTime = now

@@ -4,19 +4,18 @@ import (
 	"errors"
 	"log/slog"
 
-	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
 )
 
 const (
+	// maxLoggedBatchLength is the batch length above which writing the bytes twice costs more than a sync
+	// of the pack. See journal/write-ahead-log.md.
+	maxLoggedBatchLength = 64 << 10
 	// writeLength is the length at which a part of a batch is sent to the disk while the next is encoded.
 	writeLength = 1 << 20
 	// maxAppendAttempts limits how often one batch is rewritten because its pack was detached.
 	maxAppendAttempts = 3
 )
-
-// maxLoggedBatchLength is the batch length above which writing the bytes twice costs more than a sync of the pack.
-var maxLoggedBatchLength = int64(eventloop.Tune("LOGGED", 64)) << 10
 
 // logRecord is a record to append. appendBatch sets location.
 type logRecord struct {

@@ -1,8 +1,9 @@
 package wal
 
 import (
+	"errors"
 	"io"
-	"log/slog"
+	"os"
 	"sync/atomic"
 	"unsafe"
 
@@ -51,25 +52,24 @@ type kernelQueue struct {
 	pendingLength atomic.Int64
 }
 
-// newKernelQueue returns nil if the kernel refuses AIO, which a sandbox or fs.aio-max-nr may cause.
-func newKernelQueue(descriptor int, done func(error)) *kernelQueue {
-	q := &kernelQueue{done: done}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
-		slog.Info("the write-ahead log uses blocking writes, because io_setup failed", "error", errno)
-		return nil
-	}
+// newKernelQueue fails if the kernel refuses AIO, which a sandbox or fs.aio-max-nr may cause.
+func newKernelQueue(descriptor int, done func(error)) (*kernelQueue, error) {
 	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	q.block = controlBlock{opcode: opcodeWrite, writeFlags: unix.RWF_DSYNC, descriptor: uint32(descriptor), flags: flagEventfd, eventfd: uint32(eventfd)}
-	q.pointers[0], q.cancelWatch = &q.block, func() {}
-	if err == nil {
-		job := eventloop.NewJob(eventloop.PriorityInput, q.receiveCompletion)
-		q.cancelWatch, err = eventloop.Watch(eventfd, unix.EPOLLIN, func(uint32) { job.Schedule() })
-	}
 	if err != nil {
-		slog.Info("the write-ahead log uses blocking writes, because it has no eventfd", "error", err)
-		return nil
+		return nil, os.NewSyscallError("eventfd", err)
 	}
-	return q
+	q := &kernelQueue{done: done}
+	q.block = controlBlock{opcode: opcodeWrite, writeFlags: unix.RWF_DSYNC, descriptor: uint32(descriptor), flags: flagEventfd, eventfd: uint32(eventfd)}
+	q.pointers[0] = &q.block
+	job := eventloop.NewJob(eventloop.PriorityInput, q.receiveCompletion)
+	if q.cancelWatch, err = eventloop.Watch(eventfd, unix.EPOLLIN, func(uint32) { job.Schedule() }); err != nil {
+		return nil, errors.Join(err, unix.Close(eventfd))
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		q.close()
+		return nil, os.NewSyscallError("io_setup", errno)
+	}
+	return q, nil
 }
 
 // submitWrite reports whether the kernel has accepted the write. data must not be on the Go heap or stack.

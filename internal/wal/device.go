@@ -3,11 +3,10 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"serafin.example/store/internal/eventloop"
 )
 
 // device makes one write at a time durable.
@@ -31,16 +30,33 @@ func createDevice(options Options, salt uint64, done func(error)) (*device, erro
 	if d.file, err = options.FS.Create(options.Path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, errors.Join(err, unix.Munmap(buffer))
 	}
-	if descriptor := d.file.Fd(); descriptor != vfs.InvalidFd {
-		if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); err == nil && eventloop.Tune("AIO", 1) == 1 {
-			d.queue = newKernelQueue(int(descriptor), d.finishWrite)
+	header := appendFileHeader(buffer[:0], salt)[:blockSize]
+	if d.enableDirectIO(header) {
+		if d.queue, err = newKernelQueue(int(d.file.Fd()), d.finishWrite); err != nil {
+			slog.Info("the write-ahead log uses blocking writes", "error", err)
 		}
 	}
-	err = errors.Join(d.writeAndSync(appendFileHeader(buffer[:0], salt)[:blockSize], 0), syncDirectory(options.FS, options.FS.PathDir(options.Path)))
+	err = errors.Join(d.writeAndSync(header, 0), syncDirectory(options.FS, options.FS.PathDir(options.Path)))
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	return d, nil
+}
+
+// enableDirectIO reports whether the file system accepts a direct write of header. If not, the file stays buffered.
+func (d *device) enableDirectIO(header []byte) bool {
+	descriptor := d.file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	if err == nil {
+		_, err = d.file.WriteAt(header, 0)
+	}
+	if err != nil {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, 0) // If this fails, so does the next write.
+	}
+	return err == nil
 }
 
 func syncDirectory(fileSystem vfs.FS, path string) error {

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/eventloop"
 )
@@ -36,10 +35,9 @@ const (
 	MaxPayloadSize = 256 << 10
 	// checkpointDelay bounds the time for which a change depends on the log alone.
 	checkpointDelay = time.Second
+	// checkpointBytes of log start a checkpoint. A larger one occupies the disk for longer, which delays commits.
+	checkpointBytes = 1 << 20
 )
-
-var checkpointBytes = int(eventloop.Tune("CKPT", 1024)) << 10
-var minInterval = eventloop.Tune("WINDOW", 0) * time.Microsecond
 
 // Options configures a Log.
 type Options struct {
@@ -79,8 +77,6 @@ type Log struct {
 	segments segmentTable
 	// writtenBytes counts the writes since the start of the last checkpoint.
 	writtenBytes         int
-	nextWriteTime        time.Time
-	timerfd              int
 	lastSequence         uint64
 	waiting              []pendingRecord
 	isWriting            bool
@@ -102,10 +98,6 @@ func Open(options Options) (*Log, error) {
 	_, _ = rand.Read(salt[:]) // It is documented never to fail.
 	l := &Log{options: options, salt: binary.BigEndian.Uint64(salt[:]), stores: map[StreamID]Store{}}
 	l.job = eventloop.NewJob(eventloop.PriorityOutput, l.startWrite)
-	if minInterval > 0 {
-		l.timerfd, _ = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
-		_, _ = eventloop.Watch(l.timerfd, unix.EPOLLIN, func(uint32) { l.job.Schedule() })
-	}
 	data, err := readFile(options.FS, options.Path)
 	if err == nil {
 		l.recovered, err = decodeFile(data)
@@ -180,12 +172,6 @@ func (l *Log) startWrite() {
 		l.mutex.Unlock()
 		return
 	}
-	if wait := time.Until(l.nextWriteTime); wait > 0 {
-		_ = unix.TimerfdSettime(l.timerfd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil)
-		l.mutex.Unlock()
-		return
-	}
-	l.nextWriteTime = time.Now().Add(minInterval)
 	length := 0
 	for _, waiting := range l.waiting {
 		length += recordHeaderSize + len(waiting.payload)
