@@ -77,3 +77,5 @@ only change is the commit index, and sending a follower's acknowledgement from t
 At 3,000/s almost nothing can be batched without adding latency, and a proposal costs about 700 µs. In the first
 version's profile at that rate, system calls were 28% and the scheduler 21%. The figures need repeating on a quiet
 machine, with one process per node.
+
+`MinSyncInterval` was removed with the [shared write-ahead log](write-ahead-log.md), where the window was measured again.

@@ -111,3 +111,7 @@ Early writeback gains about 20% for one store and costs 3 to 13% for six. It sta
 
 Wrong guess: the first experiment suggested that `fallocate` nearly doubles large-file throughput. In the store it made no consistent
 difference. Plain append always ran first in that experiment, so the order may explain it.
+
+## Later
+
+Batches of up to 64 KiB now become durable through the [shared write-ahead log](write-ahead-log.md), which replaced the zeros.

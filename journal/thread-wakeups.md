@@ -54,4 +54,4 @@ Batching knobs, one run each on a host that was short of CPU, so only the CPU co
 No setting halves the cost, and the disk is not where it is. A connection carries about one message per millisecond, so a
 window short enough for the latency goal has nothing to merge. Halving it needs fewer messages per action: for example
 carrying a small file inside the Raft entry of its step, which would remove the replica writes, their syncs and the gate's
-queries. That has not been built.
+queries. That was the wrong conclusion: the cost per message could be halved instead, with an [event loop](event-loop.md).

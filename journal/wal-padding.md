@@ -21,3 +21,7 @@ pair the host was short of CPU.
 
 CPU per action did not change. The gain applies only until logs are recycled; from then on both variants overwrite.
 It costs one extra write of each byte of the first logs. A smaller memtable would recycle sooner, and was not tried.
+
+## Later
+
+The [shared write-ahead log](write-ahead-log.md) took Pebble's syncs off the path of an action, and the padding was removed.

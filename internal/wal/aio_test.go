@@ -14,9 +14,9 @@ import (
 // io_getevents fails with EINTR if it finds no event while a signal is pending, even with a zero timeout.
 func TestSignalWithoutCompletionFailsNoWrite(t *testing.T) {
 	var result error
-	queue := newKernelQueue(-1, func(err error) { result = err })
-	if queue == nil {
-		t.Skip("the kernel refuses AIO")
+	queue, err := newKernelQueue(-1, func(err error) { result = err })
+	if err != nil {
+		t.Skipf("the kernel refuses AIO: %v", err)
 	}
 	defer queue.close()
 	runtime.LockOSThread()

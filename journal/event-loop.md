@@ -1,0 +1,90 @@
+# One event loop per node
+
+## Problem
+
+At 3,000 actions/s an action cost 3.7 to 4.0 ms of server CPU, as much as in the baseline, and no batching setting
+[helped](thread-wakeups.md). A message passed through four goroutines on each node: the socket's reader, the group, the log
+writer and the socket's writer. While the runtime has an idle processor, each such step wakes a thread. On these virtual
+machines a wake-up costs about 11 µs at the sender and 17 µs at the sleeper, and the work then runs with cold caches:
+applying one step took 165 µs per replica at 3,000 actions/s and 65 µs at 12,000. A node switched context 19,000 to 25,000
+times per second.
+
+## Options
+
+| Option | Judgment |
+| --- | --- |
+| One or two processors (`GOMAXPROCS`) | Measured earlier: 1.4 and 2.8 ms of CPU, but p99 of 135 and 53 ms. A sync, a flush or the collector holds the processor for up to 10 ms. |
+| The goroutine that posts an event also runs the group | Not built. A send from deep inside a callback cannot know whether a flush will follow, and the work still moves between cores. |
+| Small files inside the Raft entry | Not built; see the end. |
+| One loop that owns the sockets and runs the groups | Built. |
+
+The loop waits in its own `epoll` instance. Sockets of the four channels that actions use leave the runtime's poller after the
+TLS handshake; `crypto/tls` keeps its state after a temporary error, so it reads from a buffer that the loop fills. Heartbeats,
+streams, the backlog and snapshots keep their goroutines, so a busy loop cannot make a node look dead.
+
+A single thread is also a single point of delay, so three rules undo it when it hurts. A job that took over 0.5 ms runs on its own
+goroutine next time. After 0.5 ms of one pass, the rest of the queue runs in parallel. A job that blocks for 1 ms is left behind, and a
+new goroutine takes the loop over. The third rule means that no existing code had to be proved non-blocking.
+
+## Results
+
+`scripts/measure` with 3 nodes per site on 32 vCPUs. Commit b48a521 selects the variants by environment variables. Rows are single
+runs of 3 to 4 s; only rows of one table share a machine.
+
+Each change in turn, on a machine whose host was short of CPU, which hides wake-up costs by batching:
+
+| Build | CPU per action | Context switches per second and node |
+| --- | --- | --- |
+| Before | 3.69 ms | 19,300 |
+| The loop alone | 3.31 | 11,000 |
+| Before, some minutes later | 3.24 | 13,300 |
+| The loop, the [shared log](write-ahead-log.md) for Raft, deferred Pebble writes | 3.03 | 8,600 |
+| And small files in that log | 2.84 | 5,700 |
+
+On a quiet host, with the [HTTP server](http-server.md) and the [shard changes](shard-cpu.md) too; p50/p99 of an action with a file:
+
+| Build | Latency | CPU | Switches | Whole machine |
+| --- | --- | --- | --- | --- |
+| Before | 37.8/42.7 ms | 4.02 ms | 25,600 | 14.1 cores |
+| After, two runs | 37.9/46.4, 37.6/43.0 | 1.86, 1.87 | 8,800, 9,000 | 7.5, 7.4 |
+
+| Pass limit | 3,000/s: CPU | 18,000/s: latency |
+| --- | --- | --- |
+| 0.15 ms | 2.02 ms | |
+| 0.5 ms (kept) | 1.86, on another machine | 58/85 ms |
+| 2 ms | 1.80 to 1.85 | 150/427 |
+
+## What failed
+
+- **Wrong guess: fewer hand-offs would also cut latency.** They did not. The loop is busy 55% of the time at 3,000 actions/s, a pass
+  takes 0.1 ms (p99 0.8), and an action visits a loop about 14 times. The queueing cancels what the cheaper syncs gain. A record read
+  went from 0.9 to 1.3 ms at p50.
+- **Huge pages for the heap.** Page faults were 9% of one profile, so the node asked for transparent huge pages. CPU did not change (1.81
+  against 1.85 ms), and the first use of a page stalled the loop for 7 to 14 ms: p99 48 against 44 ms. Removed.
+- **`GOGC` of 400 and 800.** No gain in CPU, and a worse p99 (50 to 55 ms), since the heap touches more new pages.
+- **The runtime's monitor** took the processor from the loop after 10 ms without a goroutine switch, and then polled every 20 µs: 6% of
+  a profile. A `Gosched` every 5 ms saves 1,500 context switches per second and about 0.4 cores over the machine. The gain in server CPU
+  is within the noise.
+- **Three processors instead of ten:** 2.01 against 1.96 ms.
+
+| Shards | 3,000/s: latency, CPU | 12,000/s on a busy host |
+| --- | --- | --- |
+| 3 | 38.7/44.9 ms, 1.98 ms | 59/90, 1.15 |
+| 12 (kept) | 39.0/46.5, 2.04; 38.4/44.1, 2.05 | 88/284, 1.40 |
+| 48 | 39.0/45.8, 2.13 | |
+
+Few shards save 3 to 7% at the low rate. Twelve stay, because the count is fixed for life and limits both growth and the parallelism of a
+bulk send or a catch-up.
+
+## What is left
+
+At 3,000 actions/s a node sends about 7,500 messages per second: 3,500 for Raft, 2,000 for files, 1,000 to reach leaders and 1,500
+between the sites. Sends are 15% of its CPU, receives 6%, the scheduler 16% (mostly for HTTP goroutines), HTTP 15%, groups 15%. At 22,000
+actions/s the machine is saturated, the scheduler is down to 7%, and no other part has more than 10%.
+
+Sending to the third Raft replica late would save a quarter of the messages. It was not built: the same idea for
+[files](file-third-copy.md) saved nothing, and it gives up the faster of two followers, which the tail depends on.
+
+Carrying a small file in its step's Raft entry would remove one of the three commits in series. An action without a file shows the
+limit of that: 2.2 ms less at p50 and 3.3 ms at p99. The shard would have to keep the bytes until the file store has them, and restore them
+after a change of leader. That is a second path through the seam, for files of a few KiB only, and it writes them three more times.
