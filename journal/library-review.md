@@ -21,7 +21,7 @@ documented contract as the reviewer knew it; the RFC texts and the kernel's sour
 
 ## Bugs
 
-Each has a test that failed before the fix, or that asserts the step which was missing.
+The tests of bugs 2, 3, 5, 6 and 7 were seen to fail before the fix. Those of 1, 4 and 8 were written together with it.
 
 | | Bug | Why the tests missed it | Test |
 | --- | --- | --- | --- |
@@ -37,6 +37,12 @@ Each has a test that failed before the fix, or that asserts the step which was m
 **A gap in the crash tests.** With the sync removed from the Raft log's checkpoint, all crash tests of `multiraft` passed: they
 write too little for a segment to be reused. So did the first version of the new test, because its largest commands sync the DB
 by themselves. `TestPowerLossAfterSegmentReuseKeepsEveryCommit` now has rounds without them, and failed in 3 of 3 runs with that change.
+
+**Runs on the event loop and the write-ahead log.** `serafin check` on a real disk, so with direct I/O, found no violation in four
+runs (seeds 502 to 505, 205,000 operations, 132 faults). Three of them ran under the race detector, which reported nothing. With a load
+average of 35 to 115, two of those missed time limits: three silences of up to 4.4 s, and two status answers that omitted a running
+node. The cause of the latter was not found. Data written by `17d4e36` gave the same list of envelopes after SIGKILL and an upgrade.
+No real power loss was tried, so the durability of the AIO write itself rests on `RWF_DSYNC`.
 
 ## Parsers
 
