@@ -39,12 +39,29 @@ need an excuse for them. The scenarios cover the declaration.
 **A change of mode goes to one running node, which cannot be paused meanwhile.** A `fence` that waited in a paused node's socket could
 otherwise apply after the `resume`. An operator's retrying command has the same hazard; it was not observed.
 
+## Runs during the rewrite of the hot path
+
+One cluster at a time followed the newest commit, from 17d4e36 to 62679d6. Time limits were not enforced. No run is left out.
+
+| Seeds | Tasks/s | Seconds each | Operations | Faults | Violations | Timing warnings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101 to 103 | 120 | 45 | 130,997 | 74 | 0 | 34 |
+| 200 to 203, 210, 220, 230, 240 to 250 | 120 | 70 | 1,274,156 | 726 | 0 | 1 |
+| 300 to 302 | 300 | 75 | 513,053 | 191 | 0 | 0 |
+| 310 | 200 | 70 | 114,427 | 30 | 0 | 10 |
+
+33 warnings were the wrong expectation about 429 below. One was a status that lacked a running node, at a load average between 60 and 120.
+
+**Open: 11 warnings are `no_hang`, all while files were held back.** In seed 310, ten multipart requests were silent for over 4.25 s and up
+to 5.4 s. The times fit a wait of up to 2 s for the saturated link, followed by the step's own 3.4 s, so this is probably not a shortage of
+CPU, which earlier runs were blamed on. Those kept no history after a warning, so nobody could see the fault beside it.
+
 ## Wrong expectations
 
 | The check expected | What happened |
 | --- | --- |
 | 429 only with 256 requests in flight, as `docs/api.md` said | With files held back, a node answers 429 after 2 s, because its link is saturated. The contract allows that, so the check excuses it and the guarantees state it |
-| No `single_site` and no handoff in `TestOtherMachineDiesBeforeWipedMachineIsRepaired` | Once, under load, the rolled-back node was not admitted before the second node died, so its site did lack two of three. The list of faults had ended the first fault at the start command. The test now records it until the second node returns; the checks are unchanged |
+| No `single_site` and no handoff in `TestOtherMachineDiesBeforeWipedMachineIsRepaired` | Once, under load, the rolled-back node was not admitted before the second node died, so its site did lack two of three. The list of faults had ended the first fault at the start command. The test now records it until the second node returns; the checks are unchanged. A second model confirmed the change, and noted that it also excuses a needless detach if the node was admitted in time |
 | The recorded bulk-send race may purge the envelope that holds the files at once | On a slow machine cleanup won, and both bulk sends rightly got 422. The purge now waits for the first row, and every row must succeed |
 
 ## The bulk send that got 503 for 30 s
