@@ -62,7 +62,9 @@ func (j *Job) runOnce(inlineStartTime time.Duration) {
 	j.inlineStartTime = inlineStartTime
 	startTime := readClock()
 	j.run()
-	j.isSlow = readClock()-startTime > maxInlineDuration
+	duration := readClock() - startTime
+	j.loop.load.addWork(duration)
+	j.isSlow = duration > j.loop.load.getWorkLimit()
 	if !j.state.CompareAndSwap(stateOwned, 0) {
 		j.loop.enqueueJob(j)
 	}
