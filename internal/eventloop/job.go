@@ -62,9 +62,7 @@ func (j *Job) runOnce(inlineStartTime time.Duration) {
 	j.inlineStartTime = inlineStartTime
 	startTime := readClock()
 	j.run()
-	duration := readClock() - startTime
-	j.loop.load.addWork(duration)
-	j.isSlow = duration > j.loop.load.getWorkLimit()
+	j.isSlow = readClock()-startTime > maxInlineDuration
 	if !j.state.CompareAndSwap(stateOwned, 0) {
 		j.loop.enqueueJob(j)
 	}

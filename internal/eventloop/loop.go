@@ -14,6 +14,10 @@ import (
 )
 
 const (
+	// maxPassDuration is the work after which the jobs that are still queued run in parallel.
+	maxPassDuration = 500 * time.Microsecond
+	// maxInlineDuration is the run time above which a job's next run gets its own goroutine.
+	maxInlineDuration = 500 * time.Microsecond
 	// yieldInterval is below the 10 ms after which the runtime's monitor takes the processor from a
 	// goroutine, and then polls every 20 µs.
 	yieldInterval = 5 * time.Millisecond
@@ -36,9 +40,6 @@ var getLoop = sync.OnceValue(func() *loop {
 
 type loop struct {
 	poller *poller
-	load   loadMeter
-	// yieldTime belongs to the loop's goroutine.
-	yieldTime time.Duration
 	// inlineStartTime is when the job on the loop's goroutine started, or 0. Whoever resets it owns the loop.
 	inlineStartTime atomic.Int64
 	// isSupervised is true while the stall timer is set, and wasActive if a pass has run since it was set.
@@ -92,7 +93,7 @@ func (l *loop) startStallTimer() {
 }
 
 func (l *loop) runUntilReplaced() {
-	for {
+	for yieldTime := readClock(); ; {
 		l.poller.waitForEvents(l.beginWait(), l.endWait)
 		l.wasActive.Store(true)
 		l.startStallTimer()
@@ -100,10 +101,9 @@ func (l *loop) runUntilReplaced() {
 		if !l.runPass(now) {
 			return
 		}
-		if now-l.yieldTime > yieldInterval {
-			l.load.finishPeriod(now - l.yieldTime)
+		if now-yieldTime > yieldInterval {
 			runtime.Gosched()
-			l.yieldTime = now
+			yieldTime = now
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (l *loop) endWait() {
 // returns false if another goroutine has taken the loop over.
 func (l *loop) runPass(now time.Duration) bool {
 	for priority := range priorityCount {
-		for deadline := now + l.load.getWorkLimit(); ; now = readClock() {
+		for deadline := now + maxPassDuration; ; now = readClock() {
 			job := l.popJob(priority)
 			if job == nil {
 				break
