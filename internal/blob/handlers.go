@@ -29,7 +29,10 @@ func (s *Service) handleWrite(request *transport.Request) {
 		reply, err := encodeWriteResult(isNew, err)
 		request.Answer(reply, err)
 	}
-	release := func() { s.inboundBudget.Release(cost) }
+	release := func() {
+		s.inboundBudget.Release(cost)
+		request.ReleasePayload()
+	}
 	finish := func(isNew bool, err error) {
 		release()
 		sendResult(isNew, err)

@@ -22,6 +22,7 @@ var errStreamAborted = errors.New("stream was aborted by its sender or by the id
 
 // Sink consumes one stream. Its methods are called from one goroutine and may block.
 type Sink interface {
+	// WriteChunk must not retain chunk.
 	WriteChunk(ctx context.Context, chunk []byte) error
 	// Commit returns the reply for the sender. It releases the Sink, also if it fails.
 	Commit(ctx context.Context) ([]byte, error)
@@ -134,6 +135,7 @@ func (r *Receiver) consumeStream(ctx context.Context, open *transport.Request, q
 			return errors.New("stream has ended")
 		default:
 			err = sink.WriteChunk(ctx, request.Payload[streamHeaderSize:])
+			request.ReleasePayload()
 		}
 		if err != nil {
 			sink.Abort()

@@ -165,7 +165,9 @@ func TestKeepAliveOutlastsIdleTimeout(t *testing.T) {
 func TestLostChunkFailsCommit(t *testing.T) {
 	stream, sink := openTestStream(t, testTimeout)
 	stream.chunkCount++
-	_, err := stream.BeginCommit().WaitForReply(t.Context())
+	commit := stream.BeginCommit()
+	<-commit.GetFinished() // WaitForReply alone would give up on a machine that stalls.
+	_, err := commit.WaitForReply(t.Context())
 	require.ErrorContains(t, err, "sender has sent 1 chunks, but 0 have arrived")
 	<-sink.aborted
 }

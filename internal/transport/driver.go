@@ -30,7 +30,7 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.
 // runSession serves a session until its connection fails, and closes its socket.
 func runSession(channel Channel, s *session) error {
 	defer s.tcp.Close()
-	s.reader.source = s.secure
+	s.reader = frameReader{source: s.secure, channel: channel}
 	if channel.isPolled() {
 		return runPolled(s)
 	}

@@ -136,11 +136,12 @@ func appendFrame(buffer []byte, kind frameKind, method Method, callID uint32, pa
 	return buffer
 }
 
-// frameReader decodes consecutive frames. Each payload is a new allocation. After a temporary error of
+// frameReader decodes consecutive frames. After a temporary error of
 // source, the next call continues the same frame.
 type frameReader struct {
-	source io.Reader
-	header [frameHeaderSize]byte
+	source  io.Reader
+	channel Channel
+	header  [frameHeaderSize]byte
 	// current has a payload once the header is complete. filledLength counts the bytes of the part being read.
 	current      frame
 	filledLength int
@@ -155,7 +156,7 @@ func (r *frameReader) readFrame() (frame, error) {
 		if length > MaxPayloadSize || kind < frameRequest || kind > frameKeepAlive {
 			return frame{}, fmt.Errorf("invalid frame header: kind %d, payload length %d", kind, length)
 		}
-		r.current = frame{kind: kind, method: Method(r.header[9]), callID: binary.BigEndian.Uint32(r.header[4:]), payload: make([]byte, length)}
+		r.current = frame{kind: kind, method: Method(r.header[9]), callID: binary.BigEndian.Uint32(r.header[4:]), payload: allocatePayload(r.channel, int(length))}
 	}
 	if err := r.fillPart(r.current.payload); err != nil {
 		return frame{}, err

@@ -140,7 +140,7 @@ func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, 
 			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 		}
 		call.startTimer(timeout)
-		handler(&Request{From: to, Payload: bytes.Join(parts, nil), localCall: call})
+		handler(&Request{From: to, Payload: joinPayload(channel, parts), localCall: call})
 		return call, nil
 	}
 	outbound, err := t.getConnection(route{to, channel})
