@@ -65,6 +65,9 @@ On a quiet host, with the [HTTP server](http-server.md) and the [shard changes](
 - **The runtime's monitor** took the processor from the loop after 10 ms without a goroutine switch, and then polled every 20 µs: 6% of
   a profile. A `Gosched` every 5 ms saves 1,500 context switches per second and about 0.4 cores over the machine. The gain in server CPU
   is within the noise.
+- **A pass limit of 2 ms while the loop has spare time**, and 0.5 ms above 90% utilization (the commit before "Keep one work limit for the
+  event loop"). At 3,000 actions/s it used 1.96 and 1.98 ms against 1.98 and 2.04, but its p99 was 45.5 and 45.7 ms against 43.8 and 44.0.
+  A constant 2 ms uses 12% less CPU at 12,000 actions/s (1.10 against 1.25 ms), for 7 ms more at p50 and a p99 of 96 to 108 ms instead of 84 at 17,000.
 - **Three processors instead of ten:** 2.01 against 1.96 ms.
 
 | Shards | 3,000/s: latency, CPU | 12,000/s on a busy host |

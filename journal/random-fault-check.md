@@ -52,9 +52,11 @@ One cluster at a time followed the newest commit, from 17d4e36 to 62679d6. Time 
 
 33 warnings were the wrong expectation about 429 below. One was a status that lacked a running node, at a load average between 60 and 120.
 
-**Open: 11 warnings are `no_hang`, all while files were held back.** In seed 310, ten multipart requests were silent for over 4.25 s and up
+**Fixed: 11 warnings are `no_hang`, all while files were held back.** In seed 310, ten multipart requests were silent for over 4.25 s and up
 to 5.4 s. The times fit a wait of up to 2 s for the saturated link, followed by the step's own 3.4 s, so this is probably not a shortage of
 CPU, which earlier runs were blamed on. Those kept no history after a warning, so nobody could see the fault beside it.
+Storing a file restarted the request's progress timer, however small the file was. Now only a file over 1 MiB does
+(`TestSmallFileAndItsStepShareOneTimeout`). Earlier tests stalled either the file or the step, never one after the other.
 
 ## Wrong expectations
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 )
@@ -80,6 +81,14 @@ func TestStalledStoreTimesOut(t *testing.T) {
 		connection.sendText(createJSON)
 		require.Equal(t, problem.ReasonTimeout, connection.receiveResponse().requireProblem(503, problem.Unavailable).Reason)
 	}
+}
+
+func TestSmallFileAndItsStepShareOneTimeout(t *testing.T) {
+	f := newTimeoutFixture(t)
+	f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
+	body := encodeMultipart(testPart{"request", newCreateJSON(computeHash("new"))}, testPart{content: "new"})
+	response := f.startServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders)
+	require.Equal(t, problem.ReasonTimeout, response.requireProblem(503, problem.Unavailable).Reason)
 }
 
 func TestStalledBodyTimesOut(t *testing.T) {

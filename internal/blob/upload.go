@@ -77,7 +77,6 @@ func fillBuffer(ctx context.Context, buffer []byte, source io.Reader) ([]byte, e
 		if err != nil {
 			return buffer, err
 		}
-		progress.Report(ctx)
 	}
 	return buffer, ctx.Err()
 }
@@ -107,6 +106,7 @@ func forEachChunk(ctx context.Context, source io.Reader, buffer []byte, consume 
 	for {
 		chunk, err := fillBuffer(ctx, buffer[:0], source)
 		if err == nil && len(chunk) > 0 {
+			progress.Report(ctx)
 			err = consume(chunk)
 		}
 		if err != nil || len(chunk) < cap(buffer) {
