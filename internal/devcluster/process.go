@@ -61,8 +61,9 @@ type process struct {
 
 // getChildEnvironment limits the threads of each child, because many Go runtimes that each assume the whole
 // machine waste CPU time on idle spinning. The factor of 2 lets a busy node use more than its share.
+// The minimum leaves processors beside the one that the event loop keeps while it waits.
 func getChildEnvironment(nodeCount int) []string {
-	const variable, minThreadCount, oversubscription = "GOMAXPROCS", 2, 2
+	const variable, minThreadCount, oversubscription = "GOMAXPROCS", 4, 2
 	if os.Getenv(variable) != "" {
 		return os.Environ()
 	}
