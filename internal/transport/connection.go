@@ -14,8 +14,6 @@ const (
 	maxQueuedBytes = 32 << 20
 	// Replies of up to maxSmallReplySize have another maxQueuedBytes once the queue is full.
 	maxSmallReplySize = 64 << 10
-	// maxRetainedBufferSize is the capacity above which an idle connection releases a write buffer.
-	maxRetainedBufferSize = 4 << 20
 )
 
 var errQueueFull = fmt.Errorf("write queue exceeds %d bytes", maxQueuedBytes)
@@ -58,7 +56,7 @@ type connection struct {
 	mutex sync.Mutex
 	// wakeWriter is nil until the handshake has completed. It must not block.
 	wakeWriter func()
-	queue      []byte
+	queue      byteQueue
 	calls      map[uint32]*pendingCall
 	lastCallID uint32
 	failure    error
@@ -81,7 +79,7 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 	switch {
 	case c.failure != nil:
 		return c.failure
-	case len(c.queue) > maxQueuedBytes:
+	case c.queue.length > maxQueuedBytes:
 		return errQueueFull
 	}
 	c.enqueueLocked(frameRequest, method, callID, parts)
@@ -96,7 +94,7 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 // It closes the connection only if the small replies do not fit either.
 func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte) {
 	c.mutex.Lock()
-	isFull := len(c.queue) > maxQueuedBytes
+	isFull := c.queue.length > maxQueuedBytes
 	if length := getTotalLength(parts); length > MaxPayloadSize || isFull && length > maxSmallReplySize {
 		kind, parts = frameFailure, [][]byte{fmt.Appendf(nil, "a reply of %d bytes does not fit in the write queue", length)}
 	}
@@ -114,10 +112,13 @@ func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte)
 }
 
 func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte) {
-	if len(c.queue) == 0 && c.wakeWriter != nil {
+	if c.queue.length == 0 && c.wakeWriter != nil {
 		c.wakeWriter()
 	}
-	c.queue = appendFrame(c.queue, kind, method, callID, parts)
+	c.queue.addBytes(appendFrameHeader(make([]byte, 0, frameHeaderSize), kind, method, callID, getTotalLength(parts)))
+	for _, part := range parts {
+		c.queue.addBytes(part)
+	}
 }
 
 func (c *connection) takeCall(id uint32) *pendingCall {
@@ -138,24 +139,20 @@ func (c *connection) attachWriter(wake func()) {
 	}
 }
 
-// takeQueue returns the queued frames, and reuses written, which is its previous result.
-func (c *connection) takeQueue(written []byte) (frames []byte) {
-	if cap(written) > maxRetainedBufferSize && len(written) < cap(written)/8 {
-		written = nil
-	}
+// takeQueue moves the queued frames to batch, which must be empty.
+func (c *connection) takeQueue(batch *byteQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.wakeWriter == nil {
-		return nil // The failure of the connection would report these frames as not sent.
+	// Before attachWriter, a failure of the connection reports the frames as not sent.
+	if c.wakeWriter != nil {
+		*batch, c.queue, c.excessBytes = c.queue, *batch, 0
 	}
-	frames, c.queue, c.excessBytes = c.queue, written[:0], 0
-	return frames
 }
 
 func (c *connection) hasQueuedFrames() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.queue) > 0
+	return c.queue.length > 0
 }
 
 func (c *connection) hasFailed() bool {
@@ -180,7 +177,7 @@ func (c *connection) fail(cause error) {
 		return
 	}
 	calls, class := c.calls, ErrNotSent
-	c.failure, c.calls, c.queue = cause, nil, nil
+	c.failure, c.calls, c.queue = cause, nil, byteQueue{}
 	close(c.failed)
 	if c.wakeWriter != nil {
 		class = ErrConnectionLost

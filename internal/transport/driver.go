@@ -17,6 +17,9 @@ type session struct {
 	// onWrite is called before each batch of frames is written.
 	onWrite     func()
 	handleFrame func(frame)
+	// batch and records belong to the writer.
+	batch   byteQueue
+	records []byte
 }
 
 // bufferedConnection saves crypto/tls from making a system call for each record of 16 KiB.
@@ -30,6 +33,7 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.
 // runSession serves a session until its connection fails, and closes its socket.
 func runSession(channel Channel, s *session) error {
 	defer s.tcp.Close()
+	s.socket.isMerging = true
 	s.reader = frameReader{source: s.secure, channel: channel}
 	if channel.isPolled() {
 		return runPolled(s)
@@ -52,13 +56,31 @@ func (s *session) handleFrames() error {
 	return net.ErrClosed
 }
 
-// takeBatch is connection.takeQueue for frames that are about to be written.
-func (s *session) takeBatch(written []byte) []byte {
-	frames := s.connection.takeQueue(written)
-	if len(frames) > 0 {
+// encryptNext returns the TLS records of the next segment of frames, or nothing if none is queued. They
+// are valid until the next call.
+func (s *session) encryptNext() (records []byte, err error) {
+	if s.batch.length == 0 {
+		if s.connection.takeQueue(&s.batch); s.batch.length == 0 {
+			return nil, nil
+		}
 		s.onWrite()
 	}
-	return frames
+	err = s.batch.consumeSegment(s.secure.Write)
+	s.records = s.socket.takeMerged(s.records)
+	return s.records, err
+}
+
+// writeQueued blocks until the queue is empty.
+func (s *session) writeQueued() error {
+	for {
+		records, err := s.encryptNext()
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		if _, err := s.socket.Conn.Write(records); err != nil {
+			return err
+		}
+	}
 }
 
 // runBlocking serves a session with a goroutine for each direction.
@@ -72,14 +94,13 @@ func runBlocking(s *session) error {
 	})
 	go func() { s.connection.fail(s.handleFrames()) }()
 	go func() {
-		for frames := []byte(nil); ; {
+		for {
 			select {
 			case <-notification:
 			case <-s.connection.failed:
 				return
 			}
-			frames = s.takeBatch(frames)
-			if err := s.socket.writeEncrypted(s.secure, frames); err != nil {
+			if err := s.writeQueued(); err != nil {
 				s.connection.fail(err)
 			}
 		}

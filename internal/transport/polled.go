@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -31,8 +30,8 @@ type polledDriver struct {
 
 	// received belongs to readJob.
 	received []byte
-	// plaintext, the rest of batch, and ciphertext, the rest of records, belong to writeJob.
-	batch, plaintext, records, ciphertext []byte
+	// ciphertext, which the socket has not accepted yet, belongs to writeJob.
+	ciphertext []byte
 
 	// mutex keeps descriptor from being closed, and its number reused, during a system call.
 	mutex       sync.RWMutex
@@ -44,7 +43,7 @@ type polledDriver struct {
 func runPolled(s *session) error {
 	d := &polledDriver{Conn: s.socket.Conn, session: s}
 	d.readJob, d.writeJob = eventloop.NewJob(eventloop.PriorityInput, d.readFrames), eventloop.NewJob(eventloop.PriorityOutput, d.writeFrames)
-	s.socket.Conn, s.socket.isMerging = d, true
+	s.socket.Conn = d
 	var err error
 	// The runtime's poller must forget the socket, or it would wake a thread for every message.
 	if d.descriptor, err = rawsocket.Detach(s.tcp); err != nil {
@@ -127,7 +126,7 @@ func (d *polledDriver) readFrames() {
 func (d *polledDriver) writeFrames() {
 	var err error
 	if len(d.ciphertext) == 0 {
-		err = d.encryptNext(d.session.secure)
+		d.ciphertext, err = d.session.encryptNext()
 	}
 	if err == nil && len(d.ciphertext) > 0 {
 		// The flag precedes the call, so that no event after a short write is ignored.
@@ -137,23 +136,11 @@ func (d *polledDriver) writeFrames() {
 		if d.ciphertext = d.ciphertext[count:]; len(d.ciphertext) == 0 {
 			d.isOutput.Store(false)
 		}
-		if count > 0 && (len(d.ciphertext)+len(d.plaintext) > 0 || d.session.connection.hasQueuedFrames()) {
+		if count > 0 && (len(d.ciphertext)+d.session.batch.length > 0 || d.session.connection.hasQueuedFrames()) {
 			d.writeJob.Schedule()
 		}
 	}
 	if err != nil {
 		d.session.connection.fail(err)
 	}
-}
-
-func (d *polledDriver) encryptNext(secure *tls.Conn) error {
-	if len(d.plaintext) == 0 {
-		d.batch = d.session.takeBatch(d.batch)
-		d.plaintext = d.batch
-	}
-	count, err := secure.Write(d.plaintext[:min(len(d.plaintext), maxWriteSize)])
-	d.plaintext = d.plaintext[count:]
-	d.records = d.session.socket.takeMerged(d.records)
-	d.ciphertext = d.records
-	return err
 }

@@ -126,14 +126,9 @@ func getTotalLength(parts [][]byte) (length int) {
 	return length
 }
 
-func appendFrame(buffer []byte, kind frameKind, method Method, callID uint32, parts [][]byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(getTotalLength(parts)))
-	buffer = binary.BigEndian.AppendUint32(buffer, callID)
-	buffer = append(buffer, byte(kind), byte(method))
-	for _, part := range parts {
-		buffer = append(buffer, part...)
-	}
-	return buffer
+func appendFrameHeader(buffer []byte, kind frameKind, method Method, callID uint32, payloadLength int) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(payloadLength))
+	return append(binary.BigEndian.AppendUint32(buffer, callID), byte(kind), byte(method))
 }
 
 // frameReader decodes consecutive frames. After a temporary error of

@@ -8,12 +8,12 @@ import (
 )
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(appendFrame(nil, frameRequest, 3, 9, [][]byte{[]byte("payload")}))
+	f.Add(append(appendFrameHeader(nil, frameRequest, 3, 9, 7), "payload"...))
 	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderSize))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := frameReader{source: bytes.NewReader(input)}
 		if decoded, err := reader.readFrame(); err == nil {
-			encoded := appendFrame(nil, decoded.kind, decoded.method, decoded.callID, [][]byte{decoded.payload})
+			encoded := append(appendFrameHeader(nil, decoded.kind, decoded.method, decoded.callID, len(decoded.payload)), decoded.payload...)
 			require.Equal(t, input[:len(encoded)], encoded)
 		}
 	})

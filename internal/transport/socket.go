@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -27,9 +26,11 @@ type socket struct {
 	// onRead is called after each successful read. It is nil during the handshake.
 	onRead func()
 
-	mutex     sync.Mutex
+	// isMerging is set after the handshake. From then on the session writes the records.
 	isMerging bool
-	merged    []byte
+
+	mutex  sync.Mutex
+	merged []byte
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -48,27 +49,6 @@ func (s *socket) Write(record []byte) (int, error) {
 	}
 	s.merged = append(s.merged, record...)
 	return len(record), nil
-}
-
-// writeEncrypted writes plaintext through secure, which must wrap s.
-func (s *socket) writeEncrypted(secure *tls.Conn, plaintext []byte) error {
-	for len(plaintext) > 0 {
-		s.mutex.Lock()
-		s.isMerging = true
-		s.mutex.Unlock()
-		count, err := secure.Write(plaintext[:min(len(plaintext), maxWriteSize)])
-		s.mutex.Lock()
-		if err == nil {
-			_, err = s.Conn.Write(s.merged)
-		}
-		s.isMerging, s.merged = false, s.merged[:0]
-		s.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-		plaintext = plaintext[count:]
-	}
-	return nil
 }
 
 // takeMerged returns the records that were written while isMerging, and reuses spare for the next ones.
