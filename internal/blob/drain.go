@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/transfer"
@@ -104,6 +106,10 @@ func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids
 	var failures failureList
 	var running sync.WaitGroup
 	for page := range slices.Chunk(files, maxBatchFiles) {
+		if s.waitForThrottle(ctx, len(page)) != nil {
+			failures.addFiles(page...)
+			continue
+		}
 		locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(page)})
 		if err != nil {
 			failures.addFiles(page...)
@@ -129,6 +135,23 @@ func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids
 	}
 	running.Wait()
 	return s.dropAcceptedLosses(ctx, failures.files)
+}
+
+// waitForThrottle admits its callers in order.
+func (s *Service) waitForThrottle(ctx context.Context, fileCount int) error {
+	if err := s.throttleTurn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.throttleTurn.Release(1)
+	for {
+		delay := s.options.Throttle.ReserveFiles(time.Now(), fileCount)
+		if delay == 0 {
+			return nil
+		}
+		if err := ctxtime.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
 }
 
 // drainBatch releases one unit of drainBatches, and returns the failed files.

@@ -62,6 +62,8 @@ type Options struct {
 	IsPeerSiteGone   func() bool
 	// Pacing selects how Drain shares the link with live traffic.
 	Pacing pacing.Settings
+	// Throttle limits the CPU time that Drain takes. It may be nil.
+	Throttle *pacing.Throttle
 }
 
 // Service is one node's part of file replication. Its methods are safe for concurrent use.
@@ -94,7 +96,7 @@ type Service struct {
 	cancel context.CancelFunc
 
 	tasks, uploadBudget, largeUploads, downloadBudget, inboundBudget, fetchBudget *semaphore.Weighted
-	drainTurn, drainBatches, drainWrites                                          *semaphore.Weighted
+	throttleTurn, drainTurn, drainBatches, drainWrites                            *semaphore.Weighted
 }
 
 // New registers the handlers and starts repair. GetPlacement and GetEpoch must already be current.
@@ -110,6 +112,7 @@ func New(options Options) (*Service, error) {
 		downloadBudget: semaphore.NewWeighted(maxDownloadBytes),
 		inboundBudget:  semaphore.NewWeighted(maxInboundBytes),
 		fetchBudget:    semaphore.NewWeighted(maxFetchBytes),
+		throttleTurn:   semaphore.NewWeighted(1),
 		drainTurn:      semaphore.NewWeighted(1),
 		drainBatches:   semaphore.NewWeighted(maxDrainBatches),
 		drainWrites:    semaphore.NewWeighted(maxDrainWriteBytes),

@@ -27,6 +27,7 @@ import (
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/rawsocket"
@@ -220,13 +221,14 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 func (n *node) startServices() (err error) {
 	process, site := n.process, n.process.Self.GetSite()
 	n.applySiteMode()
+	throttle := newBacklogThrottle()
 	n.files, err = blob.New(blob.Options{
 		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetPeerNodes: n.getPeerNodes,
 		LossPath:     filepath.Join(n.dataDirectory, "lost-files"),
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
 		GetEpoch: func() uint64 { return n.siteMap.GetMap().GetEpoch() },
 		IsUp:     n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
-		Pacing: process.Backlog,
+		Pacing: process.Backlog, Throttle: throttle,
 	})
 	if err != nil {
 		return err
@@ -240,7 +242,7 @@ func (n *node) startServices() (err error) {
 		peerPlacement.Store(new(placement.GetInitialShardNodes(n.members.GetRoster(site.GetPeer()).GetRacks(), process.ShardCount)))
 	})
 	n.shards = shardhost.New(lifetime, shardhost.Options{
-		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
+		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys, throttle), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
 		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return (*peerPlacement.Load())[id] },
 		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files,
 		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
@@ -262,10 +264,10 @@ func (n *node) applySiteMode() {
 	n.transport.SetIsolated(n.siteMap.GetMap().GetSiteMode() == service.ModeFenced)
 }
 
-func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.SealKeys) shard.Options {
+func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.SealKeys, throttle *pacing.Throttle) shard.Options {
 	site := process.Self.GetSite()
 	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
-	options := shard.Options{Site: site, Sealer: sealer, CacheSize: envelopeCacheSize / replicasPerNode}
+	options := shard.Options{Site: site, Sealer: sealer, Throttle: throttle, CacheSize: envelopeCacheSize / replicasPerNode}
 	options.LeadersPerNode = max(process.ShardCount/siteNodeCount, 1)
 	if process.ShardCount > maxAlwaysLeasedShards {
 		options.LeaseIdleTimeout = leaseIdleTimeout

@@ -9,8 +9,6 @@ import (
 const (
 	// targetDelay is the standing queueing delay above which the window shrinks.
 	targetDelay = 3 * time.Millisecond
-	// minReductionSamples keeps a small window, which has few samples per round, from mistaking noise for a queue.
-	minReductionSamples = 12
 	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
 	minWindow       = 2 << 10
 	initialWindow   = 16 << 10
@@ -49,7 +47,9 @@ const (
 // The least round-trip time of a round, less the base delay, is the
 // standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
 type Pacer struct {
-	fragmentsPerWindow, maxFragmentSize int
+	fragmentsPerWindow, minFragmentSize, maxFragmentSize int
+	// minReductionSamples keeps a small window, which has few samples per round, from mistaking noise for a queue.
+	minReductionSamples int
 	// burstTolerance is the multiple of the spread for which a queue must last, beyond a round, to count.
 	burstTolerance int
 
@@ -79,7 +79,10 @@ type Pacer struct {
 // NewPacer returns a Pacer that may be alone on its link, so that a fragment must be a small part of the
 // window to keep its own transmission time well below targetDelay.
 func NewPacer() *Pacer {
-	return &Pacer{window: initialWindow, growth: maxGrowth, fragmentsPerWindow: 16, maxFragmentSize: MaxFragmentSize}
+	return &Pacer{
+		window: initialWindow, growth: maxGrowth, minReductionSamples: 12,
+		fragmentsPerWindow: 16, minFragmentSize: minFragmentSize, maxFragmentSize: MaxFragmentSize,
+	}
 }
 
 // newBurstTolerantPacer returns a Pacer that waits for bursts of live traffic to pass before it takes a queue for
@@ -91,9 +94,13 @@ func newBurstTolerantPacer() *Pacer {
 }
 
 // NewShardPacer returns a Pacer that shares its link with those of all other shards. Each of its fragments
-// costs the receiver a Raft round, and delays the shard's live requests while it applies.
+// costs the receiver a Raft round, and delays the shard's live requests while it applies. So a small
+// window must mean fewer fragments, not smaller ones.
 func NewShardPacer() *Pacer {
-	return &Pacer{window: initialWindow, growth: maxGrowth, fragmentsPerWindow: 4, maxFragmentSize: 16 << 10}
+	return &Pacer{
+		window: initialWindow, growth: maxGrowth, minReductionSamples: 4,
+		fragmentsPerWindow: 2, minFragmentSize: 8 << 10, maxFragmentSize: 16 << 10,
+	}
 }
 
 // GetInFlightBytes returns the size of the fragments that are reserved and not finished.
@@ -119,9 +126,9 @@ func (p *Pacer) ReserveFragment(now time.Duration, remainingBytes int) (size int
 		p.inFlightBytes += size
 		return size, delay
 	}
-	size = min(max(int(p.window)/p.fragmentsPerWindow, minFragmentSize), p.maxFragmentSize, remainingBytes)
+	size = min(max(int(p.window)/p.fragmentsPerWindow, p.minFragmentSize), p.maxFragmentSize, remainingBytes)
 	switch {
-	case p.inFlightBytes+size/2 > int(p.window):
+	case p.inFlightBytes > 0 && p.inFlightBytes+size/2 > int(p.window):
 		p.isLimited = true
 		return 0, 0
 	case now < p.nextSendTime:
@@ -166,7 +173,7 @@ func (p *Pacer) isRoundConclusive(now time.Duration) bool {
 	if p.getQueueDelay() <= targetDelay {
 		return overtime >= 0
 	}
-	return p.roundSampleCount >= minReductionSamples && overtime >= time.Duration(p.burstTolerance)*max(p.spread-smoothSpread, 0)
+	return p.roundSampleCount >= p.minReductionSamples && overtime >= time.Duration(p.burstTolerance)*max(p.spread-smoothSpread, 0)
 }
 
 // UpdateBaseDelay takes a round-trip time. Samples from before a backlog starts keep the pacer from

@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/witness"
 )
 
@@ -107,6 +108,8 @@ type Options struct {
 	// CacheSize is the approximate limit for cached envelopes, in bytes. The filter of stored envelopes takes
 	// half as much again.
 	CacheSize int
+	// Throttle limits the CPU time that the peer's backlog takes on this node. It may be nil.
+	Throttle *pacing.Throttle
 	// LeadersPerNode is the usual number of shards that a node leads. They share its CPU budget for the owed lists.
 	LeadersPerNode int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the

@@ -12,13 +12,17 @@ import (
 )
 
 const (
-	// A page ends at owedPageSize records, or once its files have owedPageBytes. The first limit bounds the
-	// time for which a page occupies the leader, and the second the work that is done but not yet settled.
-	owedPageSize  = 64
-	owedPageBytes = 4 << 20
-	maxOwedPages  = 8
+	// owedPageSize bounds the time for which reading the owed list occupies the leader.
+	owedPageSize = 64
+	// A batch ends at owedBatchSize records, or once its files have owedBatchBytes. Fetching it takes a few
+	// messages to every node of both sites, so a small batch costs nearly as much CPU time as a large one.
+	owedBatchSize  = 512
+	owedBatchBytes = 4 << 20
+	maxOwedBatches = 3
 	// owedRestFactor limits the leaders of one node to an eighth of a core for reading their owed lists.
-	owedRestFactor    = 7
+	owedRestFactor = 7
+	// minOwedRest ends the flush after each page.
+	minOwedRest       = time.Microsecond
 	owedRetryInterval = time.Second
 )
 
@@ -29,10 +33,12 @@ type drainState struct {
 	cursor         []byte
 	isPassFinished bool
 	includesClosed bool
-	// pageCount counts the pages that are being fetched or settled.
-	pageCount    int
-	nextPageTime time.Time
-	settledPages [][]uint64
+	// nextBatch holds the records that are read and not yet being fetched.
+	nextBatch []owedItem
+	// batchCount counts the batches that are being fetched or settled.
+	batchCount     int
+	nextPageTime   time.Time
+	settledBatches [][]uint64
 }
 
 type owedItem struct {
@@ -52,14 +58,20 @@ func (m *machine) readOwedPage(cursor []byte, maxByteCount int64) (items []owedI
 			nextCursor = bytes.Clone(key)
 			return false
 		}
-		record := mustDecode[OwedRecord](value)
-		items = append(items, owedItem{getOwedSequence(key), record})
-		for _, file := range record.Files {
-			byteCount += file.Size
-		}
+		item := owedItem{getOwedSequence(key), mustDecode[OwedRecord](value)}
+		items, byteCount = append(items, item), byteCount+countOwedBytes(item)
 		return true
 	})
 	return items, nextCursor
+}
+
+func countOwedBytes(items ...owedItem) (byteCount int64) {
+	for _, item := range items {
+		for _, file := range item.record.Files {
+			byteCount += file.Size
+		}
+	}
+	return byteCount
 }
 
 func getOwedFiles(items []owedItem) []ids.FileInfo {
@@ -80,24 +92,37 @@ func (l *leader) drainOwedFiles() {
 		l.isDue(l.now.Add(retryDelay))
 		return
 	}
-	if state.isPassFinished && state.pageCount == 0 {
+	if state.isPassFinished && state.batchCount == 0 {
 		if state.includesClosed {
 			state.nextPageTime = l.now.Add(owedRetryInterval)
 		}
 		state.isPassFinished, state.includesClosed = false, !state.includesClosed
 	}
-	for !state.isPassFinished && state.pageCount < maxOwedPages && l.isDue(state.nextPageTime) {
+	for !state.isPassFinished && state.batchCount < maxOwedBatches && l.isDue(state.nextPageTime) {
 		startTime := l.environment.GetTime()
-		var items []owedItem
-		items, state.cursor = l.machine.readOwedPage(state.cursor, owedPageBytes)
-		state.isPassFinished = state.cursor == nil
-		if !state.includesClosed {
-			items = slices.DeleteFunc(items, func(item owedItem) bool { return !l.machine.isOpenEnvelope(item.record.EnvelopeKey) })
+		if batch, isComplete := state.extendBatch(l.machine); isComplete {
+			l.drainBatch(batch)
 		}
-		l.drainPage(items)
 		rest := l.environment.GetTime().Sub(startTime) * owedRestFactor * time.Duration(l.machine.options.LeadersPerNode)
-		state.nextPageTime = l.now.Add(min(rest, owedRetryInterval))
+		state.nextPageTime = l.now.Add(min(max(rest, minOwedRest), owedRetryInterval))
 	}
+}
+
+// extendBatch reads one page. The last batch of a pass may be empty.
+func (s *drainState) extendBatch(source *machine) (batch []owedItem, isComplete bool) {
+	var items []owedItem
+	items, s.cursor = source.readOwedPage(s.cursor, owedBatchBytes-countOwedBytes(s.nextBatch...))
+	s.isPassFinished = s.cursor == nil
+	for _, item := range items {
+		if s.includesClosed || source.isOpenEnvelope(item.record.EnvelopeKey) {
+			s.nextBatch = append(s.nextBatch, item)
+		}
+	}
+	if !s.isPassFinished && len(s.nextBatch) < owedBatchSize && countOwedBytes(s.nextBatch...) < owedBatchBytes {
+		return nil, false
+	}
+	batch, s.nextBatch = s.nextBatch, nil
+	return batch, true
 }
 
 // isOpenEnvelope bypasses the cache, so that the backlog does not evict the envelopes in use.
@@ -114,9 +139,9 @@ func (m *machine) isOpenEnvelope(key []byte) bool {
 	return !stored.IsPurge && !stored.GetStep().GetStatus().IsTerminal()
 }
 
-func (l *leader) drainPage(items []owedItem) {
+func (l *leader) drainBatch(items []owedItem) {
 	state := &l.drain
-	state.pageCount++
+	state.batchCount++
 	l.environment.DrainFiles(getOwedFiles(items), func(failed []ids.FileInfo) {
 		isFailed := map[ids.FileKey]bool{}
 		for _, file := range failed {
@@ -129,21 +154,21 @@ func (l *leader) drainPage(items []owedItem) {
 			}
 		}
 		if len(settled) == 0 {
-			state.pageCount--
+			state.batchCount--
 		} else {
-			state.settledPages = append(state.settledPages, settled)
+			state.settledBatches = append(state.settledBatches, settled)
 		}
 	})
 }
 
-// addSettledRecords moves the fetched pages into command. It returns nil if there are none.
+// addSettledRecords moves the fetched batches into command. It returns nil if there are none.
 func (l *leader) addSettledRecords(command *Command) func(*outcome) {
-	pageCount := len(l.drain.settledPages)
-	if pageCount == 0 {
+	batchCount := len(l.drain.settledBatches)
+	if batchCount == 0 {
 		return nil
 	}
-	command.SettledOwedSequences, l.drain.settledPages = slices.Concat(l.drain.settledPages...), nil
-	return func(*outcome) { l.drain.pageCount -= pageCount }
+	command.SettledOwedSequences, l.drain.settledBatches = slices.Concat(l.drain.settledBatches...), nil
+	return func(*outcome) { l.drain.batchCount -= batchCount }
 }
 
 func (l *leader) declarePeerDestroyed(done func([]service.LostStep, error)) {

@@ -8,19 +8,24 @@ import (
 	"serafin.example/store/internal/ids"
 )
 
-func TestOwedPageEndsAtItsRecordOrByteLimit(t *testing.T) {
-	for fileSize, expectedCount := range map[int64]int{100: owedPageSize, owedPageBytes / 8: 8, 2 * owedPageBytes: 1} {
+func TestOwedBatchEndsAtItsRecordOrByteLimit(t *testing.T) {
+	for fileSize, expectedCount := range map[int64]int{100: owedBatchSize, owedBatchBytes / 128: 128, 2 * owedBatchBytes: 1} {
 		p := newKeyedMachine(t, newSealKey("key"))
 		p.batch = p.db.NewBatch()
 		p.machine.batch = p
-		for range 2 * owedPageSize {
+		for range 2 * owedBatchSize {
 			p.machine.addOwedRecord(&OwedRecord{Files: []*FileReference{{Key: make([]byte, ids.FileKeyLength), Size: fileSize}}})
 		}
 		require.NoError(t, p.batch.Commit(nil))
-		first, cursor := p.machine.readOwedPage(nil, owedPageBytes)
-		require.Len(t, first, expectedCount)
-		second, _ := p.machine.readOwedPage(cursor, owedPageBytes)
-		require.Equal(t, first[expectedCount-1].sequence-1, second[0].sequence)
+		expectedSequence := uint64(2 * owedBatchSize)
+		for state := (drainState{includesClosed: true}); !state.isPassFinished; {
+			if batch, isComplete := state.extendBatch(p.machine); isComplete {
+				require.Len(t, batch, expectedCount)
+				require.Equal(t, expectedSequence, batch[0].sequence)
+				expectedSequence -= uint64(expectedCount)
+			}
+		}
+		require.Zero(t, expectedSequence)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// shipmentReplyTimeout is how long a reply waits for the gate. The records themselves wait forever.
 	shipmentReplyTimeout = time.Second
+	// minThrottledRecords exempts the small shipments with which a detached peer keeps up with its live traffic.
+	minThrottledRecords = 4
 	// maxQueuedSize bounds the records that wait at the gate or for their commit.
 	maxQueuedSize = 2 * maxShippedSize
 )
@@ -40,7 +42,9 @@ type queuedShipment struct {
 type shipmentWaiter struct {
 	position    uint64
 	arrivalTime time.Time
-	reply       func(*Reply)
+	// earliestReplyTime is how the throttle slows the sender of a backlog.
+	earliestReplyTime time.Time
+	reply             func(*Reply)
 }
 
 func (r *receiver) resetQueue(mirrorPosition uint64) {
@@ -58,7 +62,11 @@ func (l *leader) handleShipment(shipment *Shipment, reply func(*Reply)) {
 			return
 		}
 	}
-	r.waiters = append(r.waiters, shipmentWaiter{lastPosition, l.now, reply})
+	var delay time.Duration
+	if l.protocol.IsMirrorOpen && len(shipment.Records) >= minThrottledRecords {
+		delay = l.machine.options.Throttle.ReserveRecords(l.now, len(shipment.Records))
+	}
+	r.waiters = append(r.waiters, shipmentWaiter{lastPosition, l.now, l.now.Add(delay), reply})
 }
 
 func (l *leader) queueRecords(records [][]byte) error {
@@ -155,7 +163,7 @@ func (l *leader) answerShipments() {
 	r.waiters = slices.DeleteFunc(r.waiters, func(waiter shipmentWaiter) bool {
 		isDone := waiter.position <= l.protocol.MirrorPosition || waiter.position > r.acceptedPosition ||
 			l.isDue(waiter.arrivalTime.Add(shipmentReplyTimeout))
-		if isDone {
+		if isDone = isDone && l.isDue(waiter.earliestReplyTime); isDone {
 			waiter.reply(&Reply{AcceptedPosition: r.acceptedPosition, HoldMicroseconds: uint32(l.now.Sub(waiter.arrivalTime).Microseconds())})
 		}
 		return isDone
