@@ -90,9 +90,12 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 	}
 	require.Empty(t, requests)
 	congesting.Reply()
+	for _, expected := range []string{"first", "second"} {
+		request := <-requests
+		require.Equal(t, expected, string(request.Payload))
+		request.Reply() // If the congesting write took over maxWriteLatency, one pending write congests the node.
+	}
 	writing.Wait()
-	require.Equal(t, "first", string((<-requests).Payload))
-	require.Equal(t, "second", string((<-requests).Payload))
 }
 
 // testSink returns its description and chunks as the reply to the commit.
