@@ -65,7 +65,8 @@ func (l *leader) chooseMarker() crosssite.MarkerKind {
 	case !protocol.IsDetached && l.needsDetach():
 		chosen = crosssite.MarkerKind_MARKER_KIND_DETACH
 	case l.needsTakeover():
-		chosen = crosssite.MarkerKind_MARKER_KIND_TAKEOVER
+		// A Takeover is appended only together with a new grant. A committed one would allow it, but may
+		// be from an earlier outage, after which the witness reaches the peer again.
 	case l.peer.isAbsent || report == nil:
 	case protocol.IsDetached:
 		// The command commits the confirmed position that the marker's precondition needs.
