@@ -25,8 +25,8 @@ type Options struct {
 	Rate float64
 	// Seed determines the arrival times and the types of the tasks.
 	Seed uint64
-	// IsExtended adds bursts, large bulk sends, expiry, manual seals, reassignments and lists, and follows the
-	// change feed and the status.
+	// IsExtended adds bursts, large bulk sends, medium files, expiry, manual seals, reassignments and lists, and
+	// follows the change feed and the status.
 	IsExtended bool
 }
 

@@ -15,6 +15,8 @@ const (
 	// Files over 1 MiB are stored in several chunks, and cross the link before their step.
 	maxSmallFileSize, minLargeFileSize = 8 << 10, 1<<20 + 1
 	filesPerLargeFile                  = 300
+	// A medium file has up to maxSmallFileSize << maxMediumSizeShift bytes, which is 1 MiB.
+	filesPerMediumFile, maxMediumSizeShift = 8, 7
 )
 
 // NewParties returns count parallel signers with the ids p1, p2 and so on.
@@ -42,6 +44,10 @@ func (t *task) drawFile() history.File {
 	size := 16 + t.random.IntN(maxSmallFileSize)
 	if t.random.IntN(filesPerLargeFile) == 0 {
 		size += minLargeFileSize
+	} else if t.isExtended && t.random.IntN(filesPerMediumFile) == 0 {
+		// Each doubling is equally likely, so every size limit of the server has files on both sides.
+		minSize := maxSmallFileSize << t.random.IntN(maxMediumSizeShift)
+		size = minSize + 1 + t.random.IntN(minSize)
 	}
 	return history.NewFile(size)
 }
