@@ -68,3 +68,19 @@ The pause is what the second variant lacked. Pacers that have seen a queue stop 
 on the wall clock, so the backlog's queue is empty by construction. Clocks that disagree cost at most 30 ms of queue, never
 correctness. The two constants were chosen on these same simulations: periods of 2, 3 and 4 s and pauses of 45 and 75 ms each
 missed at least one limit, some narrowly.
+
+## Large shipments only with many shards
+
+Shipments of 8 to 16 KiB were chosen on 40 nodes, where the Raft rounds of 256 shards cost too much CPU. With 12 shards on a link of
+120 Mbit/s they made the standard catch-up take 257 s instead of 184: records were 90% done after 94 s, and the slowest shards needed 73 s more.
+`scripts/measure-catch-up ./serafin 250000 400000 120 3000` on a machine of its own, one run each:
+
+| Variant | Records | In sync | Live p99 of an action with a file, first and second 20 s |
+| --- | --- | --- | --- |
+| Large shipments (the host was short of CPU) | 31 s | 60 s | 364, 128 ms |
+| Large shipments, 10 ms of tolerated hold time | 48 s | 65 s | 94, 88 |
+| **Small shipments** | 21 s | 45 s | 102, 61 |
+| Small shipments, 10 ms of hold time | 27 s | 45 s | 94, 59 |
+| Small shipments, four times the CPU budget for owed lists | 24 s | 45 s | 96, 56 |
+
+So clusters with up to 64 shards use the small ones again. The threshold between 12 and 256 was not measured.

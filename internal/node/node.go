@@ -268,6 +268,7 @@ func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.
 	site := process.Self.GetSite()
 	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
 	options := shard.Options{Site: site, Sealer: sealer, Throttle: throttle, CacheSize: envelopeCacheSize / replicasPerNode}
+	options.ShardCount = process.ShardCount
 	options.LeadersPerNode = max(process.ShardCount/siteNodeCount, 1)
 	if process.ShardCount > maxAlwaysLeasedShards {
 		options.LeaseIdleTimeout = leaseIdleTimeout
