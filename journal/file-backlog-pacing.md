@@ -40,3 +40,38 @@ builds. Latency is p50 / p99 of a two-site upload in ms; there were two runs of 
 | 200,000 × 1 KiB, no cap | 41,000 and 30,000 files/s | 32 / 38, 33 / 41 | 39 / 63, 50 / 88 |
 
 Without a cap the bottleneck is CPU and disk, which the pacer sees only weakly; `maxDrainWriteBytes` is then the limit.
+
+## By delay against a fixed share
+
+The goal with 400 KB files on a capped link is 90% of what live traffic leaves, with the live p99 within 1.5 times its healthy value.
+The default pacer missed the share, because it takes a burst of live files for its own queue. Two alternatives are switches in `process.json`.
+The burst-tolerant pacer reduces its window only for a queue that lasts longer by a multiple of the spread of its round trips.
+
+In the simulation, as share in % / added p99 in ms:
+
+| Variant | 1 Gbit, 400 KB | 300 Mbit, 400 KB | 100 Mbit, 40 nodes, 4 KiB |
+| --- | --- | --- | --- |
+| Default | 86 / 15.5 | 75 / 21.3 | 97 / 9.6 |
+| Raise the target by 30% of the spread above 3 ms | 91 / 19.0 | 84 / 27.6 | 97 / 10.2 |
+| By all of the spread above 6 ms | 94 / 23.3 | 94 / 39.0 | 97 / 9.6 |
+| Wait 10 times the spread above 3 ms | 93 / 20.5 | 94 / 34.4 | 97 / 9.8 |
+| **Burst-tolerant:** wait 20 times the spread above 6 ms | 94 / 21.6 | 98 / 46.1 | 97 / 9.6 |
+
+All lie near one curve: a link that is nearly full has a queue when a burst arrives. On shared virtual machines, each cell is the backlog's
+MB/s, with the live p99 of `create_sign` at the worse site in ms. Live traffic leaves 51 MB/s of 500 Mbit/s, and 903 MB/s of 10 Gbit/s.
+
+| Link | Healthy p99 | Default | Burst-tolerant | Fixed at 94% |
+| --- | --- | --- | --- | --- |
+| 500 Mbit/s with one queue: `serafin dev` on 8 cores, 100 actions/s | 62 to 109 | 39 (98), 30 (110), 26 (140), 28 (121) | 44 (115), 38 (158), 40 (117) | 39 (126), 39 (172), 39 (203) |
+| 500 Mbit/s with a queue per node: 5 machines per site, 100 actions/s | 136 | 19 (162), 25 (165) | 42 (427), 44 (150) | 40 (622) |
+| 10 Gbit/s, the same: 40 machines per site, 3,000 actions/s | 3,058 | 682 (3,858) | 798 (3,981) | Not run |
+
+The first two rows read low: the rate is the fall of `bytes_owed`, which lagged, and the fixed 48 MB/s reads as 39. The last row's latency
+belongs to a few overloaded hosts (scale.md).
+
+**No variant met both goals.** The fixed share has the worst latency, since it does not yield to a burst, and it needs a number from the operator.
+The burst-tolerant pacer has about the same share with less delay. It is not the default, because it exceeds the limits that the simulation's
+test sets on added delay, and one of its runs had a p99 of 427 ms. Where the catch-up's duration matters more, it is the better choice.
+
+The lag was a bug of its own. A page of the owed list had 128 files, or 51 MB, and the batches of a node's 26 pages alternated, so `files_owed`
+did not move for over 30 s. A page now ends at 4 MiB, which the first two rows had, and pages take turns, which only the last row had.

@@ -94,6 +94,8 @@ cluster the median of `create_sign` fell from 66 and 71 ms to 55 and 54 ms; on t
 
 ## Scale
 
+Later runs are in scale.md, and the fixes to the catch-up in backlog-cpu.md.
+
 ```sh
 serafin bench --cluster cluster.json --rate RATE --duration 7s --start-at TIME --output N.json   # on 2 to 10 generators
 serafin bench merge *.json
@@ -162,7 +164,7 @@ cores, 70,000 with 8). Then b started under 3,000 live actions/s. No action fail
 With 2 cores the backlog takes the CPU from live traffic, whose healthy p99 was 112 ms. Nodes of the returning site had reached 430 to 725 MiB
 in the first 45 s.
 
-**A few nodes drained their files at about 250 kB/s on an idle link.** (record-backlog.md has the later fix, which was not run on these machines.) In the second run only two nodes were still in
+**A few nodes drained their files at about 250 kB/s on an idle link.** (record-backlog.md has the later fix. With it, later catch-ups on such machines reached `in_sync`.) In the second run only two nodes were still in
 `Drain`. Connections from them to their partners took at least 30 ms, with medians that wandered between 31 and 40 ms and between 31 and 32 ms;
 two other pairs stayed within about 1 ms. The pacer takes a wandering delay for a queue. Its tolerance for foreign delay is withdrawn above
 a window of 16 KiB, which is 500 kB/s. At that rate a node's share of 10 TB takes six days. A simulated delay that is redrawn every 200 ms

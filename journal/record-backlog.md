@@ -37,6 +37,8 @@ its own request: one round trip. Not measured by itself.
 
 ## Left
 
+The size of shipments and the tolerated hold time have since changed; see backlog-cpu.md.
+
 A create at the returning site takes two round trips until the peer attaches, because without a lease it must first ask
 the peer for its idempotency key. A read there costs one round trip, and a second if it must fetch a file. Forwarding the
 whole create to the peer would save the first, but an interrupted forward followed by a local create would turn one

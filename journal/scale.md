@@ -1,0 +1,87 @@
+# Forty machines per site
+
+[docs/scale.md](../docs/scale.md) has the set-up and the main figures, at commit 29de694. This entry has the other runs and the causes of the misses.
+Earlier runs are in real-machines.md. Latency is p50 / p99 of `create_sign` at the worse site, in ms. The generators started within about a second
+of each other, and their results were merged without `--start-at`.
+
+## Why 400 KB files are slow
+
+Five machines of 4 cores per site, at commit 17d4e36, at the rate per node of 3,000 actions/s on 40. A node moved 63 MB/s each way and wrote 52 MB/s.
+
+| Variant | 400 KB | 4 KiB |
+| --- | --- | --- |
+| BBR, the machines' default | 92 / 173, and 105 / 217 in the first run | 50 / 62 |
+| CUBIC | 90 / 158 | 51 / 66 |
+| CUBIC without slow start after idle | 96 / 163 | |
+
+I had suspected slow start. It is not TCP, nor the disk (660 MB/s, 0.6 ms per synced 400 KB), nor the CPU (1.8 of 4 cores, half of it the tunnel).
+A connection through a tunnel delivered 60 to 100 MB/s, so each hop of a file takes 5 ms or more, and a file makes three in series.
+That explains the median. The tail of seconds appears only with a slow host, and among 80 there is always one.
+
+## The slowest host
+
+Steal time moved between hosts within minutes. In the last eight minutes, three servers and a generator lost 2.7 to 3.4 of their 8 vCPUs on average. To
+remove them I ran on the 20 machines per site with the least steal time in the previous five minutes. That failed as a control, because one of those then lost 3 to 4 vCPUs:
+
+| Rate | File size | Runs |
+| --- | --- | --- |
+| 1,500 | 4 KiB | 44 / 87 |
+| 15,000 | 4 KiB | 61 / 155; 58 / 294 and 60 / 246 without one generator, which gave no result in time |
+| 1,500 | 400 KB | 71 / 1,278, 83 / 1,236, 85 / 627 |
+
+So steal time as the cause of the tail is an inference. It rests on the two series at 40 nodes below: the same program had a p99 of 115 and
+568 ms at 15,000 actions/s, when the worst server lost 1.8 and 3.9 vCPUs. In the second series a generator was starved too, and its lag counts as latency.
+The store's part is that nothing avoids a slow node. It keeps its leaderships, its share of clients and its partner's files. At 40 nodes an action
+touches about eight machines, so one slow machine in 80 delays a tenth of all actions.
+
+## Throughput
+
+Each rate ran once for 7 s after 3 s of warm-up, in rising order, without retries. The clusters of 5, 10 and 20 ran at the same time on separate machines.
+
+| Actions/s per node | 5 | 10 | 20 | 40, first series | 40, second series | 40 with 64 shards |
+| --- | --- | --- | --- | --- | --- | --- |
+| 75 | | | | 48 / 111 | | 47 / 100 |
+| 375 | 58 / 98 | 52 / 79 | 51 / 127 | 58 / 115 | 64 / 568 | |
+| 750 | 74 / 131 | 61 / 98 | 64 / 138 | 78 / 141, 79 / 217, 80 / 298 | 82 / 1,503 | 77 / 178 |
+| 1,125 | 83 / 140 | 72 / 165 | 81 / 197 | 120 / 310 | 124 / 3,600 | 106 / 326 |
+| 1,500 | 87 / 182 | 90 / 192 | 103 / 576 | 194 / 663 | 155 / 4,837, 16 failed | 185 / 520 |
+| 2,000 | 108 / 231 | 116 / 208 | 129 / 338 | 431 / 2,445 | 278 / 2,132, 433 failed | |
+| 2,500 | 112 / 245 | 153 / 280 | 180 / 4,968 | 1,063 / 6,263, 1,016 failed | 621 / 6,599, 349 failed | |
+| Server cores per node at 1,500 | 2.3 | 2.2 | 2.0 | 2.0 | 1.9 | 1.8 |
+
+In the first series three nodes of site b were down at 375 and from 1,125 on: my script had restarted them before the killed processes had released their locks. It
+also stopped that checker before its verdict. The generators lagged by about a second at 2,500 on 20 and 40 nodes, so those cells measure them too.
+
+The median rises with the cluster's size at equal CPU time. My guess is that with more peers fewer messages share a write and a tunnel packet. I did not
+isolate that. System calls are 27% of the server's profile at 30,000 actions/s, applying commands 6%, and the machine spends as much again outside the server.
+
+**64 against 256 shards.** 64 use 10 to 15% less CPU, with no difference in latency that these hosts can show. But 40 nodes then lead one or two shards
+each, and the count cannot be raised later, so 256 stays the default.
+
+## Failures
+
+The site failover misses its goal by 0.2 to 0.3 s, and the machine failover by 0.05 s. A partition took 0.6 to 0.8 s to reach all machines, so these runs cannot
+tell a miss from the injection. A rehearsal on 2 cores, with the witness at no distance and one generator's results, had 0.33 s and 1.02 s.
+
+A node that is cut from its site only is a real miss, in both runs. Waits were 1.0 s at first and fell to 0.6 s, but rose to 3.4 s for a few actions in the last
+three of the 7 s. The cause was not found.
+
+## Catch-up
+
+| Changes; files | Writing them | Records | `in_sync` | Live p50 / p99 | Resident memory at b, mean |
+| --- | --- | --- | --- | --- | --- |
+| 4 million; 2.5 million | 29 s | 35 s | 50 s | 53 / 178 | 544 MiB |
+| 40 million; 25 million | 272 s | 222 s | 482 s | 57 / 185 | 992 MiB |
+
+The healthy value was 49 / 121, from 15 s before both. After the second backlog had all but ended, the p99 of a second was still about 170 ms, so part of the rise is the hosts'.
+The live load ended at 395 s, with 18,000 files left. The first 90% of the records came at 460,000 per second. Compaction was 22% of the profile then, and applying 14%.
+At the end the returning site was nearly idle, and two hosts of site a had lost 3 and 4 vCPUs; see backlog-cpu.md.
+
+With 400 KB files, one backlog of 96 GB served four runs of 20 s. The two at a cap of 40 Gbit/s came last, with 37 and 17 GB left, and gave 619 and 315 MB/s. That is less
+than at 10 Gbit/s, probably because the faster nodes had finished, so they say nothing about such a link.
+
+## Cleanup
+
+With a grace period of 20 s, rounds with 2,130 and 6,118 candidates took 3.2 and 6.7 s. The rounds that met the 200,000 unreferenced files ran through all four bulk sends
+and had not ended 40 s later. In a rehearsal, cleanup rightly deleted shared documents that the generator had not referenced within the grace period, which it reports as a wrong
+answer, so this run used `--shared-share 0`.
