@@ -83,5 +83,5 @@ than at 10 Gbit/s, probably because the faster nodes had finished, so they say n
 ## Cleanup
 
 With a grace period of 20 s, rounds with 2,130 and 6,118 candidates took 3.2 and 6.7 s. The rounds that met the 200,000 unreferenced files ran through all four bulk sends
-and had not ended 40 s later. In a rehearsal, cleanup rightly deleted shared documents that the generator had not referenced within the grace period, which it reports as a wrong
+and had not ended about 40 s after their start. In a rehearsal, cleanup rightly deleted shared documents that the generator had not referenced within the grace period, which it reports as a wrong
 answer, so this run used `--shared-share 0`.
