@@ -87,7 +87,8 @@ func (f *flight) observeReads(read chunkSource) chunkSource {
 func (f *flight) waitUntilFinished(ctx context.Context) error {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	for reportedCount := f.chunkCount.Load(); ; {
+	// The only chunk of a small file is no progress by itself.
+	for reportedCount := max(f.chunkCount.Load(), 1); ; {
 		select {
 		case <-f.finished:
 			return f.err

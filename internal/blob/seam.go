@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/progress"
 )
 
@@ -177,13 +178,16 @@ func (s *Service) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime 
 	if err != nil {
 		return 0, err
 	}
-	progress.Report(ctx)
 	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: []ids.FileKey{key}})
 	if err != nil {
 		return 0, err
 	}
 	if !locations[0].isDurable() {
 		return 0, newNoAnswerError(key)
+	}
+	// A request with only small files has one timeout for them and its step.
+	if locations[0].size > pack.ChunkSize {
+		progress.Report(ctx)
 	}
 	return locations[0].size, nil
 }

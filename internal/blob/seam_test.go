@@ -17,6 +17,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transport"
 )
 
@@ -110,6 +111,26 @@ func TestFilesAtThePeerSiteAreFetched(t *testing.T) {
 		c.requireDownloads(node, opened...)
 		c.waitForReplicas(ids.SiteB, opened...)
 	})
+}
+
+// Otherwise an action could wait one timeout for a file of the peer site, and another for its step.
+func TestFetchOfSmallFileIsNoProgress(t *testing.T) {
+	t.Parallel()
+	const timeout = 4 * time.Second
+	c := newTestCluster(t, 3)
+	file := c.newFile(smallSize)
+	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
+	ctx, cancel := progress.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	restartedTimeout := time.After(timeout + timeout/2)
+	time.Sleep(timeout / 2)
+	_, err := c.getNode(ids.SiteB, 1).Resolve(ctx, []ids.FileKey{file.Key})
+	require.NoError(t, err)
+	select {
+	case <-ctx.Done():
+	case <-restartedTimeout:
+		t.Fatal("the fetch restarted the timeout")
+	}
 }
 
 func TestConcurrentFetchesShareOneFlight(t *testing.T) {
