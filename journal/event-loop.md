@@ -91,3 +91,12 @@ Sending to the third Raft replica late would save a quarter of the messages. It 
 Carrying a small file in its step's Raft entry would remove one of the three commits in series. An action without a file shows the
 limit of that: 2.2 ms less at p50 and 3.3 ms at p99. The shard would have to keep the bytes until the file store has them, and restore them
 after a change of leader. That is a second path through the seam, for files of a few KiB only, and it writes them three more times.
+
+## Later figures
+
+Alternating with `first-working` and the baseline on a quiet host, the p99 at 3,000 actions/s was 42.5 to 44.5 ms against `first-working`'s
+41.5 to 43.4, and the CPU 1.9 to 2.0 ms against 3.8 to 4.0. So the loop costs about a millisecond at that rate, and gains from 6,000 actions/s
+on: 54 to 58 ms against 75 to 91.
+
+With 80 nodes on one machine at 3,000 actions/s, the p99 was 1,177 ms before the loop. After it, it was 959 ms with one processor per process, 105 with two and 81 with four,
+because the waiting loop keeps one. Local clusters now give each process at least four.
