@@ -9,7 +9,7 @@ from a clean clone. It changed no check, limit or server code. The machine was s
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `f6ef9d1` | 91001 to 91011 | 11; 5 | 18 | 1,247,628 | 581 | 0 | 0 |
 | `c54c674` | 91012 to 91015 | 4; 3 | 6 | 649,547 | 191 | 0 | 0 |
-| `863159a`, with load shedding | see `docs/guarantees.md` | 9; 9 | 14.3 | 1,035,270 | 462 | 0 | 0 |
+| `863159a`, with load shedding | 92001 to 92011, except 92006 and 92009 | 9; 9 | 14.3 | 1,035,270 | 462 | 0 | 0 |
 | `863159a`, overloaded | 92003, 92006, 92009 | 3; 0 | 3 | 460,599 | 86 | 0 | 452 |
 
 The first three rows used 200 to 1,000 tasks/s, and 3 or 5 nodes per site. No run is left out.

@@ -86,3 +86,107 @@ the bulk sends write 35,000 to 80,000 `single_site` rows. Whenever those take ov
 that [file-cleanup.md](file-cleanup.md#full-scale) measured at the time took 28 s, which makes this the likely cause. It is not proven
 for that run, whose logs are gone: removing the pacer's fix did not bring the slow catch-up back here, and it took a capped link. The API
 allows the 503, and no file was lost. `docs/guarantees.md` now states the wait.
+
+## The final runs
+
+Models that wrote none of the server ran `serafin check --duration 2m --rate 200`, up to four clusters at a time on 24 cores of the shared
+machine, and two more on the other 8. Time limits were not enforced, and a stray process took one core during most runs after 29de694.
+The plan was one hour on one commit, and no run got that far.
+
+| Commit | Seeds | Operations | Faults | Violations | Timing warnings | Remarks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 29de694 | 700000 to 700039 | 7,651,822 | 3,040 | 4 | 1 | The takeover bug. Stopped after 28 min for its fix |
+| 29de694, with medium files | 720000 to 720007 | 1,213,588 | 560 | 0 | 0 | |
+| 4f3a393 | 800000 to 800023 | 4,473,644 | 1,504 | 0 | 6 | The timeout bug |
+| c6906b4 | 900000, 900001 | 382,913 | 72 | 0 | 378 | Beside the test suite |
+| 4f3a393, c6906b4 | 800024 to 800031, 900002 to 900005 | 2,338,933 | 915 | 4,970 | 369 | The wall clock stepped |
+| 4f3a393, c6906b4 | 800032 to 800034, 800069, 900006, 900007 | 798,736 | 57 | 16,852 | 124,546 | It stepped again, and the disk was full |
+| 08fc0fb | 1000000 to 1000003 | 689,411 | 200 | 244 | 542 | The wall clock gained 0.36 s. Load average up to 240 |
+
+Seeds 800035 to 800068 could not start on the full disk, and the seeds that were running when a run was stopped have no result.
+[`docs/guarantees.md`](../docs/guarantees.md#latest-run) has the later seeds on 08fc0fb.
+
+The workload had no file between 8 KiB and 1 MiB, although the typical document has 400 KB and takes its own paths through the server.
+Since 4f3a393 one file in 8 is in that range.
+
+### Fixed: a second takeover under an old grant
+
+In seed 700029, site a ordered steps of four envelopes of site b while the witness reached b. No history forked, and nothing was lost.
+
+| Time | Shard 6 |
+| --- | --- |
+| 19.8 s | b is cut off from a and the witness. a takes over with a grant for its detach number 3 |
+| 24.9 s | The witness reaches b again. The link is soon cut again |
+| 34.2 to 35.0 s | The link is up. b attaches, but a does not get that far, so its grant stays valid |
+| 37.3 s | a has mirrored b's `Resync`, and finds b gone. It appends a second `Takeover` under grant 3, without asking |
+
+The protocol allows that, and it is safe: a grant lasts until its site attaches. But the API promises that the witness never hands off a site
+that it can still reach. Since 6d41037 a leader appends a `Takeover` only together with a new grant (`TestSecondTakeoverNeedsTheWitnessAgain`).
+
+| Earlier test | Why it missed the bug |
+| --- | --- |
+| The protocol's model | Its invariants hold for any verdict of the witness, so it leaves out the condition that the site is gone |
+| The simulation | It injects wrong verdicts on purpose, and checks only that a grant's detach number was granted at some time. Grant 3 was |
+| The scenarios | The link that flaps has no takeover before it, and those with a takeover let both sites attach afterwards |
+| The first checker | It compared handoffs with a site's first outage only |
+| This checker | It takes a heal of under a second in which one site attaches and the other does not: 1 of 48 seeds |
+
+A second model reviewed the fix. It only removes a transition, so the safety invariants hold as before. The three on progress hold too:
+attaching never depended on a takeover; the witness grants the new request whenever the lost site was attached and fully mirrored, since
+a repeated detach number is no obstacle; and solo grants are unchanged. 4,000 new seeds of the simulation passed on 4f3a393.
+
+The fix has a price. The witness still refuses b a solo grant while a's takeover is open, so in the case above the few envelopes that b created
+since its return wait for the link, where a used to take them. A second takeover now also needs the witness to be up. The regression test
+starts from a committed grant and does not replay the sequence, and the simulation still has no check of this promise.
+
+### Fixed: a fetched file restarted the timeout
+
+Seeds 800008 and 700038 had seven `no_hang` warnings, of up to 5.5 s. Each was a JSON action that named a file under 1 MiB and was sent while
+files were held back. In seed 800008 the hold ended at 67.4 s and the answers came at 70.5 to 71.1 s: the fetch from the other site restarted the
+progress timer, and the step then had its own 3.4 s. It is the bug of seed 310 on another path. That fix and its test covered only files that
+arrive in the request, and this one needs a second fault that stalls the step just after the hold. 08fc0fb fixes it (`TestFetchOfSmallFileIsNoProgress`).
+
+### Not fixed: the checker trusts the wall clock and the disk
+
+The VM was suspended three times. Each time its wall clock stepped against its monotonic clock, by 21.7, 17.5 and 13.9 s, and all six running
+clusters failed in `feed`, `lists`, `justified_rejections` or `purge`. The checker converts `expires_at` to monotonic time with one offset, so
+to it envelopes expired early. `expiry`, which compares the steps' own times, passed. Each history shows the step as a change in the difference
+between a step's `time` and its receipt. With `StartTime` moved by that amount, `serafin check --history` finds no violation in the first 12.
+That recheck is more lenient, by the step, about envelopes that expired before it. Seeds 1000000 to 1000003 failed in the same way
+when the wall clock gradually gained 0.36 s, against an allowance of 0.25 s, and pass the same recheck. Recording the offset with each operation
+would remove this limit.
+
+Those 12 seeds kept 57 GB of disks, which filled the machine's disk for two minutes. After the same correction, the six seeds that ran then have
+no wrong answer. They have four exits, three procedures that did not end, and 16,540 `single_site` answers while every node of the other site
+refused connections. The checker had not seen those nodes exit, probably because it reads process ids from `cluster.json`, which could not be
+written. These recoveries were not analysed further.
+
+Seeds 900000 and 900001 ran beside the whole test suite, and the recorder itself stalled many times. They have 358 `no_hang` warnings, of up
+to 6.1 s, and 20 of `single_site_ends`. In the same minutes, at a CPU pressure of 85% and an I/O pressure of 88%, `TestCheckCommandRepeatsSeeds`
+once had both sites detach for 2 s with no fault. The process that runs the simulated link probably stalled; that is not proven.
+Seeds 1000001 to 1000003 had 326 `no_hang`, 168 `no_false_overload` and 48 `single_site_ends` warnings, in a run in which all four recorders
+stalled at the same times. They were not analysed one by one.
+
+## Power loss and clock skew
+
+Two clusters ran side by side on VMs with 4 cores: 3 nodes per site with 12 shards, and 5 with 256 shards and `--replace-after 10s`. Sites and
+witness were 30 ms apart, with a grace period of 60 s and cleanup every 2 s. The checker ran with `--fence-for-audit --rate 150`, beside
+`serafin bench --retries --audit`, on a machine without faults. Each server's clock, the witness's too, was set to a new offset of up to 9 h
+either way at the start, and then every 8 to 37 s while its process ran. Each round began with empty disks. Pairs are for the two clusters.
+
+| Commit | Checker | `serafin bench` | Power losses: one node, two, a site, everything | Partitions: in a site, of the link | Clock steps | Operations | Actions | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c6906b4 | 270 s | 1,000/s, 4 KiB | 1, 6, 10, 6 | 8, 1 | 43; 78 | 377,862; 363,897 | 235,009; 239,254 | 16.1 s; 11.4 s |
+| c6906b4 | 270 s | 150/s, 100 KB | 5, 0, 6, 4 | 7, 2 | 73; 108 | 349,200; 306,177 | 35,392; 35,648 | 14.7 s; 14.2 s |
+| 08fc0fb | 230 s | 700/s, 16 KiB | 2, 2, 6, 5 | 4, 1 | 59; 114 | 299,872; 271,827 | 136,892; 135,750 | 12.7 s; 12.3 s |
+
+**No round had a violation, a failed action, a wrong answer, or a process that exited or logged an error.** Every checker reached its verdict.
+The waits include the times in which both sites had no power. The first two plans were drawn at random, and the second then got
+its losses of everything by editing; the third was written out. In the first and third, everything lost power again within a second of a restart.
+
+What this does not show:
+
+- **The flush of `commit.log`.** The simulated power loss drops unsynced buffered writes, but keeps direct ones, and the log was open with
+  `O_DIRECT`. It tests the log's replay and the loss of unsynced Pebble and pack writes. No block is ever torn.
+- **The checks that need the list of faults**, which include all time limits and `no_unauthorized_handoff`.
+- **Clock rates.** Only offsets changed.
