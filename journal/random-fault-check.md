@@ -165,7 +165,9 @@ Seeds 900000 and 900001 ran beside the whole test suite, and the recorder itself
 to 6.1 s, and 20 of `single_site_ends`. In the same minutes, at a CPU pressure of 85% and an I/O pressure of 88%, `TestCheckCommandRepeatsSeeds`
 once had both sites detach for 2 s with no fault. The process that runs the simulated link probably stalled; that is not proven.
 Seeds 1000001 to 1000003 had 326 `no_hang`, 168 `no_false_overload` and 48 `single_site_ends` warnings, in a run in which all four recorders
-stalled at the same times. They were not analysed one by one.
+stalled at the same times. They were not analysed one by one. Seeds 1000004 to 1000007 had no violation and 1,644 warnings. Their silences and 429 answers
+all fall in the same 25 s, in which the median time of a 404 rose from under 50 ms to 1.7 s or more in each of the four independent clusters. So the
+cause was the machine. The next four seeds had no warning.
 
 ## Power loss and clock skew
 
