@@ -89,6 +89,8 @@ allows the 503, and no file was lost. `docs/guarantees.md` now states the wait.
 
 ## The final runs
 
+Seeds 1000012 to 1000031 of `08fc0fb` ran after the text below was written: 3,879,638 operations, 1,501 faults, no violation and no warning.
+
 Models that wrote none of the server ran `serafin check --duration 2m --rate 200`, up to four clusters at a time on 24 cores of the shared
 machine, and two more on the other 8. Time limits were not enforced, and a stray process took one core during most runs after 29de694.
 The plan was one hour on one commit, and no run got that far.
