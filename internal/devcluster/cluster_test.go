@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/config"
@@ -91,6 +92,24 @@ func writeMarker(t *testing.T, directory, node, name string) string {
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), directoryMode))
 	require.NoError(t, os.WriteFile(path, nil, fileMode))
 	return path
+}
+
+func TestChildrenRunAtLowerPriorityThanProxy(t *testing.T) {
+	const maxNice = 19
+	getNice := func(threadID int) int32 {
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		require.NoError(t, err)
+		return attributes.Nice
+	}
+	ownNice := getNice(0)
+	c := startTestCluster(t, Options{Directory: t.TempDir()})
+	c.injectFault("kill a1")
+	c.injectFault("start a1")
+	file := c.readFile()
+	for _, pid := range []int{file.Nodes[0].PID, file.Nodes[1].PID, file.Witness.PID} {
+		require.Equal(t, min(ownNice+childNiceIncrement, maxNice), getNice(pid))
+	}
+	require.Equal(t, ownNice, getNice(0))
 }
 
 func TestRestartKeepsTokensPortsAndData(t *testing.T) {

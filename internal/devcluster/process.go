@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +22,11 @@ import (
 	"serafin.example/store/internal/ids"
 )
 
-const logTailSize = 4096
+const (
+	logTailSize = 4096
+	// childNiceIncrement gives a thread of the supervisor nine times the CPU share of a child's thread.
+	childNiceIncrement = 10
+)
 
 // member is a node or the witness.
 type member struct {
@@ -97,8 +102,11 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 	started := make(chan error)
 	go func() {
 		// The kernel sends Pdeathsig when the forking thread exits, so that thread must outlive the child.
+		// It is never unlocked, because no other goroutine may run at its priority.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if err := lowerThreadPriority(); err != nil {
+			slog.Warn("cannot lower the priority of a process", "name", m.Self, "error", err)
+		}
 		defer close(child.exited)
 		err := command.Start()
 		if started <- err; err == nil {
@@ -106,6 +114,17 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 		}
 	}()
 	return child, <-started
+}
+
+// lowerThreadPriority raises the nice value of the calling thread, which its child processes inherit. At equal
+// priority the proxy is one thread among the nodes' hundreds, so saturated cores would stall the simulated network
+// for seconds. See journal/starvation.md.
+func lowerThreadPriority() error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Setpriority(unix.PRIO_PROCESS, 0, int(attributes.Nice)+childNiceIncrement)
 }
 
 // describeExit returns the exit status of child and the end of its log.
