@@ -54,6 +54,7 @@ type detector struct {
 	table      table
 	indexes    map[ids.NodeID]int
 	output     effects
+	starvation starvation
 
 	isReady, isVoting   bool
 	wasIsolated         bool
@@ -69,7 +70,8 @@ type detector struct {
 // does not, the node raises it when it receives a table.
 func newDetector(self ids.NodeID, siteNodes, peerNodes []ids.NodeID, firstVersion uint64) *detector {
 	d := &detector{self: self, isClaimed: map[ids.NodeID]bool{}, remainingGraceTicks: startGraceTicks}
-	d.site, d.peer = &prober{output: &d.output}, &prober{output: &d.output, roundTripTicks: maxRoundTripTicks}
+	d.site = &prober{output: &d.output, starvation: &d.starvation}
+	d.peer = &prober{output: &d.output, starvation: &d.starvation, roundTripTicks: maxRoundTripTicks}
 	d.setNodes(siteNodes, peerNodes)
 	selfIndex := d.indexes[self]
 	d.peer.tickCount = selfIndex * d.peer.config.heartbeatTicks // Spreads the retries of the site's nodes over the retry interval.
@@ -140,7 +142,8 @@ func (d *detector) isPeerSiteGone() bool {
 
 // isIsolated reports whether the nodes that still answer this node are, with it, less than half of its site.
 func (d *detector) isIsolated() bool {
-	silentCount := d.site.countTargets(func(t *target) bool { return t.isUnreachable && t.awaitedTicks >= isolationTicks })
+	silenceTicks := isolationTicks + d.starvation.getExtensionTicks()
+	silentCount := d.site.countTargets(func(t *target) bool { return t.isUnreachable && t.awaitedTicks >= silenceTicks })
 	return isMajority(silentCount, len(d.table))
 }
 
@@ -200,9 +203,10 @@ func (d *detector) advanceTick(clockTick int) {
 	if clockTick == d.plannedClockTick && d.lastClockTick != 0 {
 		elapsedTicks = min(clockTick-d.lastClockTick, d.site.config.heartbeatTicks)
 	}
+	d.starvation.advanceTicks(elapsedTicks)
 	if d.plannedClockTick != 0 {
-		d.site.slack.recordStall(clockTick - d.plannedClockTick)
-		d.peer.slack.recordStall(clockTick - d.plannedClockTick)
+		d.site.recordStall(clockTick - d.plannedClockTick)
+		d.peer.recordStall(clockTick - d.plannedClockTick)
 	}
 	d.lastClockTick, d.plannedClockTick = clockTick, 0
 	d.site.advanceTicks(clockTick, elapsedTicks)

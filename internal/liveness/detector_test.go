@@ -208,6 +208,44 @@ func TestStallsExtendTheTimeoutOnlyForAWhile(t *testing.T) {
 	})
 }
 
+// stallRepeatedly pauses nodes for each of durations, and checks condition at the running nodes of site a.
+func (s *simulation) stallRepeatedly(nodes []ids.NodeID, condition func(*simulatedNode) bool, durations ...time.Duration) {
+	s.t.Helper()
+	for _, duration := range durations {
+		s.setPaused(true, nodes...)
+		s.requireThroughout(duration, siteA, condition)
+		s.setPaused(false, nodes...)
+		s.requireThroughout(600*ms, siteA, condition)
+	}
+}
+
+var growingStalls = []time.Duration{500 * ms, 600 * ms, 700 * ms, 700 * ms, 700 * ms, 700 * ms, 1200 * ms, 700 * ms, 1500 * ms}
+
+func TestStarvedPeerSiteGivesNoVerdictUntilItDies(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		s.stallRepeatedly(s.sites[siteB], hasNoVerdict, growingStalls...)
+		s.killNodes(s.sites[siteB]...)
+		s.requireWithin(3*time.Second, siteA, hasVerdict)
+	})
+}
+
+func TestStarvedSiteIsolatesNoNode(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		isConnected := func(node *simulatedNode) bool { return !node.isIsolated() }
+		s.stallRepeatedly(s.sites[siteA][1:], isConnected, append([]time.Duration{500 * ms, 500 * ms}, growingStalls...)...)
+	})
+}
+
+func TestVerdictIsPromptAfterOneStallAndAfterStarvationHasEnded(t *testing.T) {
+	runSeeds(t, startSimulation, func(s *simulation) {
+		s.stallRepeatedly(s.sites[siteB], hasNoVerdict, growingStalls...)
+		s.runFor(25 * time.Second)
+		s.stallRepeatedly(s.drawNodes(siteA, 1), hasNoVerdict, 300*ms, 2*time.Second)
+		s.killNodes(s.sites[siteB]...)
+		s.requireWithin(1030*ms+s.getPeerLag(), siteA, hasVerdict)
+	})
+}
+
 func TestVerdictAtFortyNodes(t *testing.T) {
 	t.Parallel()
 	s := startSimulation(t, 0, 40, 40)

@@ -66,8 +66,9 @@ type prober struct {
 	isInTick                 bool
 	roundTripTicks           int
 	retryIndex               int
-	// slack never delays the verdict on the peer site.
-	slack slack
+	// slack never delays the verdict on the peer site. starvation does, and belongs to the detector.
+	slack      slack
+	starvation *starvation
 }
 
 // setTargets orders nodes as a ring that starts at firstIndex. A node that was a target keeps its state.
@@ -111,7 +112,19 @@ func (p *prober) isTimedOut(t *target) bool {
 	return p.getOverdueTicks(t) >= p.config.timeoutTicks
 }
 
-func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= p.config.silenceTicks }
+func (p *prober) getSilenceTicks() int {
+	if p.config.isRemote {
+		return p.config.silenceTicks + p.starvation.getExtensionTicks()
+	}
+	return p.config.silenceTicks
+}
+
+func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= p.getSilenceTicks() }
+
+func (p *prober) recordStall(stallTicks int) {
+	p.slack.recordStall(stallTicks)
+	p.starvation.recordStall(stallTicks)
+}
 
 func (p *prober) countTargets(matches func(*target) bool) (count int) {
 	for _, t := range p.targets {
@@ -208,7 +221,7 @@ func (p *prober) isStale(t *target) bool { return p.config.isRemote && t.isConne
 // isProbeDropped reports whether the last probe is too old for a reply. A fenced node drops probes on
 // a working connection, and after its return the retry would otherwise wait for probeTimeout.
 func (p *prober) isProbeDropped(t *target) bool {
-	return p.config.isRemote && p.tickCount-t.probeTick >= p.config.silenceTicks+coldRoundTripCount*p.roundTripTicks
+	return p.config.isRemote && p.tickCount-t.probeTick >= p.getSilenceTicks()+coldRoundTripCount*p.roundTripTicks
 }
 
 func (p *prober) retryTarget(t *target) {
@@ -256,13 +269,13 @@ func (p *prober) recordHintForAll() {
 func (p *prober) recordReply(sent probe, delayTicks int) {
 	t := p.byNode[sent.node]
 	hasReturned := t.isUnreachable
-	switch hadOutage := t.awaitedTicks > p.config.silenceTicks+p.roundTripTicks; {
+	switch hadOutage := t.awaitedTicks > p.getSilenceTicks()+p.roundTripTicks; {
 	case !p.config.isRemote:
-		p.slack.recordStall(delayTicks)
+		p.recordStall(delayTicks)
 	case hadOutage && hasReturned:
 		p.output.staleDataNodes = append(p.output.staleDataNodes, t.node)
 	case sent.isTimed:
-		p.slack.recordStall(delayTicks - p.roundTripTicks)
+		p.recordStall(delayTicks - p.roundTripTicks)
 		p.roundTripTicks = min(delayTicks, maxRoundTripTicks)
 	}
 	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true}
