@@ -83,7 +83,8 @@ type Environment interface {
 	// ScheduleFlush requests a call of Flush after delay. It replaces the previous request.
 	ScheduleFlush(delay time.Duration)
 	// CallPeer calls the leader of the peer's group. The call may be lost or delayed. A forwarded
-	// write must not be repeated: the copy could apply after the original was rejected.
+	// write must not be repeated: the copy could apply after the original was rejected. done is always
+	// called, also after leadership has ended.
 	CallPeer(call *Call, timeout time.Duration, done func(*Reply, error))
 	RequestGrant(request witness.GrantRequest, done func(witness.Grant))
 	// IsPeerSiteGone returns the verdict of this whole site.

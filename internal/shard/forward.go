@@ -136,28 +136,44 @@ func (l *leader) sendForwardBatch(waiters []suspension) {
 		request.Operations = append(request.Operations, forwarded)
 	}
 	request.TimeoutMilliseconds = uint32(timeout.Milliseconds())
-	l.callPeer(&Call{Operations: request}, timeout+sweepInterval, func(reply *Reply, err error) {
+	call := &Call{Operations: request}
+	acceptReply := l.preparePeerCall(call)
+	l.environment.CallPeer(call, timeout+sweepInterval, func(reply *Reply, err error) {
+		results := reply.GetResults()
+		if len(results) != len(waiters) {
+			results = make([]*Result, len(waiters))
+		}
+		isAccepted := !l.isStopped && acceptReply(reply, err) == nil
 		for index, waiter := range waiters {
+			if !waiter.isCurrent() {
+				continue
+			}
+			o, result := waiter.operation, results[index]
+			o.endForwarding(result)
 			switch {
-			case !waiter.isCurrent():
-			case err != nil || len(reply.Results) != len(waiters):
-				l.parkOperation(waiter.operation)
+			case l.isStopped:
+				l.abortOperation(o)
+			case isAccepted && result != nil:
+				l.handleForwardResult(o, result)
 			default:
-				l.handleForwardResult(waiter.operation, reply.Results[index])
+				l.parkOperation(o)
 			}
 		}
 	})
 }
 
+// endForwarding records the peer's result for the forwarded copy, which is nil if it is unknown.
+func (o *operation) endForwarding(result *Result) {
+	o.isAtPeer, o.isAmbiguous = false, o.isAmbiguous || o.mayWriteAtPeer() && !result.isNotApplied()
+}
+
 func (l *leader) handleForwardResult(o *operation, result *Result) {
-	o.isAtPeer = false
 	switch {
 	case result.NeedsRetry && !result.IsAmbiguous && o.isCreateForPeer:
 		// The peer cannot create without asking this site, as during a catch-up.
 		l.adoptCreate(o)
 		l.evaluateOperation(o)
 	case result.NeedsRetry:
-		o.isAmbiguous = o.isAmbiguous || result.IsAmbiguous && o.mayWriteAtPeer()
 		l.parkOperation(o)
 	case result.Receipt == nil && result.Record == nil && result.Problem == nil:
 		o.isKeyFreeAtPeer = true

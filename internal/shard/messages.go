@@ -19,6 +19,14 @@ func (o *Operation) changesEnvelope() bool {
 	return o.Kind == OperationKind_OPERATION_KIND_WRITE || o.Kind == OperationKind_OPERATION_KIND_PURGE
 }
 
+// isNotApplied reports whether the attempt has had no effect and can have none later. r may be nil.
+func (r *Result) isNotApplied() bool {
+	if r.GetProblem() != nil {
+		return problem.Code(r.Problem.Code) != problem.Unavailable
+	}
+	return r.GetNeedsRetry() && !r.IsAmbiguous
+}
+
 // GetError returns the result's problem as a *problem.Error, or nil.
 func (r *Result) GetError() error {
 	if r.Problem == nil {

@@ -156,7 +156,7 @@ func (l *leader) evaluateOperation(o *operation) {
 	o.generation++
 	l.stopWatchingMirror(o)
 	if o.isAtPeer {
-		o.isAtPeer, o.isAmbiguous = false, o.isAmbiguous || o.mayWriteAtPeer()
+		o.endForwarding(nil)
 	}
 	switch o.Kind {
 	case OperationKind_OPERATION_KIND_READ:
@@ -263,13 +263,18 @@ func (l *leader) failOperation(o *operation, failure *problem.Error) {
 	l.finishOperation(o, &Result{Problem: &Problem{Code: string(failure.Code), Reason: string(failure.Reason), Detail: failure.Detail}})
 }
 
-// abortOperations hands all operations back to their callers, which retry at the next leader.
+// abortOperations hands the operations back to their callers, which retry at the next leader. A write
+// that is at the peer first waits for the peer's reply, since an ambiguous retry cannot be rejected.
 func (l *leader) abortOperations() {
 	for _, o := range l.operations.all {
-		if !o.isFinished {
-			l.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: true})
+		if !o.isFinished && (!o.isAtPeer || !o.mayWriteAtPeer() || o.isAmbiguous) {
+			l.abortOperation(o)
 		}
 	}
+}
+
+func (l *leader) abortOperation(o *operation) {
+	l.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous || o.hasBeenProposed})
 }
 
 func (l *leader) restartOperationsIfNeeded() {

@@ -63,23 +63,32 @@ func (l *leader) newReport() *Report {
 	}
 }
 
-// callPeer calls done with a reply from the peer's current, seeded group, or with an error.
+// callPeer calls done with a reply from the peer's current, seeded group, or with an error. It does
+// not call done once leadership has ended.
 func (l *leader) callPeer(call *Call, timeout time.Duration, done func(*Reply, error)) {
+	acceptReply := l.preparePeerCall(call)
+	l.environment.CallPeer(call, timeout, func(reply *Reply, err error) {
+		if !l.isStopped {
+			done(reply, acceptReply(reply, err))
+		}
+	})
+}
+
+// preparePeerCall adds this site's report to call. The function that it returns observes the outcome,
+// and returns an error unless the peer's current, seeded group has served the call.
+func (l *leader) preparePeerCall(call *Call) func(*Reply, error) error {
 	call.Report = l.newReport()
 	mirrorFloor := l.protocol.MirrorFloor
-	l.environment.CallPeer(call, timeout, func(reply *Reply, err error) {
-		if l.isStopped {
-			return
-		}
+	return func(reply *Reply, err error) error {
 		l.now = l.environment.GetTime()
 		if err == nil && reply.IsEmpty && mirrorFloor == l.protocol.MirrorFloor {
 			l.observeEmptyPeer()
 		}
 		if err == nil && (!l.observeReport(reply.Report) || reply.IsRefused) {
-			err = errPeerRefused
+			return errPeerRefused
 		}
-		done(reply, err)
-	})
+		return err
+	}
 }
 
 func (l *leader) observeEmptyPeer() {

@@ -64,7 +64,7 @@ func (h *Host) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
 	prefix := group.GetKeyPrefix()
 	return &hostedReplica{
 		prefixedReader: prefixedReader{h.options.DB, prefix, group.PrepareRead}, batch: prefixedBatch{prefix: prefix},
-		host: h, group: group, shard: ids.Shard(group.GetID()),
+		host: h, group: group, shard: ids.Shard(group.GetID()), closed: make(chan struct{}),
 	}
 }
 

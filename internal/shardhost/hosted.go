@@ -3,6 +3,7 @@ package shardhost
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,10 @@ type hostedReplica struct {
 	timer   *time.Timer
 	// isSeeded is read by readiness checks on other goroutines.
 	isSeeded atomic.Bool
+	// closed is closed by Close.
+	closed chan struct{}
+	// replyMutex serializes the peer's replies, which may arrive after Close.
+	replyMutex sync.Mutex
 }
 
 // runTask runs task on the group's goroutine, unless the group has stopped.
@@ -62,6 +67,7 @@ func (r *hostedReplica) Close() {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
+	close(r.closed)
 }
 
 func (r *hostedReplica) NewSnapshot() shard.Snapshot {
@@ -96,9 +102,20 @@ func (r *hostedReplica) ScheduleFlush(delay time.Duration) {
 // requestFlush relies on the Flush that follows every task.
 func (r *hostedReplica) requestFlush() { r.runTask(func() {}) }
 
+// CallPeer calls done even after the group has stopped, so that a removed replica still answers its operations.
 func (r *hostedReplica) CallPeer(call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
 	r.host.router.startCall(r.host.options.Replica.Site.GetPeer(), r.shard, call, timeout, func(reply *shard.Reply, err error) {
-		r.runTask(func() { done(reply, err) })
+		deliverReply := func() {
+			r.replyMutex.Lock()
+			defer r.replyMutex.Unlock()
+			done(reply, err)
+		}
+		if !r.group.Do(deliverReply) {
+			go func() {
+				<-r.closed
+				deliverReply()
+			}()
+		}
 	})
 }
 
