@@ -124,13 +124,9 @@ func (s *partStager) stagePart(hash ids.Hash, part io.Reader, isLast bool) error
 	return s.stageFile(hash, io.MultiReader(bytes.NewReader(prefix), part), result)
 }
 
-// maxInstantFileSize is the size up to which storing a file does not count as progress. Otherwise a small
-// request could wait one timeout for its file and another for its step.
-const maxInstantFileSize = 1 << 20
-
 func (s *partStager) stageFile(hash ids.Hash, content io.Reader, result *service.StagedFile) (err error) {
-	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, hash, content); err == nil && result.Size > maxInstantFileSize {
-		progress.Report(s.ctx)
+	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, hash, content); err == nil {
+		progress.ReportFile(s.ctx, result.Size)
 	}
 	return err
 }

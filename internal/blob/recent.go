@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/monotime"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 	// recentLifetime is short because a confirmation says nothing about later failures.
 	recentLifetime = time.Second
 )
-
-var processStartTime = time.Now()
 
 // recentTable is a direct-mapped cache of confirmations that a file is durable and pinned.
 type recentTable struct {
@@ -26,7 +25,7 @@ type recentSlot struct {
 	mutex sync.Mutex
 	file  ids.FileInfo
 	epoch uint64
-	// expiry is an offset from processStartTime, which keeps pointers out of the table.
+	// expiry is a reading of monotime, which keeps pointers out of the table.
 	expiry time.Duration
 }
 
@@ -41,14 +40,14 @@ func (t *recentTable) lockSlot(key ids.FileKey) *recentSlot {
 func (t *recentTable) addFile(file ids.FileInfo, epoch uint64) {
 	slot := t.lockSlot(file.Key)
 	defer slot.mutex.Unlock()
-	slot.file, slot.epoch, slot.expiry = file, epoch, time.Since(processStartTime)+recentLifetime
+	slot.file, slot.epoch, slot.expiry = file, epoch, monotime.ReadClock()+recentLifetime
 }
 
 // getSize finds a confirmation of a pin at epoch or later.
 func (t *recentTable) getSize(key ids.FileKey, epoch uint64) (size int64, isFound bool) {
 	slot := t.lockSlot(key)
 	defer slot.mutex.Unlock()
-	return slot.file.Size, slot.file.Key == key && slot.epoch >= epoch && time.Since(processStartTime) < slot.expiry
+	return slot.file.Size, slot.file.Key == key && slot.epoch >= epoch && monotime.ReadClock() < slot.expiry
 }
 
 func (t *recentTable) removeFile(key ids.FileKey) {

@@ -12,7 +12,6 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/progress"
 )
 
@@ -185,10 +184,7 @@ func (s *Service) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime 
 	if !locations[0].isDurable() {
 		return 0, newNoAnswerError(key)
 	}
-	// A request with only small files has one timeout for them and its step.
-	if locations[0].size > pack.ChunkSize {
-		progress.Report(ctx)
-	}
+	progress.ReportFile(ctx, locations[0].size)
 	return locations[0].size, nil
 }
 

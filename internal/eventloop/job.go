@@ -3,6 +3,8 @@ package eventloop
 import (
 	"sync/atomic"
 	"time"
+
+	"serafin.example/store/internal/monotime"
 )
 
 // Priority orders the jobs of one pass, so that one write covers all the work of the pass.
@@ -60,9 +62,9 @@ func (j *Job) LeaveLoop() { j.loop.replaceLoop(j.inlineStartTime) }
 func (j *Job) runOnce(inlineStartTime time.Duration) {
 	j.state.Swap(stateOwned)
 	j.inlineStartTime = inlineStartTime
-	startTime := readClock()
+	startTime := monotime.ReadClock()
 	j.run()
-	j.isSlow = readClock()-startTime > maxInlineDuration
+	j.isSlow = monotime.ReadClock()-startTime > maxInlineDuration
 	if !j.state.CompareAndSwap(stateOwned, 0) {
 		j.loop.enqueueJob(j)
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"serafin.example/store/internal/monotime"
 )
 
 const (
@@ -26,10 +28,6 @@ const (
 	// stallCheckInterval bounds a stall during which no other goroutine schedules a job.
 	stallCheckInterval = 10 * time.Millisecond
 )
-
-var clockOrigin = time.Now()
-
-func readClock() time.Duration { return time.Since(clockOrigin) }
 
 // getLoop starts the loop on first use. Like the runtime's own poller, it lasts as long as the process.
 var getLoop = sync.OnceValue(func() *loop {
@@ -73,7 +71,7 @@ func (l *loop) replaceLoop(startTime time.Duration) {
 }
 
 func (l *loop) replaceIfStalled() {
-	if startTime := time.Duration(l.inlineStartTime.Load()); startTime != 0 && readClock()-startTime > stallTimeout {
+	if startTime := time.Duration(l.inlineStartTime.Load()); startTime != 0 && monotime.ReadClock()-startTime > stallTimeout {
 		l.replaceLoop(startTime)
 	}
 }
@@ -93,11 +91,11 @@ func (l *loop) startStallTimer() {
 }
 
 func (l *loop) runUntilReplaced() {
-	for yieldTime := readClock(); ; {
+	for yieldTime := monotime.ReadClock(); ; {
 		l.poller.waitForEvents(l.beginWait(), l.endWait)
 		l.wasActive.Store(true)
 		l.startStallTimer()
-		now := readClock()
+		now := monotime.ReadClock()
 		if !l.runPass(now) {
 			return
 		}
@@ -126,7 +124,7 @@ func (l *loop) endWait() {
 // returns false if another goroutine has taken the loop over.
 func (l *loop) runPass(now time.Duration) bool {
 	for priority := range priorityCount {
-		for deadline := now + maxPassDuration; ; now = readClock() {
+		for deadline := now + maxPassDuration; ; now = monotime.ReadClock() {
 			job := l.popJob(priority)
 			if job == nil {
 				break

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/transport/transporttest"
 )
 
@@ -112,7 +113,7 @@ func measureCommits(b *testing.B, proposalsPerSecond float64) {
 	latencies := make([]time.Duration, b.N)
 	var outstanding sync.WaitGroup
 	hosts, leaders := startBenchmarkHosts(b, func(number uint64) {
-		latencies[number] = readClock() - latencies[number]
+		latencies[number] = monotime.ReadClock() - latencies[number]
 		outstanding.Done()
 	})
 	source := rand.NewChaCha8([32]byte{})
@@ -122,10 +123,10 @@ func measureCommits(b *testing.B, proposalsPerSecond float64) {
 	outstanding.Add(b.N)
 	b.ReportAllocs()
 	b.ResetTimer()
-	startCPUTime, startSyncCount, dueTime := readCPUTime(b), hosts[0].GetDiskState().Counter, readClock()
+	startCPUTime, startSyncCount, dueTime := readCPUTime(b), hosts[0].GetDiskState().Counter, monotime.ReadClock()
 	for number := range b.N {
 		dueTime += time.Duration(random.ExpFloat64() / proposalsPerSecond * float64(time.Second))
-		time.Sleep(dueTime - readClock())
+		time.Sleep(dueTime - monotime.ReadClock())
 		proposal := make([]byte, benchmarkProposalSize)
 		_, _ = source.Read(proposal)
 		binary.BigEndian.PutUint64(proposal, uint64(number))

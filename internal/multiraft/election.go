@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/monotime"
 )
 
 // A fast election runs when there is evidence that the group has no leader. The voters send pre-votes
@@ -50,7 +51,7 @@ func (g *Group) updateElection() {
 }
 
 func (g *Group) suspendCampaigns(duration time.Duration) {
-	g.election.suspendedUntil = max(g.election.suspendedUntil, readClock()+duration)
+	g.election.suspendedUntil = max(g.election.suspendedUntil, monotime.ReadClock()+duration)
 }
 
 func (g *Group) recordGrantedVote(response *raftpb.Message) {
@@ -79,7 +80,7 @@ func (g *Group) startFastElection() {
 	if g.leader != raft.None || !g.isVoter(self) || g.term == bootstrapTerm && voters[0] != self {
 		return
 	}
-	now := readClock()
+	now := monotime.ReadClock()
 	g.election.fastDeadline = now + fastElectionDuration
 	delay := max(g.lease.promiseExpiry-now, 0)
 	for _, voter := range voters[:slices.Index(voters, self)] {
@@ -99,7 +100,7 @@ func (g *Group) scheduleCampaign(delay time.Duration) {
 
 func (g *Group) campaignIfDue() {
 	g.election.hasTimer = false
-	now := readClock()
+	now := monotime.ReadClock()
 	if now >= g.election.fastDeadline {
 		return
 	}
@@ -134,7 +135,7 @@ func (g *Group) admitVoteRequest(from uint64, request *WireMessage) bool {
 // winsPreVoteTie prevents a split vote: of two simultaneous pre-candidates with equal logs, only the
 // one with the higher id grants a pre-vote.
 func (g *Group) winsPreVoteTie(from uint64, request *WireMessage) bool {
-	return request.getRaftType() == raftpb.MsgPreVote && g.role == raft.StatePreCandidate && readClock() < g.election.fastDeadline &&
+	return request.getRaftType() == raftpb.MsgPreVote && g.role == raft.StatePreCandidate && monotime.ReadClock() < g.election.fastDeadline &&
 		request.Term == g.term+1 && request.Index == g.log.lastIndex && request.LogTerm == g.log.lastTerm && g.self.getRaftID() < from
 }
 

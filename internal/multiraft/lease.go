@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"serafin.example/store/internal/monotime"
 )
 
 // Why no other replica can lead while a lease is valid.
@@ -53,9 +55,9 @@ type confirmationWaiter struct {
 	done     func(ok bool)
 }
 
-func (g *Group) promiseLease() { g.lease.promiseExpiry = readClock() + promiseDuration }
+func (g *Group) promiseLease() { g.lease.promiseExpiry = monotime.ReadClock() + promiseDuration }
 
-func (g *Group) hasPromise() bool { return readClock() < g.lease.promiseExpiry }
+func (g *Group) hasPromise() bool { return monotime.ReadClock() < g.lease.promiseExpiry }
 
 // HasLease reports that no other replica can be leader now. It must be called on the group's goroutine.
 // A call in the second half of the lease, or after it, starts a renewal.
@@ -63,7 +65,7 @@ func (g *Group) HasLease() bool {
 	if !g.canLead() {
 		return false
 	}
-	now := readClock()
+	now := monotime.ReadClock()
 	if now > g.lease.expiry-leaseDuration/2 && g.lease.requestTime == 0 {
 		g.lease.requestTime = now
 		g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, uint64(now)))
@@ -75,7 +77,7 @@ func (g *Group) HasLease() bool {
 // moment after the call, or done(false) once it does not lead. It must be called on the group's
 // goroutine. done runs there too, in call order, never inside ConfirmLeadership, and Flush follows it.
 func (g *Group) ConfirmLeadership(done func(ok bool)) {
-	g.lease.waiters = append(g.lease.waiters, confirmationWaiter{readClock(), done})
+	g.lease.waiters = append(g.lease.waiters, confirmationWaiter{monotime.ReadClock(), done})
 	g.lease.needsResolution = true
 }
 

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/monotime"
 )
 
 // renewLease returns just after a renewal, when the lease has most of its duration left.
@@ -17,7 +18,7 @@ func (c *cluster) renewLease(node ids.NodeID) {
 	c.tb.Helper()
 	waitUntil(c.tb, "the lease is renewed", func() bool {
 		return inspectMachine(c, node, 0, func(m *listMachine) bool {
-			return m.checkLease() && m.group.lease.expiry-readClock() > leaseDuration*3/4
+			return m.checkLease() && m.group.lease.expiry-monotime.ReadClock() > leaseDuration*3/4
 		})
 	})
 }

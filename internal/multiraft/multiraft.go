@@ -11,7 +11,6 @@ package multiraft
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,8 +93,3 @@ type Options struct {
 	// unless they exceed retainedLogBytes. Zero selects defaultRetainedLogEntries.
 	RetainedLogEntries uint64
 }
-
-var clockOrigin = time.Now()
-
-// readClock returns the monotonic time since the process started.
-func readClock() time.Duration { return time.Since(clockOrigin) }

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"serafin.example/store/internal/monotime"
 )
 
 // A quiescent replica gets no ticks, so it sends no heartbeats and has no election timeout.
@@ -51,7 +53,7 @@ type followerState struct {
 func (g *Group) Wake() { g.mailbox.postSignal(signalWake) }
 
 func (g *Group) resetQuiescence() {
-	g.quiescence.index, g.quiescence.idleTickCount, g.quiescence.leaderContactTime = 0, 0, readClock()
+	g.quiescence.index, g.quiescence.idleTickCount, g.quiescence.leaderContactTime = 0, 0, monotime.ReadClock()
 	clear(g.quiescence.followers)
 }
 
@@ -71,7 +73,7 @@ func (g *Group) isResponsive(raftID uint64) bool {
 
 func (g *Group) recordLeaderMessage(message *WireMessage) {
 	state := &g.quiescence
-	state.leaderContactTime, state.wasLeaderUp = readClock(), g.isUp(g.leader)
+	state.leaderContactTime, state.wasLeaderUp = monotime.ReadClock(), g.isUp(g.leader)
 	switch {
 	case !state.wasLeaderUp:
 		state.index = 0 // No liveness change would report the failure of this leader.
@@ -159,7 +161,7 @@ func (g *Group) tickLeader() {
 }
 
 func (g *Group) tickFollower() {
-	if silence := readClock() - g.quiescence.leaderContactTime; g.leader != raft.None && silence > overdueTimeout {
+	if silence := monotime.ReadClock() - g.quiescence.leaderContactTime; g.leader != raft.None && silence > overdueTimeout {
 		switch {
 		case !g.isUp(g.leader):
 			g.replaceLeader()
@@ -214,7 +216,7 @@ func (g *Group) leaveQuiescence(requester uint64) {
 			follower.quiescenceIndex = 0
 		}
 	case g.quiescence.index != 0:
-		g.quiescence.index, g.quiescence.leaderContactTime = 0, readClock()
+		g.quiescence.index, g.quiescence.leaderContactTime = 0, monotime.ReadClock()
 		g.sendWake(g.leader)
 	}
 }

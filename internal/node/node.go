@@ -43,10 +43,10 @@ import (
 const (
 	// envelopeCacheSize is shared by the shard replicas of a node.
 	envelopeCacheSize = 64 << 20
-	// A cluster with more than maxAlwaysLeasedShards shards lets the leases of unused shards lapse,
-	// because renewing all of them would dominate its idle cost.
-	maxAlwaysLeasedShards = 64
-	leaseIdleTimeout      = 5 * time.Second
+	// A cluster with more than maxFewShardsCount shards ships larger batches, and lets the leases of
+	// unused shards lapse, because renewing all of them would dominate its idle cost.
+	maxFewShardsCount = 64
+	leaseIdleTimeout  = 5 * time.Second
 
 	shutdownTimeout = 5 * time.Second
 	handOverTimeout = time.Second
@@ -268,9 +268,9 @@ func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.
 	site := process.Self.GetSite()
 	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
 	options := shard.Options{Site: site, Sealer: sealer, Throttle: throttle, CacheSize: envelopeCacheSize / replicasPerNode}
-	options.ShardCount = process.ShardCount
+	options.HasManyShards = process.ShardCount > maxFewShardsCount
 	options.LeadersPerNode = max(process.ShardCount/siteNodeCount, 1)
-	if process.ShardCount > maxAlwaysLeasedShards {
+	if options.HasManyShards {
 		options.LeaseIdleTimeout = leaseIdleTimeout
 	}
 	return options

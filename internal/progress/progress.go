@@ -110,6 +110,17 @@ func Report(ctx context.Context) {
 	}
 }
 
+// maxInstantFileSize is the size up to which storing or fetching a file does not count as progress.
+// Otherwise a small request could wait one timeout for its file and another for its step.
+const maxInstantFileSize = 1 << 20
+
+// ReportFile is Report after a file of size bytes was stored or fetched. It ignores small files.
+func ReportFile(ctx context.Context, size int64) {
+	if size > maxInstantFileSize {
+		Report(ctx)
+	}
+}
+
 // Suspend keeps the timeout of the nearest enclosing operation from expiring until Resume.
 func Suspend(ctx context.Context) { setSuspended(ctx, true) }
 

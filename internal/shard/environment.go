@@ -111,8 +111,8 @@ type Options struct {
 	CacheSize int
 	// Throttle limits the CPU time that the peer's backlog takes on this node. It may be nil.
 	Throttle *pacing.Throttle
-	// ShardCount is the number of shards that share the link.
-	ShardCount int
+	// HasManyShards says that this shard's shipments are a small part of the link's queue.
+	HasManyShards bool
 	// LeadersPerNode is the usual number of shards that a node leads. They share its CPU budget for the owed lists.
 	LeadersPerNode int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the

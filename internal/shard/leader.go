@@ -68,7 +68,7 @@ func newLeader(environment Environment, state *machine, proposer *proposer) *lea
 	l.lease.recordIssue(now)
 	l.lease.lastUseTime = now // The probe that this causes tells the peer where the leader is.
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
-	l.shipper.pacer, l.shipper.pacerOrigin = newShipmentPacer(state.options.ShardCount), pacing.GetOrigin(now)
+	l.shipper.pacer, l.shipper.pacerOrigin = newShipmentPacer(state.options.HasManyShards), pacing.GetOrigin(now)
 	return l
 }
 

@@ -41,15 +41,12 @@ type shipper struct {
 	tailSize     int
 }
 
-// maxFewShardsCount is the shard count up to which one shard's shipments are a large part of the link's queue.
-const maxFewShardsCount = 64
-
 // newShipmentPacer trades Raft rounds, which many shards cannot afford, against the even flow that few need to fill the link.
-func newShipmentPacer(shardCount int) *pacing.Pacer {
-	if shardCount <= maxFewShardsCount {
-		return pacing.NewPacer()
+func newShipmentPacer(hasManyShards bool) *pacing.Pacer {
+	if hasManyShards {
+		return pacing.NewShardPacer()
 	}
-	return pacing.NewShardPacer()
+	return pacing.NewPacer()
 }
 
 func (s *shipper) resetStream() {
