@@ -42,9 +42,11 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check every guarantee under load and random faults",
 		Long: `Start a temporary local cluster, record every request and answer of a workload while random faults overlap,
 audit both sites, and check the record against the guarantees in docs/guarantees.md. On a violation the
-exit status is 1, and the report, the history and the nodes' logs and disks are kept.
+exit status is 1, and the report, the history and the nodes' logs are kept. So are their disks, unless only time
+limits were missed.
 
-With --repeat-for or --parallel, repeat that with consecutive seeds, and print the totals.
+With --repeat-for or --parallel, repeat that with consecutive seeds, and print the totals. No further seed
+starts if the kept disks leave too little space for it.
 
 With --cluster, run the workload on that cluster and inject no faults. Faults from outside must end within
 --recovery-timeout after the workload. The workload leaves its envelopes there, under the file's tenants.`,
@@ -106,7 +108,7 @@ func runCheck(command *cobra.Command, flags checkFlags) error {
 	return checkSeed(command, output, flags)
 }
 
-// checkSeed keeps the seed's directory after a violation or an error, and only the files that are not disks after a warning.
+// checkSeed keeps the seed's directory after a violation or an error, but without the disks if only time limits were missed.
 func checkSeed(command *cobra.Command, output io.Writer, flags checkFlags) error {
 	directory, err := os.MkdirTemp(flags.evidenceDirectory, fmt.Sprintf("serafin-check-%d-", flags.trial.Workload.Seed))
 	if err != nil {
@@ -119,18 +121,23 @@ func checkSeed(command *cobra.Command, output io.Writer, flags checkFlags) error
 	if command.Context().Err() != nil || recorded == nil && flags.clusterPath != "" {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
+	keepsDisks := err != nil
 	if recorded != nil {
 		verdict := trial.CheckHistory(recorded, flags.enforcesTiming)
+		keepsDisks = keepsDisks || verdict.NeedsDisks()
 		if err = errors.Join(err, reportVerdict(command, output, verdict, flags)); err == nil && len(verdict.Warnings) == 0 {
 			return os.RemoveAll(directory)
 		}
 		err = errors.Join(err, recorded.Save(filepath.Join(directory, "history.json.gz")), os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.String()), 0o600))
 	}
+	if !keepsDisks {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, "data")))
+	}
 	if err != nil {
 		return fmt.Errorf("%w; the evidence is in %s", err, directory)
 	}
 	fmt.Fprintf(output, "the history and the logs are in %s\n", directory)
-	return os.RemoveAll(filepath.Join(directory, "data"))
+	return nil
 }
 
 func recordHistory(ctx context.Context, directory string, flags checkFlags) (*history.History, error) {

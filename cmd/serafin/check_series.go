@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/history/trial"
 	"serafin.example/store/internal/version"
@@ -34,6 +35,11 @@ func runCheckSeries(command *cobra.Command, flags checkFlags) error {
 		FirstSeed: flags.trial.Workload.Seed, Duration: flags.seriesDuration, WorkerCount: flags.parallelCount, Output: command.OutOrStdout(),
 		RunSeed: func(ctx context.Context, seed uint64) (trial.Totals, error) {
 			return runCheckProcess(ctx, executable, append(slices.Clone(arguments), fmt.Sprintf("--seed=%d", seed)))
+		},
+		GetFreeBytes: func() (uint64, error) {
+			var disk unix.Statfs_t
+			err := unix.Statfs(flags.evidenceDirectory, &disk)
+			return disk.Bavail * uint64(disk.Bsize), err
 		},
 	}
 	err = series.RunTrials(command.Context())

@@ -19,8 +19,9 @@ var Sites = []string{"a", "b"}
 
 // History is the record of one run. Its times are offsets on the recording process's monotonic clock.
 type History struct {
-	// StartTime relates the offsets to the nodes' logs.
+	// StartTime and ClockSteps relate the offsets to the wall clock, and so to the nodes' logs and to expires_at.
 	StartTime  time.Time
+	ClockSteps []ClockStep
 	Operations []*Operation
 	// Steps holds every step of every returned record, by hash.
 	Steps  map[client.Hash]Step

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	stallProbeInterval = 20 * time.Millisecond
+	clockProbeInterval = 20 * time.Millisecond
 	// minStallDuration is well below the second of silence after which a site counts as gone.
 	minStallDuration      = 250 * time.Millisecond
 	maxIdleConnections    = 128
@@ -42,6 +42,7 @@ type Recorder struct {
 
 	mutex   sync.Mutex
 	history History
+	clock   clockTracker
 }
 
 // members is the immutable state of a Recorder that depends on the cluster's nodes.
@@ -74,7 +75,7 @@ func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod
 		return nil, fmt.Errorf("get the seal keys: %w", err)
 	}
 	ctx, r.stopMonitor = context.WithCancel(context.WithoutCancel(ctx))
-	go r.monitorStalls(ctx)
+	go r.monitorClocks(ctx)
 	return r, nil
 }
 
@@ -144,12 +145,13 @@ func (r *Recorder) IsOwnID(id string) bool {
 
 // GetHistory returns what has been recorded so far.
 func (r *Recorder) GetHistory() *History {
+	r.sampleClocks()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	snapshot := r.history
 	snapshot.Operations, snapshot.Faults = slices.Clone(snapshot.Operations), slices.Clone(snapshot.Faults)
 	snapshot.Steps, snapshot.RecoveryErrors = maps.Clone(snapshot.Steps), slices.Clone(snapshot.RecoveryErrors)
-	snapshot.Crashes = slices.Clone(snapshot.Crashes)
+	snapshot.Crashes, snapshot.ClockSteps = slices.Clone(snapshot.Crashes), slices.Clone(r.clock.steps)
 	return &snapshot
 }
 
@@ -209,9 +211,19 @@ func (r *Recorder) addOperation(operation *Operation) *Operation {
 	return operation
 }
 
-func (r *Recorder) monitorStalls(ctx context.Context) {
-	for start := r.GetTime(); Sleep(ctx, stallProbeInterval); {
+func (r *Recorder) sampleClocks() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	// Round removes the monotonic reading.
+	r.clock.addSample(now.Sub(r.startTime), now.Round(0).Sub(r.history.StartTime))
+}
+
+// monitorClocks records the stalls of this process and the steps of the wall clock.
+func (r *Recorder) monitorClocks(ctx context.Context) {
+	for start := r.GetTime(); Sleep(ctx, clockProbeInterval); {
 		end := r.GetTime()
+		r.sampleClocks()
 		if end-start >= minStallDuration {
 			r.AddFault(Fault{Kind: Stall, Interval: Interval{start, end}})
 		}

@@ -24,7 +24,7 @@ var testStartTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // an id acts on envelope testID.
 type builder struct {
 	history.History
-	now time.Duration
+	now, clockOffset time.Duration
 	// results holds the state of each envelope at each version from 1.
 	results      map[string][]history.Result
 	requestCount int
@@ -56,7 +56,7 @@ func (b *builder) newRequest(stepType client.StepType, partyID string) *history.
 func (b *builder) applyWrite(site, id string, request *history.Request) *operation {
 	step := history.Step{
 		Version: len(b.results[id]) + 1, Type: request.Type, PartyID: request.PartyID, Key: request.Key, RequestID: request.ID, Site: site,
-		FileHashes: listRequestedFiles(&operation{Request: request}), Email: request.Email, Time: b.StartTime.Add(b.now),
+		FileHashes: listRequestedFiles(&operation{Request: request}), Email: request.Email, Time: b.StartTime.Add(b.now + b.clockOffset),
 	}
 	write := operation{Kind: history.Create, Status: http.StatusCreated, EnvelopeID: id, Request: request, Durability: client.TwoSite}
 	if step.Version > 1 {
@@ -135,6 +135,21 @@ func (b *builder) downloadFile(hash client.Hash) *operation {
 func (b *builder) expireEnvelope() {
 	b.applyWrite("a", testID, &history.Request{Type: client.StepExpire})
 	b.Operations = b.Operations[:len(b.Operations)-1]
+}
+
+// expireWithRaisedTime is expireEnvelope by a home that raises the step's time to expires_at, whatever its clock shows.
+func (b *builder) expireWithRaisedTime(create *operation) {
+	offset := b.clockOffset
+	b.clockOffset = max(offset, create.Request.ExpiresAt.Sub(b.StartTime)-b.now)
+	b.expireEnvelope()
+	b.clockOffset = offset
+}
+
+// stepClock moves the wall clock by change.
+func (b *builder) stepClock(change time.Duration) {
+	b.clockOffset += change
+	b.ClockSteps = append(b.ClockSteps, history.ClockStep{Interval: history.Interval{Start: b.now + requestDuration, End: b.now + 2*requestDuration}, Offset: b.clockOffset})
+	b.now += 2 * requestDuration
 }
 
 // newItem describes a version in which the pending party is the one that has not signed.

@@ -138,7 +138,7 @@ func (e *envelope) mayExpire() bool { return e.create != nil && !e.create.Expire
 // getStepStart returns the earliest time at which a version can have been ordered, or history.Forever.
 func (x *index) getStepStart(e *envelope, version int) time.Duration {
 	if e.steps[version-1].Type == client.StepExpire {
-		return max(x.getStepStart(e, version-1), x.getExpiryTime(e))
+		return max(x.getStepStart(e, version-1), x.findOverdueTime(e, x.getStepStart(e, 1)))
 	}
 	return x.getEarliestEffect(e.steps[version-1].RequestID)
 }

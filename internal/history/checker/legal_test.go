@@ -76,6 +76,30 @@ var legalHistories = []historyCase{
 		b.expireEnvelope()
 		b.readEnvelope("b").IsAudit = true
 	}},
+	{"expiry by a forward step of the clock", func(b *builder, create *operation) {
+		setExpiry(create)
+		b.stepClock(time.Minute)
+		b.rejectAction(b.newRequest(client.StepSign, "p1"), client.CodeInvalidTransition)
+		b.expireEnvelope()
+		b.readEvents(1, 2)
+		b.listEnvelopes(client.ListQuery{PendingEmail: testEmail})
+		b.auditEnvelope()
+	}},
+	{"expiry between a forward and a backward step of the clock", func(b *builder, create *operation) {
+		setExpiry(create)
+		b.stepClock(time.Minute)
+		b.expireEnvelope()
+		b.stepClock(-time.Minute)
+		b.rejectAction(b.newRequest(client.StepSign, "p1"), client.CodeInvalidTransition)
+		b.auditEnvelope()
+	}},
+	{"no expiry after a backward step of the clock", func(b *builder, create *operation) {
+		setExpiry(create)
+		b.stepClock(-time.Hour)
+		b.now += time.Minute
+		b.signEnvelope("p1")
+		b.auditEnvelope()
+	}},
 	{"no handoff without the witness", func(b *builder, _ *operation) {
 		b.readStatus("b", client.StateInSync)
 		b.runDuringFault(witnessKill, func() { b.runDuringFault(siteKill, func() { refuseView(b) }) })

@@ -115,6 +115,22 @@ var plantedBugs = map[string][]historyCase{
 			b.expireEnvelope()
 			b.auditEnvelope()
 		}},
+		{"overdue before a forward step of the clock", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.rejectAction(b.newRequest(client.StepSign, "p1"), client.CodeInvalidTransition)
+			b.stepClock(time.Minute)
+			b.expireEnvelope()
+			b.auditEnvelope()
+		}},
+		{"overdue only by the clock before its backward step", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.stepClock(-time.Minute)
+			b.now += 2 * time.Second
+			b.rejectAction(b.newRequest(client.StepSign, "p1"), client.CodeInvalidTransition)
+			b.now += time.Minute
+			b.expireEnvelope()
+			b.auditEnvelope()
+		}},
 		{"rejection by a later step", func(b *builder, _ *operation) {
 			b.rejectAction(b.newRequest(client.StepSign, "p1"), client.CodeInvalidTransition)
 			b.signEnvelope("p1")
@@ -208,6 +224,52 @@ var plantedBugs = map[string][]historyCase{
 		{"expired early", func(b *builder, create *operation) { setExpiry(create); b.expireEnvelope(); b.auditEnvelope() }},
 		{"expired without expires_at", func(b *builder, _ *operation) { b.expireEnvelope(); b.auditEnvelope() }},
 		{"never expired", func(b *builder, create *operation) { setExpiry(create); b.now += time.Minute; b.auditEnvelope() }},
+		{"expired early with a raised time", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.expireWithRaisedTime(create)
+			b.readEnvelope("a")
+		}},
+		{"expired early, before a forward step of the clock", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.expireWithRaisedTime(create)
+			b.readEnvelope("a")
+			b.stepClock(time.Minute)
+		}},
+		{"expired early, after a forward step that is too small", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.stepClock(500 * time.Millisecond)
+			b.expireWithRaisedTime(create)
+			b.readEnvelope("a")
+		}},
+		{"expired by a timer that ignores a backward step", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.stepClock(-time.Minute)
+			b.now += time.Second
+			b.expireWithRaisedTime(create)
+			b.readEnvelope("a")
+		}},
+		{"expired by a clock reading from before its creation", func(b *builder, _ *operation) {
+			b.stepClock(time.Minute)
+			b.stepClock(-time.Minute)
+			b.dropLastStep()
+			b.Operations = nil
+			create := b.createEnvelope("a", testID)
+			setExpiry(create)
+			b.expireWithRaisedTime(create)
+			b.readEnvelope("a")
+		}},
+		{"never expired after a forward step", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.stepClock(time.Hour)
+			b.now += recoveryAllowance + time.Second
+			b.auditEnvelope()
+		}},
+		{"never expired after a backward step", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.stepClock(-time.Minute)
+			b.now += time.Minute + recoveryAllowance + time.Second
+			b.auditEnvelope()
+		}},
 	},
 	"feed": {
 		{"event delivered twice", func(b *builder, _ *operation) { b.readEvents(1); b.readEvents(1) }},
@@ -224,6 +286,13 @@ var plantedBugs = map[string][]historyCase{
 			refuseView(b)
 			b.readEvents(1, 2)
 			b.dropLastStep()
+			b.auditEnvelope()
+		}},
+		{"expiry event before a forward step of the clock", func(b *builder, create *operation) {
+			setExpiry(create)
+			b.expireWithRaisedTime(create)
+			b.readEvents(1, 2)
+			b.stepClock(time.Minute)
 			b.auditEnvelope()
 		}},
 		{"event of another site", func(b *builder, _ *operation) { b.readEvents(1).Page.Items[0].Site = "b"; b.auditEnvelope() }},

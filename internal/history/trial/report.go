@@ -36,6 +36,11 @@ func CheckHistory(recorded *history.History, enforcesTiming bool) Verdict {
 	return verdict
 }
 
+// NeedsDisks reports a violation that is not a missed time limit. The nodes' disks may explain it.
+func (v Verdict) NeedsDisks() bool {
+	return slices.ContainsFunc(v.Violations, func(violation checker.Violation) bool { return !violation.IsTiming })
+}
+
 // Totals counts the operations by outcome, the faults by type, and the findings by check.
 type Totals struct {
 	Operations map[string]int `json:"operations"`
@@ -91,6 +96,9 @@ func (v Verdict) PrintReport(output io.Writer) {
 	if len(v.Violations)+len(v.Warnings) > 0 {
 		fmt.Fprintf(output, "faults, in seconds from %s:\n", v.History.StartTime.Format("15:04:05.000"))
 		printLines(output, v.History.Faults)
+		for _, step := range v.History.ClockSteps {
+			fmt.Fprintf(output, "  %s the wall clock's offset became %s\n", step.Interval, step.Offset)
+		}
 	}
 }
 

@@ -17,13 +17,18 @@ type Series struct {
 	WorkerCount int
 	// RunSeed runs one trial. A trial has failed if it returns an error, which says where the evidence is.
 	RunSeed func(ctx context.Context, seed uint64) (Totals, error)
-	Output  io.Writer
+	// GetFreeBytes returns the free space of the file system that holds the clusters' disks and the evidence.
+	GetFreeBytes func() (uint64, error)
+	Output       io.Writer
 
 	mutex       sync.Mutex
 	seedCount   uint64
 	totals      Totals
 	failedSeeds []uint64
 }
+
+// bytesPerTrial is the space for the disks of one cluster during a trial of 2 min.
+const bytesPerTrial = 8 << 30
 
 // RunTrials prints a line per trial and then the totals. It returns an error if a trial has failed or ctx has ended.
 func (s *Series) RunTrials(ctx context.Context) error {
@@ -32,7 +37,7 @@ func (s *Series) RunTrials(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for range s.WorkerCount {
 		workers.Go(func() {
-			for isFirst := true; ctx.Err() == nil && (isFirst || time.Since(startTime) < s.Duration); isFirst = false {
+			for isFirst := true; ctx.Err() == nil && (isFirst || time.Since(startTime) < s.Duration && s.hasSpace()); isFirst = false {
 				seed := s.takeSeed()
 				totals, err := s.RunSeed(ctx, seed)
 				s.addResult(seed, totals, err)
@@ -47,6 +52,24 @@ func (s *Series) RunTrials(ctx context.Context) error {
 		return fmt.Errorf("the seeds %v failed", slices.Sorted(slices.Values(s.failedSeeds)))
 	}
 	return ctx.Err()
+}
+
+// hasSpace is false if the evidence of failed trials leaves too little space for another trial. On a full
+// disk that trial would fail too, and so would the others that are running.
+func (s *Series) hasSpace() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.failedSeeds) == 0 {
+		return true
+	}
+	freeBytes, err := s.GetFreeBytes()
+	if neededBytes := uint64(s.WorkerCount) * bytesPerTrial; err == nil && freeBytes < neededBytes {
+		err = fmt.Errorf("%d GiB are free, and %d seeds at a time need %d GiB", freeBytes>>30, s.WorkerCount, neededBytes>>30)
+	}
+	if err != nil {
+		fmt.Fprintf(s.Output, "a worker starts no further seed: %v\n", err)
+	}
+	return err == nil
 }
 
 func (s *Series) takeSeed() uint64 {
