@@ -153,6 +153,12 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 	if current.HasSoloGrant && !v.witness.isGranted[v.site.id][current.DetachNumber] {
 		v.failCheck("grant matches", "site %s holds a grant for detach number %#x, which the witness never granted", v.site.id, current.DetachNumber)
 	}
+	if current.TakeoverPosition > previous.TakeoverPosition {
+		v.witness.checkTakeover(v.site)
+		if previous.TakeoverPosition > current.DetachPosition {
+			v.coverage["second takeover of one detach"]++
+		}
+	}
 	hasTransition := current.MirrorFloor != previous.MirrorFloor
 	for path, isReached := range map[string]bool{
 		"takeover":      current.TakeoverPosition > previous.TakeoverPosition,

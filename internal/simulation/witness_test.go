@@ -25,6 +25,8 @@ type witnessModel struct {
 	lastHeardTime [2]time.Duration
 	// isGranted holds, for each site, the detach numbers that any run has granted.
 	isGranted [2]map[uint64]bool
+	// mayTakeOver is set for a site from a takeover grant while its peer was called gone, until its next Takeover.
+	mayTakeOver [2]bool
 	// Before wrongVerdictEndTime, the witness calls both sites gone.
 	wrongVerdictEndTime time.Duration
 }
@@ -100,7 +102,18 @@ func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, do
 		if grant.Kind != witness.GrantNone {
 			m.isGranted[from.id][request.DetachNumber] = true
 		}
+		if grant.Kind == witness.GrantTakeover && isPeerGone {
+			m.mayTakeOver[from.id] = true
+		}
 		m.writeTrace("witness: site %s requests %+v, receives %+v", from.id, request, grant)
 		m.exchangeMessage(from, func() { finish(grant) })
 	})
+}
+
+// checkTakeover demands for each Takeover its own answer of the witness, given while the peer was called gone.
+func (m *witnessModel) checkTakeover(taker *site) {
+	if !m.mayTakeOver[taker.id] {
+		m.failCheck("takeover needs the witness", "site %s takes over, although the witness has not called its peer gone in a grant since its last takeover", taker.id)
+	}
+	m.mayTakeOver[taker.id] = false
 }
