@@ -16,9 +16,9 @@ import (
 const (
 	// probeInterval is the minimum time between two probes of a site.
 	probeInterval = 250 * time.Millisecond
-	// Once half of a site has answered a probe, the other nodes have until stragglerFactor times that
-	// latency, which covers a new TLS connection, and at least the probe timeout divided by stragglerFactor.
-	stragglerFactor = 4
+	// Once half of a site has answered a probe, the other nodes have until probeLatencyFactor times that
+	// latency, which covers a new TLS connection, and at least the probe timeout divided by probeLatencyFactor.
+	probeLatencyFactor = 4
 )
 
 // node is a base URL and its last known health.
@@ -102,7 +102,7 @@ func (p *sitePool) probeNodes() {
 		probes.Go(func() {
 			if target.probeReadiness(ctx) && int(answerCount.Add(1)) == (len(p.nodes)+1)/2 {
 				latency := time.Since(startTime)
-				time.AfterFunc(max(stragglerFactor*latency, p.probeTimeout/stragglerFactor)-latency, cancel)
+				time.AfterFunc(max(probeLatencyFactor*latency, p.probeTimeout/probeLatencyFactor)-latency, cancel)
 			}
 		})
 	}

@@ -36,8 +36,8 @@ func newNodeSubcommands() (commands []*cobra.Command) {
 	return commands
 }
 
-// connect reads cluster.json, which both kinds of directory have.
-func (f *nodeFlags) connect() (client *nodeadmin.Client, isLocal bool, err error) {
+// newClient reads cluster.json, which both kinds of directory have.
+func (f *nodeFlags) newClient() (client *nodeadmin.Client, isLocal bool, err error) {
 	cluster, err := f.ReadClusterWithToken()
 	if err != nil {
 		return nil, false, err
@@ -82,7 +82,7 @@ For a local cluster, omit HOST: the only option is rack=NAME, and the node is st
 		Example: "  serafin node add --dir cluster/operator a 10.0.1.4 rack=r1\n  serafin node add --dir /tmp/dev b",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			client, isLocal, err := f.connect()
+			client, isLocal, err := f.newClient()
 			if err != nil {
 				return err
 			}
@@ -132,7 +132,7 @@ func (f *nodeFlags) newNamedNodeCommand(name, summary string, run func(command *
 			if err != nil {
 				return err
 			}
-			client, isLocal, err := f.connect()
+			client, isLocal, err := f.newClient()
 			if err != nil {
 				return err
 			}
@@ -219,7 +219,7 @@ func (f *nodeFlags) newListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			client, _, err := f.connect()
+			client, _, err := f.newClient()
 			if err != nil {
 				return err
 			}

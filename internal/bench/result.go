@@ -173,8 +173,8 @@ func (r *Result) getInterval(index int) *Interval {
 
 func (r *Result) addWrongAnswers(count int64, examples ...string) {
 	r.WrongAnswerCount += count
-	room := maxWrongAnswerExamples - len(r.WrongAnswerExamples)
-	r.WrongAnswerExamples = append(r.WrongAnswerExamples, examples[:min(room, len(examples))]...)
+	freeCount := maxWrongAnswerExamples - len(r.WrongAnswerExamples)
+	r.WrongAnswerExamples = append(r.WrongAnswerExamples, examples[:min(freeCount, len(examples))]...)
 }
 
 // computeTotals sorts the operations and derives the totals and the CPU time per action.

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -55,7 +56,7 @@ func (s *Service) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition
 			continue
 		}
 		// The other replicas may have deleted a file that is in use again.
-		for _, node := range getReplicas(s.getFileNodes(key.GetGroup())) {
+		for _, node := range placement.GetReplicas(s.getFileNodes(key.GetGroup())) {
 			s.groups.addHint(key.GetGroup(), node)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
 )
 
 func TestDownloadDoesNotStoreCollectedFile(t *testing.T) {
@@ -16,7 +17,7 @@ func TestDownloadDoesNotStoreCollectedFile(t *testing.T) {
 		for _, file := range files {
 			// Only the peer site has copies, so repair cannot bring the file back between two deletes.
 			c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
-			for _, id := range getReplicas(c.getList(ids.SiteA, file)) {
+			for _, id := range placement.GetReplicas(c.getList(ids.SiteA, file)) {
 				isDeleted, err := c.nodes[id].DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
 				require.NoError(t, err)
 				require.Equal(t, []bool{true}, isDeleted)
@@ -40,7 +41,7 @@ func TestFileDamagedOnAllReplicasIsRestoredFromThePeerSite(t *testing.T) {
 		file := c.newFile(1000)
 		c.uploadToBothSites(c.getNode(ids.SiteA, 1), file)
 		c.waitForReplicas(ids.SiteA, file)
-		replicas := getReplicas(c.getList(ids.SiteA, file))
+		replicas := placement.GetReplicas(c.getList(ids.SiteA, file))
 		for _, id := range replicas {
 			c.corruptCopy(id, file, 0)
 		}

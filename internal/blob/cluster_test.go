@@ -249,7 +249,7 @@ func (c *testCluster) uploadToOneSite(node *testNode, files ...testFile) {
 	}
 	c.waitUntil(func(t *assert.CollectT) {
 		for _, file := range files {
-			for _, replica := range getReplicas(c.getList(node.self.GetSite(), file)) {
+			for _, replica := range placement.GetReplicas(c.getList(node.self.GetSite(), file)) {
 				assert.True(t, c.nodes[replica] == nil || slices.Contains(c.getHolders(replica.GetSite(), file), replica))
 			}
 		}
@@ -331,7 +331,7 @@ func (c *testCluster) waitForReplicas(site ids.Site, files ...testFile) {
 	c.tb.Helper()
 	c.waitUntil(func(t *assert.CollectT) {
 		for _, file := range files {
-			require.ElementsMatch(t, getReplicas(c.getList(site, file)), c.getHolders(site, file))
+			require.ElementsMatch(t, placement.GetReplicas(c.getList(site, file)), c.getHolders(site, file))
 		}
 	})
 }

@@ -192,7 +192,7 @@ func (t *groupTable) needsRepair(group ids.FileGroup) bool {
 	if isReplica(state.list, t.self) && (state.unverified|state.stale)&(replicaMask|state.upMask) != 0 || t.isInLastPass(state) {
 		return true
 	}
-	return slices.ContainsFunc(getReplicas(state.list), func(node ids.NodeID) bool { return t.hints[node][group] != 0 })
+	return slices.ContainsFunc(placement.GetReplicas(state.list), func(node ids.NodeID) bool { return t.hints[node][group] != 0 })
 }
 
 // addHint records that node, if it is a replica, has missed a write.

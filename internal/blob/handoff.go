@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 )
 
@@ -31,7 +32,7 @@ func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 	var handoffs []handoff
 	sent, current := r.getStamp()
 	for group := range ids.FileGroup(ids.FileGroupCount) {
-		replicas := getReplicas(current.Groups[group].Nodes)
+		replicas := placement.GetReplicas(current.Groups[group].Nodes)
 		if current.Groups[group].IsMoving() || slices.Contains(replicas, r.self) || r.options.Packs.GetGroupSummary(group).FileCount == 0 {
 			delete(r.handoffs, group)
 			continue

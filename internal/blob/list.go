@@ -99,7 +99,7 @@ func (s *Service) ListGroup(ctx context.Context, group ids.FileGroup, after *ids
 	}
 	current := s.options.GetPlacement()
 	order := s.orderNodes(current.Groups[group].GetMembers())
-	unlisted := tally{listLength: order.length}
+	unlisted := answerCounts{listLength: order.length}
 	var union []ids.FileInfo
 	var mutex sync.Mutex
 	var running sync.WaitGroup

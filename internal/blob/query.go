@@ -31,7 +31,7 @@ type queryOptions struct {
 
 // location is the state of the search for one file.
 type location struct {
-	tally
+	answerCounts
 	order nodeOrder
 	// order.nodes[:askedCount] have been asked, and pendingCount of them have not answered.
 	askedCount, pendingCount int

@@ -8,19 +8,17 @@ import (
 )
 
 const (
-	replicaCount = 3
+	replicaCount = placement.ReplicaCount
 	writeQuorum  = 2
 	// maxListLength is the number of replicas and substitutes of a group.
-	maxListLength = 5
+	maxListLength = placement.FileNodeCount
 )
 
 // getWriteQuorum is below writeQuorum only at a site with one node.
 func getWriteQuorum(listLength int) int { return max(min(writeQuorum, listLength), 1) }
 
-func getReplicas(list []ids.NodeID) []ids.NodeID { return list[:min(replicaCount, len(list))] }
-
 func isReplica(list []ids.NodeID, node ids.NodeID) bool {
-	return slices.Contains(getReplicas(list), node)
+	return slices.Contains(placement.GetReplicas(list), node)
 }
 
 // answer is what a node or a site says about a file: its size, or one of the negative constants.
@@ -39,8 +37,8 @@ const (
 
 func (a answer) isHeld() bool { return a >= 0 }
 
-// tally accumulates the answers of the nodes of one list about one file.
-type tally struct {
+// answerCounts accumulates the answers of the nodes of one list about one file.
+type answerCounts struct {
 	listLength  int
 	holderCount int
 	// absentCount counts answerAbsent, and lackingCount counts answerAbsent and answerMissing.
@@ -54,29 +52,29 @@ type tally struct {
 	disagreeingNode ids.NodeID
 }
 
-func (t *tally) addAnswer(node ids.NodeID, value answer) {
+func (c *answerCounts) addAnswer(node ids.NodeID, value answer) {
 	if !value.isHeld() {
-		t.negativeCount++
+		c.negativeCount++
 	}
 	switch {
 	case value.isHeld():
-		if t.holderCount++; t.holderCount == 1 {
-			t.size, t.holder = int64(value), node
+		if c.holderCount++; c.holderCount == 1 {
+			c.size, c.holder = int64(value), node
 		}
 	case value == answerAbsent:
-		t.absentCount++
-		t.lackingCount++
+		c.absentCount++
+		c.lackingCount++
 	case value == answerMissing:
-		t.lackingCount++
+		c.lackingCount++
 	case value == answerOtherPlacement:
-		t.disagreeingNode = node
+		c.disagreeingNode = node
 	}
 }
 
-func (t *tally) isDurable() bool { return t.holderCount >= getWriteQuorum(t.listLength) }
+func (c *answerCounts) isDurable() bool { return c.holderCount >= getWriteQuorum(c.listLength) }
 
 // isWorthFetching is false if the nodes were only too slow to answer. A fetch would add to their load.
-func (t *tally) isWorthFetching() bool { return t.negativeCount > 0 }
+func (c *answerCounts) isWorthFetching() bool { return c.negativeCount > 0 }
 
 // coversWriteQuorums reports whether a durable file would be on a node that has answered: either the
 // whole list has, or the nodes without an authoritative answer are too few to be a write quorum.
@@ -85,8 +83,8 @@ func coversWriteQuorums(listLength, answerCount, authoritativeCount int) bool {
 }
 
 // isAbsent reports whether the file is certainly not durable at the site, and no copy was found.
-func (t *tally) isAbsent() bool {
-	return t.holderCount == 0 && coversWriteQuorums(t.listLength, t.lackingCount, t.absentCount)
+func (c *answerCounts) isAbsent() bool {
+	return c.holderCount == 0 && coversWriteQuorums(c.listLength, c.lackingCount, c.absentCount)
 }
 
 // nodeOrder is a group's list in order of preference.
@@ -99,7 +97,7 @@ type nodeOrder struct {
 // orderNodes puts healthy replicas before healthy substitutes, and this node first among the
 // replicas. Other nodes start at different replicas, which spreads the reads of a popular file.
 func (s *Service) orderNodes(list []ids.NodeID) (order nodeOrder) {
-	replicas := getReplicas(list)
+	replicas := placement.GetReplicas(list)
 	firstIndex := slices.Index(replicas, s.self)
 	if firstIndex < 0 {
 		firstIndex = int(s.self.GetNumber())

@@ -19,7 +19,7 @@ func TestAbsenceExcludesEveryWriteQuorum(t *testing.T) {
 	negativeAnswers := []answer{answerAbsent, answerMissing, answerUnknown}
 	for listLength, caseCount := 1, len(negativeAnswers); listLength <= maxListLength; listLength, caseCount = listLength+1, caseCount*len(negativeAnswers) {
 		for caseIndex := range caseCount {
-			result, answers := tally{listLength: listLength}, map[answer]uint{}
+			result, answers := answerCounts{listLength: listLength}, map[answer]uint{}
 			for index, digits := 0, caseIndex; index < listLength; index, digits = index+1, digits/len(negativeAnswers) {
 				value := negativeAnswers[digits%len(negativeAnswers)]
 				result.addAnswer(ids.NodeID(index+1), value)
@@ -34,8 +34,8 @@ func TestAbsenceExcludesEveryWriteQuorum(t *testing.T) {
 			require.Equal(t, !mayHaveSurvivingCopy, result.isAbsent(), "list length %d, answers %v", listLength, answers)
 		}
 	}
-	require.False(t, new(tally).isAbsent())
-	require.False(t, new(tally).isDurable())
+	require.False(t, new(answerCounts).isAbsent())
+	require.False(t, new(answerCounts).isDurable())
 }
 
 func TestQueryAsksFurtherNodesOnlyWhenNeeded(t *testing.T) {
@@ -50,7 +50,7 @@ func TestQueryAsksFurtherNodesOnlyWhenNeeded(t *testing.T) {
 	}
 	newQuery := func(options queryOptions) *query {
 		// Node 4 is suspect and node 5 is down.
-		state := location{tally: tally{listLength: 5}, order: nodeOrder{[placement.MaxFileMemberCount]ids.NodeID{1, 2, 3, 4, 5}, 3, 4, 5}}
+		state := location{answerCounts: answerCounts{listLength: 5}, order: nodeOrder{[placement.MaxFileMemberCount]ids.NodeID{1, 2, 3, 4, 5}, 3, 4, 5}}
 		return &query{queryOptions: options, locations: []location{state, state}}
 	}
 	require.Equal(t, []ids.NodeID{1}, planNodes(newQuery(queryOptions{mode: modeVerify})))

@@ -17,6 +17,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 )
 
@@ -118,7 +119,7 @@ func (r *repairer) planComparisons() (comparisons []*comparison, hasWork bool) {
 				c.members |= 1 << index
 			}
 		}
-		if index := slices.Index(getReplicas(c.state.list), auditedNode); index >= 0 && isReplica(c.state.list, r.self) {
+		if index := slices.Index(placement.GetReplicas(c.state.list), auditedNode); index >= 0 && isReplica(c.state.list, r.self) {
 			c.audited = 1 << index &^ pending
 		}
 		if !isReplica(c.state.list, r.self) && c.members != pending {
@@ -139,7 +140,7 @@ func (r *repairer) selectAuditedNode() ids.NodeID {
 	}
 	var next ids.NodeID
 	for group := range ids.FileGroup(ids.FileGroupCount) {
-		replicas := getReplicas(r.getFileNodes(group))
+		replicas := placement.GetReplicas(r.getFileNodes(group))
 		if !slices.Contains(replicas, r.self) {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transport"
 )
@@ -33,23 +34,23 @@ func waitForStats(c *testCluster, fileCount int, isUnderReplicated bool) {
 func requireCompleteReplicas(c *testCluster, site ids.Site, files []testFile) {
 	c.tb.Helper()
 	for _, file := range files {
-		require.Subset(c.tb, c.getHolders(site, file), getReplicas(c.getList(site, file)))
+		require.Subset(c.tb, c.getHolders(site, file), placement.GetReplicas(c.getList(site, file)))
 	}
 }
 
 func TestReturnedAndWipedNodesAreRepaired(t *testing.T) {
 	runAtBothSizes(t, func(_ *testing.T, c *testCluster) {
-		node, victim, files := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 2), c.newFiles(100)
+		node, faultyNode, files := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 2), c.newFiles(100)
 		c.uploadToOneSite(node, files[:50]...)
 		waitForStats(c, 50, false)
-		c.killNode(victim)
+		c.killNode(faultyNode)
 		c.uploadToOneSite(node, files[50:]...)
 		waitForStats(c, len(files), true)
 
-		c.startNode(victim)
+		c.startNode(faultyNode)
 		waitForStats(c, len(files), false)
 		requireCompleteReplicas(c, ids.SiteA, files)
-		c.wipeNode(victim)
+		c.wipeNode(faultyNode)
 		waitForStats(c, len(files), false)
 		requireCompleteReplicas(c, ids.SiteA, files)
 		c.waitForReplicas(ids.SiteA, files...)
@@ -60,12 +61,12 @@ func TestReturnedAndWipedNodesAreRepaired(t *testing.T) {
 // TestSkippedNodeIsRepairedWithoutRestart covers a node that does not know that it was considered down.
 func TestSkippedNodeIsRepairedWithoutRestart(t *testing.T) {
 	runAtBothSizes(t, func(_ *testing.T, c *testCluster) {
-		victim, files := ids.NewNodeID(ids.SiteA, 2), c.newFiles(30)
-		c.downNodes.Store(victim, true)
+		faultyNode, files := ids.NewNodeID(ids.SiteA, 2), c.newFiles(30)
+		c.downNodes.Store(faultyNode, true)
 		for _, file := range files {
 			c.uploadFile(c.getNode(ids.SiteA, 1), file)
 		}
-		c.downNodes.Delete(victim)
+		c.downNodes.Delete(faultyNode)
 		c.waitForReplicas(ids.SiteA, files...)
 		waitForStats(c, len(files), false)
 	})
@@ -158,14 +159,14 @@ func TestAcknowledgedFilesSurviveRandomFaults(t *testing.T) {
 		defer stopClients()
 		random := rand.New(rand.NewPCG(2, 3))
 		for faultIndex := range faultCount {
-			victim := c.siteNodes[ids.SiteA][1+random.IntN(len(c.siteNodes[ids.SiteA])-1)]
-			c.network.SetStalled(victim, true)
+			faultyNode := c.siteNodes[ids.SiteA][1+random.IntN(len(c.siteNodes[ids.SiteA])-1)]
+			c.network.SetStalled(faultyNode, true)
 			time.Sleep(time.Duration(random.Int64N(int64(2 * repairInterval))))
-			c.killNode(victim)
-			c.network.SetStalled(victim, false)
+			c.killNode(faultyNode)
+			c.network.SetStalled(faultyNode, false)
 			time.Sleep(time.Duration(random.Int64N(int64(2 * repairInterval))))
-			if c.startNode(victim); faultIndex%2 == 0 {
-				c.wipeNode(victim)
+			if c.startNode(faultyNode); faultIndex%2 == 0 {
+				c.wipeNode(faultyNode)
 			}
 			c.waitUntil(func(t *assert.CollectT) { assert.Zero(t, c.getSiteStats(ids.SiteA).UnderReplicatedGroups) })
 		}

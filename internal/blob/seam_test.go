@@ -16,6 +16,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transport"
@@ -29,7 +30,7 @@ func TestEnsureWakesOnArrival(t *testing.T) {
 		results := make(chan []location, 1)
 		gate.startQuery(queryOptions{mode: modePin, keys: []ids.FileKey{file.Key}, arrivalWait: testTimeout}, func(locations []location) { results <- locations })
 		c.waitUntil(func(t *assert.CollectT) {
-			for _, replica := range getReplicas(c.getList(ids.SiteB, file)) {
+			for _, replica := range placement.GetReplicas(c.getList(ids.SiteB, file)) {
 				arrivals := &c.nodes[replica].arrivals
 				arrivals.mutex.Lock()
 				assert.Len(t, arrivals.waiters, 1)
@@ -238,7 +239,7 @@ func TestCorruptCopiesAreBypassedAndRepaired(t *testing.T) {
 	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
 		for _, corruptCount := range []int{1, replicaCount} {
 			for _, file := range c.newFiles(1) {
-				replicas := getReplicas(c.getList(ids.SiteA, file))
+				replicas := placement.GetReplicas(c.getList(ids.SiteA, file))
 				node := c.nodes[replicas[0]]
 				c.uploadToBothSites(node, file)
 				for _, readFile := range []func(){

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 )
 
@@ -29,8 +30,8 @@ func (s *Service) GetStats() (stats Stats) {
 		if index := slices.IndexFunc(list, s.isUp); index < 0 || list[index] != s.self {
 			continue
 		}
-		ownedReplicas[group] = getReplicas(list)
-		for _, node := range getReplicas(list) {
+		ownedReplicas[group] = placement.GetReplicas(list)
+		for _, node := range placement.GetReplicas(list) {
 			if s.isUp(node) {
 				plan[node] = append(plan[node], group)
 			}

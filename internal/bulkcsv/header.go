@@ -36,13 +36,13 @@ func findHeader(text string, options Options) (headerCandidate, error) {
 	if !slices.Contains(supportedSeparators, separators[0]) {
 		return headerCandidate{}, fmt.Errorf("separator %q is not one of %q", separators[0], supportedSeparators)
 	}
-	var best, rival headerCandidate
+	var best, tied headerCandidate
 	for _, separator := range separators {
 		switch candidate := findHeaderWithSeparator(text, separator, options); {
 		case candidate.score > best.score:
-			best, rival = candidate, headerCandidate{}
+			best, tied = candidate, headerCandidate{}
 		case candidate.score == best.score && !slices.Equal(candidate.cells, best.cells):
-			rival = candidate
+			tied = candidate
 		}
 	}
 	switch {
@@ -52,9 +52,9 @@ func findHeader(text string, options Options) (headerCandidate, error) {
 		firstLine, _, _ := strings.Cut(strings.TrimSpace(text), "\n")
 		return best, fmt.Errorf("no header row with an email column precedes the first address; the file starts with %.80q. "+
 			`Add a header such as "Name,Email", or name the column with --column HEADER=email`, firstLine)
-	case rival.score > 0:
+	case tied.score > 0:
 		return best, fmt.Errorf("the separator is ambiguous: %q gives the header %.40q and %q gives %.40q; pass --separator",
-			best.reader.csv.Comma, best.cells, rival.reader.csv.Comma, rival.cells)
+			best.reader.csv.Comma, best.cells, tied.reader.csv.Comma, tied.cells)
 	}
 	return best, nil
 }

@@ -149,8 +149,8 @@ type rowResult struct {
 	Problem *client.Problem `json:"problem,omitzero"`
 }
 
-// bulkTally counts the results of a bulk send.
-type bulkTally struct {
+// bulkCounts counts the results of a bulk send.
+type bulkCounts struct {
 	receiptCount, singleSiteCount, problemCount int
 	firstReceipt                                client.Receipt
 }
@@ -164,30 +164,30 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	defer plan.documents.closeAll()
 	s.noteMetadataColumns(plan.table)
 	rowCount := len(plan.table.Rows)
-	tally, err := s.sendRows(ctx, plan)
+	counts, err := s.sendRows(ctx, plan)
 	switch {
 	case client.HasCode(err, client.CodeIdempotencyKeyReused):
 		return fmt.Errorf("nothing was sent: an earlier bulk send had the same key, by default from the title and the documents, but other rows or options.\n"+
 			"To resume it, use its rows and options. To send all these rows as a new bulk send, pass a new --idempotency-key.\n%w", removeKey(err))
 	case isOutcomeUnknown(err):
-		return fmt.Errorf("%w\n%d of %d rows are confirmed. Repeat the same command to finish the others", err, tally.receiptCount, rowCount)
+		return fmt.Errorf("%w\n%d of %d rows are confirmed. Repeat the same command to finish the others", err, counts.receiptCount, rowCount)
 	case err != nil:
 		return removeKey(err)
 	}
-	if tally.receiptCount > 0 {
-		s.printNote("%d of %d rows have an envelope. Bulk send %s%s.", tally.receiptCount, rowCount, tally.firstReceipt.BulkSendID, s.describeStart(ctx, tally.firstReceipt))
+	if counts.receiptCount > 0 {
+		s.printNote("%d of %d rows have an envelope. Bulk send %s%s.", counts.receiptCount, rowCount, counts.firstReceipt.BulkSendID, s.describeStart(ctx, counts.firstReceipt))
 	}
-	if tally.singleSiteCount > 0 {
-		s.printNote("%d envelopes are stored at one site only, until the other site is reachable.", tally.singleSiteCount)
+	if counts.singleSiteCount > 0 {
+		s.printNote("%d envelopes are stored at one site only, until the other site is reachable.", counts.singleSiteCount)
 	}
-	if tally.problemCount > 0 {
-		return fmt.Errorf("%d of %d rows have no envelope", tally.problemCount, rowCount)
+	if counts.problemCount > 0 {
+		return fmt.Errorf("%d of %d rows have no envelope", counts.problemCount, rowCount)
 	}
 	return nil
 }
 
 // sendRows prints the results in row order once the request has ended, so they do not disturb the progress bar.
-func (s Session) sendRows(ctx context.Context, plan *bulkPlan) (tally bulkTally, err error) {
+func (s Session) sendRows(ctx context.Context, plan *bulkPlan) (counts bulkCounts, err error) {
 	results := make([]*client.BulkResult, len(plan.table.Rows))
 	bar := newProgressBar(s.notes, int64(len(results)), "rows")
 	err = s.Client.SendBulk(ctx, plan.request, func(result client.BulkResult) error {
@@ -202,23 +202,23 @@ func (s Session) sendRows(ctx context.Context, plan *bulkPlan) (tally bulkTally,
 		switch {
 		case result == nil:
 		case result.Problem != nil:
-			tally.problemCount++
+			counts.problemCount++
 			output.Problem = result.Problem
 			s.printResult(output, "row %d  %s  failed: %v", output.Row, output.Email, result.Problem)
 		default:
-			tally.addReceipt(result.Receipt)
+			counts.addReceipt(result.Receipt)
 			output.Receipt = &result.Receipt
 			s.printResult(output, "row %d  %s  %s", output.Row, output.Email, result.Receipt.EnvelopeID)
 		}
 	}
-	return tally, err
+	return counts, err
 }
 
-func (t *bulkTally) addReceipt(receipt client.Receipt) {
-	t.receiptCount++
-	t.firstReceipt = cmp.Or(t.firstReceipt, receipt)
+func (c *bulkCounts) addReceipt(receipt client.Receipt) {
+	c.receiptCount++
+	c.firstReceipt = cmp.Or(c.firstReceipt, receipt)
 	if receipt.Durability == client.SingleSite {
-		t.singleSiteCount++
+		c.singleSiteCount++
 	}
 }
 

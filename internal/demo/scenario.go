@@ -20,7 +20,6 @@ const (
 
 // scenario signs one envelope across the loss and return of site a.
 type scenario struct {
-	output io.Writer
 	// api prefers site a. siteClients never fail over, so that each stage uses the site that it names.
 	api         *client.Client
 	siteClients map[string]*client.Client
@@ -34,7 +33,7 @@ type scenario struct {
 }
 
 func runScenario(ctx context.Context, output io.Writer, api *client.Client, applyFault func(context.Context, ...string) error) error {
-	s := &scenario{output: output, api: api, applyFault: applyFault, siteClients: map[string]*client.Client{}, contents: map[client.Hash][]byte{}}
+	s := &scenario{api: api, applyFault: applyFault, siteClients: map[string]*client.Client{}, contents: map[client.Hash][]byte{}}
 	for _, site := range []string{"a", "b"} {
 		var err error
 		if s.siteClients[site], err = api.RestrictToSite(site); err != nil {

@@ -14,8 +14,8 @@ import (
 	"serafin.example/store/internal/shard"
 )
 
-// shardsPerWave shards are asked at once. Later waves are not asked about files already found referenced.
-const shardsPerWave = 16
+// shardsPerBatch shards are asked at once. Later batches are not asked about files already found referenced.
+const shardsPerBatch = 16
 
 var errPlacementChanged = errors.New("the file placement has changed")
 
@@ -90,10 +90,10 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 // findUnreferenced returns the files for which every shard, after committing the epoch, has no reference.
 // Any later reference to one of them needs a pin at the epoch or above.
 func (r *round) findUnreferenced(keys []ids.FileKey) ([]ids.FileKey, error) {
-	for firstShard := 0; firstShard < r.shardCount; firstShard += shardsPerWave {
+	for firstShard := 0; firstShard < r.shardCount; firstShard += shardsPerBatch {
 		var unreferenced []ids.FileKey
 		for page := range slices.Chunk(keys, shard.MaxCleanupKeys) {
-			isReferenced, err := r.askShards(firstShard, min(firstShard+shardsPerWave, r.shardCount), page)
+			isReferenced, err := r.askShards(firstShard, min(firstShard+shardsPerBatch, r.shardCount), page)
 			if err != nil {
 				return nil, err
 			}

@@ -55,7 +55,7 @@ func TestRoundExaminesEachFileOnce(t *testing.T) {
 
 func TestRoundPostponesFile(t *testing.T) {
 	for name, test := range map[string]struct {
-		// prepare returns a function that ends the obstacle, unless time does.
+		// prepare returns a function that ends the blocking condition, unless it expires.
 		prepare           func(s *modelSite, key ids.FileKey) (undo func())
 		expectedCopyCount int
 	}{

@@ -53,7 +53,7 @@ func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool,
 		p.replaceReplicas(func(group, index int) bool { return slices.Contains(evicted, groups[group][index]) })
 	}
 	if site.IsSettled() {
-		p.replaceReplicas(p.isInCrowdedRack)
+		p.replaceReplicas(p.canImproveRackSpread)
 		for hasMoved := true; hasMoved && len(p.moves) < limit; {
 			hasMoved = p.balanceOneReplica()
 		}
@@ -80,8 +80,8 @@ func (p *planner) addMove(group, index int, node ids.NodeID) {
 	p.moves = append(p.moves, Move{group, index, node})
 }
 
-// countRackMates returns how many replicas of group, other than the one at index, are in the rack of node.
-func (p *planner) countRackMates(group, index int, node ids.NodeID) (count int) {
+// countReplicasInRack returns how many replicas of group, other than the one at index, are in the rack of node.
+func (p *planner) countReplicasInRack(group, index int, node ids.NodeID) (count int) {
 	rack := getRackKey(p.site.Racks, node)
 	for otherIndex, other := range p.groups[group] {
 		if otherIndex != index && getRackKey(p.site.Racks, other) == rack {
@@ -98,13 +98,13 @@ func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
 	return ChooseAdditionalNode(p.site.Racks, slices.Delete(slices.Clone(nodes), index, index+1), candidates, p.replicaCounts)
 }
 
-func (p *planner) isInCrowdedRack(group, index int) bool {
-	mateCount := p.countRackMates(group, index, p.groups[group][index])
-	if mateCount == 0 {
+func (p *planner) canImproveRackSpread(group, index int) bool {
+	sameRackCount := p.countReplicasInRack(group, index, p.groups[group][index])
+	if sameRackCount == 0 {
 		return false
 	}
 	successor := p.chooseSuccessor(group, index)
-	return successor != 0 && p.countRackMates(group, index, successor) < mateCount
+	return successor != 0 && p.countReplicasInRack(group, index, successor) < sameRackCount
 }
 
 // replaceReplicas moves, in each open group, the selected replica on the fullest node.
@@ -139,7 +139,7 @@ func (p *planner) balanceOneReplica() (hasMoved bool) {
 			}
 			for _, group := range p.movableGroups[source] {
 				index := slices.Index(p.groups[group], source)
-				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.countRackMates(group, index, target) <= p.countRackMates(group, index, source) {
+				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.countReplicasInRack(group, index, target) <= p.countReplicasInRack(group, index, source) {
 					p.addMove(group, index, target)
 					return true
 				}

@@ -158,10 +158,10 @@ func testPeerCertificate(t *testing.T, cluster *testcluster.Cluster) {
 	} {
 		changed := *process
 		changed.Certificate = certificate
-		stranger := startTransport(t, &changed)
+		untrusted := startTransport(t, &changed)
 		for _, target := range targets {
 			cluster.WaitUntil("a member reaches "+target.String(), func() error { return checkReachable(t, member, target) })
-			require.Error(t, checkReachable(t, stranger, target), "%s accepted the certificate %q", target, name)
+			require.Error(t, checkReachable(t, untrusted, target), "%s accepted the certificate %q", target, name)
 		}
 	}
 }
