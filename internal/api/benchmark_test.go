@@ -83,7 +83,7 @@ func BenchmarkBulkSend(b *testing.B) {
 		parties = append(parties, fmt.Sprintf(`{"id":"p%d","name":"Person Number 12345","email":"person12345@example.com","role":"signer","order":%[1]d}`, index))
 	}
 	data := []byte(newBulkJSON(`{"parties":[`+strings.Join(parties, ",")+
-		`],"metadata":{"employee":"12345","department":"sales","note":"`+strings.Repeat("n", 180)+`"}}`, maxBulkRowCount))
+		`],"metadata":{"employee":"12345","department":"sales","note":"`+strings.Repeat("n", 180)+`"}}`, service.MaxBulkRowCount))
 	bulk, err := parseBulkSend(data)
 	require.NoError(b, err)
 	b.Run("parse", func(b *testing.B) {

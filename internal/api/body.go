@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
 )
 
 // initialBufferSize is the first capacity for a body of unknown length.
@@ -120,7 +121,7 @@ func newLengthError(declaredLength, maxLength int64) error {
 	return problem.Errorf(problem.TooLarge, "header Content-Length is %d; the limit is %d bytes", declaredLength, maxLength)
 }
 
-// fileReader fails once its source has delivered more than maxFileSize bytes.
+// fileReader fails once its source has delivered more than service.MaxFileSize bytes.
 type fileReader struct {
 	source io.Reader
 	size   int64
@@ -128,8 +129,8 @@ type fileReader struct {
 
 func (r *fileReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer)
-	if r.size += int64(length); r.size > maxFileSize {
-		return 0, problem.Errorf(problem.TooLarge, "the file exceeds the limit of %d bytes", maxFileSize)
+	if r.size += int64(length); r.size > service.MaxFileSize {
+		return 0, problem.Errorf(problem.TooLarge, "the file exceeds the limit of %d bytes", service.MaxFileSize)
 	}
 	return length, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
 )
 
 func TestFileRoundTrip(t *testing.T) {
@@ -112,7 +113,7 @@ func TestReadErrorAfterFirstByteAbortsConnection(t *testing.T) {
 
 func TestDeclaredLengthOverLimitIsRefusedBeforeBody(t *testing.T) {
 	f := newFixture(t).startServer()
-	for path, limit := range map[string]int{"/v1/files": maxFileSize, "/v1/envelopes": maxJSONLength, "/v1/bulk-sends": maxBulkLength} {
+	for path, limit := range map[string]int{"/v1/files": service.MaxFileSize, "/v1/envelopes": maxJSONLength, "/v1/bulk-sends": maxBulkLength} {
 		for _, extraLines := range [][]string{nil, {"Expect: 100-continue"}} {
 			connection := f.openConnection()
 			connection.sendHeader("POST", path, limit+1, extraLines...)
@@ -122,10 +123,10 @@ func TestDeclaredLengthOverLimitIsRefusedBeforeBody(t *testing.T) {
 }
 
 func TestFileReaderLimitsUndeclaredLength(t *testing.T) {
-	source := syntheticFile{t.Context(), 2 * maxFileSize}
-	_, err := io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, maxFileSize)})
+	source := syntheticFile{t.Context(), 2 * service.MaxFileSize}
+	_, err := io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, service.MaxFileSize)})
 	require.NoError(t, err)
-	_, err = io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, maxFileSize+1)})
+	_, err = io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, service.MaxFileSize+1)})
 	require.True(t, problem.HasCode(err, problem.TooLarge))
 }
 

@@ -7,12 +7,10 @@ import (
 	"serafin.example/store/internal/problem"
 )
 
-// The limits of one request that belong to the public contract.
+// The limits of one request that belong to the public contract, besides those of package service.
 const (
-	maxFileSize             = 256 << 20
 	maxJSONLength           = 1 << 20
 	maxBulkLength           = 64 << 20
-	maxBulkRowCount         = 100_000
 	maxIdempotencyKeyLength = 255
 )
 

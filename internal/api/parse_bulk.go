@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
 )
 
 // bulkSend is a validated bulk send. It keeps the JSON text and parses a row again when the store
@@ -52,7 +53,7 @@ func (b *bulkSend) indexRows(d *decoder) []byte {
 	hasher := sha256.New()
 	var encoded []byte
 	var row envelope.Request
-	d.readOptionalArray(maxBulkRowCount, func() {
+	d.readOptionalArray(service.MaxBulkRowCount, func() {
 		previousEnd := d.getOffset()
 		row.Reset()
 		if d.readRow(&row); d.err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/service"
 )
 
 func newMetadataJSON(keyPrefix string, entryCount int) string {
@@ -74,8 +75,8 @@ func TestParseBulkSendLimits(t *testing.T) {
 	newBody := func(shared, row string) string { return `{` + shared + `,` + newBulkJSON(`{`+row+`}`, 1)[1:] }
 	halfLimit := strings.Repeat("x", maxJSONLength/2)
 	for _, test := range []struct{ body, expected string }{
-		{newBulkJSON(`{`+parties+`}`, maxBulkRowCount), ""},
-		{newBulkJSON(`{`+parties+`}`, maxBulkRowCount+1), "too_large: rows[100000]"},
+		{newBulkJSON(`{`+parties+`}`, service.MaxBulkRowCount), ""},
+		{newBulkJSON(`{`+parties+`}`, service.MaxBulkRowCount+1), "too_large: rows[100000]"},
 		{newBulkJSON(``, 1), "invalid_request: rows is empty"},
 		{newBulkJSON(`{`+parties+`},{}`, 1), "invalid_request: rows[1].parties has no entry"},
 		{newBulkJSON(`{"title":"a"}`, 1), "invalid_request: rows[0].title is an unknown member"},

@@ -6,6 +6,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
 )
 
 func (c *call) putFile() error {
@@ -27,8 +28,8 @@ func (c *call) getPathHash() (ids.Hash, error) {
 }
 
 func (c *call) storeFile(expectedHash *ids.Hash) error {
-	if c.request.ContentLength > maxFileSize {
-		return newLengthError(c.request.ContentLength, maxFileSize)
+	if c.request.ContentLength > service.MaxFileSize {
+		return newLengthError(c.request.ContentLength, service.MaxFileSize)
 	}
 	if err := c.reserveUploadBuffer(); err != nil {
 		return err

@@ -19,12 +19,11 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/service"
 )
 
 // These limits bound the memory and time that an export can cost, however well it compresses.
 const (
-	// MaxFileSize is the API's limit for one file.
-	MaxFileSize = 256 << 20
 	// maxRecordSize exceeds 2,000 steps with full metadata, which take 205 MB.
 	maxRecordSize = 256 << 20
 	// maxRecordTokenCount exceeds the 270,000 tokens of those steps. An empty object of 2 tokens becomes a step of 300 bytes.
@@ -187,11 +186,11 @@ func (e entries) verifyEntry(path string, file File) error {
 // VerifyContent checks the size and the hash of content. It reads at most one byte beyond the size.
 func (f File) VerifyContent(content io.Reader) error {
 	hasher := sha256.New()
-	size, err := io.Copy(hasher, io.LimitReader(content, min(f.Size, MaxFileSize)+1))
+	size, err := io.Copy(hasher, io.LimitReader(content, min(f.Size, service.MaxFileSize)+1))
 	switch actual := client.Hash(hasher.Sum(nil)); {
 	case err != nil:
 		return err
-	case size != f.Size || size > MaxFileSize:
+	case size != f.Size || size > service.MaxFileSize:
 		return fmt.Errorf("the size differs from the record's %d bytes", f.Size)
 	case actual != f.SHA256:
 		return fmt.Errorf("the SHA-256 is %s, but the record has %s", actual, f.SHA256)

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"serafin.example/store/internal/service"
 )
 
 const (
-	maxFileSize = 256 << 20
 	// maxHotSteps is the version past which the API refuses views.
 	maxHotSteps         = 1800
-	maxBulkRows         = 100_000
 	maxFilesPerEnvelope = 500
 	// actionsPerEnvelope is a create, then a view and a sign by each of two signers.
 	actionsPerEnvelope = 5
@@ -36,7 +36,7 @@ type Options struct {
 
 func (o Options) validate() error {
 	return errors.Join(
-		checkRange("file-size", o.FileSize, minFileSize, maxFileSize),
+		checkRange("file-size", o.FileSize, minFileSize, service.MaxFileSize),
 		checkRange("concurrency", o.Concurrency, 1, 1<<20),
 		checkRange("series-interval", o.getSeriesInterval(), 10*time.Millisecond, time.Hour),
 	)

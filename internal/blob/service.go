@@ -25,9 +25,6 @@ import (
 	"serafin.example/store/internal/transport"
 )
 
-// MaxFileSize is the limit for one file, in bytes.
-const MaxFileSize = 256 << 20
-
 // The limits of one node. An idle node uses none of this memory.
 const (
 	maxTaskCount = 16384

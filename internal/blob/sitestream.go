@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -119,7 +120,7 @@ func (w *siteStream) Abort() {
 	}
 }
 
-// verifyingSink commits to its target only a stream that matches its key and is within MaxFileSize.
+// verifyingSink commits to its target only a stream that matches its key and is within service.MaxFileSize.
 type verifyingSink struct {
 	transfer.Sink
 	key    ids.FileKey
@@ -154,8 +155,8 @@ type fileDigest struct {
 func newFileDigest() fileDigest { return fileDigest{hasher: sha256.New()} }
 
 func (d *fileDigest) addChunk(chunk []byte) error {
-	if d.size += int64(len(chunk)); d.size > MaxFileSize {
-		return problem.Errorf(problem.TooLarge, "the file exceeds %d bytes", MaxFileSize)
+	if d.size += int64(len(chunk)); d.size > service.MaxFileSize {
+		return problem.Errorf(problem.TooLarge, "the file exceeds %d bytes", service.MaxFileSize)
 	}
 	d.hasher.Write(chunk)
 	return nil

@@ -34,7 +34,7 @@ type Upload struct {
 }
 
 // Upload returns once body is durable at this site. The transfer to the peer site starts first, and
-// outlives ctx. expectedHash may be nil. A body with the wrong hash or over MaxFileSize stores nothing.
+// outlives ctx. expectedHash may be nil. A body with the wrong hash or over service.MaxFileSize stores nothing.
 // gateNode is the node of the peer site that will probably call Ensure for the file, or 0.
 func (s *Service) Upload(ctx context.Context, tenant ids.Tenant, gateNode ids.NodeID, expectedHash *ids.Hash, body io.Reader) (*Upload, error) {
 	buffer, err := s.readHead(ctx, body)

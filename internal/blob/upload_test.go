@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
 )
 
 func TestUploadReachesBothSites(t *testing.T) {
@@ -83,7 +84,7 @@ func TestRejectedUploadStoresNothing(t *testing.T) {
 
 func TestDigestEnforcesMaxFileSize(t *testing.T) {
 	digest := newFileDigest()
-	digest.size = MaxFileSize - 1
+	digest.size = service.MaxFileSize - 1
 	require.NoError(t, digest.addChunk([]byte{0}))
 	requireCode(t, problem.TooLarge, digest.addChunk([]byte{0}))
 }

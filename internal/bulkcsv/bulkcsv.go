@@ -9,11 +9,10 @@ import (
 	"strings"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/service"
 )
 
 const (
-	// MaxRowCount is the API's limit for one bulk send.
-	MaxRowCount = 100_000
 	// maxErrorCount ends the validation of a file in which every row is wrong.
 	maxErrorCount = 1000
 )
@@ -131,8 +130,8 @@ func Parse(input io.Reader, options Options) (*Table, error) {
 		switch {
 		case err != nil:
 			parser.addRowError(record.number, err)
-		case len(table.Rows) == MaxRowCount:
-			return nil, fmt.Errorf("row %d exceeds the limit of %d envelopes per bulk send; split the file", record.number, MaxRowCount)
+		case len(table.Rows) == service.MaxBulkRowCount:
+			return nil, fmt.Errorf("row %d exceeds the limit of %d envelopes per bulk send; split the file", record.number, service.MaxBulkRowCount)
 		default:
 			table.Rows = append(table.Rows, parser.parseRow(record))
 		}

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/archive"
 	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/service"
 )
 
 // Session runs commands against a cluster.
@@ -55,8 +55,8 @@ func (o *openedFiles) addFile(path string) error {
 		return fmt.Errorf("%q is not a regular file", path)
 	case info.Size() == 0:
 		return fmt.Errorf("file %q is empty", path)
-	case info.Size() > archive.MaxFileSize:
-		return fmt.Errorf("file %q has %d bytes; the limit is %d MiB", path, info.Size(), archive.MaxFileSize>>20)
+	case info.Size() > service.MaxFileSize:
+		return fmt.Errorf("file %q has %d bytes; the limit is %d MiB", path, info.Size(), service.MaxFileSize>>20)
 	}
 	handle, err := os.Open(path)
 	if err != nil {

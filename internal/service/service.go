@@ -9,6 +9,14 @@ import (
 	"serafin.example/store/internal/ids"
 )
 
+// The limits of the public API that both the server and its tools enforce.
+const (
+	// MaxFileSize is the limit for one file, in bytes.
+	MaxFileSize = 256 << 20
+	// MaxBulkRowCount is the limit for one bulk send.
+	MaxBulkRowCount = 100_000
+)
+
 // Store is implemented by every node. An error is a *problem.Error unless it is a context error,
 // an error of a caller's reader, or an internal failure.
 type Store interface {
