@@ -50,6 +50,7 @@ type cluster struct {
 func startCluster(t *testing.T, directory string, flags ...string) *cluster {
 	t.Helper()
 	command := exec.Command(testcluster.GetExecutable(t), append([]string{"dev", "--dir", directory}, flags...)...)
+	testcluster.ReserveSlots(t, 1)
 	command.Stderr = os.Stderr
 	// A test binary that panics or times out must not leave the cluster running.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

@@ -58,6 +58,7 @@ func TestAPI(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	testcluster.ReserveSlots(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	temporaryDirectory := t.TempDir()

@@ -31,6 +31,7 @@ func TestRandomFaults(t *testing.T) {
 
 // TestCheckCommandRepeatsSeeds is the short form of the long run, with the extended workload.
 func TestCheckCommandRepeatsSeeds(t *testing.T) {
+	testcluster.ReserveSlots(t, 2)
 	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--seed=3", "--parallel=2", "--duration=25s",
 		fmt.Sprint("--rate=", getWorkloadOptions().Rate/2), fmt.Sprint("--enforce-timing=", enforcesTiming), "--evidence-dir", t.TempDir()).CombinedOutput()
 	t.Log(string(output))

@@ -11,9 +11,11 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/testcluster"
 )
 
 func TestGrowingAndShrinkingFailsNoRequest(t *testing.T) {
+	testcluster.ReserveSlots(t, 2) // The cluster doubles in size.
 	s := startScenario(t, 3, time.Hour)
 	require.ErrorContains(t, runNodeCommand(t, s.Directory, nil, "decommission", "a1"), "needs at least 3")
 	for _, name := range []string{"a4", "b4", "a5", "b5", "a6", "b6"} {

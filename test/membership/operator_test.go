@@ -20,6 +20,7 @@ import (
 
 func TestLocalClusterResumesWithItsMembers(t *testing.T) {
 	t.Parallel()
+	testcluster.ReserveSlots(t, 1)
 	options := devcluster.Options{Directory: t.TempDir(), Executable: testcluster.GetExecutable(t), NodesPerSite: 3, ShardCount: 2}
 	startCluster := func() (*devcluster.Cluster, []string) {
 		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)

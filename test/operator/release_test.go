@@ -13,6 +13,9 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
+// compilerSlotCount keeps other clusters from running beside a compilation on a small machine.
+const compilerSlotCount = 2
+
 // runDemo runs the program in an empty directory, without the Go toolchain on its path.
 func runDemo(t *testing.T, executable string) {
 	output := command{directory: t.TempDir(), environment: []string{"PATH=" + filepath.Dir(executable)}}.runProgram(t, executable, "demo")
@@ -21,6 +24,7 @@ func runDemo(t *testing.T, executable string) {
 
 func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 	t.Parallel()
+	testcluster.ReserveSlots(t, compilerSlotCount)
 	const version = "v0.0.1-test"
 	output, name := command{directory: t.TempDir()}, "serafin-"+version+"-linux-"+runtime.GOARCH
 	command{directory: repositoryRoot, environment: []string{"VERSION=" + version}}.runProgram(t, "scripts/release", output.directory, runtime.GOARCH)
@@ -39,6 +43,7 @@ func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 // TestGitCloneRunsTheDemo builds the last commit, so it also fails if a needed file is not committed.
 func TestGitCloneRunsTheDemo(t *testing.T) {
 	t.Parallel()
+	testcluster.ReserveSlots(t, compilerSlotCount)
 	git := requireTool(t, "git")
 	root, err := filepath.Abs(repositoryRoot)
 	require.NoError(t, err)

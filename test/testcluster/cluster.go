@@ -7,7 +7,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -26,17 +25,12 @@ const (
 	// Tenant is the tenant of NewClient.
 	Tenant = "demo"
 
-	pollInterval    = 50 * time.Millisecond
-	statusTimeout   = 5 * time.Second
-	coresPerCluster = 6
-	minClusterCount = 2
-	logTailLength   = 40
+	pollInterval  = 50 * time.Millisecond
+	statusTimeout = 5 * time.Second
+	logTailLength = 40
 	// logDirectoryVariable names a directory that receives the complete logs of each failed test.
 	logDirectoryVariable = "SERAFIN_TEST_LOG_DIR"
 )
-
-// clusterSlots limits the clusters that run at once in this test binary.
-var clusterSlots = make(chan struct{}, max(minClusterCount, runtime.NumCPU()/coresPerCluster))
 
 // Options configures a cluster. Start sets Directory and Executable. The zero value has 3 nodes per site and no delay.
 type Options = devcluster.Options
@@ -56,8 +50,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.Executable = GetExecutable(t)
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	ReserveSlots(t, 1)
 	options.Directory = t.TempDir()
 	c := &Cluster{Directory: options.Directory, t: t}
 	t.Cleanup(c.reportLogs)
