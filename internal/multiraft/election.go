@@ -37,6 +37,10 @@ type electionState struct {
 	// isTransferring stays true until leadership ends.
 	isTransferring    bool
 	transferTickCount int
+	// durableTerm is the term on the disk.
+	durableTerm uint64
+	// deferredVotes holds the last vote that each node has granted for a term above durableTerm.
+	deferredVotes map[ids.NodeID]*WireMessage
 }
 
 // updateElection follows a change of term, role or leader.
@@ -113,7 +117,32 @@ func (g *Group) campaignIfDue() {
 	g.scheduleCampaign(preVoteRetryInterval)
 }
 
-func (g *Group) canCampaign() bool { return !g.hasPromise() && !g.hasLostEntries() }
+// canCampaign is false while the term is not durable, so a replica with a stalled disk wastes only one election.
+func (g *Group) canCampaign() bool {
+	return !g.hasPromise() && !g.hasLostEntries() && g.term <= g.election.durableTerm
+}
+
+// deferVote reports whether a MsgVoteResp must wait for this replica's own vote to become durable. Raft
+// would let the other voters elect it before that. After a crash it could then win the same term again
+// with a shorter log, and an entry of its first leadership would outrank committed ones of the second.
+func (g *Group) deferVote(node ids.NodeID, response *WireMessage) bool {
+	if response.Reject || response.Term <= g.election.durableTerm {
+		return false
+	}
+	g.election.deferredVotes[node] = response
+	return true
+}
+
+// recordDurableTerm follows each write of the hard state. A candidate's first one includes its own vote.
+func (g *Group) recordDurableTerm(term uint64) {
+	g.election.durableTerm = term
+	for node, response := range g.election.deferredVotes {
+		if response.Term <= term {
+			delete(g.election.deferredVotes, node)
+			g.receiveMessage(node, response)
+		}
+	}
+}
 
 // admitVoteRequest reacts to a MsgPreVote or MsgVote, and reports whether Raft may see it.
 func (g *Group) admitVoteRequest(from uint64, request *WireMessage) bool {

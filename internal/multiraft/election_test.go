@@ -142,14 +142,7 @@ func TestSlowFsyncCausesNoRepeatedElections(t *testing.T) {
 
 func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 	c := newRunningCluster(t, 0)
-	resume := make(chan struct{})
-	defer close(resume)
-	c.getProcess(node1).setOperationHook(func(operation errorfs.Op) error {
-		if isWALSync(operation) {
-			<-resume
-		}
-		return nil
-	})
+	c.stallDisk(node1)
 	result := c.startProposal(node1, 0, c.newCommand(0))
 	c.waitForLeader(node2, node3)
 	require.False(t, <-result)

@@ -94,6 +94,7 @@ func loadGroup(host *Host, id GroupID, replica *StoredReplica) (*Group, error) {
 	g.log = logStore{db: host.options.DB, keys: g.keys, fail: g.fail, commitWrites: g.commitWrites}
 	err := g.log.load()
 	if err == nil {
+		g.election = electionState{durableTerm: g.log.hardState.Term, deferredVotes: map[ids.NodeID]*WireMessage{}}
 		g.node, err = raft.NewRawNode(&raft.Config{
 			ID: replica.RaftId, Storage: &g.log, Applied: g.log.applied.Index, Logger: raftLogger{g.logger},
 			ElectionTick: electionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
@@ -234,6 +235,9 @@ func (g *Group) handleEvents(current *events) {
 		g.pendingWriteCount--
 		g.stalledTickCount = 0
 		g.stepMessages(write.localResponses)
+		if write.hardState != nil {
+			g.recordDurableTerm(write.hardState.Term)
+		}
 	}
 	if len(current.completedWrites) > 0 && g.leader == raft.None {
 		g.refreshRole() // This replica's own vote may have decided an election.

@@ -19,6 +19,10 @@ func (g *Group) receiveMessage(node ids.NodeID, wire *WireMessage) {
 		if !g.admitVoteRequest(from, wire) {
 			return
 		}
+	case raftpb.MsgVoteResp:
+		if g.deferVote(node, wire) {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if g.hasLostEntries() {
 			return
