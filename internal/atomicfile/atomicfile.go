@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Durability selects whether a write waits for the disk.
@@ -19,8 +21,14 @@ const (
 	NoSync Durability = false
 )
 
+// ErrSyncFailed is wrapped by the error of SyncPath if the path could be opened. The kernel may have
+// dropped the changes, so a repeated sync would prove nothing.
+var ErrSyncFailed = errors.New("fsync failed")
+
+type syncer interface{ Sync() error }
+
 // syncFile is replaced by tests, which cannot observe an fsync otherwise.
-var syncFile = (*os.File).Sync
+var syncFile = syncer.Sync
 
 // Write replaces the file at path with data.
 func Write(path string, data []byte, durability Durability) error {
@@ -38,18 +46,21 @@ func Write(path string, data []byte, durability Durability) error {
 		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(temporary.Name()))
 	}
 	if durability == Sync {
-		return SyncPath(filepath.Dir(path)) // A rename is durable only once its directory is.
+		return SyncPath(vfs.Default, filepath.Dir(path)) // A rename is durable only once its directory is.
 	}
 	return nil
 }
 
-// SyncPath makes the content of a file, or the entries of a directory, durable.
-func SyncPath(path string) error {
-	file, err := os.Open(path)
+// SyncPath makes the entries of a directory, or the content of a file, durable.
+func SyncPath(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(syncFile(file), file.Close())
+	if err = syncFile(file); err != nil {
+		err = fmt.Errorf("%w: %w", ErrSyncFailed, err)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // WriteJSON replaces the file at path with the indented JSON encoding of value.

@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"serafin.example/store/client"
 	"serafin.example/store/internal/archive"
+	"serafin.example/store/internal/atomicfile"
 )
 
 func (s Session) newFileProgressBar(files []archive.File) *progressBar {
@@ -67,7 +70,7 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 			return err
 		}
 	}
-	return syncDirectory(outputDirectory)
+	return atomicfile.SyncPath(vfs.Default, outputDirectory)
 }
 
 func selectFiles(record *client.Record, numbers []int) ([]archive.File, error) {

@@ -10,8 +10,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"serafin.example/store/client"
 	"serafin.example/store/internal/archive"
+	"serafin.example/store/internal/atomicfile"
 )
 
 // exportResult is the JSON output of ExportEnvelope.
@@ -54,7 +57,7 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 	if bar.erase(); err != nil {
 		return err
 	}
-	if err := syncDirectory(filepath.Dir(outputPath)); err != nil {
+	if err := atomicfile.SyncPath(vfs.Default, filepath.Dir(outputPath)); err != nil {
 		return err
 	}
 	s.printResult(exportResult{outputPath, record.ID, record.Version, record.Status, record.Seal != ""}, "%s", outputPath)

@@ -14,7 +14,7 @@ import (
 const writebackSize = 8 << 20
 
 // createFile writes a new file through a temporary one, so that path never holds partial content. The caller
-// must call syncDirectory before it reports success, because the envelope may be purged next.
+// must sync the directory before it reports success, because the envelope may be purged next.
 func createFile(path string, writeContent func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%q exists; remove it or choose another path", path)
@@ -33,15 +33,6 @@ func createFile(path string, writeContent func(io.Writer) error) error {
 		return errors.Join(err, os.Remove(temporary.Name()))
 	}
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }
 
 // writebackWriter lets the disk work during a download, which leaves little for the final fsync.

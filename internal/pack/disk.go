@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/ids"
 )
 
@@ -118,12 +119,13 @@ func (d *disk) makeDirectory(path string) error {
 	return d.syncDirectory(parent)
 }
 
+// syncDirectory treats a failed fsync as fatal, but not a directory that cannot be opened.
 func (d *disk) syncDirectory(path string) error {
-	directory, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
+	err := atomicfile.SyncPath(d.fs, path)
+	if errors.Is(err, atomicfile.ErrSyncFailed) {
+		return d.checkSync(path, err)
 	}
-	return errors.Join(d.checkSync(path, directory.Sync()), directory.Close())
+	return err
 }
 
 // createFile creates an empty file whose directory entry is durable.

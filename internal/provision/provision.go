@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/atomicfile"
@@ -141,14 +142,16 @@ func createAtomically(path string, populate func(root string) error) error {
 	if err := populate(root); err != nil {
 		return err
 	}
-	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, atomicfile.SyncPath(path)) })
+	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, atomicfile.SyncPath(vfs.Default, path))
+	})
 	if err != nil {
 		return err
 	}
 	if err := os.Rename(root, path); err != nil {
 		return err
 	}
-	return atomicfile.SyncPath(parent)
+	return atomicfile.SyncPath(vfs.Default, parent)
 }
 
 // writeJSON leaves the fsync to createAtomically.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/atomicfile"
 )
 
 // device makes one write at a time durable.
@@ -36,7 +38,7 @@ func createDevice(options Options, salt uint64, done func(error)) (*device, erro
 			slog.Info("the write-ahead log uses blocking writes", "error", err)
 		}
 	}
-	err = errors.Join(d.writeAndSync(header, 0), syncDirectory(options.FS, options.FS.PathDir(options.Path)))
+	err = errors.Join(d.writeAndSync(header, 0), atomicfile.SyncPath(options.FS, options.FS.PathDir(options.Path)))
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
@@ -57,14 +59,6 @@ func (d *device) enableDirectIO(header []byte) bool {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, 0) // If this fails, so does the next write.
 	}
 	return err == nil
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // getBuffer returns an empty buffer of segmentSize bytes for the next write.

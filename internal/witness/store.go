@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"serafin.example/store/internal/atomicfile"
 )
 
 // The file is a checksum of the rest (8 bytes), the format version (4) and a StoreFile. Every later
@@ -58,10 +60,7 @@ func openStore(fileSystem vfs.FS, directory, clusterID string) (*store, error) {
 		return nil, fmt.Errorf("create witness directory: %w", err)
 	}
 	// The directory's own entry must be durable too.
-	parent, err := fileSystem.OpenDir(fileSystem.PathJoin(directory, ".."))
-	if err == nil {
-		err = errors.Join(parent.Sync(), parent.Close())
-	}
+	err := atomicfile.SyncPath(fileSystem, fileSystem.PathJoin(directory, ".."))
 	if err != nil {
 		return nil, fmt.Errorf("sync parent of witness directory %q: %w", directory, err)
 	}
