@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -76,7 +77,7 @@ func (c *connection) serveRequest() {
 	if err := c.readHead(); err != nil {
 		c.mustClose = true
 		if _, isTooLong := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLong {
-			writeRefusal(c.socket.Conn, http.StatusRequestHeaderFieldsTooLarge, "the request's headers are too long")
+			c.refuseLongHead()
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			writeRefusal(c.socket.Conn, http.StatusBadRequest, "the request is not valid HTTP/1")
 		}
@@ -89,6 +90,15 @@ func (c *connection) serveRequest() {
 	c.finishResponse()
 	if !c.mustClose {
 		c.discardBody()
+	}
+}
+
+// refuseLongHead answers a head that has filled the reader's buffer.
+func (c *connection) refuseLongHead() {
+	if head, _ := c.reader.Peek(c.reader.Buffered()); bytes.ContainsRune(bytes.TrimLeft(head, lineEnd), '\n') {
+		writeRefusal(c.socket.Conn, http.StatusRequestHeaderFieldsTooLarge, "the request's headers are too long")
+	} else {
+		writeRefusal(c.socket.Conn, http.StatusRequestURITooLong, "the request line is too long")
 	}
 }
 

@@ -2,11 +2,13 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 
 	"github.com/valyala/fasthttp"
@@ -150,12 +152,18 @@ func (c *connection) readChunked(buffer []byte) (int, error) {
 	// The decoder would wait for all of a chunk that fits, and so hide the progress of a slow client.
 	length, err := c.body.chunks.Read(buffer[:min(len(buffer), c.reader.Buffered())])
 	if errors.Is(err, io.EOF) {
-		var trailer fasthttp.RequestHeader
-		if err := trailer.ReadTrailer(c.reader); err != nil {
-			return length, convertEOF(err)
-		}
+		err = cmp.Or(c.discardTrailer(), err)
 	}
 	return length, err
+}
+
+func (c *connection) discardTrailer() error {
+	var trailer fasthttp.RequestHeader
+	err := trailer.ReadTrailer(c.reader)
+	if errors.Is(err, fasthttp.ErrTimeout) {
+		return os.ErrDeadlineExceeded
+	}
+	return convertEOF(err)
 }
 
 func convertEOF(err error) error {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -146,6 +147,7 @@ func TestFraming(t *testing.T) {
 		"identity coding":      {formatPost("/a", "c", "transfer-encoding: identity"), invalid, true},
 		"invalid escape":       {formatPost("/%zz", ""), invalid, true},
 		"invalid request line": {"invalid\r\n\r\n", invalid, true},
+		"too long target":      {formatPost("/"+large, ""), "414 the request line is too long\n", true},
 		"too long header":      {formatPost("/a", "", "Name: "+large), "431 the request's headers are too long\n", true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -178,6 +180,20 @@ func TestPartOfAChunkIsDelivered(t *testing.T) {
 	client := openClient(t, address)
 	client.sendText(chunkedHead + "100000\r\n" + strings.Repeat("x", 2*maxHeaderLength))
 	require.Equal(t, "200 ", client.receiveResponse("POST"))
+}
+
+func TestStalledChunkedBodyIsATimeout(t *testing.T) {
+	for _, body := range []string{"1", "1\r\na", "1\r\na\r\n0\r\n", "1\r\na\r\n0\r\nName: val"} {
+		results := make(chan error, 1)
+		options := newOptions(func(exchange Exchange) {
+			_, err := io.ReadAll(readerFunction(exchange.ReadBody))
+			results <- err
+		})
+		options.BodyTimeout = shortTimeout
+		_, address := startServer(t, options)
+		openClient(t, address).sendText(chunkedHead + body)
+		require.ErrorIs(t, <-results, os.ErrDeadlineExceeded, "body %q", body)
+	}
 }
 
 func TestHeaderTimeoutCoversTheWholeHead(t *testing.T) {
