@@ -1,6 +1,6 @@
 # Safety review
 
-A reviewer who wrote none of the code read `multiraft`, `transport`, `shardhost`, `coordinator`, `blob`, `transfer`,
+A model that wrote none of the code read `multiraft`, `transport`, `shardhost`, `coordinator`, `blob`, `transfer`,
 `sitemap`, `witness`, `api`, `auth`, `gc`, `keyring`, and most of `pack` and `shard`. The aim was what the simulation and
 the history checker cannot reach. Each figure is from one run of a local cluster of six nodes, on a machine shared with
 other builds (load average 50 to 220).
