@@ -75,6 +75,7 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 	pair := newTestPair(t)
 	requests := make(chan *transport.Request, 2)
 	pair.server.options.Transport.Handle(methodTest, transport.ScopeSite, func(request *transport.Request) { requests <- request })
+	startTime := time.Now()
 	pair.client.BeginCall(testWrite, make([]byte, maxPendingWriteBytes+1))
 	congesting := <-requests
 	_, err := pair.client.BeginWrite(t.Context(), testWrite, time.Millisecond, []byte("refused"))
@@ -90,11 +91,13 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 	}
 	require.Empty(t, requests)
 	congesting.Reply()
-	for _, expected := range []string{"first", "second"} {
-		request := <-requests
-		require.Equal(t, expected, string(request.Payload))
-		request.Reply() // If the congesting write took over maxWriteLatency, one pending write congests the node.
+	first := <-requests
+	require.Equal(t, "first", string(first.Payload))
+	// The second write may wait for the first one's reply only if the congesting write took over maxWriteLatency.
+	if time.Since(startTime) > maxWriteLatency {
+		first.Reply()
 	}
+	require.Equal(t, "second", string((<-requests).Payload))
 	writing.Wait()
 }
 
