@@ -171,3 +171,18 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+// FuzzParseKeySet checks that no accepted key set makes the verification of a seal panic.
+func FuzzParseKeySet(f *testing.F) {
+	data, _ := readFixture(f)
+	record, err := ParseRecord(data)
+	require.NoError(f, err)
+	keyData, err := os.ReadFile("testdata/keys.json")
+	require.NoError(f, err)
+	f.Add(keyData)
+	f.Fuzz(func(_ *testing.T, keyData []byte) {
+		if keys, err := ParseKeySet(keyData); err == nil {
+			_ = record.Verify(keys)
+		}
+	})
+}

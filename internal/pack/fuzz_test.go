@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
@@ -25,4 +26,28 @@ func FuzzParseIndexValues(f *testing.F) {
 			require.True(t, bytes.EqualFold(data, []byte(getStreamedName(key, marker))))
 		}
 	})
+}
+
+// FuzzReplayRecord checks that a record of the write-ahead log changes only the bytes that it names.
+func FuzzReplayRecord(f *testing.F) {
+	id := packID{number: 1, marker: 2}
+	f.Add(append(appendRedoHeader(nil, id, 3), "data"...))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		store, file := &redoStore{disk: &disk{fs: vfs.NewMem()}}, &recordingFile{}
+		if store.replayRecord(map[packID]vfs.File{id: file}, payload) == nil && file.isWritten {
+			require.Equal(t, payload, append(appendRedoHeader(nil, id, file.offset), file.data...))
+		}
+	})
+}
+
+type recordingFile struct {
+	vfs.File
+	isWritten bool
+	offset    int64
+	data      []byte
+}
+
+func (f *recordingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.isWritten, f.offset, f.data = true, offset, data
+	return len(data), nil
 }
