@@ -51,8 +51,8 @@ Another run of a model opened these texts and compared them with the code.
 
 | Code | Source and part | Result |
 | --- | --- | --- |
-| `multiraft` | `go.etcd.io/raft/v3` 3.7.0: `doc.go`, `rawnode.go`, `read_only.go`, `log.go`, `log_unstable.go`, the `Storage` interface, and `raft.go` from `newRaft` on. Not `tracker/`, `quorum/` or `confchange/`. | Bug 9 |
-| `transport`, `pki` | Go 1.26.8, `crypto/tls/conn.go`: `readRecordOrCCS`, `readFromUntil`, `Read`, `Write`, `handleKeyUpdate`. The certificate checks are the library's own, so only their configuration was read. | No bug |
+| `multiraft` | `go.etcd.io/raft/v3` 3.7.0: `doc.go`, `rawnode.go`, `read_only.go`, `log.go`, `log_unstable.go`, the `Storage` interface, `raft.go` from `newRaft` on, the transitions in `tracker/progress.go`, `Changer.Simple` and `VoteResult` | Bug 9 |
+| `transport`, `pki` | Go 1.26.8, `crypto/tls/conn.go`: `readRecordOrCCS`, `readFromUntil`, `Read`, `Write`, `handleKeyUpdate`. In the handshake: `processCertsFromClient`, `verifyServerCertificate`, `negotiateALPN` | No bug |
 | `httpserver` | RFC 9112, sections 2.2 to 9.7 (`rfc9112.xml` of httpwg/http-core); fasthttp 1.80.0, the request and trailer parsers in `header.go`, and `headerscanner.go` | Bugs 10 and 11 |
 | `envelope/canonical.go` | RFC 8785, sections 3.1 to 3.2.3 (the author's `rfc8785.xml` during final editing; the end of 3.2.3 as quoted elsewhere) | No bug |
 | `api/errors.go` | RFC 9457, sections 3 to 5, in a Korean translation, which was the copy that the search found | No bug |
@@ -69,7 +69,7 @@ vote (`campaign`), and `stepCandidate` accepts any quorum. So the two other vote
 3. B restarts in term 2 with entries up to 3. C repeats its vote, so B leads term 3 again, and commits entries 4 to 6 with C.
 4. B fails. A's last entry (term 3, index 14) beats C's (term 3, index 6), so A leads term 4 without the committed entries.
 
-The test reached that state in 4 of 4 runs; the logs above are from one of them. There the group then hangs, because C refuses to
+The test failed in 5 of 5 runs without the fix; the logs above are from one of them. The group then hangs, because C refuses to
 replace what it has committed. An empty replacement for B would have taken A's log. Earlier tests missed it because it needs a stalled
 fsync and a crash at one node, and a particular loss of messages at both others. The first reading checked that each response waits for
 its write, which is the library's whole documented contract, and the code meets it.
@@ -135,6 +135,7 @@ Whether a device obeys the flush is still untested.
 | --- | --- |
 | `29de694` | Weaker. It answered each write before it awaited the next, and passed with a `BeginWrite` that sends one write at a time. Now it answers early only if the link has really become slow, and fails with that change. |
 | `6949d8c` | As strict: it waits longer for the same error. |
+| `c7d6e78` | As strict: fewer clusters run at once, and no assertion, rate or seed changed. |
 
 ## Parsers
 
