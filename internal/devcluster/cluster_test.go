@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,7 @@ import (
 
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/devcluster/linkproxy"
 )
 
 const (
@@ -94,22 +96,40 @@ func writeMarker(t *testing.T, directory, node, name string) string {
 	return path
 }
 
+func getNice(t *testing.T, threadID int) int {
+	attributes, err := unix.SchedGetAttr(threadID, 0)
+	require.NoError(t, err)
+	return int(attributes.Nice)
+}
+
+// A supervisor that starts with a nice value other than 0 lowers its children, as one without the privilege does.
 func TestChildrenRunAtLowerPriorityThanProxy(t *testing.T) {
 	const maxNice = 19
-	getNice := func(threadID int) int32 {
-		attributes, err := unix.SchedGetAttr(threadID, 0)
-		require.NoError(t, err)
-		return attributes.Nice
+	for _, increment := range []string{"0", "1"} {
+		t.Run("nice "+increment, func(t *testing.T) {
+			directory := t.TempDir()
+			supervisor := exec.CommandContext(t.Context(), "nice", "-n", increment, os.Args[0], "supervisor", directory)
+			require.NoError(t, supervisor.Start())
+			t.Cleanup(func() { _ = supervisor.Wait() })
+			var file *clusterfile.File
+			require.Eventually(t, func() bool {
+				var err error
+				file, err = clusterfile.Read(filepath.Join(directory, clusterfile.Name))
+				return err == nil
+			}, testTimeout, pollInterval)
+			threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", supervisor.Process.Pid))
+			require.NoError(t, err)
+			proxyNice := maxNice
+			for _, thread := range threads {
+				threadID, err := strconv.Atoi(thread.Name())
+				require.NoError(t, err)
+				proxyNice = min(proxyNice, getNice(t, threadID))
+			}
+			for _, pid := range []int{file.Nodes[0].PID, file.Witness.PID} {
+				require.Equal(t, min(proxyNice+linkproxy.NiceDifference, maxNice), getNice(t, pid))
+			}
+		})
 	}
-	ownNice := getNice(0)
-	c := startTestCluster(t, Options{Directory: t.TempDir()})
-	c.injectFault("kill a1")
-	c.injectFault("start a1")
-	file := c.readFile()
-	for _, pid := range []int{file.Nodes[0].PID, file.Nodes[1].PID, file.Witness.PID} {
-		require.Equal(t, min(ownNice+childNiceIncrement, maxNice), getNice(pid))
-	}
-	require.Equal(t, ownNice, getNice(0))
 }
 
 func TestRestartKeepsTokensPortsAndData(t *testing.T) {

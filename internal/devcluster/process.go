@@ -19,14 +19,11 @@ import (
 
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/devcluster/linkproxy"
 	"serafin.example/store/internal/ids"
 )
 
-const (
-	logTailSize = 4096
-	// childNiceIncrement gives a thread of the supervisor nine times the CPU share of a child's thread.
-	childNiceIncrement = 10
-)
+const logTailSize = 4096
 
 // member is a node or the witness.
 type member struct {
@@ -104,7 +101,7 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 		// The kernel sends Pdeathsig when the forking thread exits, so that thread must outlive the child.
 		// It is never unlocked, because no other goroutine may run at its priority.
 		runtime.LockOSThread()
-		if err := lowerThreadPriority(); err != nil {
+		if err := keepChildrenBelowProxy(); err != nil {
 			slog.Warn("cannot lower the priority of a process", "name", m.Self, "error", err)
 		}
 		defer close(child.exited)
@@ -116,15 +113,17 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 	return child, <-started
 }
 
-// lowerThreadPriority raises the nice value of the calling thread, which its child processes inherit. At equal
-// priority the proxy is one thread among the nodes' hundreds, so saturated cores would stall the simulated network
-// for seconds. See journal/starvation.md.
-func lowerThreadPriority() error {
+// keepChildrenBelowProxy raises the nice value of the calling thread, which its child processes inherit, unless the
+// proxy has raised its own priority.
+func keepChildrenBelowProxy() error {
+	if linkproxy.HasRaisedPriority() {
+		return nil
+	}
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		return err
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, 0, int(attributes.Nice)+childNiceIncrement)
+	return unix.Setpriority(unix.PRIO_PROCESS, 0, int(attributes.Nice)+linkproxy.NiceDifference)
 }
 
 // describeExit returns the exit status of child and the end of its log.

@@ -121,7 +121,7 @@ func (l *eventLoop) run() {
 		// runtime.LockOSThread would add two thread hand-offs to each preemption, which occurs every 10 ms.
 		if current := unix.Gettid(); current != threadID {
 			threadID = current
-			requestShortTimeSlice()
+			_ = setThreadScheduling(HasRaisedPriority()) // The loop also works with the default scheduling.
 		}
 		count, err := l.waitForEvents(events)
 		if errors.Is(err, unix.EINTR) {

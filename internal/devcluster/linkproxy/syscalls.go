@@ -64,17 +64,6 @@ func waitForTimer(descriptor int, isRaw bool) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polls[0])), 1, 0, 0, 0, 0)
 }
 
-// requestShortTimeSlice lets the calling thread preempt others when it wakes, with an unchanged share of the CPU.
-// It needs no privilege, and has no effect before Linux 6.12.
-func requestShortTimeSlice() {
-	const minTimeSlice = 100 * time.Microsecond
-	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
-		// The flag keeps the nodes, which are child processes, from inheriting the time slice.
-		attributes.Runtime, attributes.Flags = uint64(minTimeSlice), unix.SCHED_FLAG_RESET_ON_FORK
-		_ = unix.SchedSetAttr(0, attributes, 0)
-	}
-}
-
 func convertResult(result, _ uintptr, errno syscall.Errno) (int, error) {
 	if errno != 0 {
 		return 0, errno
