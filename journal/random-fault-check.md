@@ -1,6 +1,6 @@
 # Random-fault check
 
-A model that wrote none of the server extended `serafin check`, from the brief, the API contract and the docs alone.
+A model that wrote none of the server extended `serafin check`, from the requirements, the API contract and the docs alone.
 [history-checker.md](history-checker.md) describes the first checker, and [final-check.md](final-check.md) its weak spots. The machine
 was shared throughout: load average 30 to 95, with the clusters on 14 of its 32 cores and their disks in memory.
 
@@ -139,7 +139,9 @@ a repeated detach number is no obstacle; and solo grants are unchanged. 4,000 ne
 
 The fix has a price. The witness still refuses b a solo grant while a's takeover is open, so in the case above the few envelopes that b created
 since its return wait for the link, where a used to take them. A second takeover now also needs the witness to be up. The regression test
-starts from a committed grant and does not replay the sequence, and the simulation still has no check of this promise.
+starts from a committed grant and does not replay the sequence. The simulation does: it now demands for each `Takeover` a grant since the site's
+last one, given while the witness called the peer gone. 7 of its 300 default seeds reach a second takeover of one detach. With the fix
+reverted, seeds 26, 83, 95, 135 and 144 fail, at which the search stops.
 
 ### Fixed: a fetched file restarted the timeout
 
@@ -148,20 +150,21 @@ files were held back. In seed 800008 the hold ended at 67.4 s and the answers ca
 progress timer, and the step then had its own 3.4 s. It is the bug of seed 310 on another path. That fix and its test covered only files that
 arrive in the request, and this one needs a second fault that stalls the step just after the hold. 08fc0fb fixes it (`TestFetchOfSmallFileIsNoProgress`).
 
-### Not fixed: the checker trusts the wall clock and the disk
+### Fixed: the checker trusted the wall clock and the disk
 
 The VM was suspended three times. Each time its wall clock stepped against its monotonic clock, by 21.7, 17.5 and 13.9 s, and all six running
-clusters failed in `feed`, `lists`, `justified_rejections` or `purge`. The checker converts `expires_at` to monotonic time with one offset, so
+clusters failed in `feed`, `lists`, `justified_rejections` or `purge`. The checker converted `expires_at` to monotonic time with one offset, so
 to it envelopes expired early. `expiry`, which compares the steps' own times, passed. Each history shows the step as a change in the difference
 between a step's `time` and its receipt. With `StartTime` moved by that amount, `serafin check --history` finds no violation in the first 12.
 That recheck is more lenient, by the step, about envelopes that expired before it. Seeds 1000000 to 1000003 failed in the same way
-when the wall clock gradually gained 0.36 s, against an allowance of 0.25 s, and pass the same recheck. Recording the offset with each operation
-would remove this limit.
+when the wall clock gradually gained 0.36 s, against an allowance of 0.25 s, and pass the same recheck. [The clock's steps](#steps-of-the-wall-clock) are
+now recorded.
 
 Those 12 seeds kept 57 GB of disks, which filled the machine's disk for two minutes. After the same correction, the six seeds that ran then have
 no wrong answer. They have four exits, three procedures that did not end, and 16,540 `single_site` answers while every node of the other site
 refused connections. The checker had not seen those nodes exit, probably because it reads process ids from `cluster.json`, which could not be
-written. These recoveries were not analysed further.
+written. These recoveries were not analysed further. Now a seed that only missed time limits keeps no disks, and after a failure a series
+starts no seed that would not fit.
 
 Seeds 900000 and 900001 ran beside the whole test suite, and the recorder itself stalled many times. They have 358 `no_hang` warnings, of up
 to 6.1 s, and 20 of `single_site_ends`. In the same minutes, at a CPU pressure of 85% and an I/O pressure of 88%, `TestCheckCommandRepeatsSeeds`
@@ -170,6 +173,42 @@ Seeds 1000001 to 1000003 had 326 `no_hang`, 168 `no_false_overload` and 48 `sing
 stalled at the same times. They were not analysed one by one. Seeds 1000004 to 1000007 had no violation and 1,644 warnings. Their silences and 429 answers
 all fall in the same 25 s, in which the median time of a 404 rose from under 50 ms to 1.7 s or more in each of the four independent clusters. So the
 cause was the machine. The next four seeds had no warning.
+
+## Steps of the wall clock
+
+The recorder reads both clocks every 20 ms, and records each change of their offset of 10 ms or more, with the interval between the two readings.
+Within that interval either offset may apply. The first idea was an offset per operation, but an envelope expires between operations. Without a step
+the checks compute the same times as before.
+
+| Question | Offset that answers it |
+| --- | --- |
+| Can the envelope have expired by now? | Any since its create began |
+| Can this 409 be for an overdue envelope? | Any during that request, so a backward step ends the excuse |
+| Must it have expired by the audit? | The lowest since its create. The leader's timer is monotonic, so after a forward step it fires up to 1 min late |
+
+Reading the server for the last row showed a hole. The home raises the time of an `expire` step to `expires_at`, so comparing the two could never
+find an early expiry. Only an event or a list item would have; `expiry` now refuses such a read too.
+
+No process may set this machine's clock. So a build with `go build -overlay` made `time.Now` add 0, 22, 23, 3, 4 and 2 s in turn, for 9 s each, in
+all processes. Seeds 1200000, 1200003 and 1200006 (60 s at 100 tasks/s) had no violation. Without its 12 recorded steps, the history of the first has 26.
+
+## A second reading of the contract
+
+| Gap | Why no check saw it | Now |
+| --- | --- | --- |
+| `two_site` during a cut, or before a file has crossed | `two_site_durability` needs the loss of a site, and the random series wipes one only in sync, when the write has crossed after all | `other_site_confirms` |
+| A purge that succeeds during a cut | The other site's 503 is allowed | The same |
+| Uploads, bulk sends, and writes that name a file by its hash could be refused throughout an outage | The checks of availability took only requests that carry their files | They take a write whose files are known to be at its site |
+
+The first version of `other_site_confirms` was wrong. It reported 50 answers in two histories, during held files and a one-way cut. A client that
+sends one request to both sites delivers the data itself, and then one direction of the link, or its records alone, can confirm both copies.
+With that excused, none of the 50 remained.
+
+The destruction of a site that is ahead is still in scenarios only. Each event, list item and create key that depends on a lost step would need an
+excuse, and a wrong excuse hides real losses.
+
+Two fixes of the file backlog had no regression test: pages of the owed list take turns, and the throttle admits them in order. The tests in
+`internal/blob/drain_test.go` failed 10 of 10 times each without their fix.
 
 ## Power loss and clock skew
 

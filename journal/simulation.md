@@ -64,7 +64,7 @@ than the recovery timeout; and the checks for uploads and expiry missed deleted 
 ## Mutations
 
 Each mutation was applied alone to a copy of the real code. The table gives the first failing seed, counted from 1, so the default
-run detects all 47.
+run detects all 49.
 
 | Mutation | Check | Seed |
 | --- | --- | ---: |
@@ -115,6 +115,8 @@ run detects all 47.
 | A new step does not end a feed watch | feed is complete | 1 |
 | The expiry scan does not restart when homes move | expiry | 38 |
 | A list does not wait for tentative steps | linearizable | 7 |
+| A second takeover uses the committed grant | takeover needs the witness | 26 |
+| The witness grants a takeover of a site that it reaches | takeover needs the witness | 2 |
 
 Two of these were weak at first. The grant for an earlier `Detach` survived 3,000 seeds, because it does harm only together with a
 takeover by the peer; a flapping verdict and a direct check now find it. The rejected ambiguous attempt took 2,555 seeds, and also

@@ -104,7 +104,7 @@ func (o *oracle) checkReceipt(r *request, receipt *shard.Receipt) {
 func (o *oracle) checkPurged(r *request) {
 	keys := []ids.EnvelopeKey{r.getKey()}
 	if isCreate(r.operation.Request) {
-		keys = append(keys, getTwinKey(keys[0]))
+		keys = append(keys, getOtherOriginKey(keys[0]))
 	}
 	for _, key := range keys {
 		isServed := func(s *site) bool { return s.getView().isSeeded() && !s.getView().envelopes[key].hasPurge }
@@ -129,7 +129,7 @@ func (o *oracle) recordRejection(r *request) {
 func (o *oracle) checkCreateRejection(r *request, code problem.Code) {
 	key := r.getKey()
 	isJustified := code == problem.FileNotFound && r.operation.MissingFileHash != nil && o.getEnvelope(key).getVersionBefore(r.startTime) == 0
-	for _, candidate := range []ids.EnvelopeKey{key, getTwinKey(key)} {
+	for _, candidate := range []ids.EnvelopeKey{key, getOtherOriginKey(key)} {
 		for _, holder := range o.sites {
 			stored := holder.getView().envelopes[candidate]
 			isReused := len(stored.steps) > 0 && !bytes.Equal(stored.steps[0].Step.Request.Fingerprint, r.operation.Request.Fingerprint)

@@ -77,7 +77,7 @@ func (o *oracle) getEnvelope(key ids.EnvelopeKey) *shownEnvelope {
 	return o.envelopes[key]
 }
 
-func getTwinKey(key ids.EnvelopeKey) ids.EnvelopeKey {
+func getOtherOriginKey(key ids.EnvelopeKey) ids.EnvelopeKey {
 	return key.WithOrigin(key.GetOrigin().GetPeer())
 }
 
@@ -134,14 +134,14 @@ func (o *oracle) recordAppend(home *site, key ids.EnvelopeKey, steps chain) {
 		}
 		return
 	}
-	twinKey, startTime := getTwinKey(key), o.firstCreateTimes[key]
-	if twin := home.getView().envelopes[twinKey]; len(twin.steps) > 0 || twin.hasPurge {
-		o.failCheck("exactly once", "site %s creates %v although it holds %v", home.id, keyDescription(key), keyDescription(twinKey))
+	otherKey, startTime := getOtherOriginKey(key), o.firstCreateTimes[key]
+	if other := home.getView().envelopes[otherKey]; len(other.steps) > 0 || other.hasPurge {
+		o.failCheck("exactly once", "site %s creates %v although it holds %v", home.id, keyDescription(key), keyDescription(otherKey))
 	}
 	leader := home.group.leader
 	wasPeerPresent := leader != nil && !leader.mayTreatPeerAsAbsent() && max(home.lastPeerAbsenceTime, o.lastLossTime) < startTime
-	if wasPeerPresent && o.getEnvelope(twinKey).getVersionBefore(startTime) > 0 {
-		o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", home.id, keyDescription(key), keyDescription(twinKey))
+	if wasPeerPresent && o.getEnvelope(otherKey).getVersionBefore(startTime) > 0 {
+		o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", home.id, keyDescription(key), keyDescription(otherKey))
 	}
 }
 
@@ -197,7 +197,7 @@ func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, ke
 func (o *oracle) forgetLostSteps(key ids.EnvelopeKey, keptCount int) {
 	o.getEnvelope(key).truncateSteps(keptCount)
 	for identity := range o.openWriteCounts {
-		if identity.envelope == key || identity.envelope == getTwinKey(key) {
+		if identity.envelope == key || identity.envelope == getOtherOriginKey(key) {
 			o.openWriteCounts[identity]++
 		}
 	}

@@ -103,7 +103,7 @@ func (w *world) findDivergence() string {
 			return "a group is empty"
 		}
 		protocol, owed := v.header.Protocol, v.header.Owed
-		for _, obstacle := range []struct {
+		for _, unmet := range []struct {
 			isPresent   bool
 			description string
 		}{
@@ -115,8 +115,8 @@ func (w *world) findDivergence() string {
 			{len(v.storage.getPrefix(prefixLog)) > 0, "has not trimmed its log"},
 			{len(v.storage.getPrefix(prefixExpress)) > 0, "holds express copies"},
 		} {
-			if obstacle.isPresent {
-				return fmt.Sprintf("site %s %s", s.id, obstacle.description)
+			if unmet.isPresent {
+				return fmt.Sprintf("site %s %s", s.id, unmet.description)
 			}
 		}
 	}

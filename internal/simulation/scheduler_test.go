@@ -77,16 +77,16 @@ func (s *scheduler) advanceTime(duration time.Duration) {
 	s.now = max(s.now, endTime)
 }
 
-// waitUntil fails check unless findObstacle returns "" within timeout.
-func (s *scheduler) waitUntil(check string, timeout time.Duration, findObstacle func() string) {
+// waitUntil fails check unless findUnmetCondition returns "" within timeout.
+func (s *scheduler) waitUntil(check string, timeout time.Duration, findUnmetCondition func() string) {
 	const pollInterval = 50 * time.Millisecond
 	for deadline := s.now + timeout; ; s.advanceTime(pollInterval) {
-		obstacle := findObstacle()
-		if obstacle == "" {
+		unmet := findUnmetCondition()
+		if unmet == "" {
 			return
 		}
 		if s.now >= deadline {
-			s.failCheck(check, "after %v, %s", timeout, obstacle)
+			s.failCheck(check, "after %v, %s", timeout, unmet)
 		}
 	}
 }

@@ -49,14 +49,14 @@ func checkSigningContinues(x *index, report reportFunc) {
 // findHandoffEvidence returns a status by which the site of o needs only the witness, or else only the other site.
 func (x *index) findHandoffEvidence(o *operation) *operation {
 	peerOutages := x.listSiteOutages(history.GetPeerSite(o.Site))
-	obstacles := slices.Concat(x.listSiteOutages(o.Site), x.listCuts(history.Sites[0], history.Sites[1]), x.listIntervals(history.HoldBulk, history.Damage, history.Destroy))
+	excusingFaults := slices.Concat(x.listSiteOutages(o.Site), x.listCuts(history.Sites[0], history.Sites[1]), x.listIntervals(history.HoldBulk, history.Damage, history.Destroy))
 	witnessOutages := slices.Concat(x.listWitnessOutages(history.Sites[0]), x.listWitnessOutages(history.Sites[1]))
 	for _, status := range slices.Backward(x.statuses) {
 		if status.End >= o.Start || status.Site != o.Site || status.SiteStatus.State != client.StateInSync || overlapsAny(status.Interval, peerOutages, 0) {
 			continue
 		}
 		since := history.Interval{Start: status.Start, End: o.End}
-		if overlapsAny(since, obstacles, 0) || overlapsAny(since, peerOutages, 0) && overlapsAny(since, witnessOutages, 0) {
+		if overlapsAny(since, excusingFaults, 0) || overlapsAny(since, peerOutages, 0) && overlapsAny(since, witnessOutages, 0) {
 			return nil
 		}
 		// A site that has returned may have acknowledged steps alone, before it failed again.

@@ -65,10 +65,10 @@ func checkCreateKey(creates []*operation, envelopeIDs []string, report reportFun
 		if o.MayHaveApplied() && o.Start <= replicationTime && !o.IsAudit {
 			acceptingSites[o.Site] = true
 		}
-		isRival := func(other *operation) bool {
+		isConflicting := func(other *operation) bool {
 			return other.Request.ID != o.Request.ID && other.MayHaveApplied() && other.Start <= min(o.End, replicationTime)
 		}
-		if o.Code == client.CodeIdempotencyKeyReused && !slices.ContainsFunc(creates, isRival) {
+		if o.Code == client.CodeIdempotencyKeyReused && !slices.ContainsFunc(creates, isConflicting) {
 			report("%s, but no other request can have used the key", o)
 		}
 	}

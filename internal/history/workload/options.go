@@ -31,10 +31,10 @@ func (t *task) sealManually() {
 		return
 	}
 	t.sendAction(created, t.pickSite(), t.drawAction(created, 10))
-	t.runAtBothSites(func(racer *task, site string) {
+	t.runAtBothSites(func(siteTask *task, site string) {
 		seal := t.recorder.NewRequest(client.StepSeal)
-		seal.Files, seal.IsMultipart = []history.File{racer.drawFile()}, true
-		racer.sendAction(created, site, seal)
+		seal.Files, seal.IsMultipart = []history.File{siteTask.drawFile()}, true
+		siteTask.sendAction(created, site, seal)
 	})
 }
 

@@ -80,15 +80,15 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	lottery := newLottery(taskMix)
+	weightedTasks := expandWeights(taskMix)
 	if options.IsExtended {
-		lottery = append(lottery, newLottery(extendedTaskMix)...)
+		weightedTasks = append(weightedTasks, expandWeights(extendedTaskMix)...)
 		startBackgroundTasks(&tasks, recorder, newTask)
 	}
 	startTime := time.Now()
 	for arrival := startTime; history.Sleep(ctx, time.Until(arrival)); {
 		arrival = arrival.Add(time.Duration(random.ExpFloat64() / options.getRate(arrival.Sub(startTime)) * float64(time.Second)))
-		run, started := pickUniform(random, lottery), newTask()
+		run, started := pickUniform(random, weightedTasks), newTask()
 		select {
 		case slots <- struct{}{}:
 			tasks.Go(func() {
@@ -115,13 +115,13 @@ func startBackgroundTasks(tasks *sync.WaitGroup, recorder *history.Recorder, new
 	tasks.Go(newTask().sendLargeBulks)
 }
 
-func newLottery(mix []taskType) (lottery []func(*task)) {
+func expandWeights(mix []taskType) (weightedTasks []func(*task)) {
 	for _, entry := range mix {
 		for range entry.weight {
-			lottery = append(lottery, entry.run)
+			weightedTasks = append(weightedTasks, entry.run)
 		}
 	}
-	return lottery
+	return weightedTasks
 }
 
 func (o Options) getRate(elapsed time.Duration) float64 {
@@ -160,12 +160,12 @@ func (t *task) retryAttempts(tenant, site string, attempt func(history.Target) *
 }
 
 // runAtBothSites runs two copies of the task at once.
-func (t *task) runAtBothSites(run func(racer *task, site string)) {
-	var racers sync.WaitGroup
+func (t *task) runAtBothSites(run func(siteTask *task, site string)) {
+	var siteTasks sync.WaitGroup
 	for _, site := range history.Sites {
-		racer := *t
-		racer.random = forkRandom(t.random)
-		racers.Go(func() { run(&racer, site) })
+		siteTask := *t
+		siteTask.random = forkRandom(t.random)
+		siteTasks.Go(func() { run(&siteTask, site) })
 	}
-	racers.Wait()
+	siteTasks.Wait()
 }

@@ -99,7 +99,7 @@ func (t *task) createFromSharedFile() {
 
 func (t *task) raceCreates() {
 	tenant, request := t.pickTenant(), t.newCreate(t.drawParties())
-	t.runAtBothSites(func(racer *task, site string) { racer.sendCreate(tenant, site, request) })
+	t.runAtBothSites(func(siteTask *task, site string) { siteTask.sendCreate(tenant, site, request) })
 }
 
 // drawAction returns an action that is usually valid as far as the clients know.
@@ -168,7 +168,7 @@ func (t *task) raceActions() {
 		second.Key = second.ID
 	}
 	requests := map[string]*history.Request{history.Sites[0]: first, history.Sites[1]: &second}
-	t.runAtBothSites(func(racer *task, site string) { racer.sendAction(target, site, requests[site]) })
+	t.runAtBothSites(func(siteTask *task, site string) { siteTask.sendAction(target, site, requests[site]) })
 }
 
 // repeatWrite sends an earlier request again, or another request under its idempotency key.
