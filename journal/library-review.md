@@ -80,7 +80,9 @@ its write, which is the library's whole documented contract, and the code meets 
 | Count granted votes after the fsync | Chosen. The fsyncs stay parallel. With one of three voters down, the own vote was needed anyway. |
 
 A candidate with a stalled disk now collects votes and never leads, so it also does not campaign again until its term is durable.
-`durablevote_test.go` fails without either change. The search of public issues found no report of this for etcd raft.
+`durablevote_test.go` fails without either change. Its second test first failed in 5 of 15 runs on two cores under the
+race detector: the followers had become quiescent, and its filter dropped what wakes them. It now starts quiescent and wakes one.
+The search of public issues found no report of this for etcd raft.
 
 The rest matched. Log writes complete in order, and responses follow them. A commit index that is not stored is relearned, and is
 stored with every membership change. A snapshot replaces the log and the hard state in one ingestion. `Storage` shows entries before they

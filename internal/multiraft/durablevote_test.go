@@ -77,7 +77,7 @@ func TestCandidateThatCrashesBeforeItsVoteIsDurableLosesNoCommit(t *testing.T) {
 
 func TestCandidateLeadsOnlyOnceItsVoteIsDurable(t *testing.T) {
 	c := newRunningCluster(t, 0)
-	c.waitForReplicas(0, threeNodes...)
+	c.waitForQuiescence()
 	var voteCount atomic.Int64
 	c.setFilter(func(from, _ ids.NodeID, message *WireMessage) bool {
 		if message.getRaftType() == raftpb.MsgVoteResp && !message.Reject {
@@ -88,6 +88,8 @@ func TestCandidateLeadsOnlyOnceItsVoteIsDurable(t *testing.T) {
 	})
 	resume := c.stallDisk(node2)
 	c.getGroup(node1, 0).Do(c.getGroup(node1, 0).stepDown)
+	waitUntil(t, "node1 has stepped down", func() bool { return !c.isLeader(node1, 0) })
+	c.getGroup(node2, 0).Wake() // The filter drops the pre-votes of node1, which would wake it.
 	waitUntil(t, "both others vote for node2", func() bool { return voteCount.Load() >= 2 })
 	time.Sleep(3 * electionTimeout) // Further campaigns would keep the others from electing a leader.
 	require.Equal(t, raft.StateCandidate, inspectMachine(c, node2, 0, func(m *listMachine) raft.StateType { return m.group.role }))
