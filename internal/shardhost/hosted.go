@@ -17,11 +17,8 @@ import (
 	"serafin.example/store/internal/witness"
 )
 
-const (
-	// fileTimeout is how long a file operation of a shard may make no progress.
-	fileTimeout  = 10 * time.Second
-	fileListSize = 2048
-)
+// fileTimeout is how long a file operation of a shard may make no progress.
+const fileTimeout = 10 * time.Second
 
 // hostedReplica is the multiraft.StateMachine of a shard.Replica, and that replica's shard.Environment.
 type hostedReplica struct {
@@ -166,24 +163,10 @@ func (r *hostedReplica) FindAbsentFiles(files []ids.FileInfo, done func([]ids.Fi
 	})
 }
 
-// ListFiles visits the placement groups of this shard. The cursor is the last key that was listed.
 func (r *hostedReplica) ListFiles(cursor []byte, done func([]ids.FileInfo, []byte, error)) {
-	group, after := ids.FileGroup(r.shard), (*ids.FileKey)(nil)
-	if len(cursor) == ids.FileKeyLength {
-		after = (*ids.FileKey)(cursor)
-		group = after.GetGroup()
-	}
+	lister := fileLister{shard: r.shard, shardCount: r.host.options.ShardCount, listGroup: r.host.options.Files.ListGroup}
 	r.runInBackground(func(ctx context.Context) func() {
-		var files []ids.FileInfo
-		for ; group < ids.FileGroupCount; group, after = group+ids.FileGroup(r.host.options.ShardCount), nil {
-			listed, err := r.host.options.Files.ListGroup(ctx, group, after, fileListSize-len(files))
-			if err != nil {
-				return func() { done(nil, nil, err) }
-			}
-			if files = append(files, listed...); len(files) >= fileListSize {
-				return func() { done(files, files[len(files)-1].Key[:], nil) }
-			}
-		}
-		return func() { done(files, nil, nil) }
+		files, nextCursor, err := lister.listPage(ctx, cursor)
+		return func() { done(files, nextCursor, err) }
 	})
 }
