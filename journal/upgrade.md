@@ -14,7 +14,8 @@ busy with other work, and the data was in memory. No fault was injected, so a fa
 | Run | Actions | Failed | Longest wait | Wrong answers |
 | --- | --- | --- | --- | --- |
 | Old to `2183c80` | 22,601 | 0 | 0.26 s | 0 |
-| Old to new, and back with each node wiped | 31,694 | 0 | 1.26 s | 0 |
+| Old to `06534f6` or a little later, and back with each node wiped | 31,694 | 0 | 1.26 s | 0 |
+| The same with `ca72f53` | 31,678 | 0 | 0.10 s | 0 |
 
 The old program refuses a converted directory and names both versions. That is necessary: it would ignore `commit.log`, and so lose
 acknowledged writes. A new ALPN name would have forced a stop of the whole cluster, and these runs gave no reason for one.
