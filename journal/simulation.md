@@ -144,3 +144,8 @@ Two more mutations survive 2,000 seeds:
 One create in three is now a row of a bulk send, which names a fixed origin at whichever site it is sent to. Within 2,000 seeds this
 found a crash: a row that fell back to its own site kept its mirror watch under the old key, and an express copy of that row later
 dereferenced the finished operation. With the fix, 3,000 seeds passed.
+
+A later search of seeds 301 to 6,300 found a wrong answer in seed 4287. Two bulk sends had one key and different bodies. The site forwarded one row, which
+the peer created, and then detached before the reply. Both rows fell back to this site, the other took the key, and the first got 422, which promises
+that it was not applied. A reused key counted as a permanent rejection, which is true only if every attempt has the same origin. Such a row now gets 503
+(`TestAmbiguousBulkRowIsNotRejectedForItsKey`). `serafin check` never reuses the key of a bulk send, and the 300 default seeds do not reach the race.

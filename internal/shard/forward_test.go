@@ -18,6 +18,19 @@ func TestAdoptedCreateStopsWatchingTheMirror(t *testing.T) {
 	require.Empty(t, l.operations.mirrorWatchers)
 }
 
+// The peer may have created the row under its own origin, before another request took the key at this site.
+func TestAmbiguousBulkRowIsNotRejectedForItsKey(t *testing.T) {
+	for isAmbiguous, expectedCode := range map[bool]problem.Code{false: problem.IdempotencyKeyReused, true: problem.Unavailable} {
+		pair, row := newSitePair(t), newLifecycleAppend(0, 0)
+		row.Request.IsBulk = true
+		require.NotNil(t, pair.submitCall(ids.SiteA, encodeWriteCall(row))[0].Receipt)
+		row.Request.Fingerprint = row.Request.RequestId
+		call := mustDecode[Call](encodeWriteCall(row))
+		call.Operations.Operations[0].IsAmbiguous = isAmbiguous
+		require.Equal(t, string(expectedCode), pair.submitCall(ids.SiteB, mustEncode(call))[0].Problem.GetCode())
+	}
+}
+
 func TestCreateWithoutLeaseAsksThePeerOnlyForAnIdempotencyKey(t *testing.T) {
 	for key, expectedQueuedCount := range map[string]int{"": 1, "key": 0} {
 		l, create := newSitePair(t).groups[ids.SiteA].replicas[0].leader, newLifecycleAppend(0, 0)

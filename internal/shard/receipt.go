@@ -41,8 +41,11 @@ func (l *leader) answerFromStep(o *operation, target *history, version uint32) {
 	})
 }
 
+// newKeyReusedError is not permanent for a row of a bulk send, which an earlier attempt may create at the other site.
 func newKeyReusedError(o *operation) *problem.Error {
-	return problem.Permanentf(problem.IdempotencyKeyReused, "Idempotency-Key %q was already used for a different request", o.Request.IdempotencyKey)
+	err := problem.Errorf(problem.IdempotencyKeyReused, "Idempotency-Key %q was already used for a different request", o.Request.IdempotencyKey)
+	err.IsPermanent = !o.Request.IsBulk
+	return err
 }
 
 // issueReceipt answers with the receipt of the last of steps, which is final. two_site means that the
