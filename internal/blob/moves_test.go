@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -132,6 +133,20 @@ func TestNodeWithOldPlacementIsRefusedAndRepeats(t *testing.T) {
 	oldStamp := stamp{placementVersion: oldPlacement.Version}
 	answers := c.nodes[oldNodes[0]].lookUpLocal(lookup{mode: modePin, stamp: oldStamp, keys: []ids.FileKey{onOldNodes.Key}})
 	require.Equal(t, []answer{answerOtherPlacement}, answers)
+}
+
+func TestRepeatedUploadWaitsForItsOnlyHolder(t *testing.T) {
+	c := newTestCluster(t, 3)
+	reader, holder, file := c.getNode(ids.SiteA, 1), c.getNode(ids.SiteA, 2).self, c.newFile(smallSize)
+	c.putCopies(file, holder)
+	read := newChunkRead(file.Key, 0)
+	require.NoError(t, reader.readFromOnlyHolder(c.ctx, holder, read))
+	require.Equal(t, file.data, read.data)
+	c.network.SetStalled(holder, true)
+	defer c.network.SetStalled(holder, false)
+	startTime := time.Now()
+	require.True(t, problem.HasCode(reader.readFromOnlyHolder(c.ctx, holder, read), problem.Unavailable))
+	require.GreaterOrEqual(t, time.Since(startTime), siteReadTimeout)
 }
 
 func TestLastPassWaitsUntilASourceRefusesOldWrites(t *testing.T) {

@@ -119,9 +119,7 @@ func (w *siteStream) repeatStream(ctx context.Context, holder ids.NodeID) error 
 	if err != nil || locations[0].isDurable() {
 		return err
 	}
-	readChunk := func(ctx context.Context, read *chunkRead) error {
-		return s.readFromNode(ctx, holder, transport.ChannelBulkStream, []*chunkRead{read})
-	}
+	readChunk := func(ctx context.Context, read *chunkRead) error { return s.readFromOnlyHolder(ctx, holder, read) }
 	return s.copyLargeFile(ctx, w.file, readChunk, func() transfer.Sink { return s.openSiteStream(transport.ChannelBulkStream, w.file.Key) })
 }
 

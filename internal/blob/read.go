@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
@@ -74,6 +75,19 @@ func (s *Service) readFromNode(ctx context.Context, node ids.NodeID, channel tra
 		return err
 	}
 	return decodeChunks(reply, reads)
+}
+
+// readFromOnlyHolder waits up to siteReadTimeout for a silent holder, since no other node can replace it.
+func (s *Service) readFromOnlyHolder(ctx context.Context, holder ids.NodeID, read *chunkRead) error {
+	for startTime := time.Now(); ; {
+		err := s.readFromNode(ctx, holder, transport.ChannelBulkStream, []*chunkRead{read})
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, transfer.ErrUnresponsive) || time.Since(startTime) > siteReadTimeout || ctxtime.Sleep(ctx, transfer.CheckInterval) != nil {
+			return newFileUnavailableError(read.key, err)
+		}
+	}
 }
 
 // readFromSite gives each read its chunk, answerAbsent if the site certainly lacks the file, or
