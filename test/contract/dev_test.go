@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// findBasePort returns a port after which count ports are free. They lie below the ephemeral range.
+// findBasePort returns a port after which count ports are free. They lie below 16384, where some ephemeral ranges start.
 func findBasePort(t *testing.T, count int) int {
-	for basePort := 21000; basePort < 31000; basePort += 100 {
+	for basePort := 11000; basePort < 16000; basePort += 100 {
 		freeCount := 0
 		for offset := 1; offset <= count; offset++ {
 			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+offset)); err == nil {
