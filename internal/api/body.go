@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
@@ -88,33 +89,18 @@ func (c *call) readAll(reader io.Reader, declaredLength, maxLength int64, source
 		if err := c.reservations.reserveAmount(source, capacity-int64(len(data))); err != nil {
 			return nil, err
 		}
-		var isAtEnd bool
 		var err error
-		data, isAtEnd, err = fillBuffer(append(make([]byte, 0, capacity), data...), reader)
-		if err != nil || isAtEnd {
-			return data, err
+		if data, err = iobuffer.AppendToCapacity(append(make([]byte, 0, capacity), data...), reader); err != nil {
+			return nil, err
+		}
+		if len(data) < cap(data) {
+			return data, nil
 		}
 		if capacity *= 2; capacity >= maxLength {
 			capacity = maxLength + 1
 		}
 	}
 	return nil, problem.Errorf(problem.TooLarge, "the JSON body exceeds the limit of %d bytes", maxLength)
-}
-
-// fillBuffer appends from reader up to the capacity of buffer. isAtEnd is true if the input ended
-// before the buffer was full.
-func fillBuffer(buffer []byte, reader io.Reader) (filled []byte, isAtEnd bool, err error) {
-	for len(buffer) < cap(buffer) {
-		length, err := reader.Read(buffer[len(buffer):cap(buffer)])
-		buffer = buffer[:len(buffer)+length]
-		if errors.Is(err, io.EOF) {
-			return buffer, len(buffer) < cap(buffer), nil
-		}
-		if err != nil {
-			return nil, false, err
-		}
-	}
-	return buffer, false, nil
 }
 
 func newLengthError(declaredLength, maxLength int64) error {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
@@ -109,8 +110,8 @@ func (s *partStager) stagePart(hash ids.Hash, part io.Reader, isLast bool) error
 		transferBuffers.Put(buffer)
 		fileBytes.releaseAmount(transferBufferSize)
 	}
-	prefix, isAtEnd, err := fillBuffer(buffer[:0], part)
-	if isAtEnd {
+	prefix, err := iobuffer.AppendToCapacity(buffer[:0], part)
+	if err == nil && len(prefix) < cap(prefix) {
 		s.group.Go(func() error {
 			defer releaseBuffer()
 			return s.stageFile(hash, bytes.NewReader(prefix), result)

@@ -15,6 +15,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -65,20 +66,10 @@ func (s *Service) Upload(ctx context.Context, tenant ids.Tenant, gateNode ids.No
 	return upload, nil
 }
 
-// fillBuffer appends from source until buffer is at its capacity or source ends. Unlike io.ReadFull
-// it keeps the end of source apart from the io.ErrUnexpectedEOF of a truncated request.
+// fillBuffer fills buffer unless source ends first. It fails if ctx has ended meanwhile.
 func fillBuffer(ctx context.Context, buffer []byte, source io.Reader) ([]byte, error) {
-	for len(buffer) < cap(buffer) {
-		count, err := source.Read(buffer[len(buffer):cap(buffer)])
-		buffer = buffer[:len(buffer)+count]
-		if err == io.EOF {
-			break
-		}
-		if err != nil {
-			return buffer, err
-		}
-	}
-	return buffer, ctx.Err()
+	buffer, err := iobuffer.AppendToCapacity(buffer, source)
+	return buffer, cmp.Or(err, ctx.Err())
 }
 
 // readHead reads the whole body, or one byte more than a chunk, into the smallest buffer that fits.

@@ -118,12 +118,12 @@ func TestCrashesLoseNoAppliedCommand(t *testing.T) {
 		c := newCrashCluster(t)
 		stopLoad := c.startLoad()
 		for range 6 {
-			var victims []*process
+			var crashTargets []*process
 			for _, index := range random.Perm(len(threeNodes))[:1+random.IntN(len(threeNodes))] {
-				victims = append(victims, c.getProcess(threeNodes[index]))
+				crashTargets = append(crashTargets, c.getProcess(threeNodes[index]))
 			}
-			crashAtOperation(random, random.IntN(40), func(errorfs.Op) bool { return true }, victims...)
-			c.restartAfterCrash(victims...)
+			crashAtOperation(random, random.IntN(40), func(errorfs.Op) bool { return true }, crashTargets...)
+			c.restartAfterCrash(crashTargets...)
 			c.waitForProgress(2)
 		}
 		stopLoad()
@@ -197,9 +197,9 @@ func TestMembershipChangesSurviveCrashes(t *testing.T) {
 				return change(c.getGroup(c.waitForLeader(threeNodes...), 0), t.Context(), member) == nil
 			})
 			if random.IntN(2) == 0 {
-				victim := c.getProcess(threeNodes[random.IntN(len(threeNodes))])
-				victim.crash(newCrashConfig(random))
-				c.restartNode(victim.node)
+				crashTarget := c.getProcess(threeNodes[random.IntN(len(threeNodes))])
+				crashTarget.crash(newCrashConfig(random))
+				c.restartNode(crashTarget.node)
 			}
 		}
 		for range 3 {

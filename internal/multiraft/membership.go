@@ -10,8 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
-
-	"serafin.example/store/internal/ids"
 )
 
 // maxCurrentLag is the number of committed entries that a current member may lack. It exceeds the
@@ -20,8 +18,6 @@ const maxCurrentLag = 1000
 
 // GroupStatus is one replica's view of its group.
 type GroupStatus struct {
-	// Leader is 0 if it is unknown.
-	Leader ids.NodeID
 	// IsLeader is true between SetLeader(true) and SetLeader(false).
 	IsLeader bool
 	// Voters and Learners are empty in a replica that waits for its first snapshot.
@@ -63,7 +59,7 @@ func (g *Group) listCurrentMembers() (members []Member) {
 // GetStatus must not be called on the group's goroutine.
 func (g *Group) GetStatus(ctx context.Context) (GroupStatus, error) {
 	return callGroup(ctx, g, func() (GroupStatus, error) {
-		status := GroupStatus{Leader: getNode(g.leader), IsLeader: g.isServing, AppliedIndex: g.log.applied.Index}
+		status := GroupStatus{IsLeader: g.isServing, AppliedIndex: g.log.applied.Index}
 		for _, voter := range g.log.applied.Voters {
 			status.Voters = append(status.Voters, decodeMember(voter))
 		}

@@ -24,21 +24,21 @@ func TestPowerLossAfterSegmentReuseKeepsEveryCommit(t *testing.T) {
 				c.commitCommand(GroupID(random.IntN(crashGroupCount)), c.newCommand(size))
 				byteCount += size
 			}
-			var victims []*process
+			var crashTargets []*process
 			expected := map[*process]DiskState{}
 			for _, node := range threeNodes {
-				victims = append(victims, c.getProcess(node))
+				crashTargets = append(crashTargets, c.getProcess(node))
 				expected[c.getProcess(node)] = c.getProcess(node).host.GetDiskState()
 			}
-			crashAtOperation(random, random.IntN(10), func(errorfs.Op) bool { return true }, victims...)
-			waitUntil(t, "the crash has happened", victims[len(victims)-1].hasCrashed.Load)
-			for _, victim := range victims {
+			crashAtOperation(random, random.IntN(10), func(errorfs.Op) bool { return true }, crashTargets...)
+			waitUntil(t, "the crash has happened", crashTargets[len(crashTargets)-1].hasCrashed.Load)
+			for _, crashTarget := range crashTargets {
 				// The second power loss follows the replay, which has replaced the log.
-				c.openNode(victim.node, c.stopNode(victim.node)).crash(newCrashConfig(random))
-				c.restartNode(victim.node)
-				actual := c.getProcess(victim.node).host.GetDiskState()
-				require.Equal(t, expected[victim].StoreID, actual.StoreID, "seed %d: %s found a gap in its log", seed, victim.node)
-				require.GreaterOrEqual(t, actual.Counter, expected[victim].Counter, "seed %d: %s lost a commit", seed, victim.node)
+				c.openNode(crashTarget.node, c.stopNode(crashTarget.node)).crash(newCrashConfig(random))
+				c.restartNode(crashTarget.node)
+				actual := c.getProcess(crashTarget.node).host.GetDiskState()
+				require.Equal(t, expected[crashTarget].StoreID, actual.StoreID, "seed %d: %s found a gap in its log", seed, crashTarget.node)
+				require.GreaterOrEqual(t, actual.Counter, expected[crashTarget].Counter, "seed %d: %s lost a commit", seed, crashTarget.node)
 			}
 		}
 		stopLoad()
