@@ -69,7 +69,7 @@ type Fault struct {
 	Peer     string `json:",omitzero"`
 	IsOneWay bool   `json:",omitzero"`
 	Interval
-	// EffectiveStart and EffectiveEnd bound the time in which a Cut, Kill, Pause or Wipe was certainly in force.
+	// EffectiveStart and EffectiveEnd bound the time in which a Cut, HoldBulk, Kill, Pause or Wipe was certainly in force.
 	EffectiveStart, EffectiveEnd time.Duration `json:",omitzero"`
 }
 

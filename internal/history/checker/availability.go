@@ -13,16 +13,19 @@ import (
 // A node admits at least minRequestLimit concurrent requests.
 const minRequestLimit = 256
 
-// checkCreatesAccepted demands that a running site accepts a new envelope, whatever it is cut off from.
+// checkCreatesAccepted demands that a running site accepts an upload and a new envelope, whatever it is cut off from.
 // checkNoFalseOverload judges a 429.
 func checkCreatesAccepted(x *index, report reportFunc) {
 	for _, o := range x.Operations {
-		if o.Kind != history.Create || !o.Request.IsMultipart || !o.IsRetryable() || o.Status == http.StatusTooManyRequests {
+		if !o.IsRetryable() || o.Status == http.StatusTooManyRequests {
 			continue
 		}
-		isNew := x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}][0] == o
+		isNewCreate := o.Kind == history.Create && x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}][0] == o
+		if !isNewCreate && o.Kind != history.Upload {
+			continue
+		}
 		isHeld := overlapsAny(o.Interval, x.listIntervals(history.HoldBulk), 0)
-		if isNew && !isHeld && x.isSettled(o.Target, o.Interval) {
+		if !isHeld && x.isSettled(o.Target, o.Interval) && (o.Kind == history.Upload || x.hasFilesAtSite(o)) {
 			report("%s", o)
 		}
 	}
@@ -33,10 +36,12 @@ func checkCreatesAccepted(x *index, report reportFunc) {
 func checkSigningContinues(x *index, report reportFunc) {
 	for _, e := range x.envelopes {
 		for _, o := range e.operations {
+			if !o.IsRetryable() || o.Status == http.StatusTooManyRequests {
+				continue
+			}
 			// Without the other site, an absent file is uncertain, and so is the outcome of a purge.
-			isSelfContained := o.Kind == history.Read && o.MinVersion == 0 || o.Kind == history.Action && (o.Request.IsMultipart || len(o.Request.Files) == 0)
-			isFailure := o.IsRetryable() && o.Status != http.StatusTooManyRequests
-			if !isSelfContained || !isFailure || e.purgeStart <= o.End || e.getSeenVersion(o.Start) == 0 || !x.isSettled(o.Target, o.Interval) {
+			isSelfContained := o.Kind == history.Read && o.MinVersion == 0 || o.Kind == history.Action && x.hasFilesAtSite(o)
+			if !isSelfContained || e.purgeStart <= o.End || e.getSeenVersion(o.Start) == 0 || !x.isSettled(o.Target, o.Interval) {
 				continue
 			}
 			if evidence := x.findHandoffEvidence(o); evidence != nil {

@@ -123,8 +123,15 @@ func (b *builder) rejectAction(request *history.Request, code client.Code) {
 	setError(b.addOperation("b", operation{Kind: history.Action, EnvelopeID: testID, Request: request}), code)
 }
 
-func (b *builder) uploadFile(hash client.Hash) {
-	b.addOperation("a", operation{Kind: history.Upload, Status: http.StatusCreated, FileHash: hash, Durability: client.TwoSite})
+// refuseCreateByHash answers 503 to a create at site that names a file without its content.
+func (b *builder) refuseCreateByHash(site string, hash client.Hash) {
+	request := b.newRequest(client.StepCreate, "")
+	request.Files, request.IsMultipart = []history.File{{Hash: hash}}, false
+	setError(b.addOperation(site, operation{Kind: history.Create, Request: request}), client.CodeUnavailable)
+}
+
+func (b *builder) uploadFile(hash client.Hash) *operation {
+	return b.addOperation("a", operation{Kind: history.Upload, Status: http.StatusCreated, FileHash: hash, Durability: client.TwoSite})
 }
 
 func (b *builder) downloadFile(hash client.Hash) *operation {

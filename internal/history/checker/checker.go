@@ -30,6 +30,7 @@ type check struct {
 var checks = []check{
 	{name: "valid_answers", run: checkValidAnswers},
 	{name: "two_site_durability", run: checkTwoSiteDurability},
+	{name: "other_site_confirms", run: checkOtherSiteConfirms, needsFaults: true},
 	{name: "single_site_durability", run: checkSingleSiteDurability},
 	{name: "exact_bytes", run: checkExactBytes},
 	{name: "files_kept", run: checkFilesKept},

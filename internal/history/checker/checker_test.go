@@ -19,6 +19,8 @@ const testID = "envelope"
 
 var (
 	linkCut      = history.Fault{Kind: history.Cut, Target: "a", Peer: "b"}
+	oneWayCut    = history.Fault{Kind: history.Cut, Target: "b", Peer: "a", IsOneWay: true}
+	bulkHold     = history.Fault{Kind: history.HoldBulk}
 	siteKill     = history.Fault{Kind: history.Kill, Target: "a"}
 	siteLoss     = history.Fault{Kind: history.Destroy, Target: "a"}
 	nodeKill     = history.Fault{Kind: history.Kill, Target: "b2"}

@@ -31,6 +31,18 @@ func listRequestedFiles(o *operation) (hashes []client.Hash) {
 	return hashes
 }
 
+// listSentFiles returns the files whose content an upload or a write carries.
+func listSentFiles(o *operation) []client.Hash {
+	switch {
+	case o.Kind == history.Upload:
+		return []client.Hash{o.FileHash}
+	case o.Request != nil && o.Request.IsMultipart:
+		return listRequestedFiles(o)
+	default:
+		return nil
+	}
+}
+
 func checkExactBytes(x *index, report reportFunc) {
 	for _, o := range x.Operations {
 		if o.Kind == history.Download && o.IsSuccess() && o.Defect != "" {
@@ -77,9 +89,24 @@ func (x *index) listRetentions() map[tenantFile][]retention {
 	return retentions
 }
 
+// hasFilesAtSite reports whether the write o needs no file from the other site. It carries each file, or its site
+// has acknowledged an upload of it, or a two_site write has it, and the site has lost no files since.
+func (x *index) hasFilesAtSite(o *operation) bool {
+	isAtSite := func(kept retention) bool {
+		isLoss := func(fault history.Fault) bool {
+			isSiteLoss := fault.Target == o.Site && (fault.Kind == history.Wipe || fault.Kind == history.Destroy)
+			return (isSiteLoss || fault.Kind == history.Damage) && fault.Overlaps(history.Interval{Start: kept.source.Start, End: o.End})
+		}
+		isStored := kept.source.Durability == client.TwoSite || kept.source.Kind == history.Upload && kept.source.Site == o.Site
+		return isStored && kept.Contains(o.Interval) && !slices.ContainsFunc(x.Faults, isLoss)
+	}
+	return o.Request.IsMultipart || !slices.ContainsFunc(o.Request.Files, func(file history.File) bool {
+		return !slices.ContainsFunc(x.retentions[tenantFile{o.Tenant, file.Hash}], isAtSite)
+	})
+}
+
 // checkFilesKept refutes each "no such file" with a reference or an upload inside the grace period.
 func checkFilesKept(x *index, report reportFunc) {
-	retentions := x.listRetentions()
 	for _, o := range x.Operations {
 		if o.Code != client.CodeFileNotFound && (o.Kind != history.Download || o.Status != http.StatusNotFound) {
 			continue
@@ -87,7 +114,7 @@ func checkFilesKept(x *index, report reportFunc) {
 		hashes := listRequestedFiles(o)
 		var sources []*operation
 		for _, hash := range hashes {
-			candidates := retentions[tenantFile{o.Tenant, hash}]
+			candidates := x.retentions[tenantFile{o.Tenant, hash}]
 			if position := slices.IndexFunc(candidates, func(kept retention) bool { return kept.Contains(o.Interval) }); position >= 0 {
 				sources = append(sources, candidates[position].source)
 			}

@@ -24,6 +24,7 @@ type index struct {
 	statuses []*operation
 	// envelopesByName also has an entry for each id that was requested as another tenant.
 	envelopesByName map[envelopeName]*envelope
+	retentions      map[tenantFile][]retention
 }
 
 type createKey struct {
@@ -79,6 +80,7 @@ func newIndex(recorded *history.History) *index {
 		x.loadSteps(e)
 		e.timeline = x.linearize(e)
 	}
+	x.retentions = x.listRetentions()
 	return x
 }
 

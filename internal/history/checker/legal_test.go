@@ -44,6 +44,33 @@ var legalHistories = []historyCase{
 		b.runDuringFault(siteLoss, func() { b.viewEnvelope("b") })
 		b.auditEnvelope()
 	}},
+	{"repeats in a cut of what had crossed before", func(b *builder, create *operation) {
+		completeEnvelope(b)
+		b.uploadFile(uploadedHash)
+		b.runDuringFault(linkCut, func() { b.repeatAtSiteB(create); b.uploadFile(uploadedHash) })
+		b.purgeEnvelope()
+		b.runDuringFault(linkCut, func() { b.purgeEnvelope() })
+	}},
+	{"one create at both sites while files are held back", func(b *builder, _ *operation) {
+		b.runDuringFault(bulkHold, func() {
+			first := b.createEnvelope("a", "second")
+			first.End = b.repeatAtSiteB(first).End
+		})
+	}},
+	{"repeat at the site that still receives in a one-way cut", func(b *builder, _ *operation) {
+		b.runDuringFault(oneWayCut, func() {
+			first := b.viewEnvelope("a")
+			b.repeatAtSiteB(first)
+			first.Durability = client.SingleSite
+		})
+	}},
+	{"step without a file while files are held back", func(b *builder, _ *operation) { b.runDuringFault(bulkHold, func() { b.viewEnvelope("a") }) }},
+	{"create in a cut with a file of the other site", func(b *builder, _ *operation) {
+		b.runDuringFault(linkCut, func() {
+			b.uploadFile(uploadedHash).Durability = client.SingleSite
+			b.refuseCreateByHash("b", uploadedHash)
+		})
+	}},
 	{"handoff of a dead site", func(b *builder, _ *operation) {
 		b.runDuringFault(siteKill, func() { b.viewEnvelope("b").Durability = client.SingleSite })
 		b.auditEnvelope()
@@ -111,7 +138,7 @@ var legalHistories = []historyCase{
 	}},
 	{"handoff that a pause of the survivor has delayed", func(b *builder, _ *operation) {
 		b.runDuringFault(history.Fault{Kind: history.Cut, Target: "a", Peer: history.Witness}, func() {})
-		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "b"}, func() { b.viewEnvelope("a") })
+		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "b"}, func() { b.viewEnvelope("a").Durability = client.SingleSite })
 		b.viewEnvelope("b")
 		b.auditEnvelope()
 	}},

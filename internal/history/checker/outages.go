@@ -140,9 +140,13 @@ func (x *index) listSeparations() []history.Interval {
 
 // wasInForce reports whether a fault that isIncluded accepts was certainly in force throughout interval.
 func (x *index) wasInForce(interval history.Interval, isIncluded func(history.Fault) bool) bool {
+	return x.wasEffective(interval, func(fault history.Fault) bool { return isCertain(fault) && isIncluded(fault) })
+}
+
+// wasEffective is wasInForce for an isIncluded that accepts only faults with an EffectiveStart.
+func (x *index) wasEffective(interval history.Interval, isIncluded func(history.Fault) bool) bool {
 	return slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
-		effective := history.Interval{Start: fault.EffectiveStart, End: fault.EffectiveEnd}
-		return isCertain(fault) && effective.Contains(interval) && isIncluded(fault)
+		return history.Interval{Start: fault.EffectiveStart, End: fault.EffectiveEnd}.Contains(interval) && isIncluded(fault)
 	})
 }
 

@@ -23,6 +23,24 @@ var plantedBugs = map[string][]historyCase{
 			b.runDuringFault(siteLoss, func() { b.auditEnvelope() })
 		}},
 	},
+	"other_site_confirms": {
+		{"two_site in a cut", func(b *builder, _ *operation) { b.runDuringFault(linkCut, func() { b.viewEnvelope("a") }) }},
+		{"two_site in a one-way cut", func(b *builder, _ *operation) { b.runDuringFault(oneWayCut, func() { b.viewEnvelope("a") }) }},
+		{"two_site without the other site", func(b *builder, _ *operation) { b.runDuringFault(siteKill, func() { b.viewEnvelope("b") }) }},
+		{"two_site repeat in the same cut", func(b *builder, _ *operation) {
+			b.runDuringFault(linkCut, func() {
+				first := b.viewEnvelope("a")
+				b.repeatAtSiteB(first)
+				first.Durability = client.SingleSite
+			})
+		}},
+		{"two_site upload in a cut", func(b *builder, _ *operation) { b.runDuringFault(linkCut, func() { b.uploadFile(uploadedHash) }) }},
+		{"two_site step before its file", func(b *builder, _ *operation) { b.runDuringFault(bulkHold, func() { b.createEnvelope("a", "second") }) }},
+		{"purge in a cut", func(b *builder, _ *operation) {
+			completeEnvelope(b)
+			b.runDuringFault(linkCut, func() { b.purgeEnvelope() })
+		}},
+	},
 	"single_site_durability": {
 		{"lost step", func(b *builder, _ *operation) { loseStep(b, client.SingleSite); b.auditEnvelope() }},
 		{"step lost with the other site", func(b *builder, _ *operation) {
@@ -49,7 +67,7 @@ var plantedBugs = map[string][]historyCase{
 	},
 	"listed_files_served": {
 		{"record before its file", func(b *builder, create *operation) {
-			b.runDuringFault(history.Fault{Kind: history.HoldBulk}, func() {
+			b.runDuringFault(bulkHold, func() {
 				read := b.readEnvelope("b")
 				setError(b.downloadFile(create.Request.Files[0].Hash), client.CodeUnavailable).ListingStart = read.Start
 			})
@@ -335,6 +353,13 @@ var plantedBugs = map[string][]historyCase{
 			b.readStatus("b", client.StateInSync)
 			b.runDuringFault(nodeKill, func() { setError(b.readEnvelope("b"), client.CodeUnavailable) })
 		}},
+		{"signature with an uploaded file", func(b *builder, _ *operation) {
+			b.uploadFile(uploadedHash)
+			b.readStatus("b", client.StateInSync)
+			request := b.newRequest(client.StepSign, "p1")
+			request.Files = []history.File{{Hash: uploadedHash}}
+			b.runDuringFault(siteKill, func() { b.rejectAction(request, client.CodeUnavailable) })
+		}},
 		{"dead witness", func(b *builder, _ *operation) {
 			b.readStatus("b", client.StateInSync)
 			b.runDuringFault(witnessKill, func() { refuseView(b) })
@@ -397,6 +422,18 @@ var plantedBugs = map[string][]historyCase{
 	"creates_accepted": {
 		{"refused in a cut", func(b *builder, _ *operation) {
 			b.runDuringFault(linkCut, func() { setError(b.createEnvelope("b", "second"), client.CodeUnavailable) })
+		}},
+		{"upload refused in a cut", func(b *builder, _ *operation) {
+			b.runDuringFault(linkCut, func() { setError(b.uploadFile(uploadedHash), client.CodeUnavailable) })
+		}},
+		{"refused after its upload in a cut", func(b *builder, _ *operation) {
+			b.runDuringFault(linkCut, func() {
+				b.uploadFile(uploadedHash).Durability = client.SingleSite
+				b.refuseCreateByHash("a", uploadedHash)
+			})
+		}},
+		{"refused with the file of a two_site step", func(b *builder, create *operation) {
+			b.runDuringFault(linkCut, func() { b.refuseCreateByHash("b", create.Request.Files[0].Hash) })
 		}},
 	},
 	"no_unauthorized_handoff": {

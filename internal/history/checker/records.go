@@ -181,13 +181,8 @@ func checkTenantIsolation(x *index, report reportFunc) {
 		if o.Kind == history.Create && o.Result != nil {
 			owners[o.EnvelopeID] = o.Tenant
 		}
-		if o.Kind == history.Upload {
-			sentFiles[tenantFile{o.Tenant, o.FileHash}] = true
-		}
-		if o.Request != nil && o.Request.IsMultipart {
-			for _, file := range o.Request.Files {
-				sentFiles[tenantFile{o.Tenant, file.Hash}] = true
-			}
+		for _, hash := range listSentFiles(o) {
+			sentFiles[tenantFile{o.Tenant, hash}] = true
 		}
 	}
 	for _, e := range x.envelopes {
