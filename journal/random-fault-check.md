@@ -200,6 +200,8 @@ all processes. Seeds 1200000, 1200003 and 1200006 (60 s at 100 tasks/s) had no v
 | A purge that succeeds during a cut | The other site's 503 is allowed | The same |
 | Uploads, bulk sends, and writes that name a file by its hash could be refused throughout an outage | The checks of availability took only requests that carry their files | They take a write whose files are known to be at its site |
 
+A server that was changed to answer every step as `two_site` passed seed 1200000 (30 s at 50 tasks/s) with no violation. With the new check it has 366.
+
 The first version of `other_site_confirms` was wrong. It reported 50 answers in two histories, during held files and a one-way cut. A client that
 sends one request to both sites delivers the data itself, and then one direction of the link, or its records alone, can confirm both copies.
 With that excused, none of the 50 remained.
