@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/config"
@@ -13,6 +14,10 @@ import (
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 )
+
+func TestReservedBlocksDoNotMakeADiskLookFull(t *testing.T) {
+	require.EqualValues(t, 44, getUsableSize(vfs.DiskUsage{TotalBytes: 252, UsedBytes: 22, AvailBytes: 22}))
+}
 
 func TestTimeLeft(t *testing.T) {
 	var history backlogHistory

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/coordinator"
 	"serafin.example/store/internal/ids"
@@ -41,6 +41,9 @@ type siteSample struct {
 	GCRoundsCompleted              uint64
 }
 
+// getUsableSize leaves out the file system's reserved blocks, as the percentage of df does.
+func getUsableSize(disk vfs.DiskUsage) uint64 { return disk.UsedBytes + disk.AvailBytes }
+
 // SampleNode asks only the nodes with which this one shares file groups. It blocks for about a second at most.
 func (s *Service) SampleNode() (*NodeSample, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
@@ -50,8 +53,8 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	if err != nil {
 		return nil, err
 	}
-	var disk unix.Statfs_t
-	if err := unix.Statfs(options.DataDirectory, &disk); err != nil {
+	disk, err := vfs.Default.GetDiskUsage(options.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	stats := options.Files.GetStats()
@@ -59,7 +62,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 		NodeReport: NodeReport{
 			Name: s.self, State: NodeReady, Version: version.GetVersion(), UptimeSeconds: int64(time.Since(s.startTime).Seconds()),
 			Witness: getWitnessState(options.Witness.IsReachable(), options.Witness.IsRecovering()), ShardsLed: len(conditions),
-			DiskFreeBytes: disk.Bavail * uint64(disk.Bsize), DiskTotalBytes: disk.Blocks * uint64(disk.Bsize), KeyChangeCount: options.GetKeyChangeCount(),
+			DiskFreeBytes: disk.AvailBytes, DiskTotalBytes: getUsableSize(disk), KeyChangeCount: options.GetKeyChangeCount(),
 		},
 		Conditions: conditions, FilesStored: stats.FilesStored, UnderReplicated: stats.UnderReplicatedGroups + options.SiteMap.CountUnderReplicated(ctx),
 		Mode: siteMap.GetSiteMode(), IsPeerSiteGone: options.Liveness.IsPeerSiteGone(), SiteNodeCount: len(siteMap.GetNodes()),
