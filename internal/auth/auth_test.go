@@ -29,7 +29,7 @@ func issueForOneHour(tb testing.TB, key jose.JSONWebKey, claims Claims) string {
 
 func TestTokenCarriesIdentityUntilExpiry(t *testing.T) {
 	for claims, expected := range map[Claims]Identity{
-		{TenantName: "demo"}: {Tenant: ids.NewTenant("demo"), TenantName: "demo"},
+		{TenantName: "demo"}: {Tenant: ids.NewTenant("demo")},
 		{IsOperator: true}:   {IsOperator: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {

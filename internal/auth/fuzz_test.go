@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
 )
 
 // FuzzVerifyToken checks that no change to a tenant's token yields another identity.
@@ -19,7 +21,7 @@ func FuzzVerifyToken(f *testing.F) {
 		_, inspectErr := InspectToken(token)
 		if identity, err := verifier.VerifyToken(token); err == nil {
 			require.NoError(t, inspectErr)
-			require.Equal(t, "demo", identity.TenantName)
+			require.Equal(t, ids.NewTenant("demo"), identity.Tenant)
 			require.False(t, identity.IsOperator)
 		}
 	})

@@ -20,10 +20,9 @@ const (
 	maxTokenLength = 4096
 )
 
-// Identity is the bearer of a valid token. An operator is not a tenant: its tenant fields are zero.
+// Identity is the bearer of a valid token. An operator is not a tenant: its Tenant is zero.
 type Identity struct {
 	Tenant     ids.Tenant
-	TenantName string
 	IsOperator bool
 }
 
@@ -109,7 +108,7 @@ func (p *policy) checkToken(token string) (verifiedToken, error) {
 	if err := claims.validate(); err != nil {
 		return verifiedToken{}, err
 	}
-	identity := Identity{TenantName: claims.TenantName, IsOperator: claims.IsOperator}
+	identity := Identity{IsOperator: claims.IsOperator}
 	if !claims.IsOperator {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}

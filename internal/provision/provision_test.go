@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/auth"
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pki"
 )
 
@@ -59,11 +60,12 @@ func TestTokensAndCertificatesWork(t *testing.T) {
 	requireTrustedAPI(t, process, file)
 	laterToken, err := IssueToken(filepath.Join(directory, OperatorDirectoryName), auth.Claims{TenantName: "later"}, time.Hour)
 	require.NoError(t, err)
-	for token, tenantName := range map[string]string{file.Tokens["demo"]: "demo", laterToken: "later", file.OperatorToken: ""} {
+	for token, expected := range map[string]auth.Identity{
+		file.Tokens["demo"]: {Tenant: ids.NewTenant("demo")}, laterToken: {Tenant: ids.NewTenant("later")}, file.OperatorToken: {IsOperator: true},
+	} {
 		identity, err := auth.NewVerifier(process.TokenKeys).VerifyToken(token)
 		require.NoError(t, err)
-		require.Equal(t, tenantName, identity.TenantName)
-		require.Equal(t, tenantName == "", identity.IsOperator)
+		require.Equal(t, expected, identity)
 	}
 	_, err = config.LoadProcess(filepath.Join(directory, "witness"))
 	require.NoError(t, err)
