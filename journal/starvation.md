@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 2 cores, `go test ./...` failed widely with verdicts on healthy sites and "witness is unreachable". Each test passed alone. All figures are
+On 2 cores, `go test ./...` failed widely with verdicts on healthy sites and "witness is unreachable". The overload test passed alone. All figures are
 from pairs of cores of a 32-core VM. A throwaway build logged each late delivery of the proxy, each late heartbeat reply and each late tick.
 
 The suspects were the proxy's raw system calls, the event loop, `GOMAXPROCS` and the shorter timeouts. The raw calls were a wrong guess: with
@@ -78,3 +78,7 @@ which explains the starts that never became ready.
 
 A page now ends after 500 ms, with the next group as its cursor. With one shard and 24 spinning processes on one core, the cluster was not ready after
 44 s before, and was ready after 10 s now. The simulation missed this because it replaces the listing, and idle cores list a group in far less than 3 ms.
+
+## Result
+
+On `5e9208e`, `go test -timeout 60m ./...` passed on 2 cores in 22 minutes. The cluster tests also passed there without `CAP_SYS_NICE`, in 19 minutes.
