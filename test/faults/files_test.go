@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -50,27 +51,37 @@ func (s *scenario) waitForCopy(node string, file history.File, beforeSearch func
 	return locations
 }
 
-func corruptCopy(t *testing.T, location diskLocation) {
+func corruptCopy(location diskLocation) error {
 	disk, err := os.OpenFile(location.path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer disk.Close()
+	if err != nil {
+		return err
+	}
 	_, err = disk.WriteAt([]byte("corrupted"), location.offset+prefixLength/2)
-	require.NoError(t, err)
+	return errors.Join(err, disk.Close())
 }
 
 // removeCopy suits only a large file, which has a disk file of its own.
-func removeCopy(t *testing.T, location diskLocation) { require.NoError(t, os.Remove(location.path)) }
+func removeCopy(location diskLocation) error { return os.Remove(location.path) }
 
-// damageCopies applies damage to the copies of file on nodes. No copy is repaired before all are damaged.
-func (s *scenario) damageCopies(file history.File, damage func(*testing.T, diskLocation), nodes ...string) {
+// damageCopies applies damage to the copies of file on nodes. It searches again until it finds no intact
+// copy, because a compaction may move one between the search and the damage.
+func (s *scenario) damageCopies(file history.File, damage func(diskLocation) error, nodes ...string) {
 	s.t.Helper()
 	var locations []diskLocation
 	for _, node := range nodes {
 		locations = append(locations, s.waitForCopy(node, file, func() {})...)
 		s.recordFault(history.Damage, node)
 	}
-	for _, location := range locations {
-		damage(s.t, location)
+	for len(locations) > 0 {
+		for _, location := range locations {
+			if err := damage(location); !errors.Is(err, fs.ErrNotExist) {
+				require.NoError(s.t, err)
+			}
+		}
+		locations = nil
+		for _, node := range nodes {
+			locations = append(locations, s.findCopies(node, file)...)
+		}
 	}
 }
 
@@ -87,7 +98,7 @@ func TestDamagedCopiesAreNeverServedAndAreRepaired(t *testing.T) {
 	t.Parallel()
 	cases := map[string]struct {
 		fileSize int
-		damage   func(*testing.T, diskLocation)
+		damage   func(diskLocation) error
 	}{
 		"corrupt_small": {smallFileSize, corruptCopy}, "corrupt_large": {largeFileSize, corruptCopy}, "remove_large": {largeFileSize, removeCopy},
 	}
