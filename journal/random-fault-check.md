@@ -212,6 +212,32 @@ excuse, and a wrong excuse hides real losses.
 Two fixes of the file backlog had no regression test: pages of the owed list take turns, and the throttle admits them in order. The tests in
 `internal/blob/drain_test.go` failed 10 of 10 times each without their fix.
 
+## Runs with time limits enforced
+
+`serafin check --parallel 2 --duration 2m --rate 200 --enforce-timing` on 10 cores, which it kept about 65% busy. The machine's other cores and
+its disk had other load. Seeds that were running when the commit was changed have no result.
+
+| Commit | Seeds | Clusters' disks | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 2183c80 | 1100000, 1100001 | Disk | 359,076 | 125 | 0 |
+| 2183c80 | 1100002, 1100003 | Disk | 409,809 | 77 | 5,181, all of time limits |
+| 2183c80 | 1100010 to 1100013 | Memory | 768,505 | 253 | 0 |
+| 47a89f7, with the checks of a2ce1dd | 1100020 to 1100031 | Memory | 2,302,727 | 848 | 0 |
+| 3d7bca4 | 1100040 to 1100045 | Memory | 1,099,042 | 346 | 0 |
+| a2ce1dd | 1100060 to 1100067 | Memory | 1,552,993 | 682 | 0 |
+| c9e9976 | 1100080 to 1100087 | Disk | 1,535,380 | 549 | 57, all `no_false_overload` in seed 1100085 |
+
+Seeds 1100002 and 1100003 failed in the same three minutes, at a load average of over 300. Nodes of both clusters logged stalled disks, also after
+their workloads had ended, and both recovered within a second of each other. So the cause was most likely the shared disk.
+
+**Not fixed: 429 on a free link.** In seed 1100085 site a restarted empty at 42.6 s, and its node a3 was decommissioned during a cut that ended at 44.1 s.
+For the next 4 s, some writes with files at b3 and b4 waited 2 s and got 429, while others there were `two_site` within about 50 ms. So the machine
+was not the cause. Probably the link to one node still counted as congested, from writes that were pending since the cut, and was not suspect.
+`beginFirstPeerWrite` then tries no other node. Which node that was is not known. No refused write was applied.
+
+Longer searches of the simulation found one wrong answer in 6,000 seeds ([simulation.md](simulation.md#forwarded-bulk-rows)). After its fix, seeds 200001 to
+220000 and 300001 to 312000 passed.
+
 ## Power loss and clock skew
 
 Two clusters ran side by side on VMs with 4 cores: 3 nodes per site with 12 shards, and 5 with 256 shards and `--replace-after 10s`. Sites and
