@@ -138,6 +138,8 @@ Whether a device obeys the flush is still untested.
 | `29de694` | Weaker. It answered each write before it awaited the next, and passed with a `BeginWrite` that sends one write at a time. Now it answers early only if the link has really become slow, and fails with that change. |
 | `6949d8c` | As strict: it waits longer for the same error. |
 | `c7d6e78` | As strict: fewer clusters run at once, and no assertion, rate or seed changed. |
+| `17a42b0` | As strict: only the range of candidate ports changed. |
+| `331cab2` | Stricter: the assertions are the same, and they now start only once no intact copy is found. Its loop has no timeout of its own. |
 
 ## Parsers
 
