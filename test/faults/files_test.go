@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,19 @@ func (s *scenario) waitForCopy(node string, file history.File, beforeSearch func
 		return nil
 	})
 	return locations
+}
+
+// waitForHolders returns those of nodes that have an intact copy of file, once there is one.
+func (s *scenario) waitForHolders(file history.File, nodes []string) (holders []string) {
+	s.t.Helper()
+	s.WaitUntil("a node holds a copy", func() error {
+		holders = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return s.findCopies(node, file) == nil })
+		if len(holders) == 0 {
+			return fmt.Errorf("file %s is on none of %v", file.Hash, nodes)
+		}
+		return nil
+	})
+	return holders
 }
 
 func corruptCopy(location diskLocation) error {
@@ -120,6 +134,10 @@ func TestDamagedCopiesAreNeverServedAndAreRepaired(t *testing.T) {
 				for index, file := range files {
 					s.damageCopies(file, current.damage, nodes[:index+1]...)
 					if isCut && index+1 == len(nodes) {
+						// A running compaction may have held an intact copy in memory. Only such a copy excuses a success.
+						for s.sendOnce("a", s.newRead(ids[index])).IsSuccess() {
+							s.damageCopies(file, current.damage, s.waitForHolders(file, nodes)...)
+						}
 						s.requireRefusals("a", s.newRead(ids[index]), s.newDownload(file))
 						s.injectFaults("heal")
 					}
