@@ -230,10 +230,14 @@ its disk had other load. Seeds that were running when the commit was changed hav
 Seeds 1100002 and 1100003 failed in the same three minutes, at a load average of over 300. Nodes of both clusters logged stalled disks, also after
 their workloads had ended, and both recovered within a second of each other. So the cause was most likely the shared disk.
 
-**Not fixed: 429 on a free link.** In seed 1100085 site a restarted empty at 42.6 s, and its node a3 was decommissioned during a cut that ended at 44.1 s.
-For the next 4 s, some writes with files at b3 and b4 waited 2 s and got 429, while others there were `two_site` within about 50 ms. So the machine
-was not the cause. Probably the link to one node still counted as congested, from writes that were pending since the cut, and was not suspect.
-`beginFirstPeerWrite` then tries no other node. Which node that was is not known. No refused write was applied.
+**Fixed: 429 on a free link.** In seed 1100085 site a restarted empty at 42.6 s and was fenced at once, and a cut lasted from 42.9 to 44.1 s.
+For the next 4 s, some writes with files at b3 and b4 waited 2 s and got 429, while others there were `two_site` within about 50 ms. No refused write was applied.
+
+The first guess was the node that had been decommissioned during the cut. The code has a simpler path. A link counted as congested while any write was
+pending and the last answered one had taken over 1 s. A fenced node drops a write without a reply, so that one stays pending for its timeout of 20 s.
+A write that the cut delays then sets the latency to 1.2 s, and no further write is admitted that could lower it. The logs do not show the link's state, so this
+is the cause by inference; `TestLostWriteDoesNotKeepALinkCongested` reproduces the state. Now a pending write counts only until a later one has ended,
+or until the node has been silent for one latency. Earlier tests had lost writes and slow writes, but never both on one connection.
 
 Longer searches of the simulation found one wrong answer in 6,000 seeds ([simulation.md](simulation.md#forwarded-bulk-rows)). After its fix, seeds 200001 to
 220000 and 300001 to 312000 passed.

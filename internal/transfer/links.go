@@ -84,6 +84,9 @@ type link struct {
 	// writeProgressTime is the last write reply, or the moment when pendingWriteCount left 0.
 	writeProgressTime time.Time
 	writeLatency      time.Duration
+	// lastStartTime is the start of the newest write, and isLastWritePending is true until that one ends.
+	lastStartTime      time.Time
+	isLastWritePending bool
 }
 
 // NewLinks registers the probe handler.
@@ -130,12 +133,13 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 }
 
 func (k *link) recordWriteStart(byteCount int) time.Time {
-	now := time.Now()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	now := time.Now()
 	if k.pendingWriteCount == 0 {
 		k.writeProgressTime = now
 	}
+	k.lastStartTime, k.isLastWritePending = now, true
 	k.pendingWriteCount++
 	k.pendingWriteBytes += byteCount
 	return now
@@ -154,6 +158,7 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 	if !writeStartTime.IsZero() {
 		k.pendingWriteCount--
 		k.pendingWriteBytes -= byteCount
+		k.isLastWritePending = k.isLastWritePending && writeStartTime.Before(k.lastStartTime)
 		wakeup.Notify(k.writeEnded)
 		if !k.isFailed {
 			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
@@ -242,5 +247,12 @@ func (l *Links) IsCongested(node ids.NodeID) bool {
 	state := l.getLink(node)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.pendingWriteBytes > maxPendingWriteBytes || state.pendingWriteCount > 0 && state.writeLatency > maxWriteLatency
+	return state.pendingWriteBytes > maxPendingWriteBytes || state.hasSlowQueue(time.Now())
+}
+
+// hasSlowQueue does not count a write that was overtaken, or after which the node has been silent for a
+// whole latency. Such a write may be lost, as at a fenced node, and only a further one renews writeLatency.
+func (k *link) hasSlowQueue(now time.Time) bool {
+	return k.writeLatency > maxWriteLatency && k.isLastWritePending &&
+		min(now.Sub(k.writeProgressTime), now.Sub(k.lastStartTime)) < k.writeLatency
 }

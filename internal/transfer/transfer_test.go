@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -99,6 +100,34 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 	}
 	require.Equal(t, "second", string((<-requests).Payload))
 	writing.Wait()
+}
+
+func TestLostWriteDoesNotKeepALinkCongested(t *testing.T) {
+	const slowLatency = 2 * maxWriteLatency
+	for _, isLostFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			links := &Links{}
+			state := links.getLink(serverID)
+			firstTime := state.recordWriteStart(1)
+			time.Sleep(time.Millisecond)
+			answeredTime := state.recordWriteStart(1)
+			if !isLostFirst {
+				answeredTime = firstTime
+			}
+			time.Sleep(slowLatency)
+			state.recordOutcome(nil, answeredTime, 1)
+			require.Equal(t, !isLostFirst, links.IsCongested(serverID))
+			time.Sleep(slowLatency + time.Millisecond)
+			require.False(t, links.IsCongested(serverID))
+
+			// Only one write at a time tests the link, until one is fast.
+			startTime := state.recordWriteStart(1)
+			require.True(t, links.IsCongested(serverID))
+			state.recordOutcome(nil, startTime, 1)
+			state.recordWriteStart(1)
+			require.False(t, links.IsCongested(serverID))
+		})
+	}
 }
 
 // testSink returns its description and chunks as the reply to the commit.
