@@ -35,3 +35,11 @@ to two more round trips for those writes.
 - A group that restarts for a snapshot runs callbacks again, at the same time as such a goroutine. A mutex orders the two.
 
 A node that stops gracefully closes its connections right after its transfers, so its forwarded writes are still ambiguous.
+
+## Result
+
+With the workload doubled, 22 of 24 runs passed and none had `outcome_unknown`. The other two ran at the same moment and timed out in a stall of the whole machine.
+The unchanged test then passed in all 16 runs of the whole suite on 8-core machines, and in all 6 on 2-core machines.
+
+On saturated cores with the data in memory, one run still had such a 503, after a wait of 950 ms, and others had shards without a leader for 4 to 7 s.
+Raft groups were blocked for up to 4 s there. The probable cause is the installation of snapshots, which holds up all of a node's writes to Pebble; that was not traced.
