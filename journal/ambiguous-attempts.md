@@ -39,7 +39,7 @@ A node that stops gracefully closes its connections right after its transfers, s
 ## Result
 
 With the workload doubled, 22 of 24 runs passed and none had `outcome_unknown`. The other two ran at the same moment and timed out in a stall of the whole machine.
-The unchanged test then passed in all 16 runs of the whole suite on 8-core machines, and in all 6 on 2-core machines.
+The unchanged test then passed in all 24 runs of the whole suite on 8-core machines, and in all 5 that finished on 2-core machines.
 
 On saturated cores with the data in memory, one run still had such a 503, after a wait of 950 ms, and others had shards without a leader for 4 to 7 s.
 Raft groups were blocked for up to 4 s there. The probable cause is the installation of snapshots, which holds up all of a node's writes to Pebble; that was not traced.

@@ -3,7 +3,7 @@
 ## Problem
 
 CI failed on a test that had passed locally many times ([ambiguous-attempts.md](ambiguous-attempts.md)). One run on one machine says little about a
-failure rate of a few percent, so the whole suite ran 24 times on eight 8-core VMs, and 6 times on 2-core VMs. They had no package registry, so
+failure rate of a few percent, so the whole suite ran 24 times on eight 8-core VMs, and 6 times on 2-core VMs, of which one was stopped early. They had no package registry, so
 the tests of the release archive and of the TypeScript client could not pass there.
 
 ## What failed
@@ -13,7 +13,7 @@ the tests of the release archive and of the TypeScript client could not pass the
 | A large upload during a move failed with "node is unresponsive" | 1 of 6 on 2 cores | The server. The repeat of a refused stream reads from its only holder, and gave up after 185 ms of silence, with an error that was no problem document. Tests on idle cores never had such a pause | It waits for 2 s, and then answers 503 |
 | The status never became free of findings | Every run | The server. A file system of 252 GB with 22 GB used and 22 GB available counted as 91% full, because the size included reserved blocks. The usual machine has more space available | The size is used plus available, as for `df` |
 | `TestDev` could not bind its ports | 8 of 14 | The test. Those VMs' ephemeral ports start at 16384, and it chose ports from 21000 | It starts at 11000 |
-| `TestDamagedCopiesAreNeverServedAndAreRepaired` found a deleted pack, or a readable file | 2 of 16 | The test. A compaction moved the copy between the search and the damage | It searches again |
+| `TestDamagedCopiesAreNeverServedAndAreRepaired` found a deleted pack, or a readable file | 2 of 24 on 8 cores | The test. A compaction moved the copy between the search and the damage | It searches again |
 | The same, after that fix | 1 of 133 | The compaction had read the copy before the damage, and wrote it after the second search | A successful read is excused only by an intact copy on a disk, which is damaged in turn |
 | `TestOverloadGivesNoSingleSiteAnswer` | 1 of 5 on 2 cores; after the proxy was raised, 1 of 79 with two at once | Site a answered no heartbeat for about 1 s at the onset of the load, with no earlier stall to [extend the verdict](starvation.md) | None |
 
