@@ -94,7 +94,7 @@ model. Several had removed more than their reason required. Every assertion adde
 
 ### Open: the loss of every copy is not reported
 
-The scenario loses a file that site b is still owed, which the status shows. The reviewer instead damaged all six copies of a file
+The scenario loses a file that site b is still owed, which the status shows. The independent check instead damaged all six copies of a file
 on a cluster in sync, in two runs. Reads answered 503 and downloads 404, other envelopes were not affected, and an upload restored
 everything. But after the nodes had discarded all copies:
 
