@@ -100,3 +100,13 @@ func TestEachCheckIsDocumented(t *testing.T) {
 		require.True(t, strings.Contains(string(page), "`"+current.name+"`"), current.name)
 	}
 }
+
+// rejectAfterUnansweredStep lets site b reject a view because of a step that has no receipt, and then destroys destroyedSite.
+func rejectAfterUnansweredStep(b *builder, code client.Code, destroyedSite string) {
+	setError(b.viewEnvelope("a"), code)
+	b.dropLastStep()
+	request := b.newRequest(client.StepView, "p1")
+	request.ExpectedVersion = 1
+	b.rejectAction(request, client.CodeVersionConflict)
+	b.runDuringFault(history.Fault{Kind: history.Destroy, Target: destroyedSite}, func() { b.auditEnvelope() })
+}

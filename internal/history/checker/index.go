@@ -192,15 +192,25 @@ func forgetAnswersOfSite(recorded *history.History, site string, lossTime time.D
 		isFromSite := o.Site == site || recorded.Steps[o.Result.StepHash].Site == site
 		return isFromSite && o.Durability != client.TwoSite && !survivingSteps[o.Result.StepHash]
 	}
+	// A step may be final at site, and justify its rejections, although no client has its receipt.
+	unansweredActions := map[string][]*operation{}
 	for _, o := range recorded.Operations {
 		if o.Start <= lossTime && o.Result != nil && isLost(o) {
 			cutEnvelopes[o.EnvelopeID] = true
 		}
+		if o.Kind == history.Action && o.Result == nil && o.MayHaveApplied() {
+			unansweredActions[o.EnvelopeID] = append(unansweredActions[o.EnvelopeID], o)
+		}
+	}
+	mayDependOnLostStep := func(o *operation) bool {
+		return cutEnvelopes[o.EnvelopeID] || o.Site == site && slices.ContainsFunc(unansweredActions[o.EnvelopeID], func(action *operation) bool {
+			return action.Start <= o.End && (o.Request == nil || action.Request.ID != o.Request.ID)
+		})
 	}
 	filtered := *recorded
 	filtered.Operations = slices.Clone(recorded.Operations)
 	for position, o := range filtered.Operations {
-		if o.Start <= lossTime && (isLost(o) || cutEnvelopes[o.EnvelopeID] && isRejection(o)) {
+		if o.Start <= lossTime && (isLost(o) || isRejection(o) && mayDependOnLostStep(o)) {
 			forgotten := *o
 			forgotten.Status, forgotten.Code, forgotten.Result, forgotten.Durability = 0, "", nil, ""
 			filtered.Operations[position] = &forgotten

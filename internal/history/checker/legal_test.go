@@ -136,6 +136,9 @@ var legalHistories = []historyCase{
 		b.runDuringFault(linkCut, func() {})
 		b.runDuringFault(siteKill, func() { refuseView(b) })
 	}},
+	{"rejection by an unanswered step at a destroyed site", func(b *builder, _ *operation) {
+		rejectAfterUnansweredStep(b, client.CodeUnavailable, "b")
+	}},
 	{"handoff that a pause of the survivor has delayed", func(b *builder, _ *operation) {
 		b.runDuringFault(history.Fault{Kind: history.Cut, Target: "a", Peer: history.Witness}, func() {})
 		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "b"}, func() { b.viewEnvelope("a").Durability = client.SingleSite })

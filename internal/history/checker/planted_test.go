@@ -118,6 +118,12 @@ var plantedBugs = map[string][]historyCase{
 			b.rejectAction(b.newRequest(client.StepSign, "p2"), client.CodeInvalidTransition)
 			b.auditEnvelope()
 		}},
+		{"rejection by an unanswered step at the site that survives", func(b *builder, _ *operation) {
+			rejectAfterUnansweredStep(b, client.CodeUnavailable, "a")
+		}},
+		{"rejection by a refused step at a destroyed site", func(b *builder, _ *operation) {
+			rejectAfterUnansweredStep(b, client.CodeOverloaded, "b")
+		}},
 		{"rejection by a step that never became final", func(b *builder, _ *operation) {
 			setError(b.viewEnvelope("a"), client.CodeUnavailable)
 			b.dropLastStep()
