@@ -16,7 +16,7 @@ the tests of the release archive and of the TypeScript client could not pass the
 | `TestDamagedCopiesAreNeverServedAndAreRepaired` found a deleted pack, or a readable file | 2 of 24 on 8 cores | The test. A compaction moved the copy between the search and the damage | It searches again |
 | The same, after that fix | 1 of 133 | The compaction had read the copy before the damage, and wrote it after the second search | A successful read is excused only by an intact copy on a disk, which is damaged in turn |
 | `TestOverloadGivesNoSingleSiteAnswer` | 1 of 5 on 2 cores; after the proxy was raised, 1 of 79 with two at once | Site a answered no heartbeat for about 1 s at the onset of the load, with no earlier stall to [extend the verdict](starvation.md) | None |
-| `TestDeclarationUnblocksEnvelopesOfDestroyedSite` reported an unjustified 409 | Once, on 2 cores | The checker. A signature was forwarded 25 ms before a cut, became final at site a alone, and was never acknowledged. Site a rejected a later view because of it, and was then destroyed. The checker excused such a rejection only if a client had a receipt for the lost step | It also excuses a rejection at the destroyed site after another request's action with an unknown outcome. Random faults destroy no site |
+| `TestDeclarationUnblocksEnvelopesOfDestroyedSite` reported an unjustified 409 | Once, on 2 cores | The checker. A signature was forwarded 25 ms before a cut, became final at site a alone, and was never acknowledged. Site a rejected a later view because of it, and was then destroyed. The checker excused such a rejection only if a client had a receipt for the lost step | It also excuses a rejection at the destroyed site if an action with an unknown outcome can cause that kind of rejection. The first version took any such action, which a second read found too lenient. Random faults destroy no site |
 
 ## The remaining false verdict
 

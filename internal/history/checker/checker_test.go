@@ -101,12 +101,12 @@ func TestEachCheckIsDocumented(t *testing.T) {
 	}
 }
 
-// rejectAfterUnansweredStep lets site b reject a view because of a step that has no receipt, and then destroys destroyedSite.
-func rejectAfterUnansweredStep(b *builder, code client.Code, destroyedSite string) {
-	setError(b.viewEnvelope("a"), code)
+// rejectAfterLostView lets site b reject a view after one that got viewCode and is lost, and then destroys destroyedSite.
+func rejectAfterLostView(b *builder, viewCode, rejectionCode client.Code, expectedVersion int, destroyedSite string) {
+	setError(b.viewEnvelope("a"), viewCode)
 	b.dropLastStep()
 	request := b.newRequest(client.StepView, "p1")
-	request.ExpectedVersion = 1
-	b.rejectAction(request, client.CodeVersionConflict)
+	request.ExpectedVersion = expectedVersion
+	b.rejectAction(request, rejectionCode)
 	b.runDuringFault(history.Fault{Kind: history.Destroy, Target: destroyedSite}, func() { b.auditEnvelope() })
 }

@@ -192,20 +192,16 @@ func forgetAnswersOfSite(recorded *history.History, site string, lossTime time.D
 		isFromSite := o.Site == site || recorded.Steps[o.Result.StepHash].Site == site
 		return isFromSite && o.Durability != client.TwoSite && !survivingSteps[o.Result.StepHash]
 	}
-	// A step may be final at site, and justify its rejections, although no client has its receipt.
-	unansweredActions := map[string][]*operation{}
 	for _, o := range recorded.Operations {
 		if o.Start <= lossTime && o.Result != nil && isLost(o) {
 			cutEnvelopes[o.EnvelopeID] = true
 		}
-		if o.Kind == history.Action && o.Result == nil && o.MayHaveApplied() {
-			unansweredActions[o.EnvelopeID] = append(unansweredActions[o.EnvelopeID], o)
-		}
 	}
+	// A step may be final at site, and justify its rejections, although no client has its receipt.
+	unansweredActions := listUnansweredActions(recorded, lossTime)
 	mayDependOnLostStep := func(o *operation) bool {
-		return cutEnvelopes[o.EnvelopeID] || o.Site == site && slices.ContainsFunc(unansweredActions[o.EnvelopeID], func(action *operation) bool {
-			return action.Start <= o.End && (o.Request == nil || action.Request.ID != o.Request.ID)
-		})
+		return cutEnvelopes[o.EnvelopeID] ||
+			o.Site == site && slices.ContainsFunc(unansweredActions[o.EnvelopeID], func(action *operation) bool { return mayCauseRejection(action, o) })
 	}
 	filtered := *recorded
 	filtered.Operations = slices.Clone(recorded.Operations)
@@ -217,6 +213,32 @@ func forgetAnswersOfSite(recorded *history.History, site string, lossTime time.D
 		}
 	}
 	return &filtered
+}
+
+// listUnansweredActions returns, by envelope, the attempts that may have applied, of the requests that had no two_site receipt at lossTime.
+func listUnansweredActions(recorded *history.History, lossTime time.Duration) map[string][]*operation {
+	isDurable, actions := map[string]bool{}, map[string][]*operation{}
+	for _, o := range recorded.Operations {
+		if o.Kind == history.Action && o.End <= lossTime && o.Durability == client.TwoSite {
+			isDurable[o.Request.ID] = true
+		}
+	}
+	for _, o := range recorded.Operations {
+		if o.Kind == history.Action && o.Result == nil && o.MayHaveApplied() && !isDurable[o.Request.ID] {
+			actions[o.EnvelopeID] = append(actions[o.EnvelopeID], o)
+		}
+	}
+	return actions
+}
+
+// mayCauseRejection reports whether the step of action could be the reason for the answer to rejected.
+func mayCauseRejection(action, rejected *operation) bool {
+	if rejected.Kind != history.Action || action.Start > rejected.End || action.Request.ID == rejected.Request.ID {
+		return false
+	}
+	return rejected.Code == client.CodeInvalidTransition && action.Request.Type != client.StepView ||
+		rejected.Code == client.CodeVersionConflict && rejected.Request.ExpectedVersion != 0 ||
+		rejected.Code == client.CodeIdempotencyKeyReused && action.Request.Key == rejected.Request.Key
 }
 
 // listAudits returns the last read of the audit at each site, in order of the sites' names.

@@ -137,7 +137,7 @@ var legalHistories = []historyCase{
 		b.runDuringFault(siteKill, func() { refuseView(b) })
 	}},
 	{"rejection by an unanswered step at a destroyed site", func(b *builder, _ *operation) {
-		rejectAfterUnansweredStep(b, client.CodeUnavailable, "b")
+		rejectAfterLostView(b, client.CodeUnavailable, client.CodeVersionConflict, 1, "b")
 	}},
 	{"handoff that a pause of the survivor has delayed", func(b *builder, _ *operation) {
 		b.runDuringFault(history.Fault{Kind: history.Cut, Target: "a", Peer: history.Witness}, func() {})

@@ -119,10 +119,19 @@ var plantedBugs = map[string][]historyCase{
 			b.auditEnvelope()
 		}},
 		{"rejection by an unanswered step at the site that survives", func(b *builder, _ *operation) {
-			rejectAfterUnansweredStep(b, client.CodeUnavailable, "a")
+			rejectAfterLostView(b, client.CodeUnavailable, client.CodeVersionConflict, 1, "a")
 		}},
 		{"rejection by a refused step at a destroyed site", func(b *builder, _ *operation) {
-			rejectAfterUnansweredStep(b, client.CodeOverloaded, "b")
+			rejectAfterLostView(b, client.CodeOverloaded, client.CodeVersionConflict, 1, "b")
+		}},
+		{"invalid transition by a lost view", func(b *builder, _ *operation) {
+			rejectAfterLostView(b, client.CodeUnavailable, client.CodeInvalidTransition, 0, "b")
+		}},
+		{"conflict by a lost view without an expected version", func(b *builder, _ *operation) {
+			rejectAfterLostView(b, client.CodeUnavailable, client.CodeVersionConflict, 0, "b")
+		}},
+		{"reused key by a lost view with another key", func(b *builder, _ *operation) {
+			rejectAfterLostView(b, client.CodeUnavailable, client.CodeIdempotencyKeyReused, 0, "b")
 		}},
 		{"rejection by a step that never became final", func(b *builder, _ *operation) {
 			setError(b.viewEnvelope("a"), client.CodeUnavailable)
