@@ -1,7 +1,10 @@
 package node
 
 import (
+	"context"
+
 	"serafin.example/store/internal/api"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -12,16 +15,31 @@ func (n *node) getMembershipRoutes() []api.Route {
 	return server.GetRoutes()
 }
 
-// memberStore fails the readiness check during a decommission, so that load balancers have stopped
-// using the node when it exits.
+// memberStore adapts the answers about a node to its decommission.
 type memberStore struct {
 	service.Store
-	node *node
+	self                         ids.NodeID
+	isDecommissioning, isRemoved func(ids.NodeID) bool
 }
 
+func (n *node) newMemberStore(store service.Store) memberStore {
+	isDecommissioning := func(node ids.NodeID) bool { return n.siteMap.GetMap().IsDecommissioning(node) }
+	return memberStore{Store: store, self: n.process.Self, isDecommissioning: isDecommissioning, isRemoved: n.members.IsRemoved}
+}
+
+// CheckReadiness fails during a decommission, so that load balancers have stopped using the node when it exits.
 func (s memberStore) CheckReadiness() error {
-	if self := s.node.process.Self; s.node.siteMap.GetMap().IsDecommissioning(self) {
-		return problem.Unavailablef(problem.ReasonDraining, "node %s is being decommissioned", self)
+	if s.isDecommissioning(s.self) {
+		return problem.Unavailablef(problem.ReasonDraining, "node %s is being decommissioned", s.self)
 	}
 	return s.Store.CheckReadiness()
+}
+
+// GetStatus fails if the node is removed meanwhile. The other nodes then refuse its queries, which looks like an outage.
+func (s memberStore) GetStatus(ctx context.Context) (service.Status, error) {
+	status, err := s.Store.GetStatus(ctx)
+	if s.isRemoved(s.self) {
+		return service.Status{}, problem.Unavailablef(problem.ReasonDraining, "node %s has been decommissioned", s.self)
+	}
+	return status, err
 }

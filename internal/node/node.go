@@ -289,7 +289,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		return fmt.Errorf("listen on the API address: %w", err)
 	}
 	listener = rawsocket.WrapListener(listener)
-	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: memberStore{store, n}, TLSConfig: process.APITLS, Routes: n.getMembershipRoutes()}))
+	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: n.newMemberStore(store), TLSConfig: process.APITLS, Routes: n.getMembershipRoutes()}))
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	slog.Info("node is serving", "node", process.Self, "api_address", process.APIListenAddress)
