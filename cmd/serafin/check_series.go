@@ -10,9 +10,9 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/history/trial"
 	"serafin.example/store/internal/version"
@@ -37,9 +37,8 @@ func runCheckSeries(command *cobra.Command, flags checkFlags) error {
 			return runCheckProcess(ctx, executable, append(slices.Clone(arguments), fmt.Sprintf("--seed=%d", seed)))
 		},
 		GetFreeBytes: func() (uint64, error) {
-			var disk unix.Statfs_t
-			err := unix.Statfs(flags.evidenceDirectory, &disk)
-			return disk.Bavail * uint64(disk.Bsize), err
+			disk, err := vfs.Default.GetDiskUsage(flags.evidenceDirectory)
+			return disk.AvailBytes, err
 		},
 	}
 	err = series.RunTrials(command.Context())

@@ -103,10 +103,11 @@ func (f *flight) waitUntilFinished(ctx context.Context) error {
 	}
 }
 
-// runFlights transfers files, maxFlightsPerCall at a time, and returns each one's error.
+// runFlights transfers files, maxFlightsPerCall at a time, and returns each one's error. Files that
+// are small even together are no progress.
 func runFlights(ctx context.Context, files []ids.FileInfo, start func(ids.FileInfo) *flight) []error {
 	flights, errs := make([]*flight, len(files)), make([]error, len(files))
-	startedCount := 0
+	startedCount, finishedSize := 0, int64(0)
 	for index := range files {
 		for ; startedCount < min(index+maxFlightsPerCall, len(files)) && ctx.Err() == nil; startedCount++ {
 			flights[startedCount] = start(files[startedCount])
@@ -115,7 +116,8 @@ func runFlights(ctx context.Context, files []ids.FileInfo, start func(ids.FileIn
 			errs[index], flights[index] = flights[index].waitUntilFinished(ctx), nil
 		}
 		if errs[index] == nil {
-			progress.Report(ctx)
+			finishedSize += files[index].Size
+			progress.ReportFile(ctx, finishedSize)
 		}
 	}
 	return errs
