@@ -140,6 +140,8 @@ Whether a device obeys the flush is still untested.
 | `c7d6e78` | As strict: fewer clusters run at once, and no assertion, rate or seed changed. |
 | `17a42b0` | As strict: only the range of candidate ports changed. |
 | `331cab2` | Stricter: the assertions are the same, and they now start only once no intact copy is found. Its loop has no timeout of its own. |
+| `31ea54e` | As strict on a read: a success fails the test unless an intact copy appears on a disk, and the same refusals must follow. The added read's status is left to the history checker, which refuses a 404, 410 or 500. One case is lost: a read now always finds the damage first, where the download used to race it. The new loop has no bound. |
+| `ff455d2` | Changes no existing test. The new one contradicts the old rule in both orders of the lost write. It sets the link's state directly, with no fenced node. |
 
 ## Parsers
 

@@ -87,9 +87,7 @@ that [file-cleanup.md](file-cleanup.md#full-scale) measured at the time took 28 
 for that run, whose logs are gone: removing the pacer's fix did not bring the slow catch-up back here, and it took a capped link. The API
 allows the 503, and no file was lost. `docs/guarantees.md` now states the wait.
 
-## The final runs
-
-Seeds 1000012 to 1000031 of `08fc0fb` ran after the text below was written: 3,879,638 operations, 1,501 faults, no violation and no warning.
+## The first attempts at an hour
 
 Models that wrote none of the server ran `serafin check --duration 2m --rate 200`, up to four clusters at a time on 24 cores of the shared
 machine, and two more on the other 8. Time limits were not enforced, and a stray process took one core during most runs after 29de694.
@@ -104,9 +102,9 @@ The plan was one hour on one commit, and no run got that far.
 | 4f3a393, c6906b4 | 800024 to 800031, 900002 to 900005 | 2,338,933 | 915 | 4,970 | 369 | The wall clock stepped |
 | 4f3a393, c6906b4 | 800032 to 800034, 800069, 900006, 900007 | 798,736 | 57 | 16,852 | 124,546 | It stepped again, and the disk was full |
 | 08fc0fb | 1000000 to 1000003 | 689,411 | 200 | 244 | 542 | The wall clock gained 0.36 s. Load average up to 240 |
+| 08fc0fb | 1000004 to 1000031 | 5,385,967 | 2,040 | 0 | 1,644 | All warnings in the first four, while the whole machine stalled |
 
 Seeds 800035 to 800068 could not start on the full disk, and the seeds that were running when a run was stopped have no result.
-[`docs/guarantees.md`](../docs/guarantees.md#latest-run) has the later seeds on 08fc0fb.
 
 The workload had no file between 8 KiB and 1 MiB, although the typical document has 400 KB and takes its own paths through the server.
 Since 4f3a393 one file in 8 is in that range.
@@ -242,6 +240,14 @@ or until the node has been silent for one latency. Earlier tests had lost writes
 Longer searches of the simulation found one wrong answer in 6,000 seeds ([simulation.md](simulation.md#forwarded-bulk-rows)). After its fix, seeds 200001 to
 220000 and 300001 to 312000 passed.
 
+## The full hour
+
+@@JOURNAL@@
+
+A second reading of ff455d2, with no experiment, found no way to a wrong answer, since the fix changes only when a write is admitted. Two paths
+to a 429 on a free link remain. Lost writes count toward the 16 MiB of pending bytes until their timeout of 20 s. And if the newest write is lost
+after one that took over 2 s, the link stays congested for that latency, which is longer than a write waits for admission.
+
 ## Power loss and clock skew
 
 Two clusters ran side by side on VMs with 4 cores: 3 nodes per site with 12 shards, and 5 with 256 shards and `--replace-after 10s`. Sites and
@@ -254,10 +260,13 @@ either way at the start, and then every 8 to 37 s while its process ran. Each ro
 | c6906b4 | 270 s | 1,000/s, 4 KiB | 1, 6, 10, 6 | 8, 1 | 43; 78 | 377,862; 363,897 | 235,009; 239,254 | 16.1 s; 11.4 s |
 | c6906b4 | 270 s | 150/s, 100 KB | 5, 0, 6, 4 | 7, 2 | 73; 108 | 349,200; 306,177 | 35,392; 35,648 | 14.7 s; 14.2 s |
 | 08fc0fb | 230 s | 700/s, 16 KiB | 2, 2, 6, 5 | 4, 1 | 59; 114 | 299,872; 271,827 | 136,892; 135,750 | 12.7 s; 12.3 s |
+| ff455d2 | 300 s | 700/s, 16 KiB | 4, 2, 6, 6 | 4, 4 | 74; 102 | 377,960; 380,213 | 178,463; 177,878 | 14.3 s; 15.8 s |
 
 **No round had a violation, a failed action, a wrong answer, or a process that exited or logged an error.** Every checker reached its verdict.
 The waits include the times in which both sites had no power. The first two plans were drawn at random, and the second then got
-its losses of everything by editing; the third was written out. In the first and third, everything lost power again within a second of a restart.
+its losses of everything by editing; the third was written out. The fourth was drawn at random, and chosen before the run because it has every kind of fault.
+In all but the second, everything lost power again within a second of a restart. In the fourth, the faults took 240 s and `serafin bench` 255 s.
+Both its copies warned that they lacked CPU or had reached `--concurrency`, so the waits include up to 0.6 s of their own lag.
 
 What this does not show:
 

@@ -82,3 +82,7 @@ A page now ends after 500 ms, with the next group as its cursor. With one shard 
 ## Result
 
 On `5e9208e`, `go test -timeout 60m ./...` passed on 2 cores in 22 minutes. The cluster tests also passed there without `CAP_SYS_NICE`, in 19 minutes.
+
+On real VMs with 2 cores, `TestOverloadGivesNoSingleSiteAnswer` still failed in 1 of 5 runs of the whole suite on `cb7d8d1`, and in 1 of 79 runs with two
+copies at once on `c33f5e8`. Both times site b voted site a gone for 0.5 to 0.9 s, about 5 s after the start, at the onset of the bulk send. That fits a
+first stall with no shorter ones before it, and is not fixed.
