@@ -240,9 +240,26 @@ or until the node has been silent for one latency. Earlier tests had lost writes
 Longer searches of the simulation found one wrong answer in 6,000 seeds ([simulation.md](simulation.md#forwarded-bulk-rows)). After its fix, seeds 200001 to
 220000 and 300001 to 312000 passed.
 
-## The full hour
+## The last runs
 
-@@JOURNAL@@
+All ran `serafin check --duration 2m --rate 200 --enforce-timing`, four clusters at a time on the 32-core machine, or one on each of five 8-core VMs.
+None lasted an hour. The first ended when its parent process exited, and the runs of 1ad84fa were stopped for the next fix. Seeds that were running then have no result.
+
+| Commit | Machine | Seeds | Minutes | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| ff455d2 | 32 cores | 60, from 1300000 | 39 | 11,624,378 | 4,605 | 1 |
+| 1ad84fa | 32 cores | 16, from 1500000 | 12 | 3,072,054 | 1,208 | 0 |
+| 1ad84fa | Five VMs | 10 each, from 1400000, 1401000 and so on | 26 | 9,527,955 | 3,751 | 1 |
+@@ROWS@@
+
+**Fixed in 1ad84fa: a decommissioned node reported `alone`.** In seed 1300052 a status request reached a3 94 ms before its site removed it. Every process
+refuses a removed node, so a3 got no summary from site b, and after 2 s it answered 200 with `alone`. It now answers 503. The check is marked *timing*, but the
+cause was the server. The membership tests poll the status through a load balancer, which has dropped such a node long before.
+
+**Fixed in c95575d: a read was silent for 4.251 s.** In seed 1403003, during a series of cuts, a read needed two small files from the other site. By the timing
+and the code, the first arrived after 0.45 s and restarted the request's timeout, and the second never came. This is the third place with
+[the same mistake](#fixed-a-fetched-file-restarted-the-timeout): `runFlights` reported every finished file as progress. It now does so only once the files add up to over 1 MiB.
+It needs a link that works for the first file and fails for the second, and the check allows 250 ms, so the first must also be slow.
 
 A second reading of ff455d2, with no experiment, found no way to a wrong answer, since the fix changes only when a write is admitted. Two paths
 to a 429 on a free link remain. Lost writes count toward the 16 MiB of pending bytes until their timeout of 20 s. And if the newest write is lost
@@ -261,11 +278,12 @@ either way at the start, and then every 8 to 37 s while its process ran. Each ro
 | c6906b4 | 270 s | 150/s, 100 KB | 5, 0, 6, 4 | 7, 2 | 73; 108 | 349,200; 306,177 | 35,392; 35,648 | 14.7 s; 14.2 s |
 | 08fc0fb | 230 s | 700/s, 16 KiB | 2, 2, 6, 5 | 4, 1 | 59; 114 | 299,872; 271,827 | 136,892; 135,750 | 12.7 s; 12.3 s |
 | ff455d2 | 300 s | 700/s, 16 KiB | 4, 2, 6, 6 | 4, 4 | 74; 102 | 377,960; 380,213 | 178,463; 177,878 | 14.3 s; 15.8 s |
+| 1ad84fa | 285 s | 700/s, 16 KiB | 2, 2, 6, 5 | 4, 1 | 213; 312, with idle time | 382,968; 347,756 | 171,968; 170,302 | 11.4 s; 11.4 s |
 
 **No round had a violation, a failed action, a wrong answer, or a process that exited or logged an error.** Every checker reached its verdict.
 The waits include the times in which both sites had no power. The first two plans were drawn at random, and the second then got
 its losses of everything by editing; the third was written out. The fourth was drawn at random, and chosen before the run because it has every kind of fault.
-In all but the second, everything lost power again within a second of a restart. In the fourth, the faults took 240 s and `serafin bench` 255 s.
+In the first, third and fourth, everything lost power again within a second of a restart. In the fourth, the faults took 240 s and `serafin bench` 255 s.
 Both its copies warned that they lacked CPU or had reached `--concurrency`, so the waits include up to 0.6 s of their own lag.
 
 What this does not show:

@@ -27,3 +27,7 @@ with the first reply, and the test's load begins at that time too. Two ideas wer
 - Wait longer while the witness still reaches the peer. That delays the answer to every cut of the link.
 
 The answers say `single_site` truthfully, and the site attaches again within a second.
+
+## Result
+
+On `ff455d2`, without the two tests that need a registry, the suite passed 10 of 10 runs on 8 cores, and 7 of 8 on 2 cores, in 17 to 25 minutes. The failure is the last row above.
