@@ -250,7 +250,8 @@ None lasted an hour. The first ended when its parent process exited, and the run
 | ff455d2 | 32 cores | 60, from 1300000 | 39 | 11,624,378 | 4,605 | 1 |
 | 1ad84fa | 32 cores | 16, from 1500000 | 12 | 3,072,054 | 1,208 | 0 |
 | 1ad84fa | Five VMs | 10 each, from 1400000, 1401000 and so on | 26 | 9,527,955 | 3,751 | 1 |
-@@ROWS@@
+| c95575d | 32 cores | 32, from 1600000 | 20 | 6,083,968 | 2,470 | 0 |
+| c95575d | Five VMs | 8 each, from 1700000, 1701000 and so on | 21 | 7,613,085 | 2,848 | 1 |
 
 **Fixed in 1ad84fa: a decommissioned node reported `alone`.** In seed 1300052 a status request reached a3 94 ms before its site removed it. Every process
 refuses a removed node, so a3 got no summary from site b, and after 2 s it answered 200 with `alone`. It now answers 503. The check is marked *timing*, but the
@@ -260,6 +261,10 @@ cause was the server. The membership tests poll the status through a load balanc
 and the code, the first arrived after 0.45 s and restarted the request's timeout, and the second never came. This is the third place with
 [the same mistake](#fixed-a-fetched-file-restarted-the-timeout): `runFlights` reported every finished file as progress. It now does so only once the files add up to over 1 MiB.
 It needs a link that works for the first file and fails for the second, and the check allows 250 ms, so the first must also be slow.
+
+**Not fixed: a silence of 4.312 s, probably the checker's.** In seed 1700000 a signature named a file of 1,050,551 bytes by its hash, while files were held
+back, and then waited for a handoff. The server counts the fetch of over 1 MiB as progress, as documented. `no_hang` skips a request that carries so much,
+but not one that names it. That the fetch ended during this request is inferred from the faults' times.
 
 A second reading of ff455d2, with no experiment, found no way to a wrong answer, since the fix changes only when a write is admitted. Two paths
 to a 429 on a free link remain. Lost writes count toward the 16 MiB of pending bytes until their timeout of 20 s. And if the newest write is lost
