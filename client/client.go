@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"serafin.example/store/internal/dialer"
 )
 
 const (
@@ -21,6 +23,7 @@ const (
 	// A silent node among responsive ones costs 300 ms.
 	defaultProbeTimeout     = 600 * time.Millisecond
 	defaultVersionCacheSize = 10_000
+	defaultBaseCacheSize    = 10_000
 	// connectionBufferSize lets a request with a small inline file leave in one system call.
 	connectionBufferSize = 16 << 10
 	maxIdleConnections   = 256
@@ -50,9 +53,15 @@ type Options struct {
 	// requests are abandoned; a quarter of it suffices once half of its site has answered. The default
 	// is 600 ms; raise it above three network round trips.
 	ProbeTimeout time.Duration
+	// ReadinessInterval, if positive, makes a Client in use probe /readyz of all nodes of a site at this interval, as
+	// a load balancer does. Otherwise it probes only after a sign of trouble.
+	ReadinessInterval time.Duration
 	// VersionCacheSize is the number of envelopes whose highest seen version is sent as min_version.
 	// The default is 10,000; a negative value disables the cache.
 	VersionCacheSize int
+	// BaseCacheSize is the number of sent or downloaded files among which the Client finds File.Base. It keeps no
+	// content. The default is 10,000; with a negative value only an explicit File.Base is used.
+	BaseCacheSize int
 }
 
 // Client calls the API. It is safe for concurrent use.
@@ -62,6 +71,7 @@ type Client struct {
 	transport     http.RoundTripper
 	retryTimeout  time.Duration // 0 if retries are disabled
 	versions      *versionCache
+	knownFiles    *knownFiles
 }
 
 // New validates options and returns a Client. It opens no connection.
@@ -73,8 +83,9 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("client: RetryTimeout %v and ProbeTimeout %v must not be negative", options.RetryTimeout, options.ProbeTimeout)
 	}
 	client := &Client{
-		transport: options.Transport,
-		versions:  newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
+		transport:  options.Transport,
+		versions:   newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
+		knownFiles: newKnownFiles(cmp.Or(options.BaseCacheSize, defaultBaseCacheSize)),
 	}
 	if client.transport == nil {
 		client.transport = newDefaultTransport()
@@ -90,6 +101,7 @@ func New(options Options) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		pool.readinessInterval = options.ReadinessInterval
 		client.sites = append(client.sites, pool)
 	}
 	return client.WithToken(options.Token), nil
@@ -98,6 +110,7 @@ func New(options Options) (*Client, error) {
 func newDefaultTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dialer.DialContext,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     30 * time.Second,
 		TLSHandshakeTimeout: 10 * time.Second,

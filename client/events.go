@@ -32,6 +32,8 @@ type Event struct {
 	// PendingPartyIDs lists the parties that can act after the step.
 	PendingPartyIDs []string `json:"pending_party_ids"`
 	ExternalID      string   `json:"external_id,omitzero"`
+	// DuplicateOf is set on a create if another envelope has its idempotency key, and is the id of that envelope.
+	DuplicateOf string `json:"duplicate_of,omitzero"`
 }
 
 // EventQuery selects a page of the change feed.

@@ -54,6 +54,9 @@ type SiteStatus struct {
 	ShardsTakenOver int `json:"shards_taken_over"`
 	// FilesLost counts the files that this site has found at neither site. It is 0 with a tenant's token.
 	FilesLost int `json:"files_lost"`
+	// NodesDegraded counts the nodes that run, but are slow or have lost a route. DegradedNodes names them.
+	NodesDegraded int      `json:"nodes_degraded"`
+	DegradedNodes []string `json:"degraded_nodes"`
 }
 
 // LostStep is a single_site step that was removed when the other site was declared destroyed.
@@ -89,6 +92,16 @@ func (c *Client) SetSiteMode(ctx context.Context, site string, mode SiteMode) er
 // DeclarePeerDestroyed makes survivingSite give up on everything that only the other site held, and
 // returns the steps that are lost. It is irreversible and requires an operator's token.
 func (c *Client) DeclarePeerDestroyed(ctx context.Context, survivingSite string) ([]LostStep, error) {
+	return c.sendDeclaration(ctx, survivingSite, "")
+}
+
+// DeclarePeerDestroyedOnOldDisks is DeclarePeerDestroyed for a survivingSite that refuses it because its own
+// disks are known to be old. The steps that those disks lack are lost, also two_site ones.
+func (c *Client) DeclarePeerDestroyedOnOldDisks(ctx context.Context, survivingSite string) ([]LostStep, error) {
+	return c.sendDeclaration(ctx, survivingSite, "accept_old_disks=true")
+}
+
+func (c *Client) sendDeclaration(ctx context.Context, survivingSite, query string) ([]LostStep, error) {
 	restricted, err := c.RestrictToSite(survivingSite)
 	if err != nil {
 		return nil, err
@@ -97,7 +110,7 @@ func (c *Client) DeclarePeerDestroyed(ctx context.Context, survivingSite string)
 		LostSteps []LostStep `json:"lost_steps"`
 	}
 	result, err := sendForJSON[response](ctx, restricted, &call{
-		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", extraIdleTimeout: declareIdleTimeout,
+		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", query: query, extraIdleTimeout: declareIdleTimeout,
 	})
 	return result.LostSteps, err
 }

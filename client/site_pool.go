@@ -25,19 +25,23 @@ const (
 type node struct {
 	site    *sitePool
 	baseURL *url.URL
-	// isAvoided is set by a network error or a failed probe, and cleared by a successful probe.
+	// isAvoided is set by a network error, DegradedHeaderName or a failed or slow probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
 	isSilent     atomic.Bool
 	responseTime timestamp
+	meanLatency  atomic.Int64
+	// lateProbeCount counts the consecutive probes that the node answered much later than its site.
+	lateProbeCount atomic.Int64
 }
 
-// sitePool selects among the nodes of one site. It probes them only after a failure or a stall.
+// sitePool selects among the nodes of one site. It probes them after a failure or a stall, and at readinessInterval.
 type sitePool struct {
-	name         string
-	nodes        []*node
-	transport    http.RoundTripper
-	probeTimeout time.Duration
+	name              string
+	nodes             []*node
+	transport         http.RoundTripper
+	probeTimeout      time.Duration
+	readinessInterval time.Duration // 0 for none
 
 	mutex        sync.Mutex
 	probeDone    chan struct{} // closed when the latest probe ends
@@ -76,16 +80,20 @@ func (p *sitePool) selectHealthyNode(excluded *node) *node {
 	}
 	if hasAvoidedNode {
 		p.startProbe()
+	} else if p.readinessInterval > 0 {
+		p.startProbeIfOlder(p.readinessInterval)
 	}
 	return selected
 }
 
 // startProbe probes all nodes unless a probe is running or recent, and returns a channel that is
 // closed when the results are stored. Probing all nodes at once lets one timeout reveal a silent site.
-func (p *sitePool) startProbe() <-chan struct{} {
+func (p *sitePool) startProbe() <-chan struct{} { return p.startProbeIfOlder(probeInterval) }
+
+func (p *sitePool) startProbeIfOlder(minAge time.Duration) <-chan struct{} {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isProbing && time.Since(p.probeEndTime) >= probeInterval {
+	if !p.isProbing && time.Since(p.probeEndTime) >= minAge {
 		p.isProbing, p.probeDone = true, make(chan struct{})
 		go p.probeNodes()
 	}
@@ -97,11 +105,12 @@ func (p *sitePool) probeNodes() {
 	defer cancel()
 	startTime := time.Now()
 	var probes sync.WaitGroup
-	var answerCount atomic.Int64
+	var answerCount, medianLatency atomic.Int64
 	for _, target := range p.nodes {
 		probes.Go(func() {
-			if target.probeReadiness(ctx) && int(answerCount.Add(1)) == (len(p.nodes)+1)/2 {
+			if target.probeReadiness(ctx, &medianLatency) && int(answerCount.Add(1)) == (len(p.nodes)+1)/2 {
 				latency := time.Since(startTime)
+				medianLatency.Store(int64(latency))
 				time.AfterFunc(max(probeLatencyFactor*latency, p.probeTimeout/probeLatencyFactor)-latency, cancel)
 			}
 		})
@@ -114,7 +123,7 @@ func (p *sitePool) probeNodes() {
 	close(p.probeDone)
 }
 
-func (n *node) probeReadiness(ctx context.Context) (isAnswered bool) {
+func (n *node) probeReadiness(ctx context.Context, medianLatency *atomic.Int64) (isAnswered bool) {
 	startTime := time.Now()
 	response, err := n.site.transport.RoundTrip(n.newRequest(ctx, http.MethodGet, "/readyz", ""))
 	if err != nil {
@@ -126,7 +135,8 @@ func (n *node) probeReadiness(ctx context.Context) (isAnswered bool) {
 	}
 	n.responseTime.setToNow()
 	n.isSilent.Store(false)
-	n.isAvoided.Store(response.StatusCode >= http.StatusInternalServerError)
+	isSlow := n.recordProbeLatency(time.Since(startTime), time.Duration(medianLatency.Load()))
+	n.isAvoided.Store(isSlow || response.StatusCode >= http.StatusInternalServerError)
 	_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.
 	_ = response.Body.Close()
 	return true

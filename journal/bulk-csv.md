@@ -65,3 +65,14 @@ found no crash, and no accepted row that the server's validation refuses.
 On a 32-core machine overloaded by other builds (load average 50 to 180), parsing 100,000 rows of three columns took 0.48 to 0.53 s and
 allocated 160 MB. The whole send took 4.7 to 8.3 s, so the parser was left as it is. All rows are held in memory, because none may be
 sent before the last is validated, and a retry sends the request again.
+
+## Dates
+
+`Expires At` took only RFC 3339, which a spreadsheet does not write, and a past expiry was sent without a message.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Zone of a cell without an offset | `--time-zone` is required. | The machine's zone: a resumption elsewhere would have another fingerprint. |
+| Field order | Each cell excludes the orders in which it is invalid. A flag is needed only if the remaining orders disagree. | A guess per cell, as general date parsers make: it reads `1/2/2030` and `31/1/2030` in different orders. |
+| Date without a time | 23:59:59 | Midnight, which would expire the envelope before the named day. |
+| Past expiry | The command refuses it; `--allow-past-expiry` permits a late resumption. | A check in the server, where a repeat must succeed at any time. |

@@ -54,3 +54,35 @@ The six nodes spent 19.4 s of CPU on 50,000 rows. After shard-cpu.md and deferre
 
 Each row becomes six keys on each of six replicas. The client measured only 100 to 230 ms more than the store took, so parsing in parallel
 could save little, and was not built. Neither were smaller commands: at this window one holds about 200 rows, not 1 MiB.
+
+## One window per node
+
+Each send had its own window, with a floor of 2,304 rows that ignored their size. So 32 sends queued 74,000 rows ahead of every signer, and rows with a
+900 KB title queued hundreds of megabytes. Now a node's sends share one window, in turns by tenant, and each KiB counts as another row. Nodes do not
+coordinate: they all see the same delay. From `scripts/measure-neighbors`, 2 x 3 nodes on 10 cores, another tenant at 1,000 actions/s during the first 3 s,
+three alternating pairs. Its p99 was 41 to 45 ms without the sends.
+
+| Load | Signers' p99 before, ms | With 67b662f | Duration before, s | With 67b662f |
+| --- | --- | --- | --- | --- |
+| 1 x 50,000 | 315, 158, 127 | 63, 62, 69 | 3.0, 2.0, 1.7 | 2.6, 2.4, 2.5 |
+| 4 x 50,000 | 1,314, 894, 745 | 73, 68, 70 | 6.6, 5.4, 4.9 | 8.8, 9.4, 8.2 |
+| 32 x 10,000 | 9,617, 7,115, 6,480, some failed | 143, 136, 114 | 11.2, 8.6, 7.9, rows failed | 13.8, 14.2, 13.9 |
+| 6 x 20 rows, 900 KB title | 3,969, 1,940, 1,982 | 188, 189, 139 | 4.2, 2.2, 2.4 | 4.6, 7.1, 5.1 |
+| 6 x 100 rows, 900 KB title | 9,404, 8,602, 7,709, many failed | 52, 40, 52 | 11.7, 9.7, 9.0, rows failed | 413 after 22 ms |
+
+Storing the shared members once was not built: every replica would still hash the title for each row, because it is part of each step's hash.
+
+Six nodes that start with 512 rows each already queue 100 ms of work. 5595122 starts at 128 rows, halves the batches, and judges the fastest of four batches,
+since a busy host delays single batches at any window. It aims at 3 ms while a shard reports other steps, and at 20 ms otherwise. In these pairs three
+clusters shared the machine, and the p99 without sends was 46 to 53 ms.
+
+| Load | Signers' p99 before, ms | With 5595122 | Duration before, s | With 5595122 |
+| --- | --- | --- | --- | --- |
+| 1 x 50,000 | 70, 66, 60 | 54, 53, 58 | 5.4, 3.3, 3.6 | 3.9, 3.8, 4.4 |
+| 32 x 5,000 | 79, 78, 80 | 69, 63, 81 | 9.0, 8.3, 7.6 | 7.4, 7.7, 7.5 |
+
+The sends pay for this. Beside signers they take up to twice as long, and on an oversubscribed machine the window stays at its floor: 32 x 10,000 once took 44 s
+there. A send without signers, and the large titles, were not measured again on a quiet machine.
+
+0.5 s for 50,000 rows is still missed. A row costs 0.33 ms of CPU over its six replicas, which would take 33 cores. The profile is flat: applying 26%, the
+memtable 16%, system calls 13%. Only one stored record per batch, expanded on first use, would change that, and every list and the feed would have to know it.

@@ -100,3 +100,20 @@ on: 54 to 58 ms against 75 to 91.
 
 With 80 nodes on one machine at 3,000 actions/s, the p99 was 1,177 ms before the loop. After it, it was 959 ms with one processor per process, 105 with two and 81 with four,
 because the waiting loop keeps one. Local clusters now give each process at least four.
+
+## The loop and the deferred Pebble writes, each alone
+
+The switches of commit 6de3aa7, on ebe7f9e. 4 KiB files, a quiet machine, three runs of 3 s in turn. Cells are p50 / p99 of actions with a file, and CPU per action, in ms.
+
+| | Both | Without the loop | Without deferred writes |
+| --- | --- | --- | --- |
+| 3,000/s | 42.5 / 51, 40.8 / 49, 39.9 / 47 | 39.8 / 46, 38.7 / 44, 39.1 / 44 | 42.1 / 52, 40.3 / 48, 41.4 / 51 |
+| CPU | 2.42, 2.27, 2.21 | 4.05, 3.73, 3.77 | 2.34, 2.16, 2.32 |
+| 12,000/s | 64 / 126, 58 / 86, 59 / 81 | 57 / 116, 52 / 107, 51 / 88 | 68 / 124, 61 / 85, 65 / 88 |
+| CPU | 1.34, 1.33, 1.35 | 1.61, 1.62, 1.63 | 1.42, 1.36, 1.37 |
+
+The loop saves 40% of the CPU at 3,000 actions/s and 17% at 12,000. It costs 3 to 5 ms of p99 at the first rate and 7 ms of p50 at the second, so the
+gain in latency that the section above credits to it came from other changes. On 2 x 10 machines with 400 KB files it saves 12% of the CPU, with
+73.5 / 140 and 71.0 / 128 ms against 74.7 / 125 and 83.1 / 174. It stays.
+
+Deferred writes gain nothing at 3,000 actions/s. At 12,000 they save 2 to 5% of the CPU and 2 to 6 ms of p50, in each of the three runs. They stay, narrowly.

@@ -116,3 +116,20 @@ matched with the log:
 So the node kept its limit, and the rest was spent in the run queues of the recorder, the proxy and the node. No timeout inside the node can bound that, and
 a lower one would fail more requests during handoffs, so nothing changed. Staging a file still restarts the timer, which this run did not show to matter. The run
 also had two `status_follows_faults` findings: site b called the witness unreachable just after site a had resumed from a pause on those 3 cores.
+
+## The verdict depended on file traffic
+
+After the recovery work, `scripts/measure-failure ./serafin 10000 kill a` showed a handoff about 70 ms later than on `05315de`. I suspected the witness and
+the leases. The logs cleared both: every first request got its takeover, and the whole difference lay before the verdict on the peer site.
+
+A node's silence counts from its first unanswered probe, and a vote needs two of three nodes. A trace showed the first probe about 110 ms after the
+kill, from a slow shard call. The second node was probed only when a file call gave up on it: after 241 to 273 ms on `05315de`, and now after 244 to
+328 ms (6 nodes each). I did not find out which change moved the file calls. Instead, a reported node whose probe is 100 ms late now causes a sweep.
+
+| Four alternating runs, load average 100 to 150 | Verdict | Last takeover | Longest wait |
+| --- | --- | --- | --- |
+| `05315de` | 813 to 954 ms | 851 to 996 ms | 872 to 996 ms |
+| With the sweep | 730 to 805 ms | 776 to 860 ms | 795 to 849 ms |
+
+The first two count from the start of `serafin fault`. The required silence is still 600 ms, but it starts earlier, so under load the shortest stall
+that gives a verdict has fallen by about 0.1 s too.

@@ -75,3 +75,21 @@ test sets on added delay, and one of its runs had a p99 of 427 ms. Where the cat
 
 The lag was a bug of its own. A page of the owed list had 128 files, or 51 MB, and the batches of a node's 26 pages alternated, so `files_owed`
 did not move for over 30 s. A page now ends at 4 MiB, which the first two rows had, and pages take turns, which only the last row had.
+
+## Burst tolerance by default
+
+The goal became 90% of the spare link by default, with the live p99 within 1.3 times its healthy value. In the simulation, as share in % / added p99 in ms:
+
+| Multiple of the spread | 10 Gbit, 40 nodes | 1 Gbit | 300 Mbit |
+| --- | --- | --- | --- |
+| 0, the old default | 95 / 7.6 | 86 / 15.5 | 75 / 21.3 |
+| 8 | 95 / 7.6 | 90 / 17.8 | 89 / 30.5 |
+| **10** | 95 / 7.6 | 91 / 19.1 | 92 / 32.0 |
+| 20, the switch | 95 / 7.6 | 94 / 21.6 | 98 / 46.1 |
+
+The test now demands 90% on every link, and allows these delays. At 300 Mbit/s the added delay is about a round trip, so the latency goal is probably missed there.
+
+Real processes did not confirm the share. One run on a busy shared machine, at 500 Mbit/s and 100 actions/s, read 29.5 of 51 MB/s, with a p99 of 145 ms against 78.
+That is inside the old default's range above, and misses both goals. The throttle for live calls (site-return.md) was on; I did not find out what limited the rate.
+
+**Reverted.** That default (e294184) loosened the test's delay limits for a gain that only the simulation showed. The earlier default and limits are back.

@@ -31,3 +31,19 @@ Up to 1.1 MB, CPU per action was equal within 2%.
 
 Wrong guess: I expected the gate to hurt visibly at 4 MiB. On a link without a limit it does not, so a higher threshold would gain 35 ms there.
 The threshold stays, because it has to suit the slowest link, and a client that sends several MiB hardly notices 35 ms.
+
+## A higher threshold on a fast route
+
+In `signed`, 8% of the originals exceed 1 MiB, so their second round trip was the p99. Since 17a9a79 a file of up to 4 MiB crosses beside its step if the
+latest stream over 1 MiB to the same node, at most 10 s ago, was confirmed within 30 ms beyond the round trip. The estimate for small files does not suffice:
+it is 0 for a route of 4 MB/s that carries only signatures, and for one without samples.
+
+| `signed` at 600/s on an idle machine, three alternating runs of 3 s, ms | Before | After |
+| --- | --- | --- |
+| Action with a file, p99 | 85, 94, 100 | 53, 65, 55 |
+| Its p50 | 38.2, 38.4, 39.3 | 38.4, 40.5, 39.8 |
+| `view`, p99 | 38, 38, 43 | 38, 41, 40 |
+| Action with a file, p99 at 2,400/s, past saturation | 188, 125, 213 | 192, 367, 237 |
+
+The host was short of CPU in the second run after. If a link slows down suddenly, the files sent before the first slow confirmation can block their
+shards four times as long as before.

@@ -78,3 +78,19 @@ the record backlog. A larger credit for live records, the first guess, changed n
 After the pacer was kept from sticking at its floor, a third run passed in 91 s.
 
 A bulk send of 50,000 rows that lost its site after 3,457 rows, repeated at the other, made one envelope per row.
+
+## Rounds that scale with the nodes
+
+A round deleted at most 4,000 files/s at any size of site. It took 512 files at a time through five calls in series, and paused even for the round trip to the peer site.
+
+Now a batch has 1,024 files per node, and the round trip causes no pause. The search for references has one lane per two nodes. Each lane passes its files through
+all groups of 16 shards, starting at another group, so a file still leaves at its first reference. With 256 shards, 32,768 files take 1,568 calls in series with one lane, and 104 on 32 nodes.
+A round on every node was not built: each file is in three nodes' queues, so it would be looked up three times.
+
+| `scripts/measure-cleanup`, shared machine, single runs, files/s | 3 nodes per site | 8 |
+| --- | --- | --- |
+| Before (60,000 files) | | 2,900 |
+| 512 files per node | 4,200 | 6,800 |
+| 1,024 | 5,400 | 9,500 |
+
+Another run with 512, beside other tests and overlapping its load, examined only 2,200 files/s and postponed a quarter of them. Larger pages were not tried, since each header can cost a disk read within the call's 5 s.

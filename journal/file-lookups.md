@@ -67,3 +67,7 @@ Shares of a node's CPU at 3,000 actions/s. `go test -run XXX -bench 'CheckOf|Dow
 | Index lookup of a new file in Pebble | 0.7% | A filter in memory would have to be built at every start. |
 | `statfs` per batch | 0.4% | A cached result would delay the refusal of writes on a full disk. |
 | Goroutines of lookups and remote reads | 0.7% | They may wait for the disk. |
+
+## Later
+
+The route to the gate's node and the forwarded pins were removed with the [streaming path](streaming-writes.md), which starts the lookups earlier instead.

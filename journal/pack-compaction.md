@@ -51,3 +51,16 @@ upload or delete of the same key in one batch need rules of their own. After eac
 | 400 KiB | 42.6, 41.5, 46.2 | 1.00 → 1.27, 0.88 → 1.59, 1.39 → 1.36 | 5.9 → 32.7, 4.6 → 10.0, 7.9 → 9.6 |
 
 The 32.7 ms was not explained. The measurement should be repeated on a quiet machine.
+
+## Throughput
+
+Compaction fell behind deletes of 120 MB/s. It read and checksummed dead payloads, paused for them too, and synced after each 256 KiB that it had scanned. Now it follows the
+headers, reads only live payloads and syncs after 1 MiB of copies. At the first damage it continues with the scan. While further packs are due, the pause equals the work; without
+any pause, each hourly round would take the disk from live writes. `BenchmarkCompaction`, which deletes half of one pack, in three alternating runs on the shared machine:
+
+| Files | Pack MiB/s before | After | Put p99 during it, before | After |
+| --- | --- | --- | --- | --- |
+| 4 KiB | 16, 13, 19 | 45, 49, 47 | 9.1, 11.8, 8.4 | 7.6, 6.1, 21.1 |
+| 400 KiB | 44, 43, 43 | 43, 137, 167 | 9.5, 11.1, 11.6 | 41.5, 5.2, 3.9 |
+
+In the run with 43 MiB/s, other programs had raised the p99 to 41 ms before the compaction began.

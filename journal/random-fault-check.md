@@ -297,3 +297,30 @@ What this does not show:
   `O_DIRECT`. It tests the log's replay and the loss of unsynced Pebble and pack writes. No block is ever torn.
 - **The checks that need the list of faults**, which include all time limits and `no_unauthorized_handoff`.
 - **Clock rates.** Only offsets changed.
+
+## A degraded node beside a stopped one
+
+Both seeds ran on `4e98128`. Their reviewer wrote neither the server nor the checker.
+
+**Fixed in the checker: seed 2313000.** Site b had three nodes. Node b2 was killed while the traffic from site a to b1 was cut. Site a found b gone
+from 3.1 to 6.0 s, which is 0.2 s after b2's start. There were 1,492 `single_site` answers, and two keys made two envelopes each.
+The contract allows both while the other site cannot be reached. It does not define that for part of a site, and the detector asks for a majority.
+Site a reached one node, which cannot be a write quorum. Relaying through b3 to b1 could keep `two_site` under these two faults, and was not built.
+Site b gave 23 of those answers. They were not traced one by one.
+
+The checker now treats such an overlap as a link cut, only in a site of three nodes and only for a cut from the whole other site.
+Counting it as a site outage was rejected: that would also excuse a handoff and refused creates, although the site has its quorum and the witness reaches it.
+The saved history now has no violation and no missed time limit. `TestNodeCutSeparatesSitesOnlyIfMostNodesAreUnreachable` fails without the change,
+and has six similar cases that remain violations.
+
+**Not fixed: seed 2310004.** An upload at b2 got 503 `no_quorum` after 4 ms. Of four nodes, b3 was stopped for a rollback, b4 was being decommissioned,
+and b1 was so slow that b2 had marked it down 0.2 s earlier. A write goes only to nodes that count as up, so with the list b1, b2, b3 it stores one copy and fails at once.
+That this file's list lacked b4 is inferred. The answer was retryable, and nothing was lost. The server could try nodes that are marked down when it lacks a quorum,
+but that delays each refusal when they are dead, and was not tried. The checker was not relaxed: a `slow` fault does not record its delay,
+so the excuse would also cover 10 ms. `creates_accepted` can report this again.
+
+**Review of `5baf5da`, which lets the checker run `site recover` in more cases: justified.** In seed 2211000, b's logs show a `Takeover` of shard 0 and no `Resync`.
+The site was then killed, and b1 was wiped 0.2 s after a cut ended. The limit of `convergence` and the rule for a missing voter with an open grant both predate the commit.
+The command still needs a lost disk, a restart, a possible grant and a wait of 8 s, and no check of the history changed. The new scenario passed in one run.
+Two weaknesses remain. `serafin status` names the command also for a shard that may only be waiting for the witness, so the checker can run it before it is needed,
+and so hide a failure to recover unaided. And `IsRecoveryAdvised` matches the finding's text.

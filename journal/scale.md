@@ -1,6 +1,6 @@
 # Forty machines per site
 
-[docs/scale.md](../docs/scale.md) has the set-up and the main figures, at commit 29de694. This entry has the other runs and the causes of the misses.
+This entry has the runs at commit 29de694 and the causes of the misses. [The set-up and the main figures](#the-figures-of-29de694) are at its end, and later runs in [real-documents-at-scale.md](real-documents-at-scale.md).
 Earlier runs are in real-machines.md. Latency is p50 / p99 of `create_sign` at the worse site, in ms. The generators started within about a second
 of each other, and their results were merged without `--start-at`.
 
@@ -85,3 +85,91 @@ than at 10 Gbit/s, probably because the faster nodes had finished, so they say n
 With a grace period of 20 s, rounds with 2,130 and 6,118 candidates took 3.2 and 6.7 s. The rounds that met the 200,000 unreferenced files ran through all four bulk sends
 and had not ended about 40 s after their start. In a rehearsal, cleanup rightly deleted shared documents that the generator had not referenced within the grace period, which it reports as a wrong
 answer, so this run used `--shared-share 0`.
+
+## The figures of 29de694
+
+### Set-up
+
+Virtual machines with 8 vCPUs (AMD EPYC) and 32 GiB, 256 shards, and TLS on every port. The sites and the witness are 30 ms apart.
+Twelve more machines generate load. Traffic passes through software tunnels, which take about half of a machine's busy CPU time
+and carry about 100 MB/s per connection. **The hosts are shared:** the average machine lost 0.5 vCPUs to other tenants, and the
+worst 2 to 4. Tail latencies follow the worst machine.
+
+```sh
+serafin bench --cluster cluster.json --rate RATE --file-size SIZE --output N.json    # on each generator
+serafin bench merge *.json
+serafin check --cluster cluster-with-other-tenants.json --rate 50                    # meanwhile
+```
+
+No run had a wrong answer, and all 11 verdicts of `serafin check` were clean. The first throughput series at 40 nodes and the
+catch-up with 400 KB files have no verdict. Latency is p50 / p99 of creates and signatures at the slower site, in milliseconds.
+
+### Latency and throughput
+
+| Actions per second | File size | Runs | Goal: p99 under 100 ms |
+| --- | --- | --- | --- |
+| 3,000 | 4 KiB | 48 / 111, 49 / 121 | Missed |
+| 30,000 | 4 KiB | 78 / 141, 79 / 217, 80 / 298; none failed | Missed |
+| 3,000 | 400 KB | 95 / 1,066, 90 / 1,145, 88 / 403; 3 of 135,000 failed. A later run had 85 / 3,058. | Missed |
+
+No machine was more than half busy. The store avoids a node that is silent, but not one that is slow.
+
+| Actions per second and node | 5 nodes per site | 10 | 20 | 40, three nodes down | 40, on noisier hosts |
+| --- | --- | --- | --- | --- | --- |
+| 375 | 58 / 98 | 52 / 79 | 51 / 127 | 58 / 115 | 64 / 568 |
+| 1,125 | 83 / 140 | 72 / 165 | 81 / 197 | 120 / 310 | 124 / 3,600 |
+| 2,000 | 108 / 231 | 116 / 208 | 129 / 338 | 431 / 2,445 | 278 / 2,132, 0.1% failed |
+| 2,500 | 112 / 245 | 153 / 280 | 180 / 4,968 | 1,063 / 6,263, 0.15% failed | 621 / 6,599, 0.06% failed |
+| Highest rate without a failure | 12,500 or more | 25,000 or more | 50,000 | 80,000 | 41,000 |
+| Highest rate with p99 under 350 ms | 12,500 or more | 25,000 or more | 40,000 | 45,000 | none |
+
+The goal is 80% of linear. CPU time per action is the same at every size, but the rate at 40 nodes is at most 80% of linear without a
+failure, and at most 45% with a bounded p99. In the last column one or two generators gave no result, so its rates are up to 17% lower.
+
+### Failures
+
+3,000 actions/s of 4 KiB with `--retries`, and 3 million open envelopes from `serafin bench fill`. No action failed. A partition took
+up to 0.8 s to reach all machines, and the longest wait without a fault was 0.1 to 0.3 s.
+
+| Event | Longest wait | Goal |
+| --- | --- | --- |
+| A process is killed | 0.26 s | 0.5 s |
+| A machine goes silent, twice | 0.55 s, 0.55 s; 0.58 s at a return | 0.5 s |
+| A machine is cut from its own site only, for 7 s | 3.4 s | |
+| A site goes silent, twice | 1.79 s, 1.71 s | 1.5 s |
+| It returns | 0.45 s, 0.53 s; `in_sync` after 11 s and 8 s | |
+
+### Catch-up
+
+```sh
+serafin bench backlog --sites a --files 25000000 --changes 40000000 --file-size 64    # divided among 52 machines
+```
+
+Site b then returned under 3,000 live actions/s. [A table](../docs/data/scale-catch-up.csv) has each second. No action failed.
+
+| | Measured | Goal |
+| --- | --- | --- |
+| `two_site` answers resume | 3 s | |
+| 40 million changes: 90%, 99%, all | 78 s, 132 s, **222 s** | 120 s |
+| 25 million files: 90%, 99%, `in_sync` | 205 s, 303 s, **482 s** | 900 s |
+| Live p99 over the first 400 s, against 121 ms before | 185 ms, 1.53 times; longest wait 0.59 s | 1.5 times |
+| Resident memory of a returning node, mean | 547 MiB at 15 s, 892 at 135 s, 992 at 394 s; highest 1,046 | Flat |
+
+Memory stops growing once the caches are full. Records arrived at up to 600,000 per second; the last shards set the total.
+The backlog is limited by [queueing delay](file-backlog-pacing.md) on the link, and by a [throttle](backlog-cpu.md)
+that keeps each machine at 60% CPU.
+
+With 400 KB files and 3,000 live actions/s, which take 2.8 Gbit/s each way:
+
+| Link | Backlog | Part of the spare capacity | Time for 10 TB |
+| --- | --- | --- | --- |
+| 10 Gbit/s, default | 682 MB/s | 76% | 4.1 h |
+| 10 Gbit/s, [`backlog.burst_tolerant`](../docs/deployment.md#configuration-directory) | 798 MB/s | 88% | 3.5 h |
+| 40 Gbit/s, calculated and not demonstrated | 4,200 MB/s, and 370 MB/s to each disk | 90% | 40 min |
+
+The live p99 was 3.9 s with either pacer, and 3.1 s before the outage.
+
+### Bulk send
+
+Four sends of 50,000 rows took 0.9 to 1.1 s each, during cleanup of 200,000 unreferenced files and 3,000 actions/s. Those actions
+had 52 / 168 ms and a longest wait of 0.8 s.

@@ -3,9 +3,33 @@
 ## The problem
 
 The witness keeps four numbers per shard. If it forgets a takeover and then grants to the other site, an envelope forks.
-It must also hand off after its own restart while one site is dead, when only one site can answer its query. So it has to
-decide from one site's evidence whether its disk is current. This page is argument and tests, not measurement, except where
+It should also hand off after its own restart while one site is dead, when only one site can answer its query. This page is argument and tests, not measurement, except where
 it gives numbers.
+
+## One site's evidence is not enough
+
+The first design granted on one site's answer if that site had seen no later counter. That was wrong. Cut b from the witness, copy the
+witness's disk, cut a from b, seal at a, kill a, restore the copy: b has seen nothing later, takes over, and seals again (5 of 5 runs). The unit
+simulation had missed it because it drew only rollbacks that both sites could detect. It now draws any.
+
+No rule can tell that disk from a current one, so each run waits for both answers, or for `confirm-disk`. The price: a witness that restarts while a site is
+down hands off only with an operator. The counters below remain as a check of the operator's word. The confirmation is not stored, or a copy would carry it.
+
+## Guards of the operator's commands
+
+`declare-destroyed` raises the numbers that keep the survivor from a takeover, so during a plain cut it forked envelopes.
+
+| The other site | Result | Reason |
+| --- | --- | --- |
+| Answers this site | Each shard decides | Only an empty group has anything to give up. |
+| Has one node that the witness hears | 409 | A majority rule would give up a surviving disk. |
+| Is fenced, and runs | 409 | Its disks are intact, and `resume` would fork. |
+| Unknown: the witness is unreachable, or started under 2.5 s ago | 503 | This site may be the one that is cut off. Without the witness it gets no grant anyway, and an empty one suffices, so there is no override. |
+
+A site that is cut from both others still looks destroyed. Only the operator can know.
+
+An operator's fence uses the consent protocol of the automatic one, whose call now passes a fence. If the peer does not answer, the witness lets the first
+claim win, from memory. A site that reaches neither may be fenced: it may be the isolated one, which an operator wants to stop.
 
 ## Finding an old disk
 
@@ -27,7 +51,7 @@ abandoned with a high counter would go unnoticed. A wrong clock only loses this 
 
 ## One answer first, the second later
 
-- A site gets a grant on one answer only if that answer is its own, a majority of its nodes have presented their counters,
+- With a confirmed disk, a site gets a grant on one answer only if that answer is its own, a majority of its nodes have presented their counters,
   and the other site has done so too or has had 2.5 s to reconnect. Otherwise the site that knows less could win by being first.
 - The second answer *raises* the numbers to the reported ones. Setting them would erase a grant made between the answers:
   site a answers 0, gets a takeover for 1, then site b answers, and site b could get a grant too.
@@ -50,6 +74,13 @@ Nodes save their highest counter every 3 s and at shutdown. After a crash of all
 found only through the shards' committed counters.
 
 With 80 nodes and 256 shards, the idle witness used 24 ms of CPU per second on a VM shared with other builds.
+
+## The status of a replaced witness
+
+`/v1/status` first used each node's last heartbeat. For up to 1.5 s after the witness had been wiped and restarted, it still said `in_sync`
+and `witness_reachable`. A test that took this as permission to wipe a site left an empty site beside an empty witness, which needs `site recover`.
+The first fix sent a heartbeat with each status request and corrected the nodes' sum, which left the metrics and the other site's summary stale.
+Each node now drops its state when its connection to the witness ends. A witness that falls silent without that still counts as reachable for up to 1.5 s.
 
 ## Tests
 

@@ -87,8 +87,11 @@ func addTimeFlag(command *cobra.Command, target *time.Time, name, usage string) 
 // addMapFlag adds a repeatable flag of the form KEY=VALUE. Unlike pflag's, its values may contain commas and quotes.
 func addMapFlag(command *cobra.Command, target *map[string]string, name, usage string) {
 	*target = map[string]string{}
-	command.Flags().Func(name, usage, func(text string) error {
+	addRepeatableFlag(command, name, usage, func(text string) error {
 		key, value, err := cli.ParseKeyValue(text)
+		if previous, isSet := (*target)[key]; isSet && previous != value {
+			return fmt.Errorf("key %q is repeated", key)
+		}
 		(*target)[key] = value
 		return err
 	})

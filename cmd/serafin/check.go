@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,21 +16,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/trial"
 	"serafin.example/store/internal/version"
 )
 
-// Without --nodes-per-site, the seed selects one of siteSizeCount sizes from the smallest.
-const siteSizeCount = 3
+// Without --nodes-per-site, the seed selects one of these sizes. The sweep favors 3, where each faulty disk has every shard.
+var randomSiteSizes, storageSiteSizes = []int{3, 6, 5, 3, 4, 3, 8, 12}, []int{3, 3, 3, 5, 3, 3, 4, 3, 3, 6}
 
 type checkFlags struct {
 	trial                                       trial.Options
 	nodesPerSite                                int
 	clusterPath, historyPath, evidenceDirectory string
-	enforcesTiming, printsJSON                  bool
+	enforcesTiming, printsJSON, sweepsStorage   bool
 	seriesDuration                              time.Duration
 	parallelCount                               int
 }
@@ -45,6 +45,9 @@ audit both sites, and check the record against the guarantees in docs/guarantees
 exit status is 1, and the report, the history and the nodes' logs are kept. So are their disks, unless only time
 limits were missed.
 
+With --storage, each seed is one short case of old, empty, unmounted or damaged disks on up to three nodes and the
+witness. A write may be lost only if no intact disk holds it.
+
 With --repeat-for or --parallel, repeat that with consecutive seeds, and print the totals. No further seed
 starts if the kept disks leave too little space for it.
 
@@ -57,10 +60,14 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	set.DurationVar(&flags.trial.Duration, "duration", time.Minute, "duration of the workload and the faults of one seed")
 	set.Uint64Var(&flags.trial.Workload.Seed, "seed", 0, "seed of the faults and the workload, or the first of several (default random)")
 	set.Float64Var(&flags.trial.Workload.Rate, "rate", 200, "tasks per second, outside bursts; a task makes about two requests")
-	set.DurationVar(&flags.trial.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "limit of each wait for the cluster after the workload")
+	set.DurationVar(&flags.trial.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "limit of each wait for the cluster before and after the workload")
 	set.DurationVar(&flags.trial.FileGracePeriod, "file-grace-period", trial.NewClusterOptions().FileGracePeriod,
 		"grace period of the temporary cluster; with --cluster, at most that cluster's")
-	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 plus the seed modulo 3)")
+	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 to 12, by the seed)")
+	set.BoolVar(&flags.sweepsStorage, "storage", false, "run one case of storage faults per seed instead of random faults")
+	set.BoolVar(&flags.trial.DegradesNodes, "degrade-nodes", true, "include random faults that slow single nodes, or cut them from the other site or the witness")
+	set.IntVar(&flags.trial.OverloadedLinkMbit, "overload-link-mbit", 0, "cap the link at this many Mbit/s, and include random episodes in which one tenant offers twice that")
+	set.StringVar(&flags.trial.Executable, "server", "", "serafin program that runs the temporary cluster (default this program)")
 	set.BoolVar(&flags.enforcesTiming, "enforce-timing", false, "count a missed time limit as a violation; needs a machine with idle cores")
 	set.StringVar(&flags.evidenceDirectory, "evidence-dir", os.TempDir(), "parent of each seed's directory, which is kept if there is a finding")
 	set.BoolVar(&flags.printsJSON, "json", false, "print the totals of one seed as JSON, and the report to standard error")
@@ -73,6 +80,12 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	for _, name := range []string{"repeat-for", "parallel"} {
 		command.MarkFlagsMutuallyExclusive(name, "cluster", "history")
 		command.MarkFlagsMutuallyExclusive(name, "json")
+	}
+	command.MarkFlagsMutuallyExclusive("storage", "duration")
+	command.MarkFlagsMutuallyExclusive("overload-link-mbit", "storage", "cluster", "history")
+	command.MarkFlagsMutuallyExclusive("degrade-nodes", "storage", "cluster", "history")
+	for _, name := range []string{"storage", "server"} {
+		command.MarkFlagsMutuallyExclusive(name, "cluster", "history")
 	}
 	return command
 }
@@ -125,7 +138,7 @@ func checkSeed(command *cobra.Command, output io.Writer, flags checkFlags) error
 	if recorded != nil {
 		verdict := trial.CheckHistory(recorded, flags.enforcesTiming)
 		keepsDisks = keepsDisks || verdict.NeedsDisks()
-		if err = errors.Join(err, reportVerdict(command, output, verdict, flags)); err == nil && len(verdict.Warnings) == 0 {
+		if err = errors.Join(err, reportVerdict(command, output, verdict, flags)); err == nil && (len(verdict.Warnings) == 0 || flags.sweepsStorage) {
 			return os.RemoveAll(directory)
 		}
 		err = errors.Join(err, recorded.Save(filepath.Join(directory, "history.json.gz")), os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.String()), 0o600))
@@ -152,15 +165,20 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 		return trial.RunExternal(ctx, cluster, flags.trial)
 	}
 	options := trial.NewClusterOptions()
-	options.Directory, options.NodesPerSite, options.FileGracePeriod = directory, flags.nodesPerSite, flags.trial.FileGracePeriod
-	if options.NodesPerSite == 0 {
-		options.NodesPerSite = config.MinNodesPerSite + int(flags.trial.Workload.Seed%siteSizeCount)
+	options.Directory, options.Executable, options.FileGracePeriod = directory, flags.trial.Executable, flags.trial.FileGracePeriod
+	options.WANBandwidthMbit = flags.trial.OverloadedLinkMbit
+	runTrial, siteSizes := trial.RunLocal, randomSiteSizes
+	if flags.sweepsStorage {
+		runTrial, siteSizes = trial.RunStorageCase, storageSiteSizes
 	}
-	cluster, err := devcluster.Start(ctx, options)
+	options.NodesPerSite = cmp.Or(flags.nodesPerSite, siteSizes[flags.trial.Workload.Seed%uint64(len(siteSizes))])
+	startContext, cancel := context.WithTimeout(ctx, flags.trial.RecoveryTimeout)
+	defer cancel()
+	cluster, err := devcluster.Start(startContext, options)
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := trial.RunLocal(ctx, directory, flags.trial)
+	recorded, err := runTrial(ctx, directory, flags.trial)
 	return recorded, errors.Join(err, cluster.Stop())
 }
 

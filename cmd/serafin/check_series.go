@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,8 +32,9 @@ func runCheckSeries(command *cobra.Command, flags checkFlags) error {
 	})
 	series := trial.Series{
 		FirstSeed: flags.trial.Workload.Seed, Duration: flags.seriesDuration, WorkerCount: flags.parallelCount, Output: command.OutOrStdout(),
+		SweepsStorage: flags.sweepsStorage,
 		RunSeed: func(ctx context.Context, seed uint64) (trial.Totals, error) {
-			return runCheckProcess(ctx, executable, append(slices.Clone(arguments), fmt.Sprintf("--seed=%d", seed)))
+			return runCheckProcess(ctx, executable, append(slices.Clone(arguments), fmt.Sprintf("--seed=%d", seed)), &trial.SeedOutput{Seed: seed, Progress: command.ErrOrStderr()})
 		},
 		GetFreeBytes: func() (uint64, error) {
 			disk, err := vfs.Default.GetDiskUsage(flags.evidenceDirectory)
@@ -47,19 +47,18 @@ func runCheckSeries(command *cobra.Command, flags checkFlags) error {
 }
 
 // runCheckProcess returns the report of a process that has failed in its error.
-func runCheckProcess(ctx context.Context, executable string, arguments []string) (totals trial.Totals, err error) {
+func runCheckProcess(ctx context.Context, executable string, arguments []string, report *trial.SeedOutput) (totals trial.Totals, err error) {
 	child := exec.CommandContext(ctx, executable, arguments...)
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	// A terminal's interrupt must reach the child only through Cancel, because a second signal skips its cleanup.
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	var report bytes.Buffer
-	child.Stderr = &report
+	child.Stderr = report
 	output, err := child.Output()
 	if parseErr := json.Unmarshal(output, &totals); err == nil {
 		err = parseErr
 	}
 	if err != nil {
-		return totals, fmt.Errorf("%w\n%s", err, bytes.TrimSpace(report.Bytes()))
+		return totals, fmt.Errorf("%w\n%s", err, report)
 	}
 	return totals, nil
 }

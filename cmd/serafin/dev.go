@@ -34,7 +34,11 @@ and a second start on DIR resumes with the same data.`,
 				}
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Both sites are in sync. URLs and tokens are in %s\n", cluster.GetFilePath())
+			state := "Both sites are in sync"
+			if reason := cluster.GetStallReason(); reason != nil {
+				state = fmt.Sprintf("The cluster is not in sync and makes no progress (%v); run `serafin status`", reason)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s. URLs and tokens are in %s\n", state, cluster.GetFilePath())
 			<-ctx.Done()
 			return cluster.Stop()
 		},

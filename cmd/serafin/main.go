@@ -45,9 +45,11 @@ func newRootCommand() *cobra.Command {
 		newKeysCommand(),
 		newVersionCommand(),
 		newSiteCommand(),
+		newForkCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),
 	)
 	addApplicationCommands(root)
+	refuseRepeatedFlags(root)
 	return root
 }

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +29,11 @@ func newNodeCommand() *cobra.Command {
 			if process.Self == ids.Witness {
 				return fmt.Errorf("--config %s is the configuration of the witness; run `serafin witness`", configDirectory)
 			}
-			return node.Run(command.Context(), process, dataDirectory)
+			if err := node.Run(command.Context(), process, dataDirectory); !errors.Is(err, node.ErrRestartNeeded) {
+				return err
+			}
+			slog.Warn("restarting", "reason", node.ErrRestartNeeded)
+			return syscall.Exec("/proc/self/exe", os.Args, os.Environ())
 		},
 	}
 	addProcessFlags(command, &configDirectory, &dataDirectory)

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"time"
+	_ "time/tzdata" // --time-zone must work on a machine without a zone database.
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/bulkcsv"
 	"serafin.example/store/internal/cli"
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/inputfield"
@@ -19,13 +23,13 @@ func addEnvelopeFlags(command *cobra.Command, options *cli.EnvelopeOptions) {
 	flags, request := command.Flags(), &options.Request
 	flags.StringVar(&request.Title, "title", "", "title (default: the name of the first document)")
 	for _, role := range []client.Role{client.RoleSigner, client.RoleApprover, client.RoleCC} {
-		flags.Func(string(role), "add a party with this role; `ADDRESS` is 'Name <email>' or an email address", func(text string) error {
+		addRepeatableFlag(command, string(role), "add a party with this role; `ADDRESS` is 'Name <email>' or an email address", func(text string) error {
 			name, email, err := inputfield.ParseAddress(text)
 			request.Parties = append(request.Parties, client.Party{Name: name, Email: email, Role: role})
 			return err
 		})
 	}
-	flags.Func("party", "add a party from `FIELDS` such as id=tenant,name=Ada,email=ada@example.com,role=signer,order=2", func(text string) error {
+	addRepeatableFlag(command, "party", "add a party from `FIELDS` such as id=tenant,name=Ada,email=ada@example.com,role=signer,order=2", func(text string) error {
 		party, err := cli.ParseParty(text)
 		request.Parties = append(request.Parties, party)
 		return err
@@ -34,6 +38,7 @@ func addEnvelopeFlags(command *cobra.Command, options *cli.EnvelopeOptions) {
 	addMapFlag(command, &request.Metadata, "metadata", "add the metadata entry `KEY=VALUE`")
 	flags.StringVar(&request.ExternalID, "external-id", "", "your own id, by which list finds the envelope")
 	addTimeFlag(command, &request.ExpiresAt, "expires-at", "`TIME` of expiry, such as 2030-01-31T17:00:00Z")
+	flags.BoolVar(&options.AllowsPastExpiry, "allow-past-expiry", false, "accept an expiry in the past, to repeat an earlier command")
 	flags.Func("seal-mode", "`MODE` automatic (default), or manual to wait for the seal command after the last signature", func(text string) error {
 		if request.SealMode = client.SealMode(text); request.SealMode != client.SealAutomatic && request.SealMode != client.SealManual {
 			return errors.New("expected automatic or manual")
@@ -63,6 +68,23 @@ func newSendCommand() *cobra.Command {
 
 func addIdempotencyKeyFlag(command *cobra.Command, target *string, defaultDescription string) {
 	command.Flags().StringVar(target, "idempotency-key", "", "a repeat with this key applies nothing twice (default: "+defaultDescription+")")
+}
+
+func addDateFlags(command *cobra.Command, options *bulkcsv.Options) {
+	command.Flags().Func("time-zone", "`ZONE` of the file's dates that have no UTC offset, such as UTC or America/New_York", func(name string) (err error) {
+		if name == "" {
+			return errors.New("the zone's name is empty")
+		}
+		options.TimeZone, err = time.LoadLocation(name)
+		return err
+	})
+	command.Flags().Func("date-order", "`ORDER` mdy, dmy or ymd of dates such as 01/02/2030 (default: the only one that fits all rows)", func(text string) error {
+		if options.DateOrder = bulkcsv.DateOrder(text); !slices.Contains(bulkcsv.DateOrders, options.DateOrder) {
+			return fmt.Errorf("expected one of %v", bulkcsv.DateOrders)
+		}
+		return nil
+	})
+	setFlagChoices(command, "date-order", string(bulkcsv.MonthFirst), string(bulkcsv.DayFirst), string(bulkcsv.YearFirst))
 }
 
 func newBulkSendCommand() *cobra.Command {
@@ -101,6 +123,7 @@ To resume an interrupted bulk send, repeat the command.`,
 	flags.BoolVar(&options.CSV.AllowsDuplicates, "allow-duplicates", false, "accept rows with the same addresses, external id and metadata")
 	setFlagChoices(command, "encoding", "utf-8", "utf-16le", "windows-1250", "windows-1251", "windows-1252", "macintosh", "shift_jis")
 	setFlagChoices(command, "separator", "tab")
+	addDateFlags(command, &options.CSV)
 
 	connection := clusterclient.AddTenantFlags(command)
 	setPrinterRun(command, func(ctx context.Context, printer *cli.Printer, arguments []string) error {

@@ -15,14 +15,16 @@ import (
 type siteFlags struct{ *clusterclient.OperatorFlags }
 
 func newSiteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "site", Short: "Drain, resume, fence or give up on a site"}
+	command := &cobra.Command{Use: "site", Short: "Drain, resume, fence, recover or give up on a site"}
 	flags := &siteFlags{clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)}
 	command.AddCommand(
 		flags.newProcedureCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", siteadmin.Operator.DrainSite),
 		flags.newProcedureCommand("resume", "Return a drained or fenced site to normal operation", siteadmin.Operator.ResumeSite),
 		flags.newProcedureCommand("fence", "Make a site refuse requests and go silent, so that the other site takes over", siteadmin.Operator.FenceSite),
 		flags.newProcedureCommand("accept-lost-files", "Stop waiting for the files that neither site has; an upload still restores them", siteadmin.Operator.AcceptLostFiles),
+		flags.newRecoverCommand(),
 		flags.newDeclareDestroyedCommand(),
+		flags.newAcknowledgeLossCommand(),
 	)
 	return command
 }
@@ -46,9 +48,27 @@ func (f *siteFlags) newProcedureCommand(name, summary string, run func(siteadmin
 	return command
 }
 
+// newRecoverCommand does not use newOperator, because a site that waits for its disks has no status. The request names the site instead.
+func (f *siteFlags) newRecoverCommand() *cobra.Command {
+	command := newSiteSubcommand("recover", "State that SITE's missing disks will not return, and rebuild its stuck shards from every copy that is left")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options, err := f.BuildOptions(arguments[0])
+		if err != nil {
+			return err
+		}
+		operator := siteadmin.Operator{Output: command.OutOrStdout()}
+		if operator.Client, err = client.New(options); err != nil {
+			return err
+		}
+		return operator.RecoverSite(command.Context(), arguments[0])
+	}
+	return command
+}
+
 func (f *siteFlags) newDeclareDestroyedCommand() *cobra.Command {
 	command := newSiteSubcommand("declare-destroyed", "Give up on everything that only SITE held; sent to the other site")
 	isConfirmed := command.Flags().Bool("confirm-data-loss", false, "confirm that SITE and its disks will never return")
+	acceptsOldDisks := command.Flags().Bool("accept-old-disks", false, "confirm that the other site's disks are old, and that no newer copy exists")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		destroyedSite := arguments[0]
 		if !*isConfirmed {
@@ -62,7 +82,7 @@ func (f *siteFlags) newDeclareDestroyedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return operator.DeclareSiteDestroyed(command.Context(), destroyedSite)
+		return operator.DeclareSiteDestroyed(command.Context(), destroyedSite, *acceptsOldDisks)
 	}
 	return command
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"serafin.example/store/client"
+	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/clustertime"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/membership"
@@ -19,13 +22,43 @@ func newWitnessCommand() *cobra.Command {
 		Use:   "witness --config DIR --data-dir DIR",
 		Short: "Run the witness, which decides handoff between the sites",
 		Long: "Runs the witness until SIGINT or SIGTERM. It belongs at a third location and stores no records.\n" +
-			"If its data directory is lost or damaged, start it on an empty one. Never restore it from a backup.",
+			"After each start it grants nothing until both sites have answered it, or confirm-disk has run.\n" +
+			"If its data directory is lost or damaged, start it on an empty one.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runWitness(command.Context(), configDirectory, dataDirectory)
 		},
 	}
 	addProcessFlags(command, &configDirectory, &dataDirectory)
+	command.AddCommand(newConfirmDiskCommand())
+	return command
+}
+
+func newConfirmDiskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-disk",
+		Short: "Let a restarted witness grant while one site is down",
+		Long: "States that the witness has the disk on which it last ran, so that it may grant without hearing from both sites.\n" +
+			"Never run this after a restore from a backup or a snapshot: an envelope could be sealed twice.\n" +
+			"The confirmation lasts until the witness's next start.",
+		Args: cobra.NoArgs,
+	}
+	flags := clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options, err := flags.BuildOptions("url")
+		if err != nil {
+			return err
+		}
+		operator, err := client.New(options)
+		if err != nil {
+			return err
+		}
+		if err := operator.ConfirmWitnessDisk(command.Context()); err != nil {
+			return fmt.Errorf("confirm the disk of the witness: %w", err)
+		}
+		fmt.Fprintln(command.OutOrStdout(), "The witness's disk is confirmed until its next start.")
+		return nil
+	}
 	return command
 }
 
@@ -37,6 +70,9 @@ func runWitness(ctx context.Context, configDirectory, dataDirectory string) erro
 	if process.Self != ids.Witness {
 		return fmt.Errorf("--config %s is the configuration of node %s, not of the witness", configDirectory, process.Self)
 	}
+	if err := process.OpenClusterVersion(dataDirectory); err != nil {
+		return err
+	}
 	members, err := membership.Open(&process.Cluster, process.Directory, dataDirectory)
 	if err != nil {
 		return err
@@ -47,9 +83,12 @@ func runWitness(ctx context.Context, configDirectory, dataDirectory string) erro
 	}
 	defer network.Close()
 	members.Serve(network)
+	clustertime.ServeWallClock(network)
+	anchorFile := process.OpenAnchor()
+	defer anchorFile.Close()
 	return witness.RunServer(ctx, witness.ServerOptions{
 		Transport: network, FS: vfs.Default, Directory: dataDirectory, ClusterID: process.ID, ShardCount: process.ShardCount,
-		Nodes: members.GetAllNodeIDs(),
+		Nodes: members.GetAllNodeIDs(), Anchor: anchorFile,
 		WatchNodes: func(setNodes func([]ids.NodeID)) {
 			members.Subscribe(func() { setNodes(members.GetAllNodeIDs()) })
 		},

@@ -18,8 +18,28 @@ groups:
           summary: "The shards or the disk of {{ $labels.node }} do not answer."
           runbook: runbook.md#disk
 
+      - alert: SerafinNodeDegraded
+        # The average also catches a node that is degraded intermittently.
+        expr: avg_over_time(serafin_degraded[10m]) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is slow or has lost a route, and other nodes do its work."
+          runbook: runbook.md#degraded-node
+
+      - alert: SerafinNodeNotScraped
+        expr: count by (site) (serafin_sample_succeeded) < min by (site) (serafin_site_nodes_up)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A running node of site {{ $labels.site }} is not scraped, so the site's sums are incomplete. Add it to the targets."
+          runbook: runbook.md#machine
+
       - alert: SerafinShardsWithoutLeader
-        expr: sum by (site) (serafin_shards_led) < max by (site) (serafin_shards_configured)
+        # The sum lacks the shards of a running node that is not scraped, which SerafinNodeNotScraped reports.
+        expr: >-
+          sum by (site) (serafin_shards_led) < max by (site) (serafin_shards_configured)
+          unless count by (site) (serafin_sample_succeeded) < min by (site) (serafin_site_nodes_up)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -41,6 +61,28 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} has found files of which neither site has an intact copy."
           runbook: runbook.md#lost-file
+
+      - alert: SerafinStepsLost
+        expr: sum by (site) (serafin_lost_steps + serafin_shards_with_possible_loss) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} has lost acknowledged steps, or may have."
+          runbook: runbook.md#lost-steps
+
+      - alert: SerafinEnvelopesForked
+        expr: sum by (site) (serafin_forked_envelopes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} envelopes have conflicting histories at site {{ $labels.site }}."
+          runbook: runbook.md#fork
+
+      - alert: SerafinReplicasQuarantined
+        expr: serafin_quarantined_replicas > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has unmerged or damaged replicas, so cleanup deletes no file."
+          runbook: runbook.md#quarantine
 
       - alert: SerafinDiskNearlyFull
         expr: serafin_disk_free_bytes / serafin_disk_size_bytes < 0.1

@@ -84,8 +84,13 @@ func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body 
 	return nil, fmt.Errorf("%s answered %s: %s", baseURL, response.Status, document.Detail)
 }
 
-// GetFromAnyNode returns the first response or refusal. It asks the next node when one fails or is slow.
+// GetFromAnyNode is CallAnyNode without a body.
 func GetFromAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, path string) (*T, error) {
+	return CallAnyNode[T](ctx, c, baseURLs, path, nil)
+}
+
+// CallAnyNode returns the first response or refusal. It asks the next node when one fails or, without a body, is slow.
+func CallAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, path string, body any) (*T, error) {
 	type outcome struct {
 		result *T
 		err    error
@@ -95,11 +100,11 @@ func GetFromAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, pa
 	outcomes := make(chan outcome, len(baseURLs))
 	lastErr := errors.New("no node is listed")
 	for startedCount, failedCount := 0, 0; failedCount < len(baseURLs); {
-		if startedCount < len(baseURLs) {
+		if startedCount < len(baseURLs) && (body == nil || startedCount == failedCount) {
 			baseURL := baseURLs[startedCount]
 			startedCount++
 			go func() {
-				result, err := CallNode[T](ctx, c, baseURL, path, nil)
+				result, err := CallNode[T](ctx, c, baseURL, path, body)
 				outcomes <- outcome{result, err}
 			}()
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -19,8 +20,8 @@ import (
 // discardingStore accepts writes at no cost.
 type discardingStore struct{ *fakeStore }
 
-func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ service.StageTarget, _ ids.Hash, body io.Reader) (service.StagedFile, error) {
-	_, err := io.Copy(io.Discard, body)
+func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ service.StageTarget, content service.FileContent) (service.StagedFile, error) {
+	_, err := io.Copy(io.Discard, content.Body)
 	return service.StagedFile{}, err
 }
 
@@ -65,16 +66,28 @@ func BenchmarkRequest(b *testing.B) {
 			connection.reader.Reset(io.TeeReader(connection, &response))
 			connection.sendText(encoded.String())
 			require.Less(b, connection.receiveResponse().status, 300)
+			_, body, _ := bytes.Cut(response.Bytes(), []byte("\r\n\r\n"))
+			connection.reader.Reset(connection)
 			b.ReportAllocs()
 			var err error
 			for err == nil && b.Loop() {
 				if _, err = connection.Write(encoded.Bytes()); err == nil {
-					_, err = io.ReadFull(connection, response.Bytes())
+					err = skipResponse(connection.reader, len(body))
 				}
 			}
 			require.NoError(b, err)
 		})
 	}
+}
+
+func skipResponse(reader *bufio.Reader, bodyLength int) (err error) {
+	for line := []byte(nil); err == nil && string(line) != "\r\n"; {
+		line, err = reader.ReadSlice('\n')
+	}
+	if err == nil {
+		_, err = reader.Discard(bodyLength)
+	}
+	return err
 }
 
 func BenchmarkBulkSend(b *testing.B) {

@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/timing"
 )
 
 // initialBufferSize is the first capacity for a body of unknown length.
@@ -18,7 +19,8 @@ const initialBufferSize = 2048
 // are io.EOF or a *problem.Error. It never returns io.ErrUnexpectedEOF, which callers of io.ReadFull
 // cannot distinguish from the regular end of a file.
 type bodyReader struct {
-	call *call
+	call       *call
+	readLength int64
 	// err is the result of every further Read.
 	err error
 }
@@ -28,13 +30,20 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, r.err
 	}
 	c := r.call
+	span := timing.StartSpan(c.ctx)
+	pause := progress.StartPause(c.ctx)
 	length, err := c.exchange.ReadBody(buffer)
-	if length > 0 {
-		progress.Report(c.ctx)
+	pause.EndPause()
+	span.EndSpan(timing.StageBody, 0)
+	if r.readLength += int64(length); length > 0 {
+		// A small body may have arrived long before the store reads it, so only the wait for it extends the timeout.
+		progress.ReportFile(c.ctx, max(r.readLength, c.request.ContentLength))
 	}
 	switch {
-	case err == nil || errors.Is(err, io.EOF):
+	case err == nil:
+	case errors.Is(err, io.EOF):
 		r.err = err
+		c.finishBody()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		r.err = problem.Unavailablef(problem.ReasonTimeout, "the request body made no progress for %s", c.limits.progressTimeout)
 	default:
@@ -51,16 +60,16 @@ func (r *bodyReader) getFailure() error {
 	return r.err
 }
 
-// readJSONBody buffers the request body and charges its memory to source. The result is valid until
+// readJSONBody buffers the request body and charges its memory. The result is valid until
 // the response is written.
-func (c *call) readJSONBody(maxLength int64, source *budget) ([]byte, error) {
+func (c *call) readJSONBody(maxLength int64) ([]byte, error) {
 	if c.hasSmallBody() {
-		if err := c.reservations.reserveAmount(source, c.request.ContentLength); err != nil {
+		if err := c.reserveMemory(jsonMemoryFactor * c.request.ContentLength); err != nil {
 			return nil, err
 		}
 		return c.readSmallBody()
 	}
-	return c.readAll(&c.body, c.request.ContentLength, maxLength, source)
+	return c.readAll(&c.body, c.request.ContentLength, maxLength)
 }
 
 func (c *call) hasSmallBody() bool {
@@ -74,8 +83,8 @@ func (c *call) readSmallBody() ([]byte, error) {
 	return data, err
 }
 
-// readAll buffers JSON text and charges its memory to source. declaredLength is -1 if unknown.
-func (c *call) readAll(reader io.Reader, declaredLength, maxLength int64, source *budget) ([]byte, error) {
+// readAll buffers JSON text and charges its memory. declaredLength is -1 if unknown.
+func (c *call) readAll(reader io.Reader, declaredLength, maxLength int64) ([]byte, error) {
 	if declaredLength > maxLength {
 		return nil, newLengthError(declaredLength, maxLength)
 	}
@@ -86,7 +95,7 @@ func (c *call) readAll(reader io.Reader, declaredLength, maxLength int64, source
 	}
 	var data []byte
 	for int64(len(data)) <= maxLength {
-		if err := c.reservations.reserveAmount(source, capacity-int64(len(data))); err != nil {
+		if err := c.reserveMemory(jsonMemoryFactor * (capacity - int64(len(data)))); err != nil {
 			return nil, err
 		}
 		var err error

@@ -41,10 +41,10 @@ func (c *call) readBulkSend() (*bulkSend, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.reservations.reserveAmount(&c.admission.bulkCount, 1); err != nil {
+	if err := c.reserveSlot(c.slots.bulkSends); err != nil {
 		return nil, err
 	}
-	data, err := c.readJSONBody(maxBulkLength, &c.admission.bulkBytes)
+	data, err := c.readJSONBody(maxBulkLength)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
 )
 
 // http.ServeContent does not fit here: it sends the status before the first read, ignores read
@@ -60,9 +61,6 @@ func (c *call) getFile() error {
 		writeHeader()
 		return nil
 	}
-	if err := c.reservations.reserveAmount(&c.admission.fileBytes, transferBufferSize+min(size, storeBufferSize)); err != nil {
-		return err
-	}
 	return c.sendRange(file, selected, writeHeader)
 }
 
@@ -80,20 +78,12 @@ func (c *call) writeFileHeader(entityTag string, selected byteRange, size int64)
 
 // sendRange calls writeHeader after the first successful read, so that a file that cannot be read at
 // all still gets a problem document. A later failure aborts the connection.
-func (c *call) sendRange(file io.ReadSeeker, selected byteRange, writeHeader func()) error {
+func (c *call) sendRange(file service.FileReader, selected byteRange, writeHeader func()) error {
 	if _, err := file.Seek(selected.start, io.SeekStart); err != nil {
 		return c.convertReadError(err)
 	}
-	var buffer []byte
-	if selected.length <= maxCallBufferSize {
-		buffer = c.reserveBuffer(selected.length)
-	} else {
-		pooled := transferBuffers.Get().(*[transferBufferSize]byte)
-		defer transferBuffers.Put(pooled)
-		buffer = pooled[:]
-	}
 	for sent := int64(0); sent < selected.length; {
-		length, err := io.ReadAtLeast(file, buffer[:min(selected.length-sent, transferBufferSize)], 1)
+		data, err := file.ReadSlice(selected.length - sent)
 		if err != nil {
 			if err = c.convertReadError(err); sent == 0 {
 				return err
@@ -103,10 +93,10 @@ func (c *call) sendRange(file io.ReadSeeker, selected byteRange, writeHeader fun
 		if sent == 0 {
 			writeHeader()
 		}
-		if c.streamBytes(buffer[:length]) != nil {
+		if c.streamBytes(data) != nil {
 			panic(http.ErrAbortHandler)
 		}
-		sent += int64(length)
+		sent += int64(len(data))
 	}
 	return nil
 }

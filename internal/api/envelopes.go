@@ -60,9 +60,12 @@ func (c *call) getEnvelope() error {
 	}
 	// The response stays in memory for as long as the client takes to read it.
 	if record.EncodedSize > maxUnchargedRecordSize {
-		if err := c.reservations.reserveAmount(&c.admission.recordBytes, record.EncodedSize); err != nil {
+		if err := c.reserveRecordMemory(record.EncodedSize); err != nil {
 			return err
 		}
+	}
+	if record.LoadSteps != nil {
+		return c.streamRecord(key.GetID(), record)
 	}
 	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
 		return envelope.AppendRecordJSON(buffer, key.GetID(), record.HomeSite, record.Steps)
@@ -107,7 +110,7 @@ func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestPar
 	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
 		return c.readMultipart(contentType, envelopeKey, parseWithKey)
 	}
-	data, err := c.readJSONBody(maxJSONLength, &c.admission.jsonBytes)
+	data, err := c.readJSONBody(maxJSONLength)
 	if err == nil {
 		request, err = parseWithKey(data)
 	}
@@ -115,7 +118,7 @@ func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestPar
 }
 
 func (c *call) writeReceipt(status int, receipt service.Receipt) {
-	c.hasCommittedStep = true
+	c.hasStoredData = true
 	c.writeAppended(status, func(buffer []byte) []byte {
 		return append(appendReceiptMembers(append(buffer, '{'), receipt), '}')
 	})

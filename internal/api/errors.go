@@ -66,6 +66,12 @@ func (c *call) newProblemDocument(err error) problemDocument {
 		Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: public.Detail, Code: public.Code,
 		Retryable: public.Code == problem.Overloaded || public.Code == problem.Unavailable,
 	}
+	if public.Code == problem.Overloaded {
+		c.trace.refusalCause = public.Reason
+		c.refusalLog.Do(func() {
+			slog.Warn("refusing requests with 429", "cause", public.Reason, "route", c.route.pattern, "detail", public.Detail)
+		})
+	}
 	if public.Code == problem.Unavailable {
 		document.Reason = cmp.Or(public.Reason, problem.ReasonInternal)
 	}

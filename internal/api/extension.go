@@ -1,12 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"serafin.example/store/internal/httpserver"
 )
@@ -25,10 +23,6 @@ type Route struct {
 // client then gets a problem document, which reveals only the text of a *problem.Error. The request's
 // context ends after 3.8 s without a call of progress.Report.
 type Handler func(http.ResponseWriter, *http.Request) error
-
-// RequestObserver is called after each response, from the request's goroutine. route is the matched
-// pattern, or "/" if none matched. A nonstandard method is reported as "OTHER", so both have few values.
-type RequestObserver func(route, method string, status int, duration time.Duration)
 
 func (r Route) toInternalRoute() route {
 	converted := route{pattern: r.Pattern, access: r.Access, operations: operations{}}
@@ -83,15 +77,4 @@ func (w *standardWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
-}
-
-func (c *call) reportRequest() {
-	method := c.request.Method
-	switch method {
-	case http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete, http.MethodOptions:
-	default:
-		method = "OTHER"
-	}
-	// Only a handler that panicked has set no status.
-	c.ObserveRequest(c.route.pattern, method, cmp.Or(c.status, http.StatusInternalServerError), time.Since(c.startTime))
 }

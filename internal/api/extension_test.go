@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,8 +14,8 @@ import (
 func TestExtraRouteSharesAuthenticationErrorsAndObserver(t *testing.T) {
 	f := newFixture(t)
 	observations := make(chan string, 1)
-	f.options.ObserveRequest = func(route, method string, status int, _ time.Duration) {
-		observations <- fmt.Sprintln(method, route, status)
+	f.options.ObserveRequest = func(observed Observation) {
+		observations <- fmt.Sprintln(observed.Method, observed.Route, observed.Status)
 	}
 	f.options.Routes = []Route{{Pattern: "/extra/{name}", Access: AccessOperator, Handlers: map[string]Handler{
 		http.MethodPost: func(writer http.ResponseWriter, request *http.Request) error {

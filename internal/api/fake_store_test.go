@@ -34,6 +34,12 @@ type fakeEnvelope struct {
 
 type fakeFile struct{ io.ReadSeeker }
 
+func (f fakeFile) ReadSlice(maxLength int64) ([]byte, error) {
+	buffer := make([]byte, min(maxLength, transferBufferSize))
+	length, err := io.ReadAtLeast(f, buffer, 1)
+	return buffer[:length], err
+}
+
 func (fakeFile) Close() error { return nil }
 
 func (s *fakeStore) runLocked(ctx context.Context, operation func() error) error {
@@ -53,13 +59,16 @@ func (s *fakeStore) getCounts() (fileCount, envelopeCount int) {
 	return len(s.files), len(s.envelopes)
 }
 
-func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (receipt service.FileReceipt, err error) {
-	content, err := io.ReadAll(body)
+func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file service.FileContent) (receipt service.FileReceipt, err error) {
+	if file.BaseHash != nil {
+		return receipt, problem.Errorf(problem.FileNotFound, "the base does not exist")
+	}
+	content, err := io.ReadAll(file.Body)
 	if err != nil {
 		return receipt, err
 	}
 	hash := ids.Hash(sha256.Sum256(content))
-	if expectedHash != nil && *expectedHash != hash {
+	if file.ExpectedHash != nil && *file.ExpectedHash != hash {
 		return receipt, problem.Errorf(problem.HashMismatch, "the content has the SHA-256 %s", hash)
 	}
 	receipt = service.FileReceipt{FileInfo: ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: int64(len(content))}, Durability: service.TwoSite}
@@ -71,12 +80,12 @@ func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, expectedHash
 	return receipt, err
 }
 
-func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ service.StageTarget, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
-	receipt, err := s.PutFile(ctx, tenant, &expectedHash, body)
+func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ service.StageTarget, file service.FileContent) (service.StagedFile, error) {
+	receipt, err := s.PutFile(ctx, tenant, file)
 	return service.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
 }
 
-func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error) {
+func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
 	var content []byte
 	err := s.runLocked(ctx, func() error {
 		if content = s.files[key]; content == nil {
@@ -123,7 +132,7 @@ func (s *fakeStore) appendStep(key ids.EnvelopeKey, request *envelope.Request) (
 		}
 		return step, nil
 	}
-	if err := stored.state.CheckRequest(request); err != nil {
+	if err := stored.state.CheckRequest(request, nil); err != nil {
 		return nil, err
 	}
 	for index, info := range request.GetFileInfos(key.GetTenant()) {

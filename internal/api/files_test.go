@@ -31,7 +31,9 @@ func TestFileRoundTrip(t *testing.T) {
 		require.Equal(t, `"`+hash+`"`, get.header.Get("ETag"))
 		require.Equal(t, "application/octet-stream", get.header.Get("Content-Type"))
 		require.Equal(t, "nosniff", get.header.Get("X-Content-Type-Options"))
-		head.header["Date"] = get.header["Date"]
+		for _, name := range []string{"Date", "Server-Timing", "X-Request-Id"} {
+			head.header[name] = get.header[name]
+		}
 		require.Equal(t, get.header, head.header)
 		f.sendRequest("GET", path, "", withToken(f.otherToken)).requireProblem(404, problem.NotFound)
 	}
@@ -81,7 +83,7 @@ type syntheticFile struct {
 	readableSize int64
 }
 
-func (s syntheticFileStore) OpenFile(ctx context.Context, _ ids.FileKey) (io.ReadSeekCloser, int64, error) {
+func (s syntheticFileStore) OpenFile(ctx context.Context, _ ids.FileKey) (service.FileReader, int64, error) {
 	return fakeFile{io.NewSectionReader(syntheticFile{ctx, s.readableSize}, 0, s.size)}, s.size, nil
 }
 

@@ -78,7 +78,7 @@ func newFixture(t testing.TB) *fixture {
 		return token
 	}
 	store := &fakeStore{sealer: sealer, files: map[ids.FileKey][]byte{}, envelopes: map[ids.EnvelopeKey]*fakeEnvelope{}, mode: service.ModeActive}
-	_, err = store.PutFile(t.Context(), ids.NewTenant("demo"), nil, strings.NewReader(documentContent))
+	_, err = store.PutFile(t.Context(), ids.NewTenant("demo"), service.FileContent{Body: strings.NewReader(documentContent)})
 	require.NoError(t, err)
 	keys := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key}}
 	return &fixture{

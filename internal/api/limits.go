@@ -1,10 +1,10 @@
 package api
 
 import (
-	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/admission"
+	"serafin.example/store/internal/connlimit"
 )
 
 // The limits of one request that belong to the public contract, besides those of package service.
@@ -14,10 +14,13 @@ const (
 	maxIdempotencyKeyLength = 255
 )
 
+// jsonMemoryFactor covers the text of a JSON body and its parsed form.
+const jsonMemoryFactor = 2
+
 // storeBufferSize estimates the memory that the store holds for one streaming file: one chunk.
 const storeBufferSize = 1 << 20
 
-// maxUnchargedRecordSize exempts ordinary records from recordBytes, so that large ones cannot block them.
+// maxUnchargedRecordSize exempts ordinary records from the memory budget, so that large ones cannot block them.
 const maxUnchargedRecordSize = 256 << 10
 
 // limits holds the timeouts and the admission capacities of one node.
@@ -27,9 +30,8 @@ type limits struct {
 	// writeTimeout closes a connection whose client stops reading.
 	writeTimeout time.Duration
 
+	// One tenant can take 8/9 of each count.
 	requestCount, bulkCount, pollCount int64
-	// The byte capacities are separate, so that files and bulk sends cannot starve signing.
-	jsonBytes, bulkBytes, fileBytes, recordBytes int64
 }
 
 var defaultLimits = limits{
@@ -40,72 +42,26 @@ var defaultLimits = limits{
 	writeTimeout: time.Minute,
 	// Requests wait about 1.5 s during a failover, and arrive at thousands per second.
 	requestCount: 8192,
-	bulkCount:    32,
-	pollCount:    1024,
-	jsonBytes:    128 << 20,
-	bulkBytes:    4 * maxBulkLength,
-	fileBytes:    1 << 30,
-	recordBytes:  512 << 20,
+	bulkCount:    36,
+	pollCount:    1152,
 }
 
-// admission holds the budgets that bound a node's concurrency and memory.
-type admission struct {
-	requestCount, bulkCount, pollCount, jsonBytes, bulkBytes, fileBytes, recordBytes budget
-
-	shedder loadShedder
+// computeConnectionLimit leaves half of the descriptors to files and to the connections between nodes.
+func computeConnectionLimit(memory *admission.Budget) int {
+	// connectionSize covers the buffers, the TLS state and the stack.
+	const connectionSize, minConnectionCount = 64 << 10, 1024
+	_, capacity := memory.GetUsage()
+	return min(connlimit.ReadDescriptorLimit()/2, max(int(capacity/connectionSize), minConnectionCount))
 }
 
-func newAdmission(l limits) *admission {
-	created := &admission{
-		requestCount: budget{capacity: l.requestCount, unit: "concurrent requests"},
-		bulkCount:    budget{capacity: l.bulkCount, unit: "concurrent bulk sends"},
-		pollCount:    budget{capacity: l.pollCount, unit: "concurrent long polls"},
-		jsonBytes:    budget{capacity: l.jsonBytes, unit: "bytes of buffered JSON bodies"},
-		bulkBytes:    budget{capacity: l.bulkBytes, unit: "bytes of buffered bulk sends"},
-		fileBytes:    budget{capacity: l.fileBytes, unit: "bytes of file buffers"},
-		recordBytes:  budget{capacity: l.recordBytes, unit: "bytes of large records in responses"},
+// slotBudgets bound the number of requests at a node.
+type slotBudgets struct{ requests, bulkSends, polls *admission.Budget }
+
+// newSlotBudgets keeps an eighth of the connections free of requests, so that none is closed while it serves one.
+func newSlotBudgets(l limits, connectionLimit int64) slotBudgets {
+	return slotBudgets{
+		requests:  admission.NewBudget(min(l.requestCount, connectionLimit*5/8), admission.CauseRequestCount, "concurrent requests"),
+		bulkSends: admission.NewBudget(l.bulkCount, admission.CauseRequestCount, "concurrent bulk sends"),
+		polls:     admission.NewBudget(min(l.pollCount, connectionLimit/4), admission.CauseRequestCount, "concurrent long polls"),
 	}
-	created.shedder.requestCount = &created.requestCount
-	return created
-}
-
-// budget is a semaphore that never waits.
-type budget struct {
-	used     atomic.Int64
-	capacity int64
-	unit     string
-}
-
-func (b *budget) tryAcquire(amount int64) bool {
-	if b.used.Add(amount) > b.capacity {
-		b.releaseAmount(amount)
-		return false
-	}
-	return true
-}
-
-func (b *budget) releaseAmount(amount int64) { b.used.Add(-amount) }
-
-// reservations holds what one request has acquired until it ends.
-type reservations []reservation
-
-type reservation struct {
-	budget *budget
-	amount int64
-}
-
-// reserveAmount acquires amount from source, or returns an error with code Overloaded.
-func (r *reservations) reserveAmount(source *budget, amount int64) error {
-	if !source.tryAcquire(amount) {
-		return problem.Errorf(problem.Overloaded, "this node has reached its limit of %d %s", source.capacity, source.unit)
-	}
-	*r = append(*r, reservation{source, amount})
-	return nil
-}
-
-func (r *reservations) releaseAll() {
-	for _, held := range *r {
-		held.budget.releaseAmount(held.amount)
-	}
-	*r = (*r)[:0]
 }

@@ -33,44 +33,21 @@ func isMultipart(contentType []byte) bool {
 	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte(multipartMediaType))
 }
 
-// partSource reads the parts of a multipart body in turn. Its errors are io.EOF or a *problem.Error.
-type partSource interface {
-	// openNextPart must follow the end of the current part.
-	openNextPart() (name string, found bool, err error)
-	// isAtLastPart is false if that is not known yet.
-	isAtLastPart() bool
-	// Read reads the current part.
-	io.Reader
-}
-
-func parseBoundary(contentType []byte) (boundary []byte, isPlain bool, err error) {
-	if boundary, ok := parsePlainBoundary(contentType); ok {
-		return boundary, true, nil
-	}
+func parseBoundary(contentType []byte) (string, error) {
 	_, parameters, err := mime.ParseMediaType(string(contentType))
 	if err != nil || parameters["boundary"] == "" {
-		return nil, false, problem.Errorf(problem.InvalidRequest, "header Content-Type %.200q has no valid boundary", contentType)
+		return "", problem.Errorf(problem.InvalidRequest, "header Content-Type %.200q has no valid boundary", contentType)
 	}
-	return []byte(parameters["boundary"]), false, nil
+	return parameters["boundary"], nil
 }
 
 func (c *call) readMultipart(contentType []byte, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
-	boundary, isPlain, err := parseBoundary(contentType)
+	boundary, err := parseBoundary(contentType)
 	if err != nil {
 		return nil, nil, err
 	}
 	if err := c.reserveUploadBuffer(); err != nil {
 		return nil, nil, err
-	}
-	if c.hasSmallBody() {
-		body, err := c.readSmallBody()
-		if err != nil {
-			return nil, nil, err
-		}
-		if isPlain && c.plainParts.splitBody(body, boundary) {
-			return c.readRequestParts(&c.plainParts, int64(len(c.plainParts.parts[0].content)), envelopeKey, parse)
-		}
-		return c.readRequestParts(newPartReader(bytes.NewReader(body), string(boundary)), httpserver.UnknownLength, envelopeKey, parse)
 	}
 	buffered := readBuffers.Get().(*bufio.Reader)
 	buffered.Reset(&c.body)
@@ -78,11 +55,11 @@ func (c *call) readMultipart(contentType []byte, envelopeKey ids.EnvelopeKey, pa
 		buffered.Reset(nil)
 		readBuffers.Put(buffered)
 	}()
-	return c.readRequestParts(newPartReader(buffered, string(boundary)), httpserver.UnknownLength, envelopeKey, parse)
+	return c.readRequestParts(newPartReader(buffered, boundary), envelopeKey, parse)
 }
 
 // readRequestParts parses the first part, and stages the others only if that one is valid.
-func (c *call) readRequestParts(parts partSource, firstPartLength int64, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
+func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
 	name, found, err := parts.openNextPart()
 	if err != nil {
 		return nil, nil, err
@@ -90,7 +67,7 @@ func (c *call) readRequestParts(parts partSource, firstPartLength int64, envelop
 	if !found || name != requestPartName {
 		return nil, nil, problem.Errorf(problem.InvalidRequest, "the first part is named %.80q; expected %q", name, requestPartName)
 	}
-	data, err := c.readAll(parts, firstPartLength, maxJSONLength, &c.admission.jsonBytes)
+	data, err := c.readAll(parts, httpserver.UnknownLength, maxJSONLength)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -99,10 +76,13 @@ func (c *call) readRequestParts(parts partSource, firstPartLength int64, envelop
 		return nil, nil, err
 	}
 	staged, err := c.stageParts(parts, service.StageTarget{Key: envelopeKey, Request: request})
+	if err != nil {
+		service.AbandonFiles(staged)
+	}
 	return request, staged, err
 }
 
-// partReader is the partSource for any multipart body.
+// partReader reads the parts of a multipart body in turn. Its errors are io.EOF or a *problem.Error.
 type partReader struct {
 	input     io.LimitedReader
 	multipart *multipart.Reader
@@ -129,8 +109,6 @@ func (r *partReader) openNextPart() (name string, found bool, err error) {
 	r.input.N = math.MaxInt64
 	return r.current.FormName(), true, nil
 }
-
-func (*partReader) isAtLastPart() bool { return false }
 
 func (r *partReader) Read(buffer []byte) (int, error) {
 	length, err := r.current.Read(buffer)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +28,8 @@ type partStager struct {
 	target service.StageTarget
 	// group is nil if the request lists only one hash, which is then staged directly.
 	group *errgroup.Group
+	// background counts the running goroutines of group, whose Wait would cancel ctx.
+	background sync.WaitGroup
 	// references has one entry for each distinct hash in the request.
 	references []fileReference
 	// staged never grows beyond its capacity, so goroutines can hold pointers into it.
@@ -48,7 +52,7 @@ func (s *partStager) findReference(hash ids.Hash) *fileReference {
 }
 
 // stageParts returns one StagedFile for each distinct hash that has a part.
-func (c *call) stageParts(parts partSource, target service.StageTarget) ([]service.StagedFile, error) {
+func (c *call) stageParts(parts *partReader, target service.StageTarget) ([]service.StagedFile, error) {
 	files := target.Request.Files
 	s := &partStager{call: c, ctx: c.ctx, target: target, staged: make([]service.StagedFile, 0, len(files))}
 	for _, file := range files {
@@ -69,22 +73,26 @@ func (c *call) stageParts(parts partSource, target service.StageTarget) ([]servi
 	return s.staged, cmp.Or(s.group.Wait(), readErr)
 }
 
-func (s *partStager) readParts(parts partSource) error {
+func (s *partStager) readParts(parts *partReader) error {
 	for s.ctx.Err() == nil {
 		name, found, err := parts.openNextPart()
 		if err != nil || !found {
 			return err
 		}
-		hash, err := ids.ParseHash(name)
-		reference := s.findReference(hash)
+		content, err := parsePartName(name)
+		reference := s.findReference(*content.ExpectedHash)
 		if err != nil || reference == nil {
-			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
+			return problem.Errorf(problem.InvalidRequest, "part name %.140q is not the sha256 of a file in the request, optionally followed by +BASE", name)
+		}
+		if content.Body = (&fileReader{source: parts}); content.BaseHash != nil && s.findReference(*content.BaseHash) != nil {
+			// The base may be an earlier part.
+			s.background.Wait()
 		}
 		switch reference.partCount++; {
 		case reference.partCount == 1:
-			err = s.stagePart(hash, &fileReader{source: parts}, parts.isAtLastPart())
+			err = s.stagePart(content)
 		case reference.partCount <= reference.referenceCount:
-			err = verifyRepeatedPart(hash, &fileReader{source: parts})
+			err = s.verifyRepeatedPart(content)
 		default:
 			err = problem.Errorf(problem.InvalidRequest, "part %q occurs more often than the request lists that file", name)
 		}
@@ -95,26 +103,40 @@ func (s *partStager) readParts(parts partSource) error {
 	return s.ctx.Err()
 }
 
+// parsePartName parses SHA256 or SHA256+BASE. It sets ExpectedHash even if it fails.
+func parsePartName(name string) (service.FileContent, error) {
+	hashText, baseText, hasBase := strings.Cut(name, "+")
+	hash, err := ids.ParseHash(hashText)
+	if err != nil || !hasBase {
+		return service.FileContent{ExpectedHash: &hash}, err
+	}
+	baseHash, err := ids.ParseHash(baseText)
+	return service.FileContent{ExpectedHash: &hash, BaseHash: &baseHash}, err
+}
+
 // stagePart reads the part to its end. It buffers a small part and stages it in the background, so
 // that the parts of one request share disk commits. It streams a large part, the last one, and any
 // part for which the node has no spare memory.
-func (s *partStager) stagePart(hash ids.Hash, part io.Reader, isLast bool) error {
+func (s *partStager) stagePart(content service.FileContent) error {
 	s.staged = append(s.staged, service.StagedFile{})
 	result := &s.staged[len(s.staged)-1]
-	fileBytes := &s.call.admission.fileBytes
-	if len(s.staged) == len(s.references) || isLast || !fileBytes.tryAcquire(transferBufferSize) {
-		return s.stageFile(hash, part, result)
+	memory, account := s.call.Admission.Memory, s.call.account
+	if len(s.staged) == len(s.references) || memory.ReserveAmount(account, transferBufferSize) != nil {
+		return s.stageFile(content, result)
 	}
 	buffer := transferBuffers.Get().(*[transferBufferSize]byte)
 	releaseBuffer := func() {
 		transferBuffers.Put(buffer)
-		fileBytes.releaseAmount(transferBufferSize)
+		memory.ReleaseAmount(account, transferBufferSize)
 	}
-	prefix, err := iobuffer.AppendToCapacity(buffer[:0], part)
+	prefix, err := iobuffer.AppendToCapacity(buffer[:0], content.Body)
 	if err == nil && len(prefix) < cap(prefix) {
+		content.Body = bytes.NewReader(prefix)
+		s.background.Add(1)
 		s.group.Go(func() error {
+			defer s.background.Done()
 			defer releaseBuffer()
-			return s.stageFile(hash, bytes.NewReader(prefix), result)
+			return s.stageFile(content, result)
 		})
 		return nil
 	}
@@ -122,20 +144,25 @@ func (s *partStager) stagePart(hash ids.Hash, part io.Reader, isLast bool) error
 	if err != nil {
 		return err
 	}
-	return s.stageFile(hash, io.MultiReader(bytes.NewReader(prefix), part), result)
+	content.Body = io.MultiReader(bytes.NewReader(prefix), content.Body)
+	return s.stageFile(content, result)
 }
 
-func (s *partStager) stageFile(hash ids.Hash, content io.Reader, result *service.StagedFile) (err error) {
-	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, hash, content); err == nil {
-		progress.ReportFile(s.ctx, result.Size)
+func (s *partStager) stageFile(content service.FileContent, result *service.StagedFile) (err error) {
+	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, content); err == nil {
+		progress.ReportFile(s.ctx, result.Size-result.Form.BaseSize)
 	}
 	return err
 }
 
 // verifyRepeatedPart checks a further part for a file that the request lists under several names.
-func verifyRepeatedPart(expected ids.Hash, part io.Reader) error {
-	hasher := sha256.New()
-	if _, err := io.Copy(hasher, part); err != nil {
+func (s *partStager) verifyRepeatedPart(content service.FileContent) error {
+	if content.BaseHash != nil {
+		// Only the store can compute the hash.
+		return s.stageFile(content, new(service.StagedFile))
+	}
+	hasher, expected := sha256.New(), *content.ExpectedHash
+	if _, err := io.Copy(hasher, content.Body); err != nil {
 		return err
 	}
 	if actual := ids.Hash(hasher.Sum(nil)); actual != expected {

@@ -58,8 +58,7 @@ func (c *call) getStatus() error {
 }
 
 func (c *call) setSiteMode() error {
-	// Operators are exempt from admission, so the body is charged to a budget of its own.
-	data, err := c.readJSONBody(maxJSONLength, &budget{capacity: maxJSONLength + 1})
+	data, err := c.readJSONBody(maxJSONLength)
 	if err != nil {
 		return err
 	}
@@ -75,6 +74,9 @@ func (c *call) setSiteMode() error {
 }
 
 func (c *call) declarePeerDestroyed() error {
+	if err := CheckDeclaration(c.request.RawQuery, c.CheckDisks); err != nil {
+		return err
+	}
 	lostSteps, err := c.Store.DeclarePeerDestroyed(c.ctx)
 	if err != nil {
 		return err

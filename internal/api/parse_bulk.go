@@ -4,11 +4,22 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"runtime"
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 )
+
+const (
+	// Each row stores the shared members. What they have above unlimitedSharedSize may add up to maxExpandedSize.
+	unlimitedSharedSize, maxExpandedSize = 4 << 10, maxBulkLength
+	// maxUnqueuedBulkLength is the body that parses in about a millisecond.
+	maxUnqueuedBulkLength = 64 << 10
+)
+
+// bulkParserSlots leaves most threads to signers.
+var bulkParserSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
 
 // bulkSend is a validated bulk send. It keeps the JSON text and parses a row again when the store
 // asks for it: parsed rows can take ten times the memory of their text.
@@ -27,6 +38,10 @@ type bulkRow struct {
 
 // parseBulkSend parses and validates the JSON of POST /v1/bulk-sends. The result retains data.
 func parseBulkSend(data []byte) (*bulkSend, error) {
+	if len(data) > maxUnqueuedBulkLength {
+		bulkParserSlots <- struct{}{}
+		defer func() { <-bulkParserSlots }()
+	}
 	bulk := &bulkSend{data: data, shared: &envelope.Request{Type: envelope.StepType_STEP_TYPE_CREATE}}
 	var rowsHash []byte
 	err := decodeJSON(data, func(d *decoder) {
@@ -101,6 +116,10 @@ func (b *bulkSend) validateMergedRows() *problem.Error {
 		return problem.Errorf(problem.InvalidRequest, "rows is empty; a bulk send needs at least one row")
 	}
 	sharedSize := b.shared.SizeVT()
+	if maxSize := unlimitedSharedSize + maxExpandedSize/len(b.rows); sharedSize > maxSize {
+		return problem.Errorf(problem.TooLarge,
+			"title, documents and metadata have %d bytes, which each row stores; the limit for %d rows is %d", sharedSize, len(b.rows), maxSize)
+	}
 	for rowIndex, row := range b.rows {
 		// The sums are upper bounds, because a row's metadata can replace shared entries.
 		if len(b.shared.Metadata)+int(row.metadataCount) <= envelope.MaxMetadataEntryCount && sharedSize+int(row.size) <= maxJSONLength {

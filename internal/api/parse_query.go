@@ -127,3 +127,16 @@ func parseFeedQuery(rawQuery string) (service.FeedQuery, error) {
 	}
 	return query, p.err
 }
+
+// CheckDeclaration returns the error of checkDisks, which may be nil, unless the query of declare-peer-destroyed waives it.
+func CheckDeclaration(rawQuery string, checkDisks func() error) error {
+	p := newQueryParser(rawQuery, "accept_old_disks")
+	value := p.values.Get("accept_old_disks")
+	if value != "" && value != "true" && value != "false" {
+		p.rejectQuery("accept_old_disks is %.80q; expected true or false", value)
+	}
+	if p.err != nil || value == "true" || checkDisks == nil {
+		return p.err
+	}
+	return checkDisks()
+}

@@ -40,8 +40,8 @@ func (c *call) listEvents() error {
 	}
 	if query.Wait > 0 {
 		// A long poll exchanges its slot among the requests for one of its own budget.
-		c.reservations.releaseAll()
-		if err := c.reservations.reserveAmount(&c.admission.pollCount, 1); err != nil {
+		c.releaseReservations()
+		if err := c.reserveSlot(c.slots.polls); err != nil {
 			return err
 		}
 		query.StopWaiting = c.http.GetStopping()

@@ -13,7 +13,7 @@ import (
 // transferBufferSize holds a file of the average size, 400 KB, in one piece.
 const transferBufferSize = 512 << 10
 
-// transferBuffers holds the buffers for downloads and multipart parts.
+// transferBuffers holds the buffers for multipart parts.
 var transferBuffers = sync.Pool{New: func() any { return new([transferBufferSize]byte) }}
 
 // maxCallBufferSize keeps the rare large body out of call.buffer, of which each waiting request has one.
@@ -41,6 +41,9 @@ func (c *call) addContentHeaders(contentType, cacheControl string) {
 
 func (c *call) writeHeader(status int, contentLength int64) {
 	c.status = status
+	// The time that the client takes to read is no load.
+	c.ticket.ReleasePermits()
+	c.addTraceHeaders()
 	c.exchange.WriteHeader(status, contentLength)
 }
 

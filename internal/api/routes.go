@@ -30,20 +30,23 @@ type route struct {
 }
 
 const (
+	filesPattern     = "/v1/files"
+	filePattern      = "/v1/files/{sha256}"
+	eventsPattern    = "/v1/events"
 	envelopesPattern = "/v1/envelopes"
 	bulkSendsPattern = "/v1/bulk-sends"
 )
 
 // documentedRoutes lists the same operations as openapi.json.
 var documentedRoutes = []route{
-	{"/v1/files", AccessTenant, operations{http.MethodPost: (*call).postFile}},
-	{"/v1/files/{sha256}", AccessTenant, operations{
+	{filesPattern, AccessTenant, operations{http.MethodPost: (*call).postFile}},
+	{filePattern, AccessTenant, operations{
 		http.MethodPut: (*call).putFile, http.MethodGet: (*call).getFile, http.MethodHead: (*call).getFile,
 	}},
 	{envelopesPattern, AccessTenant, operations{http.MethodPost: (*call).createEnvelope, http.MethodGet: (*call).listEnvelopes}},
 	{"/v1/envelopes/{id}", AccessTenant, operations{http.MethodGet: (*call).getEnvelope, http.MethodDelete: (*call).purgeEnvelope}},
 	{"/v1/envelopes/{id}/actions", AccessTenant, operations{http.MethodPost: (*call).applyAction}},
-	{"/v1/events", AccessTenant, operations{http.MethodGet: (*call).listEvents}},
+	{eventsPattern, AccessTenant, operations{http.MethodGet: (*call).listEvents}},
 	{bulkSendsPattern, AccessTenant, operations{http.MethodPost: (*call).sendBulk}},
 	{"/v1/status", AccessTenant | AccessOperator, operations{http.MethodGet: (*call).getStatus}},
 	{"/v1/admin/site/mode", AccessOperator, operations{http.MethodPut: (*call).setSiteMode}},

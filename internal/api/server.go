@@ -2,17 +2,22 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"sync"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/time/rate"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/connlimit"
 	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/timing"
 )
 
 const (
@@ -33,6 +38,12 @@ type Options struct {
 	TLSConfig *tls.Config
 	// Routes are served in addition to the built-in ones.
 	Routes []Route
+	// CheckDisks, unless nil, fails if this site's disks are too old for it to give up on the other site.
+	CheckDisks func() error
+	// GetDegradedReason, unless nil, returns why this node is degraded, or "".
+	GetDegradedReason func() string
+	// Admission is shared with the store. If it is nil, the server has its own.
+	Admission *admission.Controller
 	// ObserveRequest may be nil.
 	ObserveRequest RequestObserver
 }
@@ -43,19 +54,28 @@ func NewServer(options Options) *httpserver.Server { return newServer(options, d
 // server is the state that all requests share.
 type server struct {
 	Options
-	http      *httpserver.Server
-	routes    []compiledRoute
-	limits    limits
-	admission *admission
+	http   *httpserver.Server
+	routes []compiledRoute
+	limits limits
+	slots  slotBudgets
 	// calls holds unused values of *call, with their buffers and timers.
-	calls sync.Pool
+	calls        sync.Pool
+	slowRequests slowRequestLog
+	refusalLog   rate.Sometimes
 }
 
 func newServer(options Options, limits limits) *server {
-	s := &server{Options: options, routes: compileRoutes(options.Routes), limits: limits, admission: newAdmission(limits)}
-	s.calls.New = func() any { return &call{server: s} }
+	options.Admission = cmp.Or(options.Admission, admission.NewController(admission.MaxMemoryBudget))
+	getConnectionLimit := func() int { return computeConnectionLimit(options.Admission.Memory) }
+	s := &server{Options: options, routes: compileRoutes(options.Routes), limits: limits, slots: newSlotBudgets(limits, int64(getConnectionLimit()))}
+	s.refusalLog.Interval = connlimit.LogInterval
+	s.calls.New = func() any {
+		c := &call{server: s}
+		c.baseContext = admission.WithTicket(context.Background(), &c.ticket)
+		return c
+	}
 	s.http = httpserver.New(httpserver.Options{
-		Handler: s.serveExchange, TLSConfig: options.TLSConfig, MaxHeaderLength: maxHeaderLength,
+		Handler: s.serveExchange, TLSConfig: options.TLSConfig, MaxHeaderLength: maxHeaderLength, GetConnectionLimit: getConnectionLimit,
 		HeaderTimeout: readHeaderTimeout, BodyTimeout: limits.progressTimeout, WriteTimeout: limits.writeTimeout, IdleTimeout: idleTimeout,
 	})
 	return s
@@ -66,10 +86,11 @@ type call struct {
 	*server
 	callState
 	watchdog     progress.Watchdog
-	reservations reservations
+	reservations []reservation
+	ticket       admission.Ticket
+	baseContext  context.Context
 	// buffer holds a small request body, and then a small response body.
-	buffer     []byte
-	plainParts plainParts
+	buffer []byte
 }
 
 // callState is the part of a call that is reset for each request.
@@ -83,19 +104,22 @@ type callState struct {
 	// ctx is canceled when the request ends or makes no progress.
 	ctx      context.Context
 	identity auth.Identity
+	account  admission.Account
 	body     bodyReader
+	trace    requestTrace
 	// status is 0 until the response has begun.
 	status         int
 	hasLoggedError bool
-	// hasCommittedStep is set by a successful create or action.
-	hasCommittedStep bool
+	// hasStoredData is set by a successful create, action or upload.
+	hasStoredData bool
 }
 
 func (s *server) serveExchange(exchange httpserver.Exchange) {
 	c := s.calls.Get().(*call)
 	c.exchange, c.request, c.startTime, c.body.call = exchange, exchange.GetRequest(), time.Now(), c
 	c.route, c.pathValue = matchRoute(s.routes, c.request.Path)
-	c.ctx = c.watchdog.StartOperation(context.Background(), s.limits.progressTimeout)
+	c.trace.recorder = timing.NewRecorder(c.baseContext)
+	c.ctx = c.watchdog.StartOperation(c.trace.recorder, s.limits.progressTimeout)
 	defer c.finishRequest()
 	// A handler returns an error only if it has written nothing.
 	if err := c.dispatchRequest(); err != nil {
@@ -104,11 +128,9 @@ func (s *server) serveExchange(exchange httpserver.Exchange) {
 }
 
 func (c *call) finishRequest() {
-	c.reservations.releaseAll()
+	c.releaseReservations()
 	c.watchdog.EndOperation()
-	if c.ObserveRequest != nil {
-		c.reportRequest()
-	}
+	c.reportRequest()
 	c.callState = callState{}
 	c.calls.Put(c)
 }
@@ -116,6 +138,6 @@ func (c *call) finishRequest() {
 // cancelOnDisconnect is for requests that can outlast the progress timeout without writing to the client.
 func (c *call) cancelOnDisconnect() {
 	ctx, cancel := context.WithCancel(c.ctx)
-	c.ctx = ctx
+	c.ctx, c.trace.isLongRunning = ctx, true
 	c.exchange.WatchDisconnect(cancel)
 }

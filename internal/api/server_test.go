@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -96,6 +97,9 @@ func TestStalledBodyTimesOut(t *testing.T) {
 	var connections []*rawConnection
 	for _, path := range []string{"/v1/files", "/v1/envelopes", "/v1/bulk-sends"} {
 		for _, contentType := range []string{"application/json", multipartHeaders["Content-Type"]} {
+			if path == "/v1/files" && contentType != "application/json" {
+				contentType = "application/pdf" // A form is refused before its body is read.
+			}
 			connection := f.openConnection()
 			connection.sendHeader("POST", path, 100, "Content-Type: "+contentType)
 			connection.sendText("{")
@@ -193,30 +197,34 @@ func TestEarlyRefusalClosesStalledConnection(t *testing.T) {
 
 func TestLargeRecordsShareABudget(t *testing.T) {
 	f := newFixture(t)
-	f.limits.recordBytes = 2 * maxUnchargedRecordSize
 	path := f.startServer().createEnvelope()
 	reassign := `{"type": "reassign", "party_id": "p1", "email": "p1@example.com", "name": "` + strings.Repeat("n", maxUnchargedRecordSize) + `"}`
 	f.sendRequest("POST", path+"/actions", reassign, nil).requireStatus(200)
-	f.sendRequest("GET", path, "", nil).requireStatus(200)
+	f.options.Admission = admission.NewController(2 * maxUnchargedRecordSize)
+	limited, read := newServer(f.options, f.limits), testRequest{method: "GET", path: path}
+	require.Equal(t, http.StatusOK, f.newMemoryExchange(read).runOn(limited))
 	f.sendRequest("POST", path+"/actions", reassign, nil).requireStatus(200)
-	f.sendRequest("GET", path, "", nil).requireProblem(429, problem.Overloaded)
+	require.Equal(t, http.StatusTooManyRequests, f.newMemoryExchange(read).runOn(limited))
 }
 
 func TestAdmissionRefusesAndRecovers(t *testing.T) {
 	create, bulk := testRequest{"POST", "/v1/envelopes", createJSON, nil}, testRequest{"POST", "/v1/bulk-sends", bulkJSON, nil}
+	limitMemory := func(byteCount int) func(*fixture) {
+		return func(f *fixture) { f.options.Admission = admission.NewController(int64(byteCount)) }
+	}
 	for name, test := range map[string]struct {
-		setLimit func(*limits)
+		setLimit func(*fixture)
 		request  testRequest
 	}{
-		"requestCount": {func(l *limits) { l.requestCount = 1 }, create},
-		"jsonBytes":    {func(l *limits) { l.jsonBytes = int64(len(createJSON)) + 1 }, create},
-		"bulkCount":    {func(l *limits) { l.bulkCount = 1 }, bulk},
-		"bulkBytes":    {func(l *limits) { l.bulkBytes = int64(len(bulkJSON)) + 1 }, bulk},
-		"fileBytes":    {func(l *limits) { l.fileBytes = 3 }, testRequest{"POST", "/v1/files", "new", nil}},
+		"requestCount": {func(f *fixture) { f.limits.requestCount = 1 }, create},
+		"jsonBytes":    {limitMemory(jsonMemoryFactor*len(createJSON) + 1), create},
+		"bulkCount":    {func(f *fixture) { f.limits.bulkCount = 1 }, bulk},
+		"bulkBytes":    {limitMemory(jsonMemoryFactor*len(bulkJSON) + 1), bulk},
+		"fileBytes":    {limitMemory(3), testRequest{"POST", "/v1/files", "new", nil}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			test.setLimit(&f.limits)
+			test.setLimit(f)
 			connection := f.startServer().openConnection()
 			r := test.request
 			// The interim response shows that the first request is admitted.

@@ -2,7 +2,9 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -14,10 +16,36 @@ func (c *call) putFile() error {
 	if err != nil {
 		return err
 	}
-	return c.storeFile(&hash)
+	baseHash, err := parseBaseQuery(c.request.RawQuery)
+	if err != nil {
+		return err
+	}
+	return c.storeFile(service.FileContent{ExpectedHash: &hash, BaseHash: baseHash})
 }
 
-func (c *call) postFile() error { return c.storeFile(nil) }
+// parseBaseQuery returns nil if the query has no parameter base.
+func parseBaseQuery(rawQuery string) (*ids.Hash, error) {
+	values, _ := url.ParseQuery(rawQuery) // A dropped malformed base ends in a hash mismatch.
+	if !values.Has("base") {
+		return nil, nil
+	}
+	hash, err := ids.ParseHash(values.Get("base"))
+	if err != nil || len(values["base"]) > 1 {
+		return nil, problem.Errorf(problem.InvalidRequest, "parameter base is %.80q; expected one sha256", strings.Join(values["base"], ","))
+	}
+	return &hash, nil
+}
+
+// postFile refuses a form, whose framing would be stored as the file. In putFile the hash rules that out.
+func (c *call) postFile() error {
+	if isMultipart(c.exchange.GetHeader("Content-Type")) {
+		return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %s; with curl, use --data-binary @FILE instead of -F", multipartMediaType)
+	}
+	if baseHash, err := parseBaseQuery(c.request.RawQuery); baseHash != nil || err != nil {
+		return problem.Errorf(problem.InvalidRequest, "parameter base requires PUT /v1/files/{sha256}")
+	}
+	return c.storeFile(service.FileContent{})
+}
 
 func (c *call) getPathHash() (ids.Hash, error) {
 	hash, err := ids.ParseHash(c.pathValue)
@@ -27,17 +55,19 @@ func (c *call) getPathHash() (ids.Hash, error) {
 	return hash, nil
 }
 
-func (c *call) storeFile(expectedHash *ids.Hash) error {
+func (c *call) storeFile(content service.FileContent) error {
 	if c.request.ContentLength > service.MaxFileSize {
 		return newLengthError(c.request.ContentLength, service.MaxFileSize)
 	}
 	if err := c.reserveUploadBuffer(); err != nil {
 		return err
 	}
-	receipt, err := c.Store.PutFile(c.ctx, c.identity.Tenant, expectedHash, &fileReader{source: &c.body})
+	content.Body = &fileReader{source: &c.body}
+	receipt, err := c.Store.PutFile(c.ctx, c.identity.Tenant, content)
 	if err != nil {
 		return err
 	}
+	c.hasStoredData = true
 	hash, status := receipt.Key.GetHash().String(), http.StatusOK
 	if receipt.IsNew {
 		status = http.StatusCreated
@@ -58,5 +88,5 @@ func (c *call) reserveUploadBuffer() error {
 	if c.request.ContentLength >= 0 {
 		size = min(size, c.request.ContentLength)
 	}
-	return c.reservations.reserveAmount(&c.admission.fileBytes, size)
+	return c.reserveMemory(size)
 }

@@ -32,7 +32,10 @@ type verifiedToken struct {
 }
 
 // Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
-type Verifier struct{ policy atomic.Pointer[policy] }
+type Verifier struct {
+	policy  atomic.Pointer[policy]
+	getTime func() time.Time
+}
 
 // policy is replaced together with its cache, so a cache hit needs no check for revocation.
 type policy struct {
@@ -44,10 +47,13 @@ type policy struct {
 
 // NewVerifier returns a Verifier that accepts tokens signed by any of keys.
 func NewVerifier(keys jose.JSONWebKeySet) *Verifier {
-	v := &Verifier{}
+	v := &Verifier{getTime: time.Now}
 	v.SetPolicy(keys, nil)
 	return v
 }
+
+// SetClock replaces the clock by which tokens expire. It must precede the first call of VerifyToken.
+func (v *Verifier) SetClock(getTime func() time.Time) { v.getTime = getTime }
 
 // SetPolicy replaces the accepted keys and the ids of revoked tokens. The caller must not modify either afterwards.
 func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revokedIDs map[string]bool) {
@@ -67,7 +73,7 @@ func (v *Verifier) VerifyToken(token string) (Identity, error) {
 		}
 		current.cache.Add(strings.Clone(token), verified)
 	}
-	if !time.Now().Before(verified.expiresAt) {
+	if !v.getTime().Before(verified.expiresAt) {
 		return Identity{}, fmt.Errorf("token expired at %s", verified.expiresAt.UTC().Format(time.RFC3339))
 	}
 	return verified.identity, nil

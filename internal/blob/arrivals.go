@@ -69,18 +69,18 @@ func (t *arrivalTable) notifyWaiters(key ids.FileKey) {
 
 // startLocalLookup answers a lookup from this node's disk. It does not block. A file that arrived
 // within recentLifetime is answered on the caller's goroutine, with no index access.
-func (s *Service) startLocalLookup(request lookup, done func([]answer, error)) {
-	if answers := s.lookUpRecent(request); answers != nil {
+func (r *LocalReplica) startLocalLookup(request lookup, done func([]answer, error)) {
+	if answers := r.lookUpRecent(request); answers != nil {
 		done(answers, nil)
 		return
 	}
-	err := s.startTask(func(context.Context) {
-		answers := s.lookUpLocal(request)
+	err := r.startTask(func(context.Context) {
+		answers := r.lookUpLocal(request)
 		if lowest := slices.Min(answers); request.waitMilliseconds == 0 || lowest.isHeld() || lowest == answerOtherPlacement {
 			done(answers, nil)
 			return
 		}
-		s.waitForArrivals(request, answers, done)
+		r.waitForArrivals(request, answers, done)
 	})
 	if err != nil {
 		done(nil, err)
@@ -88,7 +88,7 @@ func (s *Service) startLocalLookup(request lookup, done func([]answer, error)) {
 }
 
 // waitForArrivals repeats request once the files without a positive answer have arrived, or its wait is over.
-func (s *Service) waitForArrivals(request lookup, answers []answer, done func([]answer, error)) {
+func (r *LocalReplica) waitForArrivals(request lookup, answers []answer, done func([]answer, error)) {
 	var pendingKeys []ids.FileKey
 	for index, key := range request.keys {
 		if !answers[index].isHeld() {
@@ -97,11 +97,13 @@ func (s *Service) waitForArrivals(request lookup, answers []answer, done func([]
 	}
 	timeout := time.Duration(request.waitMilliseconds) * time.Millisecond
 	request.waitMilliseconds = 0
-	s.arrivals.addWaiter(pendingKeys, timeout, func() { s.startLocalLookup(request, done) })
+	r.arrivals.addWaiter(pendingKeys, timeout, func() {
+		r.bases.runAfterPrefetches(pendingKeys, func() { r.startLocalLookup(request, done) })
+	})
 	for _, key := range pendingKeys {
 		// The file may have arrived between the lookup and addWaiter.
-		if _, err := s.options.Packs.Stat(key); err == nil {
-			s.arrivals.notifyWaiters(key)
+		if _, err := r.options.Packs.Stat(key); err == nil {
+			r.arrivals.notifyWaiters(key)
 		}
 	}
 }

@@ -2,58 +2,48 @@ package blob
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"serafin.example/store/internal/admission"
+	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
-	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/transfer"
 )
 
 // maxAdmissionWait is the longest wait for a budget or a congested link, half of a request's timeout.
 const maxAdmissionWait = 2 * time.Second
 
-// reserveBudget takes amount from budget, or returns problem.Overloaded after maxAdmissionWait.
-func reserveBudget(ctx context.Context, budget *semaphore.Weighted, amount int64) error {
-	if budget.TryAcquire(amount) {
-		return nil
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
-	defer cancel()
-	if budget.Acquire(waitCtx, amount) == nil {
-		return nil
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return problem.Errorf(problem.Overloaded, "no memory for a file transfer became free within %s", maxAdmissionWait)
+// reservation is an amount of a budget. The zero value holds nothing.
+type reservation struct {
+	budget  *admission.Budget
+	account admission.Account
+	amount  int64
 }
 
-// bufferSizes lists the capacities through which an upload's buffer grows. The last has one byte more
-// than a chunk, which tells a file of exactly one chunk from a larger one.
-var bufferSizes = [...]int{16 << 10, 128 << 10, 512 << 10, pack.ChunkSize + 1}
-
-var bufferPools [len(bufferSizes)]sync.Pool
-
-// uploadBuffer is pooled memory that counts against the upload budget.
-type uploadBuffer struct {
-	data      []byte
-	sizeIndex int
+// newDownloadReservation covers one chunk of file. Large files have their own class, so that slow downloads
+// of them leave room for their tenant's small ones.
+func newDownloadReservation(memory *admission.Budget, file ids.FileInfo) reservation {
+	account := admission.Account{Tenant: file.Key.GetTenant(), Class: admission.ClassDownload}
+	if file.Size > pack.ChunkSize {
+		account.Class = admission.ClassLargeDownload
+	}
+	return reservation{memory, account, int64(iobuffer.GetAllocationSize(int(min(file.Size, pack.ChunkSize))))}
 }
 
-func (s *Service) acquireBuffer(ctx context.Context, sizeIndex int) (*uploadBuffer, error) {
-	if err := reserveBudget(ctx, s.uploadBudget, int64(bufferSizes[sizeIndex])); err != nil {
-		return nil, err
-	}
-	if buffer, ok := bufferPools[sizeIndex].Get().(*uploadBuffer); ok {
-		return buffer, nil
-	}
-	return &uploadBuffer{make([]byte, 0, bufferSizes[sizeIndex]), sizeIndex}, nil
-}
+func (r reservation) acquireAmount() error { return r.budget.ReserveAmount(r.account, r.amount) }
 
-func (s *Service) releaseBuffer(buffer *uploadBuffer) {
-	s.uploadBudget.Release(int64(cap(buffer.data)))
-	buffer.data = buffer.data[:0]
-	bufferPools[buffer.sizeIndex].Put(buffer)
+func (r reservation) releaseAmount() { r.budget.ReleaseAmount(r.account, r.amount) }
+
+// waitForAmount repeats acquireAmount for up to maxAdmissionWait.
+func (r reservation) waitForAmount(ctx context.Context) error {
+	for startTime := time.Now(); ; {
+		if err := r.acquireAmount(); err == nil || time.Since(startTime) > maxAdmissionWait {
+			return err
+		}
+		if err := ctxtime.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
+			return err
+		}
+	}
 }

@@ -4,10 +4,7 @@ package blob
 
 import (
 	"context"
-	"io"
 	"slices"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
@@ -16,80 +13,80 @@ import (
 	"serafin.example/store/internal/transport"
 )
 
-const (
-	// methodWasCollected takes a file key, and returns one byte if cleanup recently deleted the file.
-	methodWasCollected = transport.MethodBaseBlobCleanup
-	// collectedKeyCount bounds the deletes that a node remembers. A download of a forgotten file only
-	// postpones its collection.
-	collectedKeyCount = 1 << 16
-)
+// methodWasCollected takes a file key, and returns one byte if cleanup recently deleted the file.
+const methodWasCollected = transport.MethodBaseBlobCleanup
 
 // cleanupState is the Service's part of file cleanup and of the scrub.
 type cleanupState struct {
-	collectedKeys *lru.Cache[ids.FileKey, struct{}]
-	lostFiles     lostFileSet
-	losses        lossTable
+	collected collectedSet
+	lostFiles lostFileSet
+	losses    lossTable
+	// suspectBases holds the bases of this node's derived copies that wait for the baseAudit.
+	suspectBases lostFileSet
 }
 
-func (s *Service) startCleanup() (err error) {
-	if s.cleanup.collectedKeys, err = lru.New[ids.FileKey, struct{}](collectedKeyCount); err != nil {
-		return err
-	}
+func (s *Service) startCleanup() error {
 	s.options.Transport.Handle(methodWasCollected, transport.ScopeSite, func(request *transport.Request) {
-		if len(request.Payload) == ids.FileKeyLength && s.cleanup.collectedKeys.Contains(ids.FileKey(request.Payload)) {
+		if len(request.Payload) == ids.FileKeyLength && s.cleanup.collected.hasKey(ids.FileKey(request.Payload)) {
 			request.Reply([]byte{1})
 		} else {
 			request.Reply()
 		}
 	})
-	return s.startScrub()
+	return s.Repairer.startScrub()
 }
 
 // DeleteFiles is pack.Store.DeleteFiles for files that no envelope references.
-func (s *Service) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error) {
-	isDeleted, err = s.options.Packs.DeleteFiles(keys, condition)
+func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error) {
+	isDeleted, err = r.options.Packs.DeleteFiles(keys, condition)
 	for index, key := range keys {
-		s.localPins.removeFile(key)
-		s.sitePins.removeFile(key)
+		r.localPins.removeFile(key)
+		r.quorum.sitePins.removeFile(key)
 		if err == nil && isDeleted[index] {
-			s.cleanup.collectedKeys.Add(key, struct{}{})
+			r.cleanup.collected.addKey(key)
 			continue
 		}
 		// The other replicas may have deleted a file that is in use again.
-		for _, node := range placement.GetReplicas(s.getFileNodes(key.GetGroup())) {
-			s.groups.addHint(key.GetGroup(), node)
+		for _, node := range placement.GetReplicas(r.getFileNodes(key.GetGroup())) {
+			r.groups.addHint(key.GetGroup(), node)
 		}
 	}
 	return isDeleted, err
 }
 
+// FindSettledGroups reports for each group whether this node has lost no copy that it acknowledged and, if
+// it is a replica, has compared with all members except downNodes since those went down.
+func (r *LocalReplica) FindSettledGroups() (isSettled []bool, downNodes []ids.NodeID) {
+	downNodes = slices.DeleteFunc(slices.Clone(r.options.GetSiteNodes()), r.isUp)
+	arePacksChecked := r.options.Packs.ArePacksChecked()
+	for group := range ids.FileGroup(ids.FileGroupCount) {
+		state := r.groups.getState(group)
+		isSettled = append(isSettled, arePacksChecked && state.hasAuthority() && (!isReplica(state.list, r.self) || r.groups.isCurrent(&state)))
+	}
+	return isSettled, downNodes
+}
+
 // openCollected reads a file that cleanup has deleted at this site from the peer site, and does not
 // store it. The sites delete at different times, so downloads that stored it would copy it back and
 // forth forever. The reader is nil if the file is not such a file, or the peer site has no copy either.
-func (s *Service) openCollected(ctx context.Context, first *chunkRead) (io.ReadSeekCloser, int64) {
-	if first.answer != answerAbsent || !s.wasCollected(ctx, first.key) {
-		return nil, 0
+func (d *Downloader) openCollected(ctx context.Context, first *chunkRead) chunkSource {
+	if first.answer != answerAbsent || !d.wasCollected(ctx, first.key) {
+		return nil
 	}
 	source := func(ctx context.Context, read *chunkRead) error {
-		return s.readFromPeer(ctx, transport.ChannelBulkStream, read)
+		return d.peer.readFromPeer(ctx, transport.ChannelBulkStream, read)
 	}
-	read := newChunkRead(first.key, 0)
-	if source(ctx, read) != nil || !read.answer.isHeld() {
-		return nil, 0
+	if source(ctx, first) != nil || !first.answer.isHeld() {
+		return nil
 	}
-	reader, err := s.newFileReader(ctx, ids.FileInfo{Key: read.key, Size: int64(read.answer)}, source)
-	if err != nil {
-		return nil, 0
-	}
-	reader.current = read
-	return reader, int64(read.answer)
+	return source
 }
 
-func (s *Service) wasCollected(ctx context.Context, key ids.FileKey) bool {
-	order := s.orderNodes(s.getFileNodes(key.GetGroup()))
+func (d *Downloader) wasCollected(ctx context.Context, key ids.FileKey) bool {
+	order := d.selector.orderNodes(d.getFileNodes(key.GetGroup()))
 	var calls []*transfer.Call
 	for _, node := range order.nodes[:min(order.healthyCount, replicaCount)] {
-		calls = append(calls, s.links.BeginCall(transfer.Message{Node: node, Channel: transport.ChannelBulk, Method: methodWasCollected, Timeout: queryTimeout}, key[:]))
+		calls = append(calls, d.links.BeginCall(transfer.Message{Node: node, Channel: transport.ChannelBulk, Method: methodWasCollected, Timeout: queryTimeout}, key[:]))
 	}
 	return slices.ContainsFunc(calls, func(call *transfer.Call) bool {
 		reply, err := call.WaitForReply(ctx)

@@ -18,7 +18,7 @@ func TestDownloadDoesNotStoreCollectedFile(t *testing.T) {
 			// Only the peer site has copies, so repair cannot bring the file back between two deletes.
 			c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
 			for _, id := range placement.GetReplicas(c.getList(ids.SiteA, file)) {
-				isDeleted, err := c.nodes[id].DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
+				isDeleted, err := c.nodes[id].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
 				require.NoError(t, err)
 				require.Equal(t, []bool{true}, isDeleted)
 			}
@@ -45,7 +45,7 @@ func TestFileDamagedOnAllReplicasIsRestoredFromThePeerSite(t *testing.T) {
 		for _, id := range replicas {
 			c.corruptCopy(id, file, 0)
 		}
-		answers := c.nodes[replicas[0]].lookUpLocal(lookup{mode: modeVerify, keys: []ids.FileKey{file.Key}})
+		answers := c.nodes[replicas[0]].Local.lookUpLocal(lookup{mode: modeVerify, keys: []ids.FileKey{file.Key}})
 		require.False(t, answers[0].isHeld())
 		c.waitForReplicas(ids.SiteA, file)
 	})

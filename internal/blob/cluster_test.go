@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
@@ -83,6 +84,8 @@ type testCluster struct {
 	// frozenPlacements maps a node to an earlier *placement.Files that it still uses.
 	frozenPlacements sync.Map
 	downNodes        sync.Map
+	// degradedNode and cutNode are the verdicts of testHealth, or 0.
+	degradedNode, cutNode atomic.Uint32
 	// isPeerGone is the verdict of both sites.
 	isPeerGone atomic.Bool
 	epoch      atomic.Uint64
@@ -160,10 +163,12 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	packs, err := pack.Open(pack.Options{Directory: filepath.Join(c.getDirectory(node), "files"), OnFatal: func(err error) { c.tb.Error(err) }})
 	require.NoError(c.tb, err)
 	started := &testNode{packs: packs, transport: c.network.StartTransport(node)}
+	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
 		LossPath:     filepath.Join(c.getDirectory(node), "lost-files"),
 		GetPeerNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite().GetPeer()] },
+		GetSiteNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite()] },
 		GetPlacement: func() *placement.Files {
 			if frozen, isFrozen := c.frozenPlacements.Load(node); isFrozen {
 				return frozen.(*placement.Files)
@@ -171,7 +176,7 @@ func (c *testCluster) startNode(node ids.NodeID) {
 			return c.placement[node.GetSite()].Load()
 		},
 		RequestPlacement: func(ids.NodeID) { c.frozenPlacements.Delete(node) },
-		GetEpoch:         c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load, ReportFailure: func(ids.NodeID) {},
+		GetEpoch:         c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load, ReportFailure: func(ids.NodeID) {}, Health: testHealth{c, node},
 		IsUp: func(other ids.NodeID) bool {
 			_, isDown := c.downNodes.Load(other)
 			return !isDown
@@ -228,7 +233,7 @@ func (c *testCluster) newFiles(smallCount int) (files []testFile) {
 }
 
 func (c *testCluster) uploadFile(node *testNode, file testFile) *Upload {
-	upload, err := node.Upload(c.ctx, testTenant, 0, new(file.Key.GetHash()), bytes.NewReader(file.data))
+	upload, err := node.Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, ExpectedHash: new(file.Key.GetHash()), Body: bytes.NewReader(file.data)})
 	require.NoError(c.tb, err)
 	require.Equal(c.tb, file.FileInfo, upload.FileInfo)
 	return upload
@@ -348,7 +353,7 @@ func (c *testCluster) getSiteStats(site ids.Site) (sum Stats) {
 }
 
 func (c *testCluster) downloadFile(node *testNode, key ids.FileKey) ([]byte, error) {
-	reader, size, err := node.Open(c.ctx, key)
+	reader, size, err := node.Downloader.Open(c.ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -369,7 +374,7 @@ func (c *testCluster) requireDownloads(node *testNode, files ...testFile) {
 
 func startEnsure(node *testNode, isExpected bool, files ...testFile) <-chan error {
 	results := make(chan error, 1)
-	node.Ensure(getInfos(files...), isExpected, func(err error) { results <- err })
+	node.Resolver.Ensure(getInfos(files...), isExpected, func(err error) { results <- err })
 	return results
 }
 

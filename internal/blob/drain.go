@@ -7,9 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -24,6 +28,21 @@ const (
 	// minWriteCost is the number of bytes that the index entry and messages of one file count as.
 	minWriteCost = 4 << 10
 )
+
+// BacklogFetcher fetches owed files with the capacity that live traffic leaves.
+type BacklogFetcher struct {
+	*environment
+	selector   *NodeSelector
+	quorum     *QuorumClient
+	downloader *Downloader
+	resolver   *Resolver
+	losses     *LossTracker
+
+	backlog     *transfer.Backlog
+	drainClaims claimTable
+
+	throttleTurn, drainTurn, drainBatches, drainWrites *semaphore.Weighted
+}
 
 // splitBatches groups files into batches of small files, and batches that hold one large file.
 func splitBatches(files []ids.FileInfo) (batches [][]ids.FileInfo) {
@@ -102,49 +121,53 @@ func (t *claimTable) runClaimed(ctx context.Context, files []ids.FileInfo, pull 
 // Drain makes owed files durable and pinned at this site at backlog priority, roughly in the given
 // order, and returns those that it could not get. Concurrent calls share one pacer. A call takes at
 // least two round trips, so a node needs some thousand files in its calls to fill a fast link.
-func (s *Service) Drain(ctx context.Context, files []ids.FileInfo) (failed []ids.FileInfo) {
+func (f *BacklogFetcher) Drain(ctx context.Context, files []ids.FileInfo) []service.DrainFailure {
 	var failures failureList
+	peer := &peerSource{fetcher: f}
 	var running sync.WaitGroup
 	for page := range slices.Chunk(files, maxBatchFiles) {
-		if s.waitForThrottle(ctx, len(page)) != nil {
+		if f.waitForThrottle(ctx, f.options.Throttle.ReserveFiles, len(page)) != nil {
 			failures.addFiles(page...)
 			continue
 		}
-		locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(page)})
+		locations, err := f.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(page)})
 		if err != nil {
 			failures.addFiles(page...)
 			continue
 		}
 		startBatches := func(isSelected func(*location) bool, source batchSource) {
 			for _, batch := range splitBatches(selectFiles(page, locations, isSelected)) {
-				if s.drainBatches.Acquire(ctx, 1) != nil {
+				if f.drainBatches.Acquire(ctx, 1) != nil {
 					failures.addFiles(batch...)
 					continue
 				}
-				running.Go(func() { failures.addFiles(s.drainBatch(ctx, batch, source)...) })
+				running.Go(func() {
+					defer f.drainBatches.Release(1)
+					failures.addFiles(f.drainBatch(ctx, batch, source)...)
+				})
 			}
 		}
 		// Pages take turns. If their batches alternated, none would be complete before nearly all are.
-		if s.drainTurn.Acquire(ctx, 1) != nil {
+		if f.drainTurn.Acquire(ctx, 1) != nil {
 			failures.addFiles(page...)
 			continue
 		}
-		startBatches(func(found *location) bool { return found.holderCount == 0 }, s.pullFromPeer)
-		startBatches(func(found *location) bool { return found.holderCount > 0 && !found.isDurable() }, s.pullFromSite)
-		s.drainTurn.Release(1)
+		startBatches(func(found *location) bool { return found.holderCount == 0 }, peer.pullChunks)
+		startBatches(func(found *location) bool { return found.holderCount > 0 && !found.isDurable() }, f.pullFromSite)
+		f.drainTurn.Release(1)
 	}
 	running.Wait()
-	return s.dropAcceptedLosses(ctx, failures.files)
+	return peer.classifyFailures(f.losses.dropAcceptedLosses(ctx, failures.files))
 }
 
 // waitForThrottle admits its callers in order.
-func (s *Service) waitForThrottle(ctx context.Context, fileCount int) error {
-	if err := s.throttleTurn.Acquire(ctx, 1); err != nil {
+func (f *BacklogFetcher) waitForThrottle(ctx context.Context, reserve func(time.Time, int) time.Duration, amount int) error {
+	if err := f.throttleTurn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.throttleTurn.Release(1)
+	defer f.throttleTurn.Release(1)
 	for {
-		delay := s.options.Throttle.ReserveFiles(time.Now(), fileCount)
+		delay := reserve(time.Now(), amount)
 		if delay == 0 {
 			return nil
 		}
@@ -154,21 +177,22 @@ func (s *Service) waitForThrottle(ctx context.Context, fileCount int) error {
 	}
 }
 
-// drainBatch releases one unit of drainBatches, and returns the failed files.
-func (s *Service) drainBatch(ctx context.Context, batch []ids.FileInfo, source batchSource) (failed []ids.FileInfo) {
-	others := s.drainClaims.runClaimed(ctx, batch, func(claimed []ids.FileInfo) {
-		defer s.drainBatches.Release(1)
+// drainBatch returns the failed files.
+func (f *BacklogFetcher) drainBatch(ctx context.Context, batch []ids.FileInfo, source batchSource) (failed []ids.FileInfo) {
+	var derivedReads []*chunkRead
+	others := f.drainClaims.runClaimed(ctx, batch, func(claimed []ids.FileInfo) {
 		// The wait for drainBatches may have outlasted another batch with the same files.
-		epoch := s.options.GetEpoch()
+		epoch := f.options.GetEpoch()
 		claimed = slices.DeleteFunc(slices.Clone(claimed), func(file ids.FileInfo) bool {
-			_, isFound := s.sitePins.getSize(file.Key, epoch)
+			_, isFound := f.quorum.sitePins.getSize(file.Key, epoch)
 			return isFound
 		})
 		if len(claimed) > 0 {
-			failed = s.copyBatchToSite(ctx, claimed, source)
+			failed, derivedReads = f.copyBatchToSite(ctx, claimed, source)
 		}
 	})
-	unpinned, _ := s.findUnpinned(ctx, others)
+	failed = append(failed, f.storeDerivedReads(ctx, derivedReads, source)...)
+	unpinned, _ := f.resolver.findUnpinned(ctx, others)
 	return append(failed, unpinned...)
 }
 
@@ -179,58 +203,90 @@ func (source batchSource) readChunk(ctx context.Context, read *chunkRead) error 
 	return source(ctx, []*chunkRead{read})
 }
 
-func (s *Service) pullFromPeer(ctx context.Context, reads []*chunkRead) error {
-	return s.tryPartners(ctx, func(partner ids.NodeID) error {
-		reply, err := s.backlog.Pull(ctx, partner, encodeReads(transport.ChannelBulkBacklog, reads))
+// peerSource pulls from the peer site for one call of Drain.
+type peerSource struct {
+	fetcher *BacklogFetcher
+	// absentKeys is the set of the ids.FileKey for which a read of any chunk got answerAbsent.
+	absentKeys sync.Map
+}
+
+func (p *peerSource) classifyFailures(files []ids.FileInfo) (failures []service.DrainFailure) {
+	for _, file := range files {
+		_, isAbsent := p.absentKeys.Load(file.Key)
+		failures = append(failures, service.DrainFailure{Key: file.Key, IsAbsentAtPeer: isAbsent})
+	}
+	return failures
+}
+
+func (p *peerSource) pullChunks(ctx context.Context, reads []*chunkRead) error {
+	return p.fetcher.selector.tryPartners(ctx, func(partner ids.NodeID) error {
+		reply, err := p.fetcher.backlog.Pull(ctx, partner, encodeReads(transport.ChannelBulkBacklog, reads))
 		if err != nil {
 			return err
 		}
 		err = decodeChunks(reply, reads)
 		for _, read := range reads {
 			if read.answer == answerAbsent {
-				s.recordLoss(ctx, read.key, lossOwed)
+				p.absentKeys.Store(read.key, true)
+				p.fetcher.losses.recordLoss(ctx, read.key, lossOwed)
 			}
+		}
+		if err == nil && len(reply) >= pacing.BytesPerFileCost {
+			err = p.fetcher.waitForThrottle(ctx, p.fetcher.options.Throttle.ReserveBytes, len(reply))
 		}
 		return err
 	})
 }
 
-func (s *Service) pullFromSite(ctx context.Context, reads []*chunkRead) error {
-	s.readFromSite(ctx, transport.ChannelBulkBacklog, reads)
+func (f *BacklogFetcher) pullFromSite(ctx context.Context, reads []*chunkRead) error {
+	f.quorum.readFromSite(ctx, transport.ChannelBulkBacklog, reads)
 	return nil
 }
 
-// copyBatchToSite writes a batch of splitBatches to this site at backlog priority, and returns the failed files.
-func (s *Service) copyBatchToSite(ctx context.Context, batch []ids.FileInfo, source batchSource) []ids.FileInfo {
-	if file := batch[0]; file.Size > pack.ChunkSize {
-		err := s.copyLargeFile(ctx, file, source.readChunk, func() transfer.Sink {
-			return newVerifyingSink(file.Key, s.openSiteStream(transport.ChannelBulkBacklog, file.Key))
+func getWriteCost(read *chunkRead) int64 {
+	return min(max(int64(len(read.data)), minWriteCost), maxDrainWriteBytes)
+}
+
+// copyBatchToSite writes a batch of splitBatches to this site at backlog priority. It returns the failed files,
+// and the reads in derived form, which it does not write.
+func (f *BacklogFetcher) copyBatchToSite(ctx context.Context, batch []ids.FileInfo, source batchSource) (failed []ids.FileInfo, derivedReads []*chunkRead) {
+	reads := newFirstChunkReads(batch)
+	for _, read := range reads {
+		read.acceptsDerived = f.SupportsDerivedFiles()
+	}
+	if source(ctx, reads) != nil {
+		return batch, nil
+	}
+	if file := batch[0]; file.Size > pack.ChunkSize && !reads[0].form.IsDerived() {
+		err := f.downloader.copyLargeFile(ctx, file, reuseFirstChunk(reads[0], source.readChunk), func() transfer.Sink {
+			return f.quorum.openVerifiedSiteWrite(transport.ChannelBulkBacklog, file.Key, ids.FileForm{})
 		})
 		if err != nil {
-			return batch
+			return batch, nil
 		}
-		return nil
-	}
-	reads := newFirstChunkReads(batch)
-	if source(ctx, reads) != nil {
-		return batch
+		return nil, nil
 	}
 	var failures failureList
 	var writing sync.WaitGroup
 	for index, read := range reads {
-		cost := min(max(int64(len(read.data)), minWriteCost), maxDrainWriteBytes)
-		if !read.answer.isHeld() || sha256.Sum256(read.data) != read.key.GetHash() || s.drainWrites.Acquire(ctx, cost) != nil {
+		if read.answer.isHeld() && read.form.IsDerived() {
+			derivedReads = append(derivedReads, read)
+			continue
+		}
+		cost := getWriteCost(read)
+		if !read.answer.isHeld() || sha256.Sum256(read.data) != read.key.GetHash() || f.drainWrites.Acquire(ctx, cost) != nil {
 			failures.addFiles(batch[index])
 			continue
 		}
 		writing.Add(1)
-		s.startSiteWrite(transport.ChannelBulkBacklog, read.key, read.data, func(_ bool, err error) {
+		f.quorum.startSiteWrite(transport.ChannelBulkBacklog, read.key, read.data, func(err error) {
 			if err != nil {
 				failures.addFiles(batch[index])
 			}
+			f.drainWrites.Release(cost)
 			writing.Done()
-		}, func() { s.drainWrites.Release(cost) })
+		})
 	}
 	writing.Wait()
-	return failures.files
+	return failures.files, derivedReads
 }

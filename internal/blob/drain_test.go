@@ -28,17 +28,17 @@ func TestConcurrentDrainsDoNotInterleaveTheirBatches(t *testing.T) {
 		c.putCopies(file, c.siteNodes[ids.SiteA]...)
 		pages[index%len(pages)] = append(pages[index%len(pages)], file)
 	}
-	require.NoError(t, node.drainBatches.Acquire(c.ctx, maxDrainBatches))
+	require.NoError(t, node.Backlog.drainBatches.Acquire(c.ctx, maxDrainBatches))
 	var drains sync.WaitGroup
 	defer drains.Wait()
 	for _, page := range pages {
-		drains.Go(func() { assert.Empty(t, node.Drain(c.ctx, getInfos(page...))) })
+		drains.Go(func() { assert.Empty(t, node.Backlog.Drain(c.ctx, getInfos(page...))) })
 	}
-	defer node.drainBatches.Release(maxDrainBatches)
+	defer node.Backlog.drainBatches.Release(maxDrainBatches)
 	for storedCounts := [2]int{}; storedCounts != [2]int{batchesPerPage, batchesPerPage}; {
 		// While the test holds every unit of drainBatches, each batch that has started has ended.
-		node.drainBatches.Release(1)
-		require.NoError(t, node.drainBatches.Acquire(t.Context(), 1))
+		node.Backlog.drainBatches.Release(1)
+		require.NoError(t, node.Backlog.drainBatches.Acquire(t.Context(), 1))
 		require.NoError(t, c.ctx.Err())
 		storedCounts = [2]int{}
 		for index, page := range pages {
@@ -56,11 +56,11 @@ func TestThrottleAdmitsOwedBatchesInArrivalOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callerCount = 32
 		throttle := pacing.NewThrottle(1, func() pacing.CPUTimes { return pacing.CPUTimes{} })
-		service := &Service{options: Options{Throttle: throttle}, throttleTurn: semaphore.NewWeighted(1)}
+		fetcher := &BacklogFetcher{environment: &environment{options: Options{Throttle: throttle}}, throttleTurn: semaphore.NewWeighted(1)}
 		admissions := make(chan int, callerCount)
 		for index := range callerCount {
 			go func() {
-				assert.NoError(t, service.waitForThrottle(t.Context(), maxBatchFiles))
+				assert.NoError(t, fetcher.waitForThrottle(t.Context(), fetcher.options.Throttle.ReserveFiles, maxBatchFiles))
 				admissions <- index
 			}()
 			time.Sleep(time.Millisecond)

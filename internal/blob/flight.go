@@ -40,7 +40,7 @@ type flight struct {
 }
 
 // startFlight returns the running flight of key, or starts one with run.
-func (s *Service) startFlight(table *flightTable, key ids.FileKey, run func(context.Context, *flight) error) *flight {
+func (e *environment) startFlight(table *flightTable, key ids.FileKey, run func(context.Context, *flight) error) *flight {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if running := table.flights[key]; running != nil {
@@ -49,7 +49,7 @@ func (s *Service) startFlight(table *flightTable, key ids.FileKey, run func(cont
 	state := &flight{startTime: time.Now(), located: make(chan struct{}), finished: make(chan struct{})}
 	var err error = problem.Errorf(problem.Overloaded, "%d file transfers are running", maxFlightCount)
 	if len(table.flights) < maxFlightCount {
-		err = s.startTask(func(ctx context.Context) {
+		err = e.startTask(func(ctx context.Context) {
 			ctx, cancel := progress.WithTimeout(ctx, flightTimeout)
 			defer cancel()
 			if state.err = run(ctx, state); state.err != nil && ctx.Err() != nil {
@@ -77,7 +77,10 @@ func (s *Service) startFlight(table *flightTable, key ids.FileKey, run func(cont
 func (f *flight) observeReads(read chunkSource) chunkSource {
 	return func(ctx context.Context, chunk *chunkRead) error {
 		err := read(ctx, chunk)
-		if err == nil {
+		if err == nil && chunk.index == 0 {
+			// Each attempt reads the first chunk again.
+			f.chunkCount.CompareAndSwap(0, 1)
+		} else if err == nil {
 			f.chunkCount.Add(1)
 		}
 		return err

@@ -32,6 +32,8 @@ type groupState struct {
 	// isUnverifiable is set if authority was revoked during a move. The other holder of a lost copy may
 	// be outside the list, so comparisons within it prove nothing until the move is complete.
 	isUnverifiable bool
+	// wasMember is set once this process has seen its node among the members from which a move copies.
+	wasMember bool
 	// copiedFrom holds the members from which this target replica has copied in the current phase of a move.
 	copiedFrom []ids.NodeID
 }
@@ -97,7 +99,7 @@ func (t *groupTable) refreshLocked(group ids.FileGroup) *groupState {
 // changePlacementLocked keeps the authority of a node that has lost no copy which it acknowledged.
 func (t *groupTable) changePlacementLocked(state *groupState, current *placement.FileGroup) {
 	hasAuthority := state.placement != nil && state.hasAuthority() && (isMember(state.placement, t.self) || isJoining(current, t.self))
-	state.placement, state.copiedFrom = current, nil
+	state.placement, state.copiedFrom, state.wasMember = current, nil, state.wasMember || isMember(current, t.self) && !isJoining(current, t.self)
 	if !slices.Equal(state.list, current.Nodes) {
 		state.list, state.unverified, state.stale = current.Nodes, 0, 0
 		state.unverifiedVersion++
@@ -182,6 +184,11 @@ func (t *groupTable) recordComparison(group ids.FileGroup, before *groupState, m
 	if state.staleVersion == before.staleVersion {
 		state.stale &^= members
 	}
+}
+
+// isCurrent reports whether this node is a replica that has compared with all live members.
+func (t *groupTable) isCurrent(state *groupState) bool {
+	return isReplica(state.list, t.self) && (state.unverified|state.stale)&state.upMask == 0 && !t.isInLastPass(state)
 }
 
 // needsRepair reports whether this node knows of a replica, possibly itself, that may lack files.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 )
@@ -21,13 +22,13 @@ const evictionDelay = queryTimeout + 500*time.Millisecond
 // handoff holds the files of one group that were seen on all replicas.
 type handoff struct {
 	replicas         []ids.NodeID
-	files            []ids.FileInfo
+	files            []pack.Copy
 	confirmationTime time.Time
 }
 
 // handOffGroups reports whether this node holds surplus copies. While a replica is down they are the
 // third copy, and stay. So do the copies of a group that moves.
-func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
+func (r *Repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 	var groups []ids.FileGroup
 	var handoffs []handoff
 	sent, current := r.getStamp()
@@ -59,20 +60,30 @@ func (r *repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 }
 
 // handOffGroup deletes the files of state that the replicas still hold, and hands off the next batch.
-func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff, sent stamp) error {
-	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, state.files, sent)
+func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff, sent stamp) error {
+	candidates := state.files
 	state.files = nil
+	for _, batch := range splitBatches(getStoredSizes(candidates)) {
+		// An index entry is no proof of a copy. A copy that fails this check then fails the pin.
+		if _, err := r.quorum.callLookup(ctx, state.replicas[0], transport.ChannelBulkBacklog, lookup{mode: modeVerify, stamp: sent, keys: getKeys(batch)}); err != nil {
+			return err
+		}
+	}
+	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
 	if err != nil {
 		return err
 	}
 	for _, file := range evictable {
+		if current, err := r.options.Packs.Stat(file.Key); err == nil && current.Form != file.Form {
+			continue
+		}
 		// A pin at a later epoch has not been passed on to the replicas, and keeps the copy for now.
-		if err := r.deleteLocal(file.Key, sent.epoch+1); err != nil {
+		if err := r.local.deleteLocal(file.Key, sent.epoch+1); err != nil {
 			return err
 		}
 	}
 	keys := getGroupRange(group)
-	files, err := r.options.Packs.List(keys.start, keys.end, maxBatchFiles)
+	files, err := r.options.Packs.ListCopies(keys.start, keys.end, maxBatchFiles)
 	if err != nil {
 		return err
 	}
@@ -83,38 +94,48 @@ func (r *repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if len(missing) == 0 {
 		state.files, state.confirmationTime = confirmed, time.Now()
 	}
-	for _, batch := range splitBatches(missing) {
+	// The replicas pull derived copies when they are offered.
+	missing = slices.DeleteFunc(missing, func(file pack.Copy) bool { return file.Form.IsDerived() })
+	selected, err := r.selectHandoffFiles(ctx, group, state.replicas, getStoredSizes(missing))
+	if err != nil {
+		return err
+	}
+	for _, batch := range splitBatches(selected) {
 		// The next round finds the files that failed.
 		err = runThrottled(ctx, func() error {
-			r.copyBatchToSite(ctx, batch, r.pullFromSelf)
+			r.backlog.copyBatchToSite(ctx, batch, r.pullFromSelf)
 			return nil
 		})
 	}
 	return err
 }
 
-func (s *Service) pullFromSelf(ctx context.Context, reads []*chunkRead) error {
-	return s.readFromNode(ctx, s.self, transport.ChannelBulkBacklog, reads)
+func (r *Repairer) pullFromSelf(ctx context.Context, reads []*chunkRead) error {
+	return r.quorum.readFromNode(ctx, r.self, transport.ChannelBulkBacklog, reads)
 }
 
-// pinOnReplicas splits files into those that all replicas hold, and the others.
-func (r *repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, sent stamp) (confirmed, missing []ids.FileInfo, err error) {
+// pinOnReplicas splits files into those that all replicas hold whole or in the same form, and the others.
+func (r *Repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []pack.Copy, sent stamp) (confirmed, missing []pack.Copy, err error) {
 	confirmed = files
 	for _, node := range replicas {
 		if len(confirmed) == 0 {
 			break
 		}
-		answers, err := r.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, stamp: sent, keys: getKeys(confirmed)})
+		answers, err := r.quorum.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, stamp: sent, keys: getKeys(getStoredSizes(confirmed))})
 		if err != nil {
 			return nil, nil, err
 		}
 		if slices.Contains(answers, answerOtherPlacement) {
 			return nil, nil, errPlacementChanged
 		}
+		isHeld, err := r.offerCopies(ctx, node, confirmed, answers)
+		if err != nil {
+			return nil, nil, err
+		}
 		candidates := confirmed
 		confirmed = nil
 		for index, file := range candidates {
-			if answers[index].isHeld() {
+			if isHeld[index] {
 				confirmed = append(confirmed, file)
 			} else {
 				missing = append(missing, file)

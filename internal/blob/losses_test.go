@@ -15,7 +15,7 @@ import (
 func waitForLosses(c *testCluster, node ids.NodeID, isReferenceExpected bool, expected ...testFile) {
 	c.tb.Helper()
 	c.waitUntil(func(t *assert.CollectT) {
-		keys, isReferenced := c.nodes[node].ListLostFiles()
+		keys, isReferenced := c.nodes[node].Losses.ListLostFiles()
 		assert.ElementsMatch(t, getKeys(getInfos(expected...)), keys)
 		assert.Equal(t, isReferenceExpected, isReferenced)
 	})
@@ -34,7 +34,7 @@ func TestLossIsReportedUntilUploadOrCollection(t *testing.T) {
 	require.Error(t, err)
 	waitForLosses(c, id, false, uploaded)
 
-	requireCode(t, problem.Unavailable, c.nodes[id].Check(c.ctx, getInfos(uploaded, collected)))
+	requireCode(t, problem.Unavailable, c.nodes[id].Resolver.Check(c.ctx, getInfos(uploaded, collected)))
 	waitForLosses(c, id, true, uploaded, collected)
 	c.stopNode(id)
 	c.startNode(id)
@@ -42,7 +42,7 @@ func TestLossIsReportedUntilUploadOrCollection(t *testing.T) {
 
 	c.uploadToBothSites(c.getNode(ids.SiteB, 2), uploaded)
 	waitForLosses(c, id, true, collected)
-	_, err = c.getNode(ids.SiteA, 2).DeleteFiles([]ids.FileKey{collected.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
+	_, err = c.getNode(ids.SiteA, 2).Local.DeleteFiles([]ids.FileKey{collected.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
 	require.NoError(t, err)
 	waitForLosses(c, id, false)
 }
@@ -52,19 +52,19 @@ func TestAcceptedLossIsSettledOnlyWhileAtNeitherSite(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.waitForAuthority()
 	id, owed := ids.NewNodeID(ids.SiteB, 1), c.newFiles(1)
-	require.ElementsMatch(t, getInfos(owed...), c.nodes[id].Drain(c.ctx, getInfos(owed...)))
+	require.ElementsMatch(t, getDrainFailures(true, owed...), c.nodes[id].Backlog.Drain(c.ctx, getInfos(owed...)))
 	waitForLosses(c, id, false, owed...)
 
-	require.NoError(t, c.nodes[id].AcceptLostFiles(getKeys(getInfos(owed...))))
+	require.NoError(t, c.nodes[id].Losses.AcceptLostFiles(getKeys(getInfos(owed...))))
 	c.stopNode(id)
 	c.startNode(id)
-	require.Empty(t, c.nodes[id].Drain(c.ctx, getInfos(owed...)))
-	requireCode(t, problem.Unavailable, c.nodes[id].Check(c.ctx, getInfos(owed...)))
+	require.Empty(t, c.nodes[id].Backlog.Drain(c.ctx, getInfos(owed...)))
+	requireCode(t, problem.Unavailable, c.nodes[id].Resolver.Check(c.ctx, getInfos(owed...)))
 	waitForLosses(c, id, false)
 
 	// The peer site may have received the files again.
 	c.isPeerGone.Store(true)
-	require.ElementsMatch(t, getInfos(owed...), c.nodes[id].Drain(c.ctx, getInfos(owed...)))
+	require.ElementsMatch(t, getDrainFailures(false, owed...), c.nodes[id].Backlog.Drain(c.ctx, getInfos(owed...)))
 }
 
 func TestFullLossTableEvictsOnlyAcceptedLosses(t *testing.T) {

@@ -28,18 +28,18 @@ type copyPass struct {
 	sources   []ids.NodeID
 }
 
-func (s *Service) runMoves(ctx context.Context) {
+func (r *Repairer) runMoves(ctx context.Context) {
 	for interval := minMoveInterval; ; interval = min(2*interval, maxMoveInterval) {
 		var retry <-chan time.Time
-		if passes := s.planCopyPasses(); len(passes) > 0 {
-			if s.runCopyPasses(ctx, passes) {
+		if passes := r.planCopyPasses(); len(passes) > 0 {
+			if r.runCopyPasses(ctx, passes) {
 				interval = minMoveInterval
 			}
 			retry = time.After(interval)
 		}
 		select {
 		case <-retry:
-		case <-s.placementChanged:
+		case <-r.placementChanged:
 			interval = minMoveInterval
 		case <-ctx.Done():
 			return
@@ -47,13 +47,13 @@ func (s *Service) runMoves(ctx context.Context) {
 	}
 }
 
-func (s *Service) planCopyPasses() (passes []copyPass) {
-	for index, group := range s.options.GetPlacement().Groups {
+func (r *Repairer) planCopyPasses() (passes []copyPass) {
+	for index, group := range r.options.GetPlacement().Groups {
 		if !group.IsMoving() {
 			continue
 		}
-		state := s.groups.getState(ids.FileGroup(index))
-		if sources := state.getUncopiedSources(s.self); len(sources) > 0 {
+		state := r.groups.getState(ids.FileGroup(index))
+		if sources := state.getUncopiedSources(r.self); len(sources) > 0 {
 			passes = append(passes, copyPass{ids.FileGroup(index), state.placement, sources})
 		}
 	}
@@ -61,16 +61,16 @@ func (s *Service) planCopyPasses() (passes []copyPass) {
 }
 
 // runCopyPasses reports whether it found a source that it could compare with.
-func (s *Service) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdvanced bool) {
+func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdvanced bool) {
 	plan := map[ids.NodeID][]ids.FileGroup{}
 	for _, pass := range passes {
 		for _, source := range pass.sources {
-			if !s.links.IsSuspect(source) {
+			if !r.links.IsSuspect(source) {
 				plan[source] = append(plan[source], pass.group)
 			}
 		}
 	}
-	samples := s.sampleGroups(ctx, transport.ChannelBulkBacklog, plan)
+	samples := r.sampleGroups(ctx, transport.ChannelBulkBacklog, plan)
 	var pulls []copyPass
 	for _, pass := range passes {
 		pull := copyPass{group: pass.group, placement: pass.placement}
@@ -81,8 +81,8 @@ func (s *Service) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdva
 				continue
 			}
 			hasAdvanced = true
-			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || found.remote.hasSameFiles(found.local) {
-				s.groups.recordCopy(pass.group, pass.placement.Version, source)
+			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || found.remote.hasSameCopies(found.local) {
+				r.groups.recordCopy(pass.group, pass.placement.Version, source)
 			} else {
 				pull.sources = append(pull.sources, source)
 			}
@@ -91,19 +91,19 @@ func (s *Service) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdva
 			pulls = append(pulls, pull)
 		}
 	}
-	forEachGroup(ctx, len(pulls), func(index int) { s.pullSources(ctx, pulls[index]) })
+	forEachGroup(ctx, len(pulls), func(index int) { r.pullSources(ctx, pulls[index]) })
 	return hasAdvanced
 }
 
 // pullSources starts at a random source, which supplies nearly all files. That spreads the reads.
-func (s *Service) pullSources(ctx context.Context, pass copyPass) {
+func (r *Repairer) pullSources(ctx context.Context, pass copyPass) {
 	for _, index := range rand.Perm(len(pass.sources)) {
 		source := pass.sources[index]
-		if _, err := s.pullGroup(ctx, source, pass.group); err != nil {
+		if _, err := r.pullGroup(ctx, source, pass.group); err != nil {
 			slog.Debug("copy of a moving file group failed", "group", pass.group, "source", source, "error", err)
 			continue
 		}
-		s.groups.recordCopy(pass.group, pass.placement.Version, source)
+		r.groups.recordCopy(pass.group, pass.placement.Version, source)
 	}
 }
 
@@ -137,18 +137,18 @@ func (t *groupTable) recordCopy(group ids.FileGroup, version uint64, source ids.
 
 // GetProgress describes the moving groups of which this node is a replica or a target replica, and
 // with isComplete all others of which it is a replica.
-func (s *Service) GetProgress(isComplete bool) (progress []placement.FileProgress) {
+func (r *Repairer) GetProgress(isComplete bool) (progress []placement.FileProgress) {
 	for group := range ids.FileGroup(ids.FileGroupCount) {
-		state := s.groups.getState(group)
-		holdsReplica := isReplica(state.list, s.self)
-		if !holdsReplica && !isReplica(state.placement.Next, s.self) || !isComplete && !state.placement.IsMoving() {
+		state := r.groups.getState(group)
+		holdsReplica := isReplica(state.list, r.self)
+		if !holdsReplica && !isReplica(state.placement.Next, r.self) || !isComplete && !state.placement.IsMoving() {
 			continue
 		}
 		// A second move that is announced before the last pass has ended leaves the outcome of that pass unknown.
-		isIncomplete := s.groups.isInLastPass(&state) || state.placement.IsSwitched && len(state.placement.Next) > 0
+		isIncomplete := state.placement.IsSwitched && len(state.placement.Next) > 0
 		progress = append(progress, placement.FileProgress{
 			Group: group, Version: state.placement.Version, CopiedFrom: state.copiedFrom,
-			IsCurrent: holdsReplica && (state.unverified|state.stale)&state.upMask == 0 && !isIncomplete,
+			IsCurrent: r.groups.isCurrent(&state) && !isIncomplete,
 		})
 	}
 	return progress

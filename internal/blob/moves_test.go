@@ -39,7 +39,7 @@ func (c *testCluster) announceMove(members []ids.NodeID) {
 func (c *testCluster) advanceMove() {
 	c.waitUntil(func(t *assert.CollectT) {
 		for id, node := range c.nodes {
-			for _, pass := range node.planCopyPasses() {
+			for _, pass := range node.Repairer.planCopyPasses() {
 				require.False(t, slices.ContainsFunc(pass.sources, node.isUp), "node %s, group %d", id, pass.group)
 			}
 		}
@@ -71,7 +71,7 @@ func (c *testCluster) freezePlacement(node *testNode) {
 
 func requireAbsence(c *testCluster, node *testNode, expected []ids.FileInfo, files ...testFile) {
 	c.tb.Helper()
-	absent, err := node.FindAbsent(c.ctx, getInfos(files...))
+	absent, err := node.Resolver.FindAbsent(c.ctx, getInfos(files...))
 	require.NoError(c.tb, err)
 	require.Equal(c.tb, expected, absent)
 }
@@ -131,7 +131,7 @@ func TestNodeWithOldPlacementIsRefusedAndRepeats(t *testing.T) {
 	}
 	c.putCopies(onOldNodes, oldNodes...)
 	oldStamp := stamp{placementVersion: oldPlacement.Version}
-	answers := c.nodes[oldNodes[0]].lookUpLocal(lookup{mode: modePin, stamp: oldStamp, keys: []ids.FileKey{onOldNodes.Key}})
+	answers := c.nodes[oldNodes[0]].Local.lookUpLocal(lookup{mode: modePin, stamp: oldStamp, keys: []ids.FileKey{onOldNodes.Key}})
 	require.Equal(t, []answer{answerOtherPlacement}, answers)
 }
 
@@ -140,12 +140,12 @@ func TestRepeatedUploadWaitsForItsOnlyHolder(t *testing.T) {
 	reader, holder, file := c.getNode(ids.SiteA, 1), c.getNode(ids.SiteA, 2).self, c.newFile(smallSize)
 	c.putCopies(file, holder)
 	read := newChunkRead(file.Key, 0)
-	require.NoError(t, reader.readFromOnlyHolder(c.ctx, holder, read))
+	require.NoError(t, reader.Quorum.readFromOnlyHolder(c.ctx, holder, read))
 	require.Equal(t, file.data, read.data)
 	c.network.SetStalled(holder, true)
 	defer c.network.SetStalled(holder, false)
 	startTime := time.Now()
-	require.True(t, problem.HasCode(reader.readFromOnlyHolder(c.ctx, holder, read), problem.Unavailable))
+	require.True(t, problem.HasCode(reader.Quorum.readFromOnlyHolder(c.ctx, holder, read), problem.Unavailable))
 	require.GreaterOrEqual(t, time.Since(startTime), siteReadTimeout)
 }
 
@@ -158,7 +158,7 @@ func TestLastPassWaitsUntilASourceRefusesOldWrites(t *testing.T) {
 	c.advanceMove()
 	late := c.newFile(smallSize)
 	c.uploadFile(c.nodes[oldNodes[0]], late)
-	for _, progress := range c.nodes[newNodes[0]].GetProgress(false) {
+	for _, progress := range c.nodes[newNodes[0]].Repairer.GetProgress(false) {
 		require.Zero(t, countCommon(progress.CopiedFrom, oldNodes))
 	}
 	requireAbsence(c, c.nodes[newNodes[0]], nil, late)
@@ -184,7 +184,7 @@ func TestLargeUploadOutlastsAMove(t *testing.T) {
 		c.advanceMove()
 	})
 	body := io.MultiReader(bytes.NewReader(file.data[:largeSize/2]), move, bytes.NewReader(file.data[largeSize/2:]))
-	_, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, 0, new(file.Key.GetHash()), body)
+	_, err := c.getNode(ids.SiteA, 1).Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, ExpectedHash: new(file.Key.GetHash()), Body: body})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, countCommon(c.getHolders(ids.SiteA, file), newNodes), writeQuorum)
 }
@@ -216,9 +216,9 @@ func TestLostCopyIsNeverReportedAbsent(t *testing.T) {
 				state := c.nodes[rolledBack].groups.getState(file.Key.GetGroup())
 				assert.Zero(t, state.unverified&state.upMask)
 			})
-			_, err := c.nodes[newNodes[2]].FindAbsent(c.ctx, getInfos(file))
+			_, err := c.nodes[newNodes[2]].Resolver.FindAbsent(c.ctx, getInfos(file))
 			requireCode(t, problem.Unavailable, err)
-			require.Positive(t, c.getSiteStats(ids.SiteA).UnderReplicatedGroups+len(c.nodes[rolledBack].planCopyPasses()))
+			require.Positive(t, c.getSiteStats(ids.SiteA).UnderReplicatedGroups+len(c.nodes[rolledBack].Repairer.planCopyPasses()))
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/ctxtime"
@@ -32,7 +31,7 @@ func findDifferingRanges(group ids.FileGroup, local, remote []*SetSummary) (rang
 	for index, bucket := range remote {
 		switch {
 		case bucket.FileCount == 0:
-		case bucket.hasSameFiles(local[index]):
+		case bucket.hasSameCopies(local[index]):
 			runStart = -1
 		case runStart < 0:
 			runStart, ranges = index, append(ranges, getBucketRange(group, index, index))
@@ -45,64 +44,69 @@ func findDifferingRanges(group ids.FileGroup, local, remote []*SetSummary) (rang
 
 // pullGroup copies the files of group that source holds and this node lacks. It lists only the
 // buckets that differ, and reports whether source lacks files in turn.
-func (s *Service) pullGroup(ctx context.Context, source ids.NodeID, group ids.FileGroup) (isSourceBehind bool, err error) {
+func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.FileGroup) (isSourceBehind bool, err error) {
 	// Files that arrive from now on must not count as files that source lacks.
-	local := s.getLocalBuckets(group).Summaries
+	local := r.local.getLocalBuckets(group).Summaries
 	var remote SummaryList
-	if err := s.callNode(ctx, source, transport.ChannelBulkBacklog, methodGetBuckets, newGroupList(group), &remote); err != nil {
+	if err := r.callNode(ctx, source, transport.ChannelBulkBacklog, methodGetBuckets, newGroupList(group), &remote); err != nil {
 		return false, err
 	}
 	if len(remote.Summaries) != len(local) {
 		return false, fmt.Errorf("node %s has %d buckets per group, expected %d", source, len(remote.Summaries), len(local))
 	}
 	var surplusCount int64
+	var derivedErr error
 	for index, bucket := range remote.Summaries {
 		surplusCount += local[index].FileCount - bucket.FileCount
 	}
 	for _, keys := range findDifferingRanges(group, local, remote.Summaries) {
 		for hasMore := true; hasMore; {
-			files, _, err := s.listFromNode(ctx, source, keys, maxBatchFiles, 0)
+			files, _, err := r.quorum.listFromNode(ctx, source, keys, &ListRequest{Limit: maxBatchFiles})
 			if err != nil {
 				return false, err
 			}
 			hasMore = len(files) == maxBatchFiles && keys.skipThrough(files[len(files)-1].Key)
-			missing := slices.DeleteFunc(files, func(file ids.FileInfo) bool {
-				_, err := s.options.Packs.Stat(file.Key)
-				return err == nil
-			})
-			surplusCount += int64(len(missing))
-			for _, batch := range splitBatches(missing) {
-				if err := s.pullBatch(ctx, source, batch); err != nil {
+			plan := planPull(files, r.options.Packs.Stat)
+			surplusCount, isSourceBehind = surplusCount+plan.missingCount, isSourceBehind || plan.hasBetterForm
+			if err := r.pullDerived(ctx, source, plan.derived); err != nil {
+				// A base that cannot be reached must not hold up the whole files.
+				derivedErr = err
+			}
+			for _, batch := range splitBatches(getStoredSizes(plan.whole)) {
+				if err := r.pullBatch(ctx, source, batch); err != nil {
 					return false, err
 				}
 			}
 		}
 	}
-	return surplusCount > 0, nil
+	return isSourceBehind || surplusCount > 0, derivedErr
 }
 
 // pullBatch copies a batch of splitBatches from source to this node. If source has lost some files,
 // it stores the others and fails.
-func (s *Service) pullBatch(ctx context.Context, source ids.NodeID, batch []ids.FileInfo) error {
+func (r *Repairer) pullBatch(ctx context.Context, source ids.NodeID, batch []ids.FileInfo) error {
+	if err := r.waitForTimelyWrites(ctx, r.self, source); err != nil {
+		return err
+	}
 	// A copy counts for no quorum, so it is valid under any placement.
-	sent := stamp{epoch: s.options.GetEpoch(), placementVersion: math.MaxUint64}
+	sent := stamp{epoch: r.options.GetEpoch(), placementVersion: math.MaxUint64}
 	if file := batch[0]; file.Size > pack.ChunkSize {
 		readChunk := func(ctx context.Context, read *chunkRead) error {
-			return s.readFromNode(ctx, source, transport.ChannelBulkBacklog, []*chunkRead{read})
+			return r.quorum.readFromNode(ctx, source, transport.ChannelBulkBacklog, []*chunkRead{read})
 		}
 		return runThrottled(ctx, func() error {
-			return s.copyLargeFile(ctx, file, readChunk, func() transfer.Sink { return s.newLocalSink(file.Key, sent) })
+			return r.downloader.copyLargeFile(ctx, file, readChunk, func() transfer.Sink { return r.local.newLocalSink(file.Key, sent) })
 		})
 	}
 	return runThrottled(ctx, func() error {
 		reads := newFirstChunkReads(batch)
-		if err := s.readFromNode(ctx, source, transport.ChannelBulkBacklog, reads); err != nil {
+		if err := r.quorum.readFromNode(ctx, source, transport.ChannelBulkBacklog, reads); err != nil {
 			return err
 		}
 		results := make(chan error, len(reads))
 		for _, read := range reads {
 			if read.answer.isHeld() && read.answer <= pack.ChunkSize {
-				s.putLocal(read.key, read.data, sent, func(_ bool, err error) { results <- err })
+				r.local.putLocal(read.key, read.data, sent, func(_ bool, err error) { results <- err })
 			} else {
 				results <- fmt.Errorf("node %s cannot read a file that it listed", source)
 			}

@@ -21,12 +21,18 @@ type queryOptions struct {
 	keys []ids.FileKey
 	// arrivalWait is the time for which nodes wait for files that are in flight.
 	arrivalWait time.Duration
+	// extraAskCount is the number of nodes that are asked at once beyond the fewest.
+	extraAskCount int
 	// excludedNodes are treated as failed.
 	excludedNodes []ids.NodeID
 	// isBlocking lets startQuery access the local disk on the caller's goroutine.
 	isBlocking bool
 	// repeatedFor is the time spent on earlier attempts that met another placement.
 	repeatedFor time.Duration
+	// minEpoch is the least epoch of the pins, if this node's own is lower.
+	minEpoch uint64
+	// assumedBases is as in lookup.
+	assumedBases []ids.FileKey
 }
 
 // location is the state of the search for one file.
@@ -38,10 +44,11 @@ type location struct {
 }
 
 // query asks the fewest nodes that can satisfy it, with one message per node. It turns to the rest of
-// a file's list after a negative answer, or when transfer.CheckInterval has passed.
+// a file's list after a negative answer, or when transfer.CheckInterval has passed. A search for one copy
+// does so earlier if the hedger allows it.
 type query struct {
 	queryOptions
-	service   *Service
+	quorum    *QuorumClient
 	stamp     stamp
 	startTime time.Time
 	done      func([]location)
@@ -62,22 +69,40 @@ type queryBatch struct {
 	isAnswered bool
 }
 
+// QuorumClient reads, writes and looks up files on the nodes of this site.
+type QuorumClient struct {
+	*environment
+	local      *LocalReplica
+	selector   *NodeSelector
+	downloader *Downloader
+	derived    *derivedWriter
+	live       *liveReader
+
+	writes                    siteWriteTable
+	writeHedger, lookupHedger hedger
+	// sitePins holds the files that were recently confirmed as durable and pinned on a quorum.
+	sitePins recentTable
+	// readSlots maps a connectionKey to its *semaphore.Weighted.
+	readSlots sync.Map
+}
+
 // startQuery calls done once, within about queryTimeout plus arrivalWait, unless the placement changes. done must not block.
-func (s *Service) startQuery(options queryOptions, done func([]location)) {
-	sent, files := s.getStamp()
+func (c *QuorumClient) startQuery(options queryOptions, done func([]location)) {
+	sent, files := c.getStamp()
+	sent.epoch = max(sent.epoch, options.minEpoch)
 	q := &query{
-		queryOptions: options, service: s, stamp: sent, startTime: time.Now(), done: done,
+		queryOptions: options, quorum: c, stamp: sent, startTime: time.Now(), done: done,
 		locations: make([]location, len(options.keys)),
 	}
 	for index, key := range options.keys {
 		state := &q.locations[index]
 		// During a move a copy can be on any member, but only the list's copies are sure to be kept.
 		if group := &files.Groups[key.GetGroup()]; options.mode != modePin {
-			state.order = s.orderNodes(group.GetMembers())
-		} else if size, isFound := s.sitePins.getSize(key, sent.epoch); isFound {
+			state.order = c.selector.orderReadNodes(group.GetMembers())
+		} else if size, isFound := c.sitePins.getSize(key, sent.epoch); isFound {
 			state.size, state.holderCount = size, writeQuorum
 		} else {
-			state.order = s.orderNodes(group.Nodes)
+			state.order = c.selector.orderNodes(group.Nodes)
 		}
 		state.listLength = state.order.length
 	}
@@ -86,10 +111,10 @@ func (s *Service) startQuery(options queryOptions, done func([]location)) {
 }
 
 // runQuery is the blocking form of startQuery.
-func (s *Service) runQuery(ctx context.Context, options queryOptions) ([]location, error) {
+func (c *QuorumClient) runQuery(ctx context.Context, options queryOptions) ([]location, error) {
 	results := make(chan []location, 1)
 	options.isBlocking = true
-	s.startQuery(options, func(locations []location) { results <- locations })
+	c.startQuery(options, func(locations []location) { results <- locations })
 	select {
 	case locations := <-results:
 		return locations, nil
@@ -112,7 +137,7 @@ func (q *query) getAskLimit(state *location) int {
 	case missingCount <= 0:
 		return 0
 	case state.askedCount == 0:
-		return min(missingCount, state.order.length)
+		return min(max(missingCount, min(missingCount+q.extraAskCount, state.order.healthyCount)), state.order.length)
 	case state.askedCount >= state.order.healthyCount && state.pendingCount == 0 && !state.isAbsent():
 		return state.order.upCount
 	case q.isLate || state.pendingCount < missingCount:
@@ -159,32 +184,42 @@ func (q *query) advanceAndUnlock(mayBlock bool) {
 	q.batches = append(q.batches, planned...)
 	localIndex := -1
 	if mayBlock {
-		localIndex = slices.IndexFunc(planned, func(batch *queryBatch) bool { return batch.node == q.service.self })
+		localIndex = slices.IndexFunc(planned, func(batch *queryBatch) bool { return batch.node == q.quorum.self })
 	}
 	if q.timer == nil && (localIndex < 0 || len(planned) > 1) {
-		q.timer = time.AfterFunc(transfer.CheckInterval, q.checkBatches)
+		q.timer = time.AfterFunc(q.getFirstCheckDelay(), q.checkBatches)
 	}
 	q.mutex.Unlock()
 	for index, batch := range planned {
 		if index != localIndex {
-			q.service.startLookup(batch.node, q.buildLookup(batch), func(answers []answer, _ error) { q.receiveAnswers(batch, answers) })
+			q.quorum.startLookup(batch.node, q.buildLookup(batch), func(answers []answer, _ error) { q.receiveAnswers(batch, answers) })
 		}
 	}
 	if localIndex >= 0 {
-		q.receiveAnswers(planned[localIndex], q.service.lookUpLocal(q.buildLookup(planned[localIndex])))
+		q.receiveAnswers(planned[localIndex], q.quorum.local.lookUpLocal(q.buildLookup(planned[localIndex])))
 	}
+}
+
+func (q *query) getFirstCheckDelay() time.Duration {
+	if q.mode == modePin {
+		return transfer.CheckInterval
+	}
+	return min(q.quorum.lookupHedger.getDelay(), transfer.CheckInterval)
 }
 
 func (q *query) finishAndUnlock() {
 	q.isFinished = true
 	if q.timer != nil {
 		q.timer.Stop()
+		if q.mode != modePin {
+			q.quorum.lookupHedger.recordCompletion(0, time.Since(q.startTime))
+		}
 	}
 	q.mutex.Unlock()
 	for index := range q.locations {
 		// A file that came from sitePins was not asked for, and must not extend its own entry.
 		if state := &q.locations[index]; q.mode == modePin && state.isDurable() && state.askedCount > 0 {
-			q.service.sitePins.addFile(ids.FileInfo{Key: q.keys[index], Size: state.size}, q.stamp.epoch)
+			q.quorum.sitePins.addFile(ids.FileInfo{Key: q.keys[index], Size: state.size}, q.stamp.epoch)
 		}
 	}
 	if q.needsRepetition() {
@@ -195,7 +230,7 @@ func (q *query) finishAndUnlock() {
 }
 
 func (q *query) buildLookup(batch *queryBatch) lookup {
-	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys}
+	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys, assumedBases: q.assumedBases}
 	request.waitMilliseconds = uint16(max(q.arrivalWait-batch.startTime.Sub(q.startTime), 0).Milliseconds())
 	if len(batch.keyIndexes) < len(q.keys) {
 		request.keys = make([]ids.FileKey, len(batch.keyIndexes))
@@ -257,10 +292,11 @@ func (q *query) checkBatches() {
 		q.finishAndUnlock()
 		return
 	}
-	q.isLate = true
+	elapsed := time.Since(q.startTime)
+	q.isLate = q.isLate || elapsed >= transfer.CheckInterval || q.quorum.lookupHedger.tryHedge(0, elapsed)
 	q.batches = slices.DeleteFunc(q.batches, func(batch *queryBatch) bool { return batch.isAnswered })
 	for _, batch := range q.batches {
-		if q.service.links.IsUnresponsive(batch.node, batch.startTime) && (q.isOnlyFailure(batch) || !q.service.isUp(batch.node)) {
+		if q.quorum.links.IsUnresponsive(batch.node, batch.startTime) && (q.isOnlyFailure(batch) || !q.quorum.isUp(batch.node)) {
 			q.recordAnswers(batch, nil)
 		}
 	}
@@ -269,15 +305,18 @@ func (q *query) checkBatches() {
 }
 
 // startLookup asks one node of this site. It does not block. done gets nil answers with an error.
-func (s *Service) startLookup(node ids.NodeID, request lookup, done func([]answer, error)) {
-	if node == s.self {
-		s.startLocalLookup(request, done)
+func (c *QuorumClient) startLookup(node ids.NodeID, request lookup, done func([]answer, error)) {
+	if node == c.self {
+		c.local.startLocalLookup(request, done)
 		return
 	}
 	timeout := queryTimeout + time.Duration(request.waitMilliseconds)*time.Millisecond
 	// On ChannelBulk a lookup would queue behind file bodies.
 	message := transfer.Message{Node: node, Channel: transport.ChannelRequest, Method: methodLookUp, Timeout: timeout}
-	s.links.StartCall(message, func(reply []byte, err error) {
+	if request.mode != modePin {
+		message.LoadCounter, message.Load = c.selector.readLoad.getCounter(node), requestOverheadBytes
+	}
+	c.links.StartCall(message, func(reply []byte, err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -91,36 +91,8 @@ func (c *answerCounts) isAbsent() bool {
 type nodeOrder struct {
 	nodes [placement.MaxFileMemberCount]ids.NodeID
 	// nodes[:healthyCount] answer, nodes[healthyCount:upCount] are suspect, nodes[upCount:length] are down.
-	healthyCount, upCount, length int
-}
-
-// orderNodes puts healthy replicas before healthy substitutes, and this node first among the
-// replicas. Other nodes start at different replicas, which spreads the reads of a popular file.
-func (s *Service) orderNodes(list []ids.NodeID) (order nodeOrder) {
-	replicas := placement.GetReplicas(list)
-	firstIndex := slices.Index(replicas, s.self)
-	if firstIndex < 0 {
-		firstIndex = int(s.self.GetNumber())
-	}
-	for index, node := range list[:min(len(list), len(order.nodes))] {
-		if index < len(replicas) {
-			node = replicas[(firstIndex+index)%len(replicas)]
-		}
-		position := order.length
-		switch {
-		case !s.links.IsSuspect(node):
-			position = order.healthyCount
-			order.healthyCount++
-			order.upCount++
-		case s.isUp(node):
-			position = order.upCount
-			order.upCount++
-		}
-		copy(order.nodes[position+1:], order.nodes[position:order.length])
-		order.nodes[position] = node
-		order.length++
-	}
-	return order
+	// nodes[preferredCount:healthyCount] answer, but are degraded.
+	preferredCount, healthyCount, upCount, length int
 }
 
 // getWriteTargetCount returns how many nodes get a write at once. A node that is down gets it only if

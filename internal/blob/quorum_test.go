@@ -50,7 +50,7 @@ func TestQueryAsksFurtherNodesOnlyWhenNeeded(t *testing.T) {
 	}
 	newQuery := func(options queryOptions) *query {
 		// Node 4 is suspect and node 5 is down.
-		state := location{answerCounts: answerCounts{listLength: 5}, order: nodeOrder{[placement.MaxFileMemberCount]ids.NodeID{1, 2, 3, 4, 5}, 3, 4, 5}}
+		state := location{answerCounts: answerCounts{listLength: 5}, order: nodeOrder{[placement.MaxFileMemberCount]ids.NodeID{1, 2, 3, 4, 5}, 3, 3, 4, 5}}
 		return &query{queryOptions: options, locations: []location{state, state}}
 	}
 	require.Equal(t, []ids.NodeID{1}, planNodes(newQuery(queryOptions{mode: modeVerify})))
@@ -98,13 +98,14 @@ func TestRevocationVoidsRunningComparison(t *testing.T) {
 // FuzzDecoders checks that whatever a decoder accepts is encoded to the same bytes.
 func FuzzDecoders(f *testing.F) {
 	file := newTestFile(1, 10)
-	f.Add(append(appendWriteHeader(nil, file.Key, stamp{1, 2}), file.data...))
+	f.Add(append(writeHeader{key: file.Key, stamp: stamp{1, 2}}.encodeHeader(), file.data...))
+	f.Add(writeHeader{key: file.Key, form: ids.FileForm{BaseSize: 1}}.encodeHeader())
 	f.Add(encodeLookup(lookup{mode: modePin, stamp: stamp{2, 3}, waitMilliseconds: 3, keys: []ids.FileKey{file.Key}}))
 	f.Add(encodeReads(transport.ChannelBulk, []*chunkRead{newChunkRead(file.Key, 4)}))
 	f.Add(append(encodeAnswers(answerAbsent, answer(file.Size)), file.data...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if key, sent, data, err := decodeWrite(payload); err == nil {
-			require.Equal(t, payload, append(appendWriteHeader(nil, key, sent), data...))
+		if header, data, err := cutWriteHeader(payload); err == nil {
+			require.Equal(t, payload, append(header.encodeHeader(), data...))
 		}
 		if request, err := decodeLookup(payload); err == nil {
 			require.Equal(t, payload, encodeLookup(request))

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -29,22 +30,22 @@ type connectionKey struct {
 }
 
 // acquireReadSlot waits until another read may be sent to node on channel.
-func (s *Service) acquireReadSlot(ctx context.Context, node ids.NodeID, channel transport.Channel) (release func(), err error) {
-	if s.isPeer(node) && channel == transport.ChannelBulk {
+func (c *QuorumClient) acquireReadSlot(ctx context.Context, node ids.NodeID, channel transport.Channel) (release func(), err error) {
+	if c.isPeer(node) && channel == transport.ChannelBulk {
 		// These are fetches of first chunks, which fetchBudget limits by their size.
 		return func() {}, nil
 	}
 	key := connectionKey{node, channel}
-	found, ok := s.readSlots.Load(key)
+	found, ok := c.readSlots.Load(key)
 	if !ok {
-		found, _ = s.readSlots.LoadOrStore(key, semaphore.NewWeighted(maxReadsPerConnection))
+		found, _ = c.readSlots.LoadOrStore(key, semaphore.NewWeighted(maxReadsPerConnection))
 	}
 	slots := found.(*semaphore.Weighted)
 	if !slots.TryAcquire(1) {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		if s.links.IsSuspect(node) {
+		if c.links.IsSuspect(node) {
 			slots.Release(1)
 			return nil, transfer.ErrUnresponsive
 		}
@@ -52,35 +53,43 @@ func (s *Service) acquireReadSlot(ctx context.Context, node ids.NodeID, channel 
 	return func() { slots.Release(1) }, nil
 }
 
-// readFromNode sets the results of reads from one node's disk, or from its site if that is the peer site.
-func (s *Service) readFromNode(ctx context.Context, node ids.NodeID, channel transport.Channel, reads []*chunkRead) error {
+// readStoredBytes is readFromNode, but neither reads nor checks the bases of derived copies.
+func (c *QuorumClient) readStoredBytes(ctx context.Context, node ids.NodeID, channel transport.Channel, reads []*chunkRead) error {
 	for _, read := range reads {
 		read.answer = answerUnknown
 	}
-	if node == s.self {
-		s.readLocal(reads)
+	if node == c.self {
+		c.local.readLocal(reads)
 		return nil
 	}
-	release, err := s.acquireReadSlot(ctx, node, channel)
+	release, err := c.acquireReadSlot(ctx, node, channel)
 	if err != nil {
 		return err
 	}
 	defer release()
 	message := transfer.Message{Node: node, Channel: channel, Method: methodRead, Timeout: siteReadTimeout}
-	if s.isPeer(node) {
+	if c.isPeer(node) {
 		message.Timeout = peerCallTimeout
+	} else if channel == transport.ChannelBulk {
+		message.Channel = transport.ChannelBulkRead
 	}
-	reply, err := s.links.BeginCall(message, encodeReads(channel, reads)).WaitForReply(ctx)
+	if isLiveRead(channel, reads) {
+		message.LoadCounter, message.Load = c.selector.readLoad.getCounter(node), reads[0].estimateSize()
+	}
+	reply, err := c.links.BeginCall(message, encodeReads(channel, reads)).WaitForReply(ctx)
 	if err != nil {
 		return err
+	}
+	if len(reads) == 1 {
+		reads[0].buffer = iobuffer.NewShared(reply)
 	}
 	return decodeChunks(reply, reads)
 }
 
 // readFromOnlyHolder waits up to siteReadTimeout for a silent holder, since no other node can replace it.
-func (s *Service) readFromOnlyHolder(ctx context.Context, holder ids.NodeID, read *chunkRead) error {
+func (c *QuorumClient) readFromOnlyHolder(ctx context.Context, holder ids.NodeID, read *chunkRead) error {
 	for startTime := time.Now(); ; {
-		err := s.readFromNode(ctx, holder, transport.ChannelBulkStream, []*chunkRead{read})
+		err := c.readFromNode(ctx, holder, transport.ChannelBulkStream, []*chunkRead{read})
 		if err == nil {
 			return nil
 		}
@@ -91,17 +100,25 @@ func (s *Service) readFromOnlyHolder(ctx context.Context, holder ids.NodeID, rea
 }
 
 // readFromSite gives each read its chunk, answerAbsent if the site certainly lacks the file, or
-// answerUnknown. It tries the preferred node first, and after a miss searches the file's list.
-func (s *Service) readFromSite(ctx context.Context, channel transport.Channel, reads []*chunkRead) {
+// answerUnknown.
+func (c *QuorumClient) readFromSite(ctx context.Context, channel transport.Channel, reads []*chunkRead) {
+	c.readFromMembers(ctx, channel, reads)
+	if slices.ContainsFunc(reads, func(read *chunkRead) bool { return !read.answer.isHeld() }) {
+		c.Coverage.readStrayCopies(ctx, channel, reads)
+	}
+}
+
+// readFromMembers tries the preferred node first, and after a miss searches the file's list.
+func (c *QuorumClient) readFromMembers(ctx context.Context, channel transport.Channel, reads []*chunkRead) {
 	plan := make(map[ids.NodeID][]*chunkRead, 1)
 	for _, read := range reads {
-		if order := s.orderNodes(s.getFileNodes(read.key.GetGroup())); order.length > 0 {
+		if order := c.selector.orderReadNodes(c.getFileNodes(read.key.GetGroup())); order.length > 0 {
 			plan[order.nodes[0]] = append(plan[order.nodes[0]], read)
 		}
 	}
 	var failedNodes []ids.NodeID
 	for attempt := 0; len(plan) > 0; attempt++ {
-		silentNodes := s.executeReads(ctx, channel, plan)
+		silentNodes := c.executeReads(ctx, channel, plan)
 		var misses []*chunkRead
 		var keys []ids.FileKey
 		for node, nodeReads := range plan {
@@ -118,7 +135,7 @@ func (s *Service) readFromSite(ctx context.Context, channel transport.Channel, r
 		if len(misses) == 0 || attempt == maxListLength {
 			return
 		}
-		locations, err := s.runQuery(ctx, queryOptions{mode: modeStat, keys: keys, excludedNodes: failedNodes})
+		locations, err := c.runQuery(ctx, queryOptions{mode: modeStat, keys: keys, excludedNodes: failedNodes})
 		if err != nil {
 			return
 		}
@@ -135,12 +152,18 @@ func (s *Service) readFromSite(ctx context.Context, channel transport.Channel, r
 
 // executeReads reads from all nodes of plan in parallel, and returns the unresponsive ones. A failure
 // leaves its reads unknown.
-func (s *Service) executeReads(ctx context.Context, channel transport.Channel, plan map[ids.NodeID][]*chunkRead) (silentNodes []ids.NodeID) {
+func (c *QuorumClient) executeReads(ctx context.Context, channel transport.Channel, plan map[ids.NodeID][]*chunkRead) (silentNodes []ids.NodeID) {
 	var mutex sync.Mutex
 	var running sync.WaitGroup
 	for node, reads := range plan {
 		readBatch := func() {
-			if errors.Is(s.readFromNode(ctx, node, channel, reads), transfer.ErrUnresponsive) {
+			var err error
+			if node != c.self && isLiveRead(channel, reads) {
+				err = c.live.readHedged(ctx, node, channel, reads[0])
+			} else {
+				err = c.readFromNode(ctx, node, channel, reads)
+			}
+			if errors.Is(err, transfer.ErrUnresponsive) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				silentNodes = append(silentNodes, node)
@@ -158,14 +181,14 @@ func (s *Service) executeReads(ctx context.Context, channel transport.Channel, p
 
 // readLiveChunk reads a chunk of a large file from this site. If only the peer site has a good copy
 // it reads from there, and restores this site's copies in the background.
-func (s *Service) readLiveChunk(ctx context.Context, read *chunkRead) error {
-	s.readFromSite(ctx, transport.ChannelBulkStream, []*chunkRead{read})
+func (d *Downloader) readLiveChunk(ctx context.Context, read *chunkRead) error {
+	d.quorum.live.readCached(ctx, transport.ChannelBulkStream, read)
 	if read.answer.isHeld() {
 		return nil
 	}
-	err := s.readFromPeer(ctx, transport.ChannelBulkStream, read)
+	err := d.peer.readFromPeer(ctx, transport.ChannelBulkStream, read)
 	if read.answer.isHeld() {
-		s.startFetch(ids.FileInfo{Key: read.key, Size: int64(read.answer)})
+		d.peer.startFetch(ids.FileInfo{Key: read.key, Size: int64(read.answer)})
 	}
 	return err
 }

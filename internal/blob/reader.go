@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -19,35 +23,72 @@ import (
 // readAheadCount is the number of chunks that are read while the current one is consumed.
 const readAheadCount = 2
 
+// Downloader reads whole files, from either site.
+type Downloader struct {
+	*environment
+	selector *NodeSelector
+	quorum   *QuorumClient
+	peer     *PeerReplicator
+
+	readAheadSlots *admission.Budget
+}
+
 // Open returns a reader that verifies bytes before it returns them, and the file's size. It falls back
 // to other replicas and then to the peer site. The error is problem.NotFound only if the file is
 // certainly at neither site. The reader uses ctx until it is closed.
-func (s *Service) Open(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error) {
-	requestTime, first := time.Now(), newChunkRead(key, 0)
-	s.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first})
-	if reader, size := s.openCollected(ctx, first); reader != nil {
-		return reader, size, nil
-	}
-	if !first.answer.isHeld() {
-		err := s.fetchForRequest(key, requestTime, func(state *flight) error { return state.copyFirstChunk(ctx, first) })
-		if errors.Is(err, errAbsent) {
-			return nil, 0, problem.Errorf(problem.NotFound, "file %s does not exist", key.GetHash())
-		}
-		if err != nil {
-			return nil, 0, err
-		}
-	}
-	file := ids.FileInfo{Key: key, Size: int64(first.answer)}
-	reader, err := s.newFileReader(ctx, file, s.readLiveChunk)
+func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
+	estimated, err := d.reserveFirstChunk(ctx, key)
 	if err != nil {
 		return nil, 0, err
 	}
-	reader.current = first
-	return reader, file.Size, nil
+	first := newChunkRead(key, 0)
+	source, err := d.readFirstChunk(ctx, first)
+	if estimated.releaseAmount(); err != nil {
+		return nil, 0, err
+	}
+	file := ids.FileInfo{Key: key, Size: int64(first.answer)}
+	memory := newDownloadReservation(d.options.Admission.Memory, file)
+	if err := memory.acquireAmount(); err != nil {
+		first.releaseData()
+		return nil, 0, err
+	}
+	return &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory, current: first}, file.Size, nil
 }
 
-// copyFirstChunk waits until a fetch has found its source, which is before it has stored the file.
-func (f *flight) copyFirstChunk(ctx context.Context, read *chunkRead) error {
+// reserveFirstChunk assumes a full chunk. It asks for the file's size only if that does not fit.
+func (d *Downloader) reserveFirstChunk(ctx context.Context, key ids.FileKey) (reservation, error) {
+	memory := newDownloadReservation(d.options.Admission.Memory, ids.FileInfo{Key: key, Size: pack.ChunkSize})
+	refusal := memory.acquireAmount()
+	if refusal == nil {
+		return memory, nil
+	}
+	locations, err := d.quorum.runQuery(ctx, queryOptions{mode: modeStat, keys: []ids.FileKey{key}})
+	if err != nil || locations[0].holderCount == 0 {
+		return reservation{}, refusal
+	}
+	memory = newDownloadReservation(d.options.Admission.Memory, ids.FileInfo{Key: key, Size: locations[0].size})
+	return memory, memory.acquireAmount()
+}
+
+// readFirstChunk returns the source of the further chunks.
+func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chunkSource, error) {
+	requestTime := time.Now()
+	if d.quorum.live.readCached(ctx, transport.ChannelBulk, first); first.answer.isHeld() {
+		return d.readLiveChunk, nil
+	}
+	if source := d.openCollected(ctx, first); source != nil {
+		return source, nil
+	}
+	reportSiteMiss(ctx, first.key)
+	err := d.peer.fetchForRequest(first.key, requestTime, func(state *flight) error { return state.shareFirstChunk(ctx, first) })
+	if errors.Is(err, errAbsent) {
+		err = problem.Errorf(problem.NotFound, "file %s does not exist", first.key.GetHash())
+	}
+	return d.readLiveChunk, err
+}
+
+// shareFirstChunk waits until a fetch has found its source, which is before it has stored the file.
+func (f *flight) shareFirstChunk(ctx context.Context, read *chunkRead) error {
 	select {
 	case <-f.located:
 	case <-f.finished:
@@ -57,7 +98,7 @@ func (f *flight) copyFirstChunk(ctx context.Context, read *chunkRead) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	read.answer, read.data = f.firstChunk.answer, append(read.data[:0], f.firstChunk.data...)
+	read.answer, read.data = f.firstChunk.answer, f.firstChunk.data
 	return nil
 }
 
@@ -66,14 +107,14 @@ type chunkSource func(context.Context, *chunkRead) error
 
 // fileReader reads a file by chunks, with read-ahead. It is not safe for concurrent use.
 type fileReader struct {
-	service *Service
-	ctx     context.Context
-	file    ids.FileInfo
-	source  chunkSource
-	// reservedBytes is this reader's share of the download budget.
-	reservedBytes int64
-	offset        int64
-	current       *chunkRead
+	downloader *Downloader
+	ctx        context.Context
+	file       ids.FileInfo
+	source     chunkSource
+	// memory covers current.
+	memory  reservation
+	offset  int64
+	current *chunkRead
 	// pending holds the started reads of consecutive chunks, which cancelPending stops.
 	pending       []pendingRead
 	pendingCtx    context.Context
@@ -84,46 +125,67 @@ type fileReader struct {
 type pendingRead struct {
 	read   *chunkRead
 	result chan error
+	// Only a read ahead of the requested chunk holds reservations.
+	slot, memory reservation
 }
 
-func (s *Service) newFileReader(ctx context.Context, file ids.FileInfo, source chunkSource) (*fileReader, error) {
-	reservedBytes := min(file.Size, (1+readAheadCount)*pack.ChunkSize)
-	if err := reserveBudget(ctx, s.downloadBudget, reservedBytes); err != nil {
-		return nil, err
-	}
-	return &fileReader{service: s, ctx: ctx, file: file, source: source, reservedBytes: reservedBytes}, nil
+func (p pendingRead) releaseReservations() {
+	p.slot.releaseAmount()
+	p.memory.releaseAmount()
 }
 
-// getChunk returns bytes that are valid until its next call.
-func (r *fileReader) getChunk(index int) ([]byte, error) {
-	var buffer []byte
-	if r.current != nil {
-		if r.current.index == index {
-			return r.current.data, nil
-		}
-		buffer, r.current = r.current.data, nil
+// getChunk returns bytes that are valid until its next call, unless they are retained.
+func (r *fileReader) getChunk(index int) (iobuffer.Shared, error) {
+	if r.current != nil && r.current.index == index {
+		return r.current.getShared(), nil
 	}
+	r.releaseCurrent()
 	if len(r.pending) == 0 || r.pending[0].read.index != index {
 		r.discardPending()
 		r.pendingCtx, r.cancelPending = context.WithCancel(r.ctx)
-	}
-	for next := index + len(r.pending); next <= index+readAheadCount && next < pack.GetChunkCount(r.file.Size); next++ {
-		started := pendingRead{newChunkRead(r.file.Key, next), make(chan error, 1)}
-		started.read.data, buffer = buffer, nil
-		r.pending = append(r.pending, started)
-		r.running.Go(func() { started.result <- r.source(r.pendingCtx, started.read) })
+		r.startRead(pendingRead{read: newChunkRead(r.file.Key, index)})
 	}
 	awaited := r.pending[0]
-	r.pending = r.pending[1:]
+	r.pending = slices.Delete(r.pending, 0, 1)
+	awaited.releaseReservations()
+	r.startReadAhead(index)
 	if err := <-awaited.result; err != nil {
-		return nil, err
+		return iobuffer.Shared{}, err
 	}
 	if awaited.read.answer != answer(r.file.Size) {
-		return nil, newFileUnavailableError(r.file.Key, r.ctx.Err())
+		return iobuffer.Shared{}, newFileUnavailableError(r.file.Key, r.ctx.Err())
 	}
 	progress.Report(r.ctx)
 	r.current = awaited.read
-	return r.current.data, nil
+	return r.current.getShared(), nil
+}
+
+// startReadAhead starts the chunks after index for which the budgets have room.
+func (r *fileReader) startReadAhead(index int) {
+	slot := reservation{r.downloader.readAheadSlots, r.memory.account, 1}
+	for next := index + 1 + len(r.pending); next <= index+readAheadCount && next < pack.GetChunkCount(r.file.Size); next++ {
+		if slot.acquireAmount() != nil {
+			return
+		}
+		if r.memory.acquireAmount() != nil {
+			slot.releaseAmount()
+			return
+		}
+		r.startRead(pendingRead{read: newChunkRead(r.file.Key, next), slot: slot, memory: r.memory})
+	}
+}
+
+func (r *fileReader) startRead(started pendingRead) {
+	started.result = make(chan error, 1)
+	r.pending = append(r.pending, started)
+	r.running.Go(func() { started.result <- r.source(r.pendingCtx, started.read) })
+}
+
+func (r *fileReader) releaseCurrent() {
+	if r.current != nil {
+		r.current.releaseData()
+		r.current = nil
+	}
 }
 
 func (r *fileReader) discardPending() {
@@ -131,20 +193,30 @@ func (r *fileReader) discardPending() {
 		r.cancelPending()
 		r.running.Wait()
 	}
+	for _, discarded := range r.pending {
+		discarded.read.releaseData()
+		discarded.releaseReservations()
+	}
 	r.pending = nil
 }
 
-func (r *fileReader) Read(buffer []byte) (int, error) {
+func (r *fileReader) ReadSlice(maxLength int64) ([]byte, error) {
 	if r.offset >= r.file.Size {
-		return 0, io.EOF
+		return nil, io.EOF
 	}
 	chunk, err := r.getChunk(int(r.offset / pack.ChunkSize))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	count := copy(buffer, chunk[r.offset%pack.ChunkSize:])
-	r.offset += int64(count)
-	return count, nil
+	rest := chunk.Data[r.offset%pack.ChunkSize:]
+	length := min(int64(len(rest)), maxLength)
+	r.offset += length
+	return rest[:length], nil
+}
+
+func (r *fileReader) Read(buffer []byte) (int, error) {
+	data, err := r.ReadSlice(int64(len(buffer)))
+	return copy(buffer, data), err
 }
 
 func (r *fileReader) Seek(offset int64, whence int) (int64, error) {
@@ -163,29 +235,34 @@ func (r *fileReader) Seek(offset int64, whence int) (int64, error) {
 
 func (r *fileReader) Close() error {
 	r.discardPending()
-	r.service.downloadBudget.Release(r.reservedBytes)
-	r.reservedBytes = 0
+	r.releaseCurrent()
+	r.memory.releaseAmount()
+	r.memory = reservation{}
 	return nil
 }
 
 // copyLargeFile writes all chunks from source to a new sink, and commits it.
-func (s *Service) copyLargeFile(ctx context.Context, file ids.FileInfo, source chunkSource, openSink func() transfer.Sink) error {
-	reader, err := s.newFileReader(ctx, file, source)
-	if err != nil {
+func (d *Downloader) copyLargeFile(ctx context.Context, file ids.FileInfo, source chunkSource, openSink func() transfer.Sink) error {
+	memory := newDownloadReservation(d.options.Admission.Memory, file)
+	memory.account = admission.Account{Class: admission.ClassBulk}
+	if err := memory.waitForAmount(ctx); err != nil {
 		return err
 	}
+	reader := &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory}
 	defer reader.Close()
 	sink := openSink()
-	for index := range pack.GetChunkCount(file.Size) {
+	for index := 0; ; index++ {
 		chunk, err := reader.getChunk(index)
+		if err == nil && index >= pack.GetChunkCount(file.Size)-1 {
+			_, err = commitSink(ctx, sink, chunk)
+			return err
+		}
 		if err == nil {
-			err = sink.WriteChunk(ctx, chunk)
+			err = sink.WriteSegment(ctx, chunk)
 		}
 		if err != nil {
 			sink.Abort()
 			return err
 		}
 	}
-	_, err = decodeWriteResult(sink.Commit(ctx))
-	return err
 }

@@ -45,6 +45,26 @@ type comparison struct {
 	audited nodeMask
 }
 
+// Repairer restores and moves the copies inside this site.
+type Repairer struct {
+	*environment
+	local      *LocalReplica
+	quorum     *QuorumClient
+	peer       *PeerReplicator
+	backlog    *BacklogFetcher
+	downloader *Downloader
+	losses     *LossTracker
+
+	// placementChanged wakes runMoves.
+	placementChanged chan struct{}
+
+	// The remaining fields belong to the goroutine of runRepair.
+	auditTime   time.Time
+	auditedNode ids.NodeID
+	// handoffs holds the surplus copies that wait for evictionDelay.
+	handoffs map[ids.FileGroup]handoff
+}
+
 func (c *comparison) getMembers(mask nodeMask) (indexes []int) {
 	for index := range c.state.list {
 		if mask&(1<<index) != 0 {
@@ -54,17 +74,8 @@ func (c *comparison) getMembers(mask nodeMask) (indexes []int) {
 	return indexes
 }
 
-// repairer is the state of the repair loop's goroutine.
-type repairer struct {
-	*Service
-	auditTime   time.Time
-	auditedNode ids.NodeID
-	// handoffs holds the surplus copies that wait for evictionDelay.
-	handoffs map[ids.FileGroup]handoff
-}
-
-func (s *Service) runRepair(ctx context.Context) {
-	r := &repairer{Service: s, auditTime: time.Now(), handoffs: map[ids.FileGroup]handoff{}}
+func (r *Repairer) runRepair(ctx context.Context) {
+	r.auditTime, r.handoffs = time.Now(), map[ids.FileGroup]handoff{}
 	for {
 		hasWork := r.runRound(ctx)
 		if ctxtime.Sleep(ctx, repairInterval) != nil {
@@ -72,7 +83,7 @@ func (s *Service) runRepair(ctx context.Context) {
 		}
 		if !hasWork {
 			select {
-			case <-s.groups.workAdded:
+			case <-r.groups.workAdded:
 			case <-time.After(auditInterval - repairInterval):
 			case <-ctx.Done():
 				return
@@ -82,7 +93,7 @@ func (s *Service) runRepair(ctx context.Context) {
 }
 
 // runRound reports whether it found work, including work that waits for a node that is down.
-func (r *repairer) runRound(ctx context.Context) bool {
+func (r *Repairer) runRound(ctx context.Context) bool {
 	hasHints := r.deliverHints(ctx)
 	comparisons, hasComparisons := r.planComparisons()
 	r.pullDifferences(ctx, r.findDifferences(ctx, comparisons))
@@ -90,7 +101,7 @@ func (r *repairer) runRound(ctx context.Context) bool {
 	return hasHints || hasComparisons || hasHandoffs
 }
 
-func (r *repairer) deliverHints(ctx context.Context) (hasHints bool) {
+func (r *Repairer) deliverHints(ctx context.Context) (hasHints bool) {
 	hints := r.groups.getHints()
 	var running sync.WaitGroup
 	for node, counts := range hints {
@@ -108,7 +119,7 @@ func (r *repairer) deliverHints(ctx context.Context) (hasHints bool) {
 	return len(hints) > 0
 }
 
-func (r *repairer) planComparisons() (comparisons []*comparison, hasWork bool) {
+func (r *Repairer) planComparisons() (comparisons []*comparison, hasWork bool) {
 	auditedNode := r.selectAuditedNode()
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		c := comparison{group: group, state: r.groups.getState(group)}
@@ -134,7 +145,7 @@ func (r *repairer) planComparisons() (comparisons []*comparison, hasWork bool) {
 }
 
 // selectAuditedNode cycles through the nodes that share a group with this one, or returns 0 if no audit is due.
-func (r *repairer) selectAuditedNode() ids.NodeID {
+func (r *Repairer) selectAuditedNode() ids.NodeID {
 	if time.Since(r.auditTime) < auditInterval {
 		return 0
 	}
@@ -156,7 +167,7 @@ func (r *repairer) selectAuditedNode() ids.NodeID {
 }
 
 // findDifferences settles what summaries can settle, and returns the comparisons that need a pull.
-func (r *repairer) findDifferences(ctx context.Context, comparisons []*comparison) []*comparison {
+func (r *Repairer) findDifferences(ctx context.Context, comparisons []*comparison) []*comparison {
 	for attempt := 0; attempt < sampleCount && len(comparisons) > 0; attempt++ {
 		if attempt > 0 && ctxtime.Sleep(ctx, resampleDelay) != nil {
 			return nil
@@ -188,7 +199,7 @@ func (c *comparison) settleAsReplica(samples map[sampleKey]sample) (settled node
 		switch member := nodeMask(1) << index; {
 		case !isSampled, c.audited&member != 0 && found.remote.FileCount < found.local.FileCount:
 			c.members &^= member
-		case found.remote.hasSameFiles(found.local), index >= replicaCount && found.remote.FileCount == 0:
+		case found.remote.hasSameCopies(found.local), index >= replicaCount && found.remote.FileCount == 0:
 			settled |= member
 		}
 	}
@@ -232,7 +243,7 @@ func forEachGroup(ctx context.Context, count int, work func(index int)) {
 	_ = running.Wait()
 }
 
-func (r *repairer) pullDifferences(ctx context.Context, comparisons []*comparison) {
+func (r *Repairer) pullDifferences(ctx context.Context, comparisons []*comparison) {
 	forEachGroup(ctx, len(comparisons), func(comparisonIndex int) {
 		c := comparisons[comparisonIndex]
 		for _, index := range c.getMembers(c.members) {

@@ -17,7 +17,6 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/transport"
 )
 
 // waitForStats checks site a.
@@ -97,7 +96,7 @@ func startLoad(c *testCluster, node *testNode) (stop func() []testFile) {
 		writers.Go(func() error {
 			for ctx.Err() == nil {
 				file := c.newFile(64)
-				if _, err := node.Upload(c.ctx, testTenant, 0, nil, bytes.NewReader(file.data)); err != nil {
+				if _, err := node.Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, Body: bytes.NewReader(file.data)}); err != nil {
 					return err
 				}
 				uploaded[index] = append(uploaded[index], file)
@@ -140,14 +139,14 @@ func TestAcknowledgedFilesSurviveRandomFaults(t *testing.T) {
 				random := rand.New(rand.NewPCG(1, uint64(site)))
 				for ctxtime.Sleep(ctx, 5*time.Millisecond) == nil {
 					file := c.newFile(64)
-					if _, err := writer.writeToSite(c.ctx, transport.ChannelBulk, file.Key, file.data, func() {}); err != nil {
+					if err := writer.Quorum.writeToSite(c.ctx, file.Key, file.data); err != nil {
 						continue
 					}
 					acknowledged[site] = append(acknowledged[site], file)
 					file = acknowledged[site][random.IntN(len(acknowledged[site]))]
 					data, err := c.downloadFile(reader, file.Key)
 					assert.True(t, bytes.Equal(data, file.data) || problem.HasCode(err, problem.Unavailable), "error: %v", err)
-					absent, _ := writer.FindAbsent(c.ctx, getInfos(file))
+					absent, _ := writer.Resolver.FindAbsent(c.ctx, getInfos(file))
 					assert.Empty(t, absent)
 				}
 			})

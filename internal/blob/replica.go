@@ -3,26 +3,38 @@ package blob
 // This file holds the operations on this node's own pack store.
 
 import (
-	"context"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"log/slog"
-	"math"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/transfer"
 )
 
+// LocalReplica is this node's own copies of files.
+type LocalReplica struct {
+	*environment
+	quorum *QuorumClient
+	bases  *baseChecker
+
+	arrivals arrivalTable
+	// localPins holds the files that were recently confirmed as durable and pinned on this node.
+	localPins recentTable
+}
+
 // putLocal stores and pins a small file. It does not block, and done must not block.
-func (s *Service) putLocal(key ids.FileKey, data []byte, sent stamp, done func(isNew bool, err error)) {
-	s.options.Packs.Put(key, data, s.options.Packs.GetTime(), func(isNew bool, err error) {
+func (r *LocalReplica) putLocal(key ids.FileKey, data []byte, sent stamp, done func(isNew bool, err error)) {
+	r.options.Packs.Put(key, data, r.options.Packs.GetTime(), func(isNew bool, err error) {
 		if err == nil {
-			err = s.checkPlacement(key, sent, s.recordArrival(key, sent.epoch))
+			err = r.checkPlacement(key, sent, r.recordArrival(key, sent.epoch))
 		} else if !errors.Is(err, pack.ErrBusy) {
 			// Put may have dropped a corrupt copy before it failed.
-			s.groups.revokeAuthority(key.GetGroup())
+			r.groups.revokeAuthority(key.GetGroup())
 		}
 		done(isNew, err)
 	})
@@ -30,66 +42,76 @@ func (s *Service) putLocal(key ids.FileKey, data []byte, sent stamp, done func(i
 
 // recordArrival pins a file that has just become durable, and wakes the lookups that wait for it.
 // The index entry is still in memory, so this does not wait for the disk.
-func (s *Service) recordArrival(key ids.FileKey, epoch uint64) error {
-	if _, err := s.pinLocal(key, epoch); err != nil {
+func (r *LocalReplica) recordArrival(key ids.FileKey, epoch uint64) error {
+	if _, err := r.pinLocal(key, epoch); err != nil {
 		return err
 	}
-	s.arrivals.notifyWaiters(key)
+	r.cleanup.collected.removeKey(key)
+	r.arrivals.notifyWaiters(key)
 	return nil
 }
 
-func (s *Service) pinLocal(key ids.FileKey, epoch uint64) (pack.Info, error) {
-	info, err := s.options.Packs.Pin(key, epoch)
-	if err == nil {
-		s.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, epoch)
+func (r *LocalReplica) pinLocal(key ids.FileKey, epoch uint64) (pack.Info, error) {
+	info, err := r.options.Packs.Pin(key, epoch)
+	if err == nil && !info.Form.IsDerived() {
+		r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, epoch)
 	}
 	return info, err
 }
 
-// lookUpLocal may read the disk. It ignores request.waitMilliseconds.
-func (s *Service) lookUpLocal(request lookup) []answer {
+// lookUpLocal may read the disk, and asks other nodes about the bases of derived copies. It ignores request.waitMilliseconds.
+func (r *LocalReplica) lookUpLocal(request lookup) []answer {
+	var derived, unverified []derivedAnswer
 	answers := make([]answer, len(request.keys))
 	for index, key := range request.keys {
 		var info pack.Info
 		var err error
 		switch request.mode {
 		case modeStat:
-			info, err = s.options.Packs.Stat(key)
+			info, err = r.options.Packs.Stat(key)
 		case modePin:
-			info, err = s.pinLocal(key, request.epoch)
+			info, err = r.pinLocal(key, request.epoch)
 		case modeVerify:
-			err = s.readGuarded(key, func() (err error) {
-				info, err = s.options.Packs.Verify(key)
+			err = r.readGuarded(key, func() (err error) {
+				info, err = r.options.Packs.Verify(key)
 				return err
 			})
 		}
-		answers[index] = s.getAnswer(key, info, err)
+		if answers[index] = r.getAnswer(key, info, err); info.Form.IsDerived() && !slices.Contains(request.assumedBases, info.Form.GetBase(key).Key) {
+			derived = append(derived, derivedAnswer{key.GetGroup(), info.Form.GetBase(key), &answers[index]})
+			if request.mode == modePin && r.options.Packs.GetTime().Sub(info.UploadTime) < maxUnverifiedAge {
+				unverified = append(unverified, derived[len(derived)-1])
+			}
+		}
 	}
-	return s.checkAnswers(request, answers)
+	applyVerifications := r.bases.verifyBasesOfNewCopies(unverified)
+	r.quorum.applyBaseAnswers(r.ctx, queryOptions{mode: request.mode, minEpoch: request.epoch}, derived, r.groups.getNegativeAnswer)
+	applyVerifications()
+	return r.checkAnswers(request, answers)
 }
 
 // lookUpRecent answers a modePin lookup from memory, or returns nil.
-func (s *Service) lookUpRecent(request lookup) []answer {
+func (r *LocalReplica) lookUpRecent(request lookup) []answer {
 	if request.mode != modePin {
 		return nil
 	}
 	answers := make([]answer, len(request.keys))
 	for index, key := range request.keys {
-		size, isFound := s.localPins.getSize(key, request.epoch)
+		size, isFound := r.localPins.getSize(key, request.epoch)
 		if !isFound {
 			return nil
 		}
 		answers[index] = answer(size)
 	}
-	return s.checkAnswers(request, answers)
+	return r.checkAnswers(request, answers)
 }
 
-func (s *Service) getAnswer(key ids.FileKey, info pack.Info, err error) answer {
+func (r *LocalReplica) getAnswer(key ids.FileKey, info pack.Info, err error) answer {
 	switch {
 	case err == nil:
 		return answer(info.Size)
 	case errors.Is(err, pack.ErrNotFound), errors.Is(err, pack.ErrCorrupt):
-		return s.groups.getNegativeAnswer(key.GetGroup())
+		return r.groups.getNegativeAnswer(key.GetGroup())
 	default:
 		slog.Warn("file access failed", "group", key.GetGroup(), "error", err)
 		return answerUnknown
@@ -98,69 +120,54 @@ func (s *Service) getAnswer(key ids.FileKey, info pack.Info, err error) answer {
 
 // readGuarded runs a read that may drop a corrupt copy from the index. The group has no authority
 // while it runs, so no lookup can see the gap before the authority is revoked.
-func (s *Service) readGuarded(key ids.FileKey, read func() error) error {
+func (r *LocalReplica) readGuarded(key ids.FileKey, read func() error) error {
 	group := key.GetGroup()
-	s.groups.beginRead(group)
-	defer s.groups.endRead(group)
+	r.groups.beginRead(group)
+	defer r.groups.endRead(group)
 	err := read()
 	if errors.Is(err, pack.ErrCorrupt) {
-		s.localPins.removeFile(key)
-		s.sitePins.removeFile(key)
-		s.groups.revokeAuthority(group)
-		s.cleanup.lostFiles.addKey(key)
+		r.localPins.removeFile(key)
+		r.quorum.sitePins.removeFile(key)
+		r.groups.revokeAuthority(group)
+		r.Coverage.recordLostCopy()
+		r.cleanup.lostFiles.addKey(key)
 	}
 	return err
 }
 
 // readLocal reads chunks until they exceed half of transfer.MaxExportSize. It checks a file of one
 // chunk against its SHA-256, which also finds bytes that were wrong before they were checksummed.
-func (s *Service) readLocal(reads []*chunkRead) {
+func (r *LocalReplica) readLocal(reads []*chunkRead) {
 	byteCount := 0
 	for _, read := range reads {
 		if byteCount > transfer.MaxExportSize/2 {
 			return
 		}
 		var info pack.Info
-		err := s.readGuarded(read.key, func() (err error) {
-			read.data, info, err = s.options.Packs.ReadChunk(read.key, read.index, read.data)
-			if err == nil && info.Size <= pack.ChunkSize && sha256.Sum256(read.data) != read.key.GetHash() {
+		err := r.readGuarded(read.key, func() (err error) {
+			if read.skipsWhole {
+				if info, err = r.options.Packs.Stat(read.key); !info.Form.IsDerived() {
+					return err
+				}
+			}
+			var chunk iobuffer.Shared
+			chunk, info, err = r.options.Packs.ReadChunk(read.key, read.index)
+			read.setShared(chunk)
+			if err == nil && info.Size <= pack.ChunkSize && !info.Form.IsDerived() && sha256.Sum256(read.data) != read.key.GetHash() {
 				slog.Warn("file with valid checksums does not match its SHA-256", "group", read.key.GetGroup())
-				return errors.Join(pack.ErrCorrupt, s.deleteLocal(read.key, math.MaxUint64))
+				return cmp.Or(r.options.Packs.VerifyHash(read.key), errors.New("two reads of a file returned different bytes"))
 			}
 			return err
 		})
-		read.answer = s.getAnswer(read.key, info, err)
+		read.answer, read.form = r.getAnswer(read.key, info, err), info.Form
+		read.trimStoredBytes()
 		byteCount += len(read.data)
 	}
 }
 
 // deleteLocal removes this node's copy whatever its upload time, unless it is pinned at epoch or later.
-func (s *Service) deleteLocal(key ids.FileKey, epoch uint64) error {
-	_, err := s.options.Packs.Delete(key, epoch, s.options.Packs.GetTime().Add(time.Hour))
-	s.localPins.removeFile(key)
+func (r *LocalReplica) deleteLocal(key ids.FileKey, epoch uint64) error {
+	_, err := r.options.Packs.Delete(key, epoch, r.options.Packs.GetTime().Add(time.Hour))
+	r.localPins.removeFile(key)
 	return err
 }
-
-// localSink writes a large file to this node's pack store.
-type localSink struct {
-	service *Service
-	key     ids.FileKey
-	stamp   stamp
-	writer  *pack.Writer
-}
-
-func (s *Service) newLocalSink(key ids.FileKey, sent stamp) *localSink {
-	return &localSink{s, key, sent, s.options.Packs.NewWriter(key)}
-}
-
-func (l *localSink) WriteChunk(_ context.Context, chunk []byte) error { return l.writer.Write(chunk) }
-
-func (l *localSink) Commit(context.Context) ([]byte, error) {
-	isNew, err := l.writer.Commit(l.service.options.Packs.GetTime())
-	if err == nil {
-		err = l.service.checkPlacement(l.key, l.stamp, l.service.recordArrival(l.key, l.stamp.epoch))
-	}
-	return encodeWriteResult(isNew, err)
-}
-
-func (l *localSink) Abort() { l.writer.Abort() }

@@ -5,60 +5,92 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transfer"
 )
 
 // resendInterval is the period at which unanswered writes to the peer site are checked.
 const resendInterval = 40 * time.Millisecond
 
-// resender repeats the write of a small file whose node at the peer site has failed. Nobody waits for
+// resender repeats the write of a file whose node at the peer site has failed or is late. Nobody waits for
 // the write of a staged file, and the peer's gate would block the shard's log before it fetched the file.
 type resender struct {
 	mutex sync.Mutex
 	// One timer for all uploads runs while isTimerRunning.
 	uploads        []*Upload
 	isTimerRunning bool
+	hedger         hedger
 }
 
 // watchPeerWrite takes an upload that is durable at this site.
-func (s *Service) watchPeerWrite(upload *Upload) {
+func (p *PeerReplicator) watchPeerWrite(upload *Upload) {
 	if upload.peerWrite == nil {
+		if p.isCutFromPeerSite() {
+			p.startPush(upload.FileInfo)
+		}
 		return
 	}
-	s.resender.mutex.Lock()
-	defer s.resender.mutex.Unlock()
-	s.resender.uploads = append(s.resender.uploads, upload)
-	if !s.resender.isTimerRunning {
-		s.scheduleResendLocked()
+	p.resender.mutex.Lock()
+	defer p.resender.mutex.Unlock()
+	p.resender.uploads = append(p.resender.uploads, upload)
+	if !p.resender.isTimerRunning {
+		p.scheduleResendLocked()
 	}
 }
 
-func (s *Service) scheduleResendLocked() {
-	s.resender.isTimerRunning = true
+func (p *PeerReplicator) scheduleResendLocked() {
+	p.resender.isTimerRunning = true
 	dueTime := time.Now().Add(resendInterval)
-	time.AfterFunc(resendInterval, func() { s.resendLostWrites(dueTime) })
+	time.AfterFunc(resendInterval, func() { p.resendLostWrites(dueTime) })
 }
 
-func (s *Service) resendLostWrites(dueTime time.Time) {
-	r := &s.resender
+func (p *PeerReplicator) resendLostWrites(dueTime time.Time) {
+	r := &p.resender
 	r.mutex.Lock()
 	uploads := r.uploads
 	r.uploads = nil
 	r.mutex.Unlock()
 	// A late timer shows that this process was starved, and may not have read its replies.
-	partner, err := s.selectPartner(nil)
-	canResend := time.Since(dueTime) < transfer.CheckInterval && err == nil && !s.links.IsSuspect(partner)
+	partner, err := p.selector.selectPartner(nil)
+	canResend := time.Since(dueTime) < transfer.CheckInterval && (err == nil && !p.links.IsSuspect(partner) || p.isCutFromPeerSite())
+	canHedge := p.prepareSecondPartner(partner)
 	uploads = slices.DeleteFunc(uploads, func(upload *Upload) bool {
-		if canResend && upload.peerWrite.IsLost() {
-			s.startPush(upload.FileInfo)
-			return true
+		first := upload.peerWrite
+		switch {
+		case upload.isAbandoned.Load():
+		case canResend && (first.IsLost() || p.waitsForDegradedPartner(upload, partner)):
+			p.startPush(upload.FileInfo)
+			first.MarkSuperseded()
+		case first.IsFinished():
+			if upload.mayHedge() {
+				r.hedger.recordCompletion(upload.getSentSize(), first.GetLatency())
+			}
+		case canResend && canHedge && upload.mayHedge() && r.hedger.tryHedge(upload.getSentSize(), first.GetLatency()):
+			p.startPushAvoiding(upload.FileInfo, upload.peerStream.GetNode())
+			first.MarkSuperseded()
+		default:
+			return false
 		}
-		return upload.peerWrite.IsFinished()
+		return true
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.uploads, r.isTimerRunning = append(uploads, r.uploads...), false
-	if len(r.uploads) > 0 && s.ctx.Err() == nil {
-		s.scheduleResendLocked()
+	if len(r.uploads) > 0 && p.ctx.Err() == nil {
+		p.scheduleResendLocked()
 	}
 }
+
+func (p *PeerReplicator) waitsForDegradedPartner(upload *Upload, nextPartner ids.NodeID) bool {
+	return !upload.peerWrite.IsFinished() && p.isDegraded(upload.peerStream.GetNode()) && !p.isDegraded(nextPartner)
+}
+
+// prepareSecondPartner reports whether a hedged write would find a healthy node and need no handshake.
+func (p *PeerReplicator) prepareSecondPartner(first ids.NodeID) bool {
+	second, err := p.selector.selectPartner([]ids.NodeID{first})
+	return err == nil && p.selector.isPreferred(second) && p.prepareWriteConnections(second)
+}
+
+func (u *Upload) getSentSize() int64 { return u.Size - u.Form.BaseSize }
+
+func (u *Upload) mayHedge() bool { return u.getSentSize() <= transfer.InitialWindow }

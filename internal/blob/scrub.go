@@ -1,6 +1,6 @@
 package blob
 
-// A damaged copy, found by the scrub or by any read, leaves the index, and repair pulls it from another
+// A damaged copy, found by the scrub or by any read, counts as absent, and repair pulls it from another
 // replica. Repair compares replicas only with each other, so this file covers the loss of all copies.
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/wakeup"
 )
 
@@ -53,25 +54,37 @@ func (l *lostFileSet) takeKeys() []ids.FileKey {
 	return keys
 }
 
-func (s *Service) startScrub() error {
-	return errors.Join(s.startTask(func(ctx context.Context) { s.options.Packs.RunScrub(ctx, s.readGuarded) }), s.startTask(s.restoreLostFiles))
+func (r *Repairer) startScrub() error {
+	guard := func(key ids.FileKey, verify func() error) error {
+		err := r.local.readGuarded(key, verify)
+		if errors.Is(err, pack.ErrStillCorrupt) {
+			// A restart may have interrupted the repair.
+			r.cleanup.lostFiles.addKey(key)
+		}
+		if info, _ := r.options.Packs.Stat(key); info.Form.IsDerived() {
+			r.cleanup.suspectBases.addKey(info.Form.GetBase(key).Key)
+		}
+		return err
+	}
+	return errors.Join(r.startTask(func(ctx context.Context) { r.options.Packs.RunScrub(ctx, guard) }), r.startTask(r.restoreLostFiles))
 }
 
-func (s *Service) restoreLostFiles(ctx context.Context) {
-	lost := &s.cleanup.lostFiles
-	defer s.cleanup.losses.saveOrWarn()
+func (r *Repairer) restoreLostFiles(ctx context.Context) {
+	lost := &r.cleanup.lostFiles
+	defer r.cleanup.losses.saveOrWarn()
 	for {
 		select {
 		case <-lost.added:
-		case <-s.recheckLosses(ctx):
+		case <-r.losses.recheckLosses(ctx):
 		case <-ctx.Done():
 		}
 		if ctxtime.Sleep(ctx, restoreDelay) != nil {
 			return
 		}
+		r.Doubts.announceLosses(ctx)
 		for keys := range slices.Chunk(lost.takeKeys(), maxFlightsPerCall) {
 			_ = runThrottled(ctx, func() error { // fails only if ctx ends
-				for _, key := range s.restoreFiles(ctx, keys) {
+				for _, key := range r.restoreFiles(ctx, keys) {
 					lost.addKey(key)
 				}
 				return nil
@@ -81,23 +94,36 @@ func (s *Service) restoreLostFiles(ctx context.Context) {
 }
 
 // restoreFiles fetches the files of which this site has no intact copy, and returns those to try again.
-func (s *Service) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed []ids.FileKey) {
-	locations, err := s.runQuery(ctx, queryOptions{mode: modeVerify, keys: keys})
+func (r *Repairer) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed []ids.FileKey) {
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: keys})
 	if err != nil {
 		return keys
 	}
 	var missing []ids.FileInfo
 	for index, key := range keys {
 		if locations[index].holderCount == 0 {
-			missing = append(missing, ids.FileInfo{Key: key, Size: unknownSize})
+			missing = append(missing, ids.FileInfo{Key: key, Size: UnknownSize})
+		} else {
+			r.releaseSurplusDamage(key)
 		}
 	}
-	for index, err := range runFlights(ctx, missing, s.startFetch) {
+	for index, err := range runFlights(ctx, missing, r.peer.startFetch) {
 		if errors.Is(err, errAbsent) {
-			s.recordLoss(ctx, missing[index].Key, lossDamaged)
+			r.losses.recordLoss(ctx, missing[index].Key, lossDamaged)
 		} else if err != nil {
 			failed = append(failed, missing[index].Key)
 		}
 	}
+	r.Doubts.announceLosses(ctx)
 	return failed
+}
+
+// releaseSurplusDamage takes a file with a verified copy at this site. It deletes the damaged copy of a
+// node that is no replica, which no repair would replace. After a refusal the scrub reports the copy again.
+func (r *Repairer) releaseSurplusDamage(key ids.FileKey) {
+	sent, files := r.getStamp()
+	group := &files.Groups[key.GetGroup()]
+	if _, err := r.options.Packs.Stat(key); errors.Is(err, pack.ErrNotFound) && !group.IsMoving() && !isReplica(group.Nodes, r.self) {
+		_ = r.local.deleteLocal(key, sent.epoch)
+	}
 }

@@ -3,8 +3,10 @@ package blob
 // This file holds the operations that keep records from pointing at files which their site cannot serve.
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,17 +14,27 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
 )
 
 const (
 	// minArrivalWait is the least wait for an expected file before it is fetched: five round trips.
-	minArrivalWait      = 150 * time.Millisecond
-	maxArrivalWait      = 2 * time.Second
+	minArrivalWait = 150 * time.Millisecond
+	// maxArrivalWait bounds the time for which a file that was never sent blocks a gate. A step follows a slower file.
+	maxArrivalWait      = 2 * maxEstimatedLag
 	arrivalPeakLifetime = 2 * time.Second
+	// Fetches of expected files have a budget of refetchBytesPerSecond, with a burst of refetchBurst times that.
+	// Beyond it the files are probably late and not lost, so the wait is congestedArrivalWait.
+	refetchBytesPerSecond = 1 << 20
+	refetchBurst          = 4 * time.Second
+	congestedArrivalWait  = time.Second
 	// ensureTimeout is the time without progress after which Ensure fails.
 	ensureTimeout    = 3 * time.Second
 	ensureRetryDelay = 100 * time.Millisecond
+	// The copies of a file above maxSimultaneousSize arrive far enough apart that waiting for any two pays for a third lookup.
+	maxSimultaneousSize = 64 << 10
 )
 
 // arrivalEstimator holds the longest recent wait for an expected file that arrived by itself. On a
@@ -31,11 +43,27 @@ type arrivalEstimator struct {
 	mutex    sync.Mutex
 	peakWait time.Duration
 	peakTime time.Time
+	// budgetFullTime is when the budget of fetches will be full again.
+	budgetFullTime time.Time
+}
+
+// Resolver pins, checks and fetches the files that records list.
+type Resolver struct {
+	*environment
+	quorum *QuorumClient
+	peer   *PeerReplicator
+	losses *LossTracker
+
+	arrivalWaits arrivalEstimator
+	expected     expectedTable
 }
 
 func (e *arrivalEstimator) getTimeout(now time.Time) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.budgetFullTime.Sub(now) > refetchBurst {
+		return congestedArrivalWait
+	}
 	if now.Sub(e.peakTime) > arrivalPeakLifetime {
 		return minArrivalWait
 	}
@@ -49,6 +77,17 @@ func (e *arrivalEstimator) recordWait(now time.Time, wait time.Duration) {
 	if age := min(now.Sub(e.peakTime), arrivalPeakLifetime); wait.Seconds() >= e.peakWait.Seconds()*(1-age.Seconds()/arrivalPeakLifetime.Seconds()) {
 		e.peakWait, e.peakTime = wait, now
 	}
+}
+
+// recordFetches charges the budget for expected files that did not arrive in time, at most one chunk for each.
+func (e *arrivalEstimator) recordFetches(now time.Time, files []ids.FileInfo) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	refillTime := max(e.budgetFullTime.Sub(now), 0)
+	for _, file := range files {
+		refillTime += time.Duration(min(file.Size, pack.ChunkSize)) * time.Second / refetchBytesPerSecond
+	}
+	e.budgetFullTime = now.Add(min(refillTime, refetchBurst+arrivalPeakLifetime))
 }
 
 func getKeys(files []ids.FileInfo) []ids.FileKey {
@@ -72,8 +111,8 @@ func selectFiles(files []ids.FileInfo, locations []location, isSelected func(*lo
 func lacksQuorum(found *location) bool { return !found.isDurable() }
 
 // findUnpinned pins files and returns those that are not on a write quorum, or all with an error.
-func (s *Service) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
-	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
+func (r *Resolver) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
 	if err != nil {
 		return files, err
 	}
@@ -81,71 +120,106 @@ func (s *Service) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids
 }
 
 // Ensure calls done(nil) once each file is durable and pinned at this site, fetching what is missing.
-// With isExpected it first waits for files in flight. It fails after ensureTimeout without progress.
+// With isExpected it first waits for files in flight. It fails after ensureTimeout without progress, or
+// with a *service.LostFilesError once all files are pinned except those that neither site has.
 // Ensure does not block, and the caller must not modify files. done must not block, and may run on
 // any goroutine, also before Ensure returns.
-func (s *Service) Ensure(files []ids.FileInfo, isExpected bool, done func(error)) {
-	s.ensureAfterWrites(files, 0, isExpected, done)
+func (r *Resolver) Ensure(files []ids.FileInfo, isExpected bool, done func(error)) {
+	r.ensureAfterWrites(files, 0, isExpected, done)
 }
 
-// ensureAfterWrites first waits for this node's running writes of files[startIndex:], which confirm
-// them without a lookup.
-func (s *Service) ensureAfterWrites(files []ids.FileInfo, startIndex int, isExpected bool, done func(error)) {
-	epoch := s.options.GetEpoch()
+// ensureAfterWrites first waits for this node's running writes and lookups of files[startIndex:], which
+// confirm them without a further one.
+func (r *Resolver) ensureAfterWrites(files []ids.FileInfo, startIndex int, isExpected bool, done func(error)) {
+	epoch := r.options.GetEpoch()
 	for index := startIndex; index < len(files); index++ {
-		if _, isFound := s.sitePins.getSize(files[index].Key, epoch); isFound {
+		if _, isFound := r.quorum.sitePins.getSize(files[index].Key, epoch); isFound {
 			continue
 		}
-		if s.writes.addWaiter(files[index].Key, func() { s.ensureAfterWrites(files, index+1, isExpected, done) }) {
+		resume := func() { r.ensureAfterWrites(files, index+1, isExpected, done) }
+		if r.quorum.writes.addWaiter(files[index].Key, resume) || r.expected.addWaiter(files[index].Key, resume) {
 			return
 		}
 	}
 	options, startTime := queryOptions{mode: modePin, keys: getKeys(files)}, time.Now()
 	if isExpected {
-		options.arrivalWait = s.arrivalWaits.getTimeout(startTime)
+		options.arrivalWait = r.arrivalWaits.getTimeout(startTime)
+		if slices.ContainsFunc(files, func(file ids.FileInfo) bool { return file.Size > maxSimultaneousSize }) {
+			options.extraAskCount = replicaCount - writeQuorum
+		}
 	}
-	s.startQuery(options, func(locations []location) {
-		if len(selectFiles(files, locations, lacksQuorum)) > 0 {
-			if err := s.startTask(func(ctx context.Context) { done(s.fetchUntilPinned(ctx, files, locations)) }); err != nil {
+	r.quorum.startQuery(options, func(locations []location) {
+		if missing := selectFiles(files, locations, lacksQuorum); len(missing) > 0 {
+			if isExpected {
+				r.arrivalWaits.recordFetches(time.Now(), missing)
+			}
+			if err := r.startTask(func(ctx context.Context) { done(r.fetchUntilPinned(ctx, files, locations)) }); err != nil {
 				done(err)
 			}
 			return
 		}
 		if now := time.Now(); isExpected {
-			s.arrivalWaits.recordWait(now, now.Sub(startTime))
+			r.arrivalWaits.recordWait(now, now.Sub(startTime))
 		}
 		done(nil)
 	})
 }
 
 // fetchUntilPinned confirms each fetch with a pin, since a merged fetch may have used an older epoch.
-func (s *Service) fetchUntilPinned(ctx context.Context, files []ids.FileInfo, locations []location) error {
+func (r *Resolver) fetchUntilPinned(ctx context.Context, files []ids.FileInfo, locations []location) error {
 	ctx, cancel := progress.WithTimeout(ctx, ensureTimeout)
 	defer cancel()
-	for {
+	lost := &service.LostFilesError{}
+	for startTime := time.Now(); ; {
 		missing := selectFiles(files, locations, func(found *location) bool { return lacksQuorum(found) && found.isWorthFetching() })
 		if files = selectFiles(files, locations, lacksQuorum); len(files) == 0 {
-			return nil
+			break
 		}
-		failure := errors.Join(runFlights(ctx, missing, s.startFetch)...)
+		var failure error
+		for index, err := range r.peer.fetchFiles(ctx, missing, startTime) {
+			if errors.Is(err, errAbsent) {
+				lost.Files = append(lost.Files, missing[index])
+				files = slices.DeleteFunc(files, func(file ids.FileInfo) bool { return file == missing[index] })
+			} else {
+				failure = errors.Join(failure, err)
+			}
+		}
 		if failure != nil || len(missing) == 0 {
 			_ = ctxtime.Sleep(ctx, ensureRetryDelay)
 		}
+		if len(files) == 0 {
+			break
+		}
 		err := ctx.Err()
 		if err == nil {
-			locations, err = s.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
+			locations, err = r.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
 		}
 		if err != nil {
 			return newFileUnavailableError(files[0].Key, failure)
 		}
 	}
+	if len(lost.Files) == 0 {
+		return nil
+	}
+	for _, file := range lost.Files {
+		r.losses.recordLoss(ctx, file.Key, lossSuspected)
+	}
+	r.Doubts.announceLosses(ctx)
+	return lost
+}
+
+// PrefetchPins starts to pin the files that this site holds, so that Resolve and Ensure send no message within recentLifetime.
+func (r *Resolver) PrefetchPins(files []ids.FileInfo) {
+	if len(files) > 0 {
+		r.quorum.startQuery(queryOptions{mode: modePin, keys: getKeys(files)}, func([]location) {})
+	}
 }
 
 // Resolve pins files and returns their sizes, or -1 for a file that is certainly at neither site.
 // It first fetches a file that only the peer site has.
-func (s *Service) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+func (r *Resolver) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	requestTime := time.Now()
-	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: keys})
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: keys})
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +232,10 @@ func (s *Service) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, err
 				if !locations[index].isWorthFetching() {
 					return newNoAnswerError(key)
 				}
-				sizes[index], err = s.fetchAndPin(ctx, key, requestTime)
+				if locations[index].holderCount == 0 {
+					reportSiteMiss(ctx, key)
+				}
+				sizes[index], err = r.fetchAndPin(ctx, key, requestTime)
 				return err
 			})
 		}
@@ -169,15 +246,15 @@ func (s *Service) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, err
 	return sizes, nil
 }
 
-func (s *Service) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime time.Time) (int64, error) {
-	err := s.fetchForRequest(key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
+func (r *Resolver) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime time.Time) (int64, error) {
+	err := r.peer.fetchForRequest(key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
 	if errors.Is(err, errAbsent) {
-		return unknownSize, nil
+		return UnknownSize, nil
 	}
 	if err != nil {
 		return 0, err
 	}
-	locations, err := s.runQuery(ctx, queryOptions{mode: modePin, keys: []ids.FileKey{key}})
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: []ids.FileKey{key}})
 	if err != nil {
 		return 0, err
 	}
@@ -188,10 +265,30 @@ func (s *Service) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime 
 	return locations[0].size, nil
 }
 
+// verifyCopies has one replica read each file. A base that is itself one of files is read once, and not again
+// for each derived copy. That holds only if all files are found, so after a miss the search is repeated.
+func (r *Resolver) verifyCopies(ctx context.Context, files []ids.FileInfo) ([]location, error) {
+	options := queryOptions{mode: modeVerify, keys: getKeys(files)}
+	if len(files) > 1 && r.SupportsDerivedFiles() {
+		for _, file := range files {
+			if file.Size >= pack.MinBaseSize && len(options.assumedBases) < maxAssumedBases {
+				options.assumedBases = append(options.assumedBases, file.Key)
+			}
+		}
+	}
+	locations, err := r.quorum.runQuery(ctx, options)
+	if len(options.assumedBases) == 0 || !slices.ContainsFunc(locations, func(found location) bool { return found.holderCount == 0 && found.isWorthFetching() }) {
+		return locations, err
+	}
+	options.assumedBases = nil
+	return r.quorum.runQuery(ctx, options)
+}
+
 // Check returns nil once a live node of this site has read and checked a copy of each file, or a
-// missing file has been fetched. It never returns problem.NotFound.
-func (s *Service) Check(ctx context.Context, files []ids.FileInfo) error {
-	locations, err := s.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
+// missing file has been fetched. It never returns problem.NotFound, but a *service.LostFilesError.
+func (r *Resolver) Check(ctx context.Context, files []ids.FileInfo) error {
+	startTime := time.Now()
+	locations, err := r.verifyCopies(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -205,25 +302,35 @@ func (s *Service) Check(ctx context.Context, files []ids.FileInfo) error {
 			return newNoAnswerError(file.Key)
 		}
 	}
-	for index, fetchErr := range runFlights(ctx, missing, s.startFetch) {
-		if errors.Is(fetchErr, errAbsent) {
-			s.recordLoss(ctx, missing[index].Key, lossReferenced)
+	var lost []ids.FileInfo
+	for index, fetchErr := range r.peer.fetchFiles(ctx, missing, startTime) {
+		if file := missing[index]; errors.Is(fetchErr, errAbsent) {
+			r.losses.recordLoss(ctx, file.Key, lossReferenced)
+			lost = append(lost, file)
+		} else if fetchErr != nil {
+			if errors.Is(fetchErr, ErrPeerGone) {
+				r.losses.recordLoss(ctx, file.Key, lossSuspected)
+			}
+			err = cmp.Or(err, newFileUnavailableError(file.Key, fetchErr))
 		}
-		if fetchErr != nil && err == nil {
-			err = newFileUnavailableError(missing[index].Key, fetchErr)
-		}
+	}
+	if err == nil && len(lost) > 0 {
+		err = &service.LostFilesError{Files: lost}
+	}
+	if err != nil {
+		r.Doubts.announceLosses(ctx)
 	}
 	return err
 }
 
 // FindAbsent returns the files that this site certainly lacks. It fails if any file is in doubt.
-func (s *Service) FindAbsent(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
-	locations, err := s.runQuery(ctx, queryOptions{mode: modeStat, keys: getKeys(files)})
+func (r *Resolver) FindAbsent(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
 	if err != nil {
 		return nil, err
 	}
 	for index := range locations {
-		if found := &locations[index]; found.holderCount == 0 && !found.isAbsent() {
+		if found := &locations[index]; found.holderCount == 0 && (!found.isAbsent() || r.Coverage.mayHaveStrayCopy(ctx, files[index].Key)) {
 			return nil, newNoAnswerError(files[index].Key)
 		}
 	}

@@ -28,10 +28,10 @@ func TestEnsureWakesOnArrival(t *testing.T) {
 		c.isPeerGone.Store(true)
 		gate, file := c.getNode(ids.SiteB, 1), c.newFile(smallSize)
 		results := make(chan []location, 1)
-		gate.startQuery(queryOptions{mode: modePin, keys: []ids.FileKey{file.Key}, arrivalWait: testTimeout}, func(locations []location) { results <- locations })
+		gate.Quorum.startQuery(queryOptions{mode: modePin, keys: []ids.FileKey{file.Key}, arrivalWait: testTimeout}, func(locations []location) { results <- locations })
 		c.waitUntil(func(t *assert.CollectT) {
 			for _, replica := range placement.GetReplicas(c.getList(ids.SiteB, file)) {
-				arrivals := &c.nodes[replica].arrivals
+				arrivals := &c.nodes[replica].Local.arrivals
 				arrivals.mutex.Lock()
 				assert.Len(t, arrivals.waiters, 1)
 				arrivals.mutex.Unlock()
@@ -49,11 +49,13 @@ func TestArrivalTimeoutFollowsRecentWaits(t *testing.T) {
 	for range 100 {
 		now = now.Add(arrivalPeakLifetime / 10)
 		estimator.recordWait(now, 0)
-		estimator.recordWait(now, 3*minArrivalWait)
+		estimator.recordWait(now, minArrivalWait*3/4)
 		estimator.recordWait(now.Add(time.Millisecond), 0)
-		require.Equal(t, 6*minArrivalWait, estimator.getTimeout(now))
+		require.Equal(t, minArrivalWait*3/2, estimator.getTimeout(now))
 	}
 	require.Equal(t, minArrivalWait, estimator.getTimeout(now.Add(2*arrivalPeakLifetime)))
+	estimator.recordWait(now, time.Second)
+	require.Equal(t, 300*time.Millisecond, estimator.getTimeout(now))
 }
 
 func TestEnsureFetchesLateFilesAndFailsForAbsentOnes(t *testing.T) {
@@ -80,7 +82,7 @@ func TestEnsureAndResolvePinAtTheCurrentEpoch(t *testing.T) {
 		for _, pinFile := range []func(testFile) error{
 			func(file testFile) error { return <-startEnsure(node, false, file) },
 			func(file testFile) error {
-				_, err := node.Resolve(c.ctx, []ids.FileKey{file.Key})
+				_, err := node.Resolver.Resolve(c.ctx, []ids.FileKey{file.Key})
 				return err
 			},
 		} {
@@ -89,7 +91,7 @@ func TestEnsureAndResolvePinAtTheCurrentEpoch(t *testing.T) {
 			epoch := c.epoch.Add(1)
 			require.NoError(t, pinFile(file))
 			for _, holder := range c.getHolders(ids.SiteA, file) {
-				require.NoError(t, c.nodes[holder].deleteLocal(file.Key, epoch))
+				require.NoError(t, c.nodes[holder].Local.deleteLocal(file.Key, epoch))
 			}
 			c.requireDurable(ids.SiteA, file)
 		}
@@ -100,14 +102,14 @@ func TestFilesAtThePeerSiteAreFetched(t *testing.T) {
 	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
 		node, resolved, checked, opened := c.getNode(ids.SiteB, 3), c.newFiles(1), c.newFiles(1), c.newFiles(1)
 		c.uploadToOneSite(c.getNode(ids.SiteA, 1), slices.Concat(resolved, checked, opened)...)
-		absent, err := node.FindAbsent(c.ctx, getInfos(resolved...))
+		absent, err := node.Resolver.FindAbsent(c.ctx, getInfos(resolved...))
 		require.NoError(t, err)
 		require.Equal(t, getInfos(resolved...), absent)
 
-		sizes, err := node.Resolve(c.ctx, getKeys(getInfos(resolved...)))
+		sizes, err := node.Resolver.Resolve(c.ctx, getKeys(getInfos(resolved...)))
 		require.NoError(t, err)
 		require.Equal(t, []int64{smallSize, largeSize}, sizes)
-		require.NoError(t, node.Check(c.ctx, getInfos(checked...)))
+		require.NoError(t, node.Resolver.Check(c.ctx, getInfos(checked...)))
 		c.requireDurable(ids.SiteB, slices.Concat(resolved, checked)...)
 		c.requireDownloads(node, opened...)
 		c.waitForReplicas(ids.SiteB, opened...)
@@ -125,7 +127,7 @@ func TestFetchOfSmallFileIsNoProgress(t *testing.T) {
 	defer cancel()
 	restartedTimeout := time.After(timeout + timeout/2)
 	time.Sleep(timeout / 2)
-	_, err := c.getNode(ids.SiteB, 1).Resolve(ctx, []ids.FileKey{file.Key})
+	_, err := c.getNode(ids.SiteB, 1).Resolver.Resolve(ctx, []ids.FileKey{file.Key})
 	require.NoError(t, err)
 	select {
 	case <-ctx.Done():
@@ -138,10 +140,10 @@ func TestConcurrentFetchesShareOneFlight(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3)
 	node, file := c.getNode(ids.SiteB, 1), c.newFile(smallSize)
-	require.NoError(t, node.fetchBudget.Acquire(c.ctx, maxFetchBytes))
-	first := node.startFetch(file.FileInfo)
-	require.Same(t, first, node.startFetch(file.FileInfo))
-	node.fetchBudget.Release(maxFetchBytes)
+	require.NoError(t, node.Peer.fetchBudget.Acquire(c.ctx, maxFetchBytes))
+	first := node.Peer.startFetch(file.FileInfo)
+	require.Same(t, first, node.Peer.startFetch(file.FileInfo))
+	node.Peer.fetchBudget.Release(maxFetchBytes)
 	require.Error(t, first.waitUntilFinished(c.ctx))
 }
 
@@ -151,12 +153,12 @@ func TestOlderFlightIsNoProofOfAbsence(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node, file := c.getNode(ids.SiteB, 1), c.newFile(smallSize)
 	isJoined := make(chan struct{})
-	older := node.startFlight(&node.fetches, file.Key, func(context.Context, *flight) error {
+	older := node.startFlight(&node.Peer.fetches, file.Key, func(context.Context, *flight) error {
 		<-isJoined
 		return errAbsent
 	})
 	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
-	require.NoError(t, node.fetchForRequest(file.Key, time.Now(), func(state *flight) error {
+	require.NoError(t, node.Peer.fetchForRequest(file.Key, time.Now(), func(state *flight) error {
 		if state == older {
 			close(isJoined)
 		}
@@ -170,9 +172,9 @@ func requireUncertain(c *testCluster, node *testNode, file testFile) {
 	for range 2 {
 		_, err := c.downloadFile(node, file.Key)
 		requireCode(c.tb, problem.Unavailable, err)
-		_, err = node.Resolve(c.ctx, []ids.FileKey{file.Key})
+		_, err = node.Resolver.Resolve(c.ctx, []ids.FileKey{file.Key})
 		requireCode(c.tb, problem.Unavailable, err)
-		requireCode(c.tb, problem.Unavailable, node.Check(c.ctx, getInfos(file)))
+		requireCode(c.tb, problem.Unavailable, node.Resolver.Check(c.ctx, getInfos(file)))
 		time.Sleep(2 * repairInterval)
 	}
 }
@@ -184,7 +186,7 @@ func TestNotFoundNeedsBothSites(t *testing.T) {
 		otherTenantKey := ids.NewFileKey(ids.NewTenant("other"), file.Key.GetHash())
 		_, err := c.downloadFile(node, otherTenantKey)
 		requireCode(t, problem.NotFound, err)
-		requireCode(t, problem.Unavailable, node.Check(c.ctx, []ids.FileInfo{{Key: otherTenantKey}}))
+		requireCode(t, problem.Unavailable, node.Resolver.Check(c.ctx, []ids.FileInfo{{Key: otherTenantKey}}))
 
 		c.isPeerGone.Store(true)
 		requireUncertain(c, node, c.newFile(smallSize))
@@ -203,7 +205,7 @@ func TestLostCopyGivesNoFalseAbsence(t *testing.T) {
 		"wiped": func(c *testCluster, node ids.NodeID, _ testFile) { c.wipeNode(node) },
 		"corrupted": func(c *testCluster, node ids.NodeID, file testFile) {
 			c.corruptCopy(node, file, 0)
-			c.nodes[node].lookUpLocal(lookup{mode: modeVerify, keys: []ids.FileKey{file.Key}})
+			c.nodes[node].Local.lookUpLocal(lookup{mode: modeVerify, keys: []ids.FileKey{file.Key}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -223,9 +225,9 @@ func TestLostCopyGivesNoFalseAbsence(t *testing.T) {
 
 				requireUncertain(c, c.nodes[loser], file)
 				requireUncertain(c, c.getNode(ids.SiteB, 2), file)
-				_, err := c.nodes[list[1]].FindAbsent(c.ctx, getInfos(file))
+				_, err := c.nodes[list[1]].Resolver.FindAbsent(c.ctx, getInfos(file))
 				requireCode(t, problem.Unavailable, err)
-				_, err = c.nodes[list[1]].ListGroup(c.ctx, file.Key.GetGroup(), nil, 1)
+				_, err = c.nodes[list[1]].Quorum.ListGroup(c.ctx, file.Key.GetGroup(), nil, 1)
 				requireCode(t, problem.Unavailable, err)
 
 				c.startNode(survivor)
@@ -244,7 +246,7 @@ func TestCorruptCopiesAreBypassedAndRepaired(t *testing.T) {
 				c.uploadToBothSites(node, file)
 				for _, readFile := range []func(){
 					func() { c.requireDownloads(node, file) },
-					func() { require.NoError(t, node.Check(c.ctx, getInfos(file))) },
+					func() { require.NoError(t, node.Resolver.Check(c.ctx, getInfos(file))) },
 				} {
 					c.waitForReplicas(ids.SiteA, file)
 					c.waitForAuthority()
@@ -254,7 +256,7 @@ func TestCorruptCopiesAreBypassedAndRepaired(t *testing.T) {
 					readFile()
 					c.waitUntil(func(t *assert.CollectT) {
 						for _, replica := range replicas {
-							require.True(t, c.nodes[replica].lookUpLocal(lookup{mode: modeVerify, keys: []ids.FileKey{file.Key}})[0].isHeld())
+							require.True(t, c.nodes[replica].Local.lookUpLocal(lookup{mode: modeVerify, keys: []ids.FileKey{file.Key}})[0].isHeld())
 						}
 					})
 				}
@@ -291,7 +293,7 @@ func TestSeekMatchesBytesReader(t *testing.T) {
 	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
 		file, random := c.newFile(largeSize), rand.New(rand.NewPCG(1, 2))
 		c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
-		actual, _, err := c.getOtherNode(ids.SiteA, c.getList(ids.SiteA, file)[0]).Open(c.ctx, file.Key)
+		actual, _, err := c.getOtherNode(ids.SiteA, c.getList(ids.SiteA, file)[0]).Downloader.Open(c.ctx, file.Key)
 		require.NoError(t, err)
 		expected := bytes.NewReader(file.data)
 		for range 30 {
@@ -315,8 +317,8 @@ func TestPushOfOwedFileAsksThePeer(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node, files := c.getNode(ids.SiteA, 1), c.newFiles(1)
 	c.uploadToOneSite(c.getNode(ids.SiteB, 1), files...)
-	require.NoError(t, node.Push(c.ctx, getInfos(files...)))
-	requireCode(t, problem.Unavailable, node.Push(c.ctx, getInfos(c.newFile(smallSize))))
+	require.NoError(t, node.Peer.Push(c.ctx, getInfos(files...)))
+	requireCode(t, problem.Unavailable, node.Peer.Push(c.ctx, getInfos(c.newFile(smallSize))))
 }
 
 func TestDrainReturnsOnlyUnobtainableFiles(t *testing.T) {
@@ -328,13 +330,13 @@ func TestDrainReturnsOnlyUnobtainableFiles(t *testing.T) {
 		c.corruptCopy(c.getList(ids.SiteA, owed[0])[0], owed[0], 0)
 		c.uploadToOneSite(node, present)
 		c.putCopies(singleCopy, c.getList(ids.SiteB, singleCopy)[1])
-		failed := node.Drain(c.ctx, getInfos(slices.Concat(absent[:1], owed, owed, absent[1:], []testFile{present, singleCopy})...))
-		require.ElementsMatch(t, getInfos(absent...), failed)
+		failed := node.Backlog.Drain(c.ctx, getInfos(slices.Concat(absent[:1], owed, owed, absent[1:], []testFile{present, singleCopy})...))
+		require.ElementsMatch(t, getDrainFailures(true, absent...), failed)
 		c.requireDurable(ids.SiteB, append(owed, singleCopy)...)
 		requireNoReservations(c)
 
 		c.isPeerGone.Store(true)
-		require.Equal(t, getInfos(absent[0]), node.Drain(c.ctx, getInfos(absent[0], owed[0])))
+		require.Equal(t, getDrainFailures(false, absent[0]), node.Backlog.Drain(c.ctx, getInfos(absent[0], owed[0])))
 	})
 }
 
@@ -353,13 +355,13 @@ func TestListGroupPagesThroughTheUnion(t *testing.T) {
 		node := c.getNode(ids.SiteA, 1)
 		var after *ids.FileKey
 		for expected := range slices.Chunk(getInfos(files...), 3) {
-			page, err := node.ListGroup(c.ctx, group, after, 3)
+			page, err := node.Quorum.ListGroup(c.ctx, group, after, 3)
 			require.NoError(t, err)
 			require.Equal(t, expected, page)
 			after = &page[len(page)-1].Key
 		}
 		for _, after := range []ids.FileKey{*after, ids.FileKey(bytes.Repeat([]byte{math.MaxUint8}, ids.FileKeyLength))} {
-			page, err := node.ListGroup(c.ctx, group, &after, 3)
+			page, err := node.Quorum.ListGroup(c.ctx, group, &after, 3)
 			require.NoError(t, err)
 			require.Empty(t, page)
 		}
@@ -384,21 +386,9 @@ func TestStoppingPartnerIsBypassed(t *testing.T) {
 	partner.cancel()
 	defer func() { require.NoError(t, partner.tasks.Acquire(c.ctx, maxTaskCount)) }()
 
-	sizes, err := node.Resolve(c.ctx, []ids.FileKey{absent.Key, stored.Key})
+	sizes, err := node.Resolver.Resolve(c.ctx, []ids.FileKey{absent.Key, stored.Key})
 	require.NoError(t, err)
-	require.Equal(t, []int64{unknownSize, smallSize}, sizes)
-}
-
-func TestSmallFileIsConfirmedAtTheGateNode(t *testing.T) {
-	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
-		gate, file := c.getNode(ids.SiteB, 2), c.newFile(smallSize)
-		upload, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, gate.self, nil, bytes.NewReader(file.data))
-		require.NoError(t, err)
-		require.NoError(t, upload.WaitForPeer(c.ctx))
-		slot := gate.sitePins.lockSlot(file.Key)
-		defer slot.mutex.Unlock()
-		require.Equal(t, file.FileInfo, slot.file)
-	})
+	require.Equal(t, []int64{UnknownSize, smallSize}, sizes)
 }
 
 func TestEnsureWaitsForARunningWrite(t *testing.T) {
@@ -412,9 +402,9 @@ func TestEnsureWaitsForARunningWrite(t *testing.T) {
 		}
 	}
 	setStalled(true)
-	gate.startSiteWrite(transport.ChannelBulk, file.Key, file.data, func(bool, error) {}, func() {})
+	gate.Quorum.startSiteWrite(transport.ChannelBulk, file.Key, file.data, func(error) {})
 	results := startEnsure(gate, true, file)
-	running := gate.writes[getSlotIndex(file.Key)].Load()
+	running := gate.Quorum.writes[getSlotIndex(file.Key)].Load()
 	running.mutex.Lock()
 	require.Len(t, running.waiters, 1)
 	running.mutex.Unlock()

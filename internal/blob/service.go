@@ -12,15 +12,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
-	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -28,13 +27,8 @@ import (
 // The limits of one node. An idle node uses none of this memory.
 const (
 	maxTaskCount = 16384
-	// maxUploadBytes covers the buffers of uploads. Large uploads can take at most half of it.
-	maxUploadBytes  = 128 << 20
-	maxLargeUploads = 64
-	// maxDownloadBytes covers the chunks that open readers hold.
-	maxDownloadBytes = 256 << 20
-	// maxInboundBytes covers small files from other nodes that are not yet on disk.
-	maxInboundBytes = 128 << 20
+	// maxReadAheadChunks is shared by all readers, so that slow clients hold one chunk each.
+	maxReadAheadChunks = 128
 	// maxFetchBytes covers fetches and pushes, and keeps their replies below the transport's queue limit.
 	maxFetchBytes = 24 << 20
 )
@@ -49,6 +43,8 @@ type Options struct {
 	LossPath string
 	// GetPeerNodes returns the members of the peer site in ascending order.
 	GetPeerNodes func() []ids.NodeID
+	// GetSiteNodes returns the members of this site, whether or not a file group lists them.
+	GetSiteNodes func() []ids.NodeID
 	// GetPlacement returns the newest placement that is on this node's disk. Call NotifyPlacementChanged after a change.
 	GetPlacement func() *placement.Files
 	// RequestPlacement asks to fetch the placement of a node that may have a newer one. It must not block.
@@ -57,43 +53,72 @@ type Options struct {
 	IsUp             func(ids.NodeID) bool
 	ReportFailure    func(ids.NodeID)
 	IsPeerSiteGone   func() bool
+	// Health names the degraded nodes, and takes the latency of calls. It may be nil.
+	Health NodeHealth
+	// Admission holds the memory budget and the turns on the link. If it is nil, the Service has its own.
+	Admission *admission.Controller
 	// Pacing selects how Drain shares the link with live traffic.
 	Pacing pacing.Settings
 	// Throttle limits the CPU time that Drain takes. It may be nil.
 	Throttle *pacing.Throttle
 }
 
-// Service is one node's part of file replication. Its methods are safe for concurrent use.
+// Service is one node's part of file replication. Its components are safe for concurrent use.
 type Service struct {
-	options  Options
-	self     ids.NodeID
-	links    *transfer.Links
-	backlog  *transfer.Backlog
-	groups   *groupTable
-	arrivals arrivalTable
-	writes   siteWriteTable
-	fetches  flightTable
-	pushes   flightTable
-	resender resender
-	verdict  verdictSignal
-	cleanup  cleanupState
+	*environment
 
-	// placementChanged wakes runMoves.
-	placementChanged chan struct{}
-	drainClaims      claimTable
-	// readSlots maps a connectionKey to its *semaphore.Weighted.
-	readSlots sync.Map
+	Local      *LocalReplica
+	Quorum     *QuorumClient
+	Peer       *PeerReplicator
+	Backlog    *BacklogFetcher
+	Repairer   *Repairer
+	Uploader   *Uploader
+	Downloader *Downloader
+	Resolver   *Resolver
+	Losses     *LossTracker
+	selector   *NodeSelector
+	server     *requestServer
+	receiver   *transfer.Receiver
+}
 
-	arrivalWaits arrivalEstimator
-	// localPins, sitePins and peerPins hold the files that were recently confirmed as durable and
-	// pinned on this node, on a quorum of this site, and on a quorum of the peer site.
-	localPins, sitePins, peerPins recentTable
-
-	ctx    context.Context
-	cancel context.CancelFunc
-
-	tasks, uploadBudget, largeUploads, downloadBudget, inboundBudget, fetchBudget *semaphore.Weighted
-	throttleTurn, drainTurn, drainBatches, drainWrites                            *semaphore.Weighted
+// connectComponents allocates all components before it fills them, because they refer to each other.
+func connectComponents(shared *environment) *Service {
+	s := &Service{
+		environment: shared,
+		Local:       new(LocalReplica), selector: new(NodeSelector), Quorum: new(QuorumClient), Peer: new(PeerReplicator),
+		Backlog: new(BacklogFetcher), Repairer: new(Repairer), Uploader: new(Uploader), Downloader: new(Downloader),
+		Resolver: new(Resolver), Losses: new(LossTracker), server: new(requestServer),
+	}
+	*s.Local = LocalReplica{environment: shared, quorum: s.Quorum, bases: &baseChecker{environment: shared, quorum: s.Quorum, peer: s.Peer}}
+	*s.selector = NodeSelector{environment: shared}
+	*s.Quorum = QuorumClient{environment: shared, local: s.Local, selector: s.selector, downloader: s.Downloader}
+	_, memoryCapacity := shared.options.Admission.Memory.GetUsage()
+	s.Quorum.live = &liveReader{quorum: s.Quorum, cache: newChunkCache(memoryCapacity / cacheDivisor)}
+	s.Quorum.derived = &derivedWriter{quorum: s.Quorum, resolver: s.Resolver, downloader: s.Downloader, describer: newDescriber(s)}
+	*s.Peer = PeerReplicator{
+		environment: shared, selector: s.selector, quorum: s.Quorum, downloader: s.Downloader,
+		fetchBudget: semaphore.NewWeighted(maxFetchBytes),
+	}
+	*s.Backlog = BacklogFetcher{
+		environment: shared, selector: s.selector, quorum: s.Quorum, downloader: s.Downloader, resolver: s.Resolver, losses: s.Losses,
+		throttleTurn: semaphore.NewWeighted(1), drainTurn: semaphore.NewWeighted(1),
+		drainBatches: semaphore.NewWeighted(maxDrainBatches), drainWrites: semaphore.NewWeighted(maxDrainWriteBytes),
+	}
+	*s.Repairer = Repairer{
+		environment: shared, local: s.Local, quorum: s.Quorum, peer: s.Peer, backlog: s.Backlog, downloader: s.Downloader, losses: s.Losses,
+		placementChanged: make(chan struct{}, 1),
+	}
+	*s.Uploader = Uploader{environment: shared, selector: s.selector, quorum: s.Quorum, peer: s.Peer}
+	*s.Downloader = Downloader{
+		environment: shared, selector: s.selector, quorum: s.Quorum, peer: s.Peer,
+		readAheadSlots: admission.NewBudget(maxReadAheadChunks, admission.CauseMemory, "chunks of read-ahead"),
+	}
+	*s.Resolver = Resolver{environment: shared, quorum: s.Quorum, peer: s.Peer, losses: s.Losses}
+	*s.Losses = LossTracker{environment: shared, quorum: s.Quorum, peer: s.Peer, downloader: s.Downloader}
+	*s.server = requestServer{
+		environment: shared, local: s.Local, quorum: s.Quorum,
+	}
+	return s
 }
 
 // New registers the handlers and starts repair. GetPlacement and GetEpoch must already be current.
@@ -101,74 +126,39 @@ func New(options Options) (*Service, error) {
 	if err := errors.Join(os.RemoveAll(options.SpoolDirectory), os.MkdirAll(options.SpoolDirectory, 0o700)); err != nil {
 		return nil, fmt.Errorf("empty spool directory %q: %w", options.SpoolDirectory, err)
 	}
-	s := &Service{
-		options: options, self: options.Transport.GetSelf(),
-		tasks:          semaphore.NewWeighted(maxTaskCount),
-		uploadBudget:   semaphore.NewWeighted(maxUploadBytes),
-		largeUploads:   semaphore.NewWeighted(maxLargeUploads),
-		downloadBudget: semaphore.NewWeighted(maxDownloadBytes),
-		inboundBudget:  semaphore.NewWeighted(maxInboundBytes),
-		fetchBudget:    semaphore.NewWeighted(maxFetchBytes),
-		throttleTurn:   semaphore.NewWeighted(1),
-		drainTurn:      semaphore.NewWeighted(1),
-		drainBatches:   semaphore.NewWeighted(maxDrainBatches),
-		drainWrites:    semaphore.NewWeighted(maxDrainWriteBytes),
+	if options.Admission == nil {
+		options.Admission = admission.NewController(admission.MaxMemoryBudget)
 	}
+	s := connectComponents(&environment{options: options, self: options.Transport.GetSelf(), tasks: semaphore.NewWeighted(maxTaskCount)})
 	// Pins do not survive a restart, so no cleanup round that has already begun may delete a file.
 	options.Packs.SetEpochFloor(options.GetEpoch() + 1)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.cleanup.lostFiles.added = make(chan struct{}, 1)
 	s.cleanup.losses.loadLosses(options.LossPath)
-	s.placementChanged = make(chan struct{}, 1)
+	s.Coverage, s.Doubts = newCoverage(s), &Doubts{service: s}
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
-	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure})
-	s.backlog = transfer.NewBacklog(s.links, pacing.NewController(options.Pacing), s.prepareBacklog)
-	transfer.NewReceiver(transfer.ReceiverOptions{
-		Transport: options.Transport, IdleTimeout: transfer.StreamIdleTimeout, OpenSink: s.openSink, StartTask: s.startTask,
+	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure, RecordCall: s.recordCall})
+	s.Backlog.backlog = transfer.NewBacklog(s.links, pacing.NewController(options.Pacing), s.server.prepareBacklog)
+	s.receiver = transfer.NewReceiver(s.ctx, transfer.ReceiverOptions{
+		Transport: options.Transport, IdleTimeout: transfer.StreamIdleTimeout, OpenSink: s.server.openSink, StartTask: s.startTask,
 	})
-	options.Transport.Handle(methodWrite, transport.ScopeCluster, s.handleWrite)
-	options.Transport.Handle(methodLookUp, transport.ScopeCluster, s.handleLookUp)
-	options.Transport.Handle(methodRead, transport.ScopeCluster, s.handleRead)
-	s.registerRepairHandlers()
-	return s, errors.Join(s.startCleanup(), s.startTask(s.runRepair), s.startTask(s.runMoves))
+	options.Transport.Handle(methodLookUp, transport.ScopeCluster, s.server.handleLookUp)
+	options.Transport.Handle(methodRead, transport.ScopeCluster, s.server.handleRead)
+	options.Transport.Handle(methodPrefetchBase, transport.ScopeCluster, s.Local.bases.handlePrefetch)
+	s.handleInTask(methodGetCoverage, transport.ScopeSite, s.Coverage.serveReport)
+	s.handleInTask(methodCompare, transport.ScopeCluster, comparisonServer{s}.serveComparison)
+	s.handleInTask(methodExchangeLosses, transport.ScopeCluster, s.Doubts.serveExchange)
+	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)
+	s.Repairer.registerRepairHandlers()
+	s.Quorum.derived.describer.registerHandlers()
+	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves), s.startTask(s.Doubts.runPulls))
 }
 
 // Close stops all background work and waits for it. The pack store may be closed afterwards.
 func (s *Service) Close() {
 	if s.ctx.Err() == nil {
 		s.cancel()
+		s.receiver.AbortStreams()
 		_ = s.tasks.Acquire(context.Background(), maxTaskCount)
 	}
-}
-
-// startTask runs task on a new goroutine, unless there are too many or the Service is closed.
-func (s *Service) startTask(task func(context.Context)) error {
-	if !s.tasks.TryAcquire(1) {
-		return problem.Errorf(problem.Overloaded, "node %s is stopping or runs %d file tasks", s.self, maxTaskCount)
-	}
-	go func() {
-		defer s.tasks.Release(1)
-		task(s.ctx)
-	}()
-	return nil
-}
-
-// serveInTask answers request from a new goroutine, so that serve may block.
-func (s *Service) serveInTask(request *transport.Request, serve func(context.Context) ([][]byte, error)) {
-	err := s.startTask(func(ctx context.Context) {
-		if parts, err := serve(ctx); err != nil {
-			request.Fail(err)
-		} else {
-			request.Reply(parts...)
-		}
-	})
-	if err != nil {
-		request.Fail(err)
-	}
-}
-
-func (s *Service) isPeer(node ids.NodeID) bool { return node.GetSite() != s.self.GetSite() }
-
-func (s *Service) isUp(node ids.NodeID) bool {
-	return node == s.self || s.options.IsUp(node) && (!s.isPeer(node) || !s.options.IsPeerSiteGone())
 }

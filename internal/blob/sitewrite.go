@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,17 +10,16 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/timing"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
-const (
-	siteWriteTimeout = 3 * time.Second
-	// substituteDelay is the wait after which a write without a quorum starts to look for stalled nodes.
-	substituteDelay = 50 * time.Millisecond
-)
+// substituteDelay is the wait after which a write without a quorum starts to look for late nodes.
+const substituteDelay = 25 * time.Millisecond
 
 // targetState is the progress of a write on one node.
 type targetState uint8
@@ -31,31 +31,42 @@ const (
 	targetFailed
 )
 
-// siteWrite writes a small file to three nodes and succeeds with the second acknowledgement.
+// siteWrite is the transfer.Sink that makes a file durable and pinned at this site. It forwards each segment
+// to three nodes, and succeeds with the second commit. Repair supplies the copy of a node that fails.
 type siteWrite struct {
-	service *Service
+	quorum  *QuorumClient
 	channel transport.Channel
-	key     ids.FileKey
-	data    []byte
-	stamp   stamp
-	order   nodeOrder
-	done    func(isNew bool, err error)
-	release func()
+	writeHeader
+	description []byte
+	order       nodeOrder
+	// streams has the first targets of order.nodes.
+	streams []*transfer.Stream
+	size    int64
+
+	// The fields below are set by Commit.
+	ctx       context.Context
+	done      func([]byte, error)
+	span      timing.Span
+	startTime time.Time
 
 	mutex sync.Mutex
+	// retained holds the bytes for substitutes while isRetained.
+	retained iobuffer.Sequence
 	// states is parallel to order.nodes.
-	states     [maxListLength]targetState
-	outcome    writeOutcome
-	isFinished bool
-	startTime  time.Time
-	timer      *time.Timer
-	// referenceCount counts the users of data: the undecided write, each running send, and the local put.
-	referenceCount int
+	states  [maxListLength]targetState
+	outcome writeOutcome
+	// A derived write succeeds only once isBasePending is false and baseFailure is nil.
+	isBasePending bool
+	baseFailure   error
+	// holder is the last node that has stored the file.
+	holder                   ids.NodeID
+	isFinished, isRepetition bool
+	timer                    *time.Timer
 	// waiters are called when the write has stopped.
 	waiters []func()
 }
 
-// siteWriteTable is a direct-mapped table of the running writes. A collision hides the earlier one.
+// siteWriteTable is a direct-mapped table of the writes that are committing. A collision hides the earlier one.
 type siteWriteTable [recentSlotCount]atomic.Pointer[siteWrite]
 
 // addWaiter reports whether a write of key is running, and if so calls resume when it has stopped.
@@ -102,111 +113,136 @@ func (o *writeOutcome) getError(listLength int) error {
 	return newUnavailableError(reason, "the file could not be stored on enough nodes", o.failure)
 }
 
-// startSiteWrite makes a small file durable and pinned at this site. It does not block. It calls done
-// once, and release once when it no longer uses data; neither may block.
-func (s *Service) startSiteWrite(channel transport.Channel, key ids.FileKey, data []byte, done func(isNew bool, err error), release func()) {
-	sent, files := s.getStamp()
-	w := &siteWrite{
-		service: s, channel: channel, key: key, data: data, stamp: sent,
-		order: s.orderNodes(files.Groups[key.GetGroup()].Nodes), done: done, release: release, referenceCount: 1,
+// openSiteWrite takes bytes whose hash the caller verifies before Commit.
+func (c *QuorumClient) openSiteWrite(channel transport.Channel, key ids.FileKey, form ids.FileForm) *siteWrite {
+	sent, files := c.getStamp()
+	order, targetCount := c.selector.selectWriteTargets(files.Groups[key.GetGroup()].Nodes, channel)
+	w := &siteWrite{quorum: c, channel: channel, writeHeader: writeHeader{key, sent, form}, order: order}
+	w.description, w.streams = w.encodeHeader(), make([]*transfer.Stream, targetCount)
+	for index := range w.streams {
+		w.streams[index], w.states[index] = c.links.OpenStream(w.order.nodes[index], channel, w.description), targetPending
 	}
-	targetCount := w.order.getWriteTargetCount()
-	s.writes[getSlotIndex(key)].Store(w)
+	return w
+}
+
+// startSiteWrite writes a copy of a verified file of one chunk. It does not block, and done must not block.
+func (c *QuorumClient) startSiteWrite(channel transport.Channel, key ids.FileKey, data []byte, done func(error)) {
+	file := iobuffer.CopyShared(data)
+	defer file.Release()
+	c.openSiteWrite(channel, key, ids.FileForm{}).Commit(c.ctx, file, func(_ []byte, err error) { done(err) })
+}
+
+// writeToSite is the blocking form of startSiteWrite, at live priority.
+func (c *QuorumClient) writeToSite(ctx context.Context, key ids.FileKey, data []byte) error {
+	results := make(chan error, 1)
+	c.startSiteWrite(transport.ChannelBulk, key, data, func(err error) { results <- err })
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *siteWrite) isRetained() bool { return w.size <= transfer.InitialWindow }
+
+func (w *siteWrite) retainSegment(segment iobuffer.Shared) {
+	if w.size += int64(len(segment.Data)); w.isRetained() {
+		w.retained.AppendPart(segment)
+	} else {
+		w.retained.Release()
+	}
+}
+
+func (w *siteWrite) WriteSegment(ctx context.Context, segment iobuffer.Shared) error {
+	w.retainSegment(segment)
+	err := transfer.WriteToQuorum(ctx, w.streams, getWriteQuorum(w.order.length), segment)
+	if err != nil || w.isRetained() || slices.ContainsFunc(w.streams, func(stream *transfer.Stream) bool { return stream.GetFailure() == nil }) {
+		return err
+	}
+	for _, stream := range w.streams {
+		w.outcome.addResult(false, stream.GetFailure())
+	}
+	return w.outcome.getError(w.order.length)
+}
+
+func (w *siteWrite) Abort() {
+	w.retained.Release()
+	for _, stream := range w.streams {
+		stream.Abort()
+	}
+}
+
+// Commit never blocks. It continues after ctx has ended, except to copy a large file again.
+func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
+	w.retainSegment(last)
+	w.ctx, w.done, w.span, w.startTime = ctx, done, timing.StartSpan(ctx), time.Now()
+	w.quorum.writes[getSlotIndex(w.key)].Store(w)
 	w.mutex.Lock()
-	if targetCount < w.order.upCount {
-		w.startTime, w.timer = time.Now(), time.AfterFunc(substituteDelay, w.replaceStalledNodes)
-	}
-	if targetCount == 0 {
+	if len(w.streams) == 0 {
 		w.finishAndUnlock()
 		return
 	}
-	w.sendAndUnlock(0, targetCount)
-}
-
-// writeToSite is the blocking form of startSiteWrite.
-func (s *Service) writeToSite(ctx context.Context, channel transport.Channel, key ids.FileKey, data []byte, release func()) (bool, error) {
-	var isNew bool
-	results := make(chan error, 1)
-	s.startSiteWrite(channel, key, data, func(isCreated bool, err error) {
-		isNew = isCreated
-		results <- err
-	}, release)
-	select {
-	case err := <-results:
-		return isNew, err
-	case <-ctx.Done():
-		return false, ctx.Err()
+	if len(w.streams) < w.order.upCount && w.isRetained() {
+		w.timer = time.AfterFunc(substituteDelay, w.replaceLateNodes)
 	}
-}
-
-// sendAndUnlock writes to order.nodes[start:end].
-func (w *siteWrite) sendAndUnlock(start, end int) {
-	w.referenceCount++
-	for index := start; index < end; index++ {
-		w.states[index] = targetPending
-		if w.order.nodes[index] == w.service.self {
-			w.referenceCount++
-		}
-	}
+	w.isBasePending = w.form.IsDerived()
 	w.mutex.Unlock()
-	header := appendWriteHeader(make([]byte, 0, writeHeaderSize), w.key, w.stamp)
-	for index := start; index < end; index++ {
-		node := w.order.nodes[index]
-		if node == w.service.self {
-			w.service.putLocal(w.key, w.data, w.stamp, func(isNew bool, err error) {
-				w.receiveResult(index, isNew, err)
-				w.dropReference()
-			})
-			continue
-		}
-		message := transfer.Message{Node: node, Channel: w.channel, Method: methodWrite, Timeout: siteWriteTimeout, IsWrite: true}
-		w.service.links.StartCall(message, func(reply []byte, err error) {
-			isNew, err := decodeWriteResult(reply, err)
-			w.receiveResult(index, isNew, err)
-		}, header, w.data)
+	for index, stream := range w.streams {
+		w.commitTarget(index, stream, last)
 	}
-	w.dropReference()
+	if w.form.IsDerived() {
+		w.startBaseCheck()
+	}
 }
 
-func (w *siteWrite) dropReference() {
-	w.mutex.Lock()
-	w.referenceCount--
-	isUnused := w.referenceCount == 0
-	if isUnused {
-		w.data = nil
-	}
+func (w *siteWrite) commitTarget(index int, stream *transfer.Stream, last iobuffer.Shared) {
+	stream.Commit(w.ctx, last, func(reply []byte, err error) {
+		isNew, err := decodeWriteResult(reply, err)
+		w.receiveResult(index, isNew, err)
+	})
+}
+
+// addSubstituteAndUnlock sends the retained bytes to order.nodes[index].
+func (w *siteWrite) addSubstituteAndUnlock(index int) {
+	w.states[index] = targetPending
+	file := w.retained.TakePrefix(w.retained.Size)
+	defer file.Release()
+	w.retained.AppendPart(file)
 	w.mutex.Unlock()
-	if isUnused {
-		w.release()
-	}
+	w.commitTarget(index, w.quorum.links.OpenStream(w.order.nodes[index], w.channel, w.description), file)
 }
 
 func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
+	node, isMoved := w.order.nodes[index], errors.Is(err, errPlacementChanged)
 	w.mutex.Lock()
 	if w.isFinished {
 		w.mutex.Unlock()
 		if err != nil {
-			w.service.groups.addHint(w.key.GetGroup(), w.order.nodes[index])
+			w.quorum.groups.addHint(w.key.GetGroup(), node)
 		}
 		return
 	}
 	if w.states[index] = targetStored; err != nil {
 		w.states[index] = targetFailed
 	}
-	w.outcome.addResult(isNew, err)
+	if w.outcome.addResult(isNew, err); err == nil || isMoved {
+		w.holder = node
+	}
 	spareIndex := slices.Index(w.states[:w.order.upCount], targetUnused)
 	switch {
 	case w.outcome.storedCount >= getWriteQuorum(w.order.length):
 		w.finishAndUnlock()
-	case errors.Is(err, errPlacementChanged):
-		w.stopAndUnlock()
-		w.repeatWrite(w.order.nodes[index])
-	case err != nil && spareIndex >= 0:
-		w.sendAndUnlock(spareIndex, spareIndex+1)
-	case !slices.Contains(w.states[:], targetPending):
-		w.finishAndUnlock()
-	default:
+	case isMoved:
+		w.repeatAndUnlock(true)
+	case err != nil && spareIndex >= 0 && w.isRetained():
+		w.addSubstituteAndUnlock(spareIndex)
+	case slices.Contains(w.states[:], targetPending):
 		w.mutex.Unlock()
+	case !w.isRetained() && w.holder != 0 && !w.isRepetition:
+		w.repeatAndUnlock(false)
+	default:
+		w.finishAndUnlock()
 	}
 }
 
@@ -216,37 +252,55 @@ func (w *siteWrite) stopAndUnlock() {
 		w.timer.Stop()
 	}
 	w.mutex.Unlock()
-	w.service.writes[getSlotIndex(w.key)].CompareAndSwap(w, nil)
+	w.quorum.writes[getSlotIndex(w.key)].CompareAndSwap(w, nil)
 	for _, resume := range w.waiters {
 		resume()
 	}
 }
 
 func (w *siteWrite) finishAndUnlock() {
-	err := w.outcome.getError(w.order.length)
+	err := cmp.Or(w.baseFailure, w.outcome.getError(w.order.length))
+	if err == nil && w.isBasePending {
+		w.mutex.Unlock()
+		return
+	}
 	if err == nil {
-		w.service.sitePins.addFile(ids.FileInfo{Key: w.key, Size: int64(len(w.data))}, w.stamp.epoch)
+		w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.form.BaseSize + w.size}, w.stamp.epoch)
 	}
 	w.stopAndUnlock()
+	if err == nil && w.mayHedge() {
+		w.quorum.writeHedger.recordCompletion(w.size, time.Since(w.startTime))
+	}
 	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
 	for index, node := range w.order.nodes[:w.order.length] {
 		if w.states[index] == targetUnused || w.states[index] == targetFailed {
-			w.service.groups.addHint(w.key.GetGroup(), node)
+			w.quorum.groups.addHint(w.key.GetGroup(), node)
 		}
 	}
-	w.done(!w.outcome.isRenewal, err)
-	w.dropReference()
+	w.reportResult(err)
 }
 
-// replaceStalledNodes writes to a substitute if the nodes that still answer writes are no quorum. A
-// node that is merely slow still answers other writes, and a stalled substitute gets none, so a
-// saturated disk does not receive additional writes.
-func (w *siteWrite) replaceStalledNodes() {
+func (w *siteWrite) reportResult(err error) {
+	w.retained.Release()
+	if w.span.EndSpan(timing.StageLocalCopies, w.holder); err != nil {
+		w.done(nil, err)
+	} else {
+		w.done(encodeWriteResult(!w.outcome.isRenewal, nil))
+	}
+}
+
+func (w *siteWrite) mayHedge() bool {
+	return w.isRetained() && w.channel != transport.ChannelBulkBacklog
+}
+
+// replaceLateNodes writes to a substitute if the nodes that still answer writes are no quorum, or if the
+// write is late and may be hedged. A stalled substitute gets none, so a saturated disk receives few additional writes.
+func (w *siteWrite) replaceLateNodes() {
 	w.mutex.Lock()
 	expectedCount, spareIndex := w.outcome.storedCount, -1
 	for index, node := range w.order.nodes[:w.order.upCount] {
 		switch {
-		case w.service.links.IsWriteStalled(node):
+		case w.quorum.links.IsWriteStalled(node):
 		case w.states[index] == targetPending:
 			expectedCount++
 		case w.states[index] == targetUnused && spareIndex < 0:
@@ -256,9 +310,10 @@ func (w *siteWrite) replaceStalledNodes() {
 	if !w.isFinished {
 		w.timer.Reset(transfer.GetCheckDelay(w.startTime))
 	}
-	if w.isFinished || spareIndex < 0 || expectedCount >= getWriteQuorum(w.order.length) {
-		w.mutex.Unlock()
+	if !w.isFinished && spareIndex >= 0 &&
+		(expectedCount < getWriteQuorum(w.order.length) || w.mayHedge() && w.quorum.writeHedger.tryHedge(w.size, time.Since(w.startTime))) {
+		w.addSubstituteAndUnlock(spareIndex)
 		return
 	}
-	w.sendAndUnlock(spareIndex, spareIndex+1)
+	w.mutex.Unlock()
 }

@@ -37,7 +37,7 @@ func (s *Service) GetStats() (stats Stats) {
 			}
 		}
 	}
-	samples := s.sampleGroups(ctx, transport.ChannelBulk, plan)
+	samples := s.Repairer.sampleGroups(ctx, transport.ChannelBulk, plan)
 	for group, replicas := range ownedReplicas {
 		fileCount, isUnderReplicated := int64(0), false
 		for _, node := range replicas {

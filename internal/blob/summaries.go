@@ -19,32 +19,27 @@ type wireMessage interface {
 	UnmarshalVT([]byte) error
 }
 
-func (s *Service) registerRepairHandlers() {
+func (r *Repairer) registerRepairHandlers() {
 	handleGroups := func(method transport.Method, serve func([]ids.FileGroup) *SummaryList) {
-		s.options.Transport.Handle(method, transport.ScopeSite, func(request *transport.Request) {
-			s.serveInTask(request, func(context.Context) ([][]byte, error) {
-				groups, err := decodeGroups(request.Payload)
-				if err != nil {
-					return nil, err
-				}
-				reply, err := serve(groups).MarshalVT()
-				return [][]byte{reply}, err
-			})
+		r.handleInTask(method, transport.ScopeSite, func(_ context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {
+			groups, err := decodeGroups(payload)
+			if err != nil {
+				return nil, err
+			}
+			return serve(groups).MarshalVT()
 		})
 	}
-	handleGroups(methodGetSummaries, s.getLocalSummaries)
-	handleGroups(methodGetBuckets, func(groups []ids.FileGroup) *SummaryList { return s.getLocalBuckets(groups[0]) })
+	handleGroups(methodGetSummaries, r.local.getLocalSummaries)
+	handleGroups(methodGetBuckets, func(groups []ids.FileGroup) *SummaryList { return r.local.getLocalBuckets(groups[0]) })
 	handleGroups(methodHint, func(groups []ids.FileGroup) *SummaryList {
 		for _, group := range groups {
-			s.groups.markStale(group)
+			r.groups.markStale(group)
 		}
 		return &SummaryList{}
 	})
-	s.options.Transport.Handle(methodList, transport.ScopeSite, func(request *transport.Request) {
-		s.serveInTask(request, func(context.Context) ([][]byte, error) {
-			reply, err := s.serveList(request.Payload)
-			return [][]byte{reply}, err
-		})
+	r.handleInTask(methodOfferCopies, transport.ScopeSite, r.serveOffer)
+	r.handleInTask(methodList, transport.ScopeSite, func(_ context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {
+		return r.local.serveList(payload)
 	})
 }
 
@@ -76,7 +71,7 @@ func decodeGroups(payload []byte) ([]ids.FileGroup, error) {
 
 func newSetSummary(summary pack.Summary) *SetSummary {
 	return &SetSummary{
-		FileCount:  summary.FileCount,
+		FileCount: summary.FileCount, FormDigest: summary.FormDigest,
 		DigestHigh: binary.BigEndian.Uint64(summary.Digest[:8]), DigestLow: binary.BigEndian.Uint64(summary.Digest[8:]),
 	}
 }
@@ -85,34 +80,37 @@ func (x *SetSummary) hasSameFiles(other *SetSummary) bool {
 	return x.FileCount == other.FileCount && x.DigestHigh == other.DigestHigh && x.DigestLow == other.DigestLow
 }
 
-func (s *Service) getLocalSummaries(groups []ids.FileGroup) *SummaryList {
+func (x *SetSummary) hasSameCopies(other *SetSummary) bool {
+	return x.hasSameFiles(other) && x.FormDigest == other.FormDigest
+}
+
+func (r *LocalReplica) getLocalSummaries(groups []ids.FileGroup) *SummaryList {
 	list := &SummaryList{Summaries: make([]*SetSummary, len(groups))}
 	for index, group := range groups {
 		// The flag is read first: a repair that ends in between must not pair a cleared flag with an old count.
-		version, needsRepair := s.options.GetPlacement().Groups[group].Version, s.groups.needsRepair(group)
-		list.Summaries[index] = newSetSummary(s.options.Packs.GetGroupSummary(group))
+		version, needsRepair := r.options.GetPlacement().Groups[group].Version, r.groups.needsRepair(group)
+		list.Summaries[index] = newSetSummary(r.options.Packs.GetGroupSummary(group))
 		list.Summaries[index].NeedsRepair, list.Summaries[index].PlacementVersion = needsRepair, version
 	}
 	return list
 }
 
-func (s *Service) getLocalBuckets(group ids.FileGroup) *SummaryList {
-	list := &SummaryList{}
-	for _, summary := range s.options.Packs.GetBucketSummaries(group) {
-		list.Summaries = append(list.Summaries, newSetSummary(summary))
-	}
-	return list
+func (r *LocalReplica) getLocalBuckets(group ids.FileGroup) *SummaryList {
+	return &SummaryList{Summaries: summarizeGroup(r.options.Packs, group, true, nil)}
 }
 
 // callNode sends a request that carries no file bytes, on the channel for repair or, if a client
 // waits for it, on transport.ChannelBulk.
-func (s *Service) callNode(ctx context.Context, node ids.NodeID, channel transport.Channel, method transport.Method, request, reply wireMessage) error {
+func (e *environment) callNode(ctx context.Context, node ids.NodeID, channel transport.Channel, method transport.Method, request, reply wireMessage) error {
 	payload, err := request.MarshalVT()
 	if err != nil {
 		return err
 	}
 	message := transfer.Message{Node: node, Channel: channel, Method: method, Timeout: queryTimeout}
-	if payload, err = s.links.BeginCall(message, payload).WaitForReply(ctx); err != nil {
+	if e.isPeer(node) {
+		message.Timeout = peerCallTimeout
+	}
+	if payload, err = e.links.BeginCall(message, payload).WaitForReply(ctx); err != nil {
 		return err
 	}
 	return reply.UnmarshalVT(payload)
@@ -128,17 +126,17 @@ type sampleKey struct {
 type sample struct{ remote, local *SetSummary }
 
 // sampleGroups asks all nodes in parallel, with one message each. A node that fails has no samples.
-func (s *Service) sampleGroups(ctx context.Context, channel transport.Channel, plan map[ids.NodeID][]ids.FileGroup) map[sampleKey]sample {
+func (r *Repairer) sampleGroups(ctx context.Context, channel transport.Channel, plan map[ids.NodeID][]ids.FileGroup) map[sampleKey]sample {
 	samples := map[sampleKey]sample{}
 	var mutex sync.Mutex
 	var running sync.WaitGroup
 	for node, groups := range plan {
 		running.Go(func() {
 			var remote SummaryList
-			if s.callNode(ctx, node, channel, methodGetSummaries, newGroupList(groups...), &remote) != nil || len(remote.Summaries) != len(groups) {
+			if r.callNode(ctx, node, channel, methodGetSummaries, newGroupList(groups...), &remote) != nil || len(remote.Summaries) != len(groups) {
 				return
 			}
-			local := s.getLocalSummaries(groups)
+			local := r.local.getLocalSummaries(groups)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for index, group := range groups {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -21,11 +22,11 @@ import (
 func TestUploadReachesBothSites(t *testing.T) {
 	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
 		node := c.getNode(ids.SiteA, 1)
-		for index, size := range []int{0, 1, bufferSizes[0], 400_000, pack.ChunkSize, pack.ChunkSize + 1, 2 * pack.ChunkSize, largeSize} {
+		for index, size := range []int{0, 1, 128 << 10, 400_000, pack.ChunkSize, pack.ChunkSize + 1, 2 * pack.ChunkSize, largeSize} {
 			file := c.newFile(size)
 			expectedHashes := []*ids.Hash{nil, new(file.Key.GetHash())}
 			for attempt := range 2 {
-				upload, err := node.Upload(c.ctx, testTenant, 0, expectedHashes[(index+attempt)%2], iotest.HalfReader(bytes.NewReader(file.data)))
+				upload, err := node.Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, ExpectedHash: expectedHashes[(index+attempt)%2], Body: iotest.HalfReader(bytes.NewReader(file.data))})
 				require.NoError(t, err)
 				require.Equal(t, file.FileInfo, upload.FileInfo)
 				require.Equal(t, attempt == 0, upload.IsNew, "size %d", size)
@@ -51,13 +52,14 @@ func requireNoReservations(c *testCluster) {
 				}
 				size int64
 			}{
-				{node.uploadBudget, maxUploadBytes}, {node.downloadBudget, maxDownloadBytes}, {node.inboundBudget, maxInboundBytes},
-				{node.fetchBudget, maxFetchBytes}, {node.largeUploads, maxLargeUploads}, {node.drainWrites, maxDrainWriteBytes},
-				{node.tasks, maxTaskCount - 4}, // The loops of repair, moves, the scrub and lost files are tasks.
+				{node.Peer.fetchBudget, maxFetchBytes}, {node.Backlog.drainWrites, maxDrainWriteBytes},
+				{node.tasks, maxTaskCount - 6}, // The loops of probes, repair, moves, the scrub, lost files and their exchange are tasks.
 			} {
 				require.True(t, budget.semaphore.TryAcquire(budget.size), "node %s, budget of size %d", id, budget.size)
 				budget.semaphore.Release(budget.size)
 			}
+			reservedBytes, _ := node.options.Admission.Memory.GetUsage()
+			require.Zero(t, reservedBytes, "node %s", id)
 			entries, err := os.ReadDir(node.options.SpoolDirectory)
 			require.NoError(t, err)
 			require.Empty(t, entries)
@@ -70,11 +72,11 @@ func TestRejectedUploadStoresNothing(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node := c.getNode(ids.SiteA, 1)
 	for _, file := range c.newFiles(1) {
-		_, err := node.Upload(c.ctx, testTenant, 0, &ids.Hash{1}, bytes.NewReader(file.data))
+		_, err := node.Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, ExpectedHash: &ids.Hash{1}, Body: bytes.NewReader(file.data)})
 		requireCode(t, problem.HashMismatch, err)
 		for _, expectedHash := range []*ids.Hash{nil, new(file.Key.GetHash())} {
 			truncated := io.MultiReader(bytes.NewReader(file.data), iotest.ErrReader(io.ErrUnexpectedEOF))
-			_, err = node.Upload(c.ctx, testTenant, 0, expectedHash, truncated)
+			_, err = node.Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, ExpectedHash: expectedHash, Body: truncated})
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		}
 	}
@@ -93,14 +95,13 @@ func TestPartnerRejectsWrongBytes(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3)
 	node, partner, file := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1), c.newFile(smallSize)
-	call, err := node.beginPeerWrite(c.ctx, partner, file.Key, file.data[1:])
-	require.NoError(t, err)
-	_, err = call.WaitForReply(c.ctx)
-	require.ErrorContains(t, err, string(problem.HashMismatch))
-	sink := peerSink{node.openPeerStream(partner, file.Key)}
-	require.NoError(t, sink.WriteChunk(c.ctx, file.data[1:]))
-	_, err = sink.Commit(c.ctx)
-	require.ErrorContains(t, err, string(problem.HashMismatch))
+	for _, leadingLength := range []int{0, 100} {
+		stream, err := node.Peer.openPeerWrite(c.ctx, partner, file.Key, ids.FileForm{})
+		require.NoError(t, err)
+		require.NoError(t, stream.WriteSegment(c.ctx, iobuffer.Shared{Data: file.data[:leadingLength]}))
+		_, err = commitSink(c.ctx, stream, iobuffer.Shared{Data: file.data[leadingLength+1:]})
+		require.ErrorContains(t, err, string(problem.HashMismatch))
+	}
 	require.Empty(t, c.getHolders(ids.SiteB, file))
 }
 
@@ -140,30 +141,30 @@ func TestOperationsSurviveOneFaultPerSite(t *testing.T) {
 
 				later := c.newFiles(8)
 				c.uploadToBothSites(local, later...)
-				require.NoError(t, local.Push(c.ctx, getInfos(pushed...)))
-				require.Empty(t, remote.Drain(c.ctx, getInfos(drained...)))
+				require.NoError(t, local.Peer.Push(c.ctx, getInfos(pushed...)))
+				require.Empty(t, remote.Backlog.Drain(c.ctx, getInfos(drained...)))
 				require.NoError(t, <-startEnsure(remote, false, fetched...))
 				c.epoch.Add(1)
 				for _, files := range [][]testFile{earlier, later, pushed, drained, fetched} {
 					for _, node := range []*testNode{local, remote} {
 						c.requireDurable(node.self.GetSite(), files...)
 						require.NoError(t, <-startEnsure(node, true, files...))
-						require.NoError(t, node.Check(c.ctx, getInfos(files...)))
+						require.NoError(t, node.Resolver.Check(c.ctx, getInfos(files...)))
 					}
 				}
 				c.requireDownloads(remote, earlier...)
 				c.requireDownloads(local, later...)
-				listed, err := local.ListGroup(c.ctx, later[0].Key.GetGroup(), nil, 10)
+				listed, err := local.Quorum.ListGroup(c.ctx, later[0].Key.GetGroup(), nil, 10)
 				require.NoError(t, err)
 				require.Contains(t, listed, later[0].FileInfo)
 
 				// A comparison or read that is in progress makes a negative answer uncertain for a moment.
 				absent := c.newFile(smallSize)
 				c.waitUntil(func(t *assert.CollectT) {
-					sizes, err := remote.Resolve(c.ctx, []ids.FileKey{later[0].Key, absent.Key})
+					sizes, err := remote.Resolver.Resolve(c.ctx, []ids.FileKey{later[0].Key, absent.Key})
 					require.NoError(t, err)
 					require.Equal(t, []int64{smallSize, -1}, sizes)
-					found, err := local.FindAbsent(c.ctx, getInfos(later[0], absent))
+					found, err := local.Resolver.FindAbsent(c.ctx, getInfos(later[0], absent))
 					require.NoError(t, err)
 					require.Equal(t, getInfos(absent), found)
 				})
@@ -196,7 +197,7 @@ func TestUploadFailsWithoutQuorum(t *testing.T) {
 	c.killNode(ids.NewNodeID(ids.SiteA, 2))
 	c.stopNode(ids.NewNodeID(ids.SiteA, 3))
 	for _, file := range c.newFiles(1) {
-		_, err := c.getNode(ids.SiteA, 1).Upload(c.ctx, testTenant, 0, nil, bytes.NewReader(file.data))
+		_, err := c.getNode(ids.SiteA, 1).Uploader.Upload(c.ctx, UploadRequest{Tenant: testTenant, Body: bytes.NewReader(file.data)})
 		requireCode(t, problem.Unavailable, err)
 	}
 	requireNoReservations(c)
@@ -217,17 +218,6 @@ func TestWaitForPeerEndsOnlyWithVerdict(t *testing.T) {
 		cancel()
 		c.isPeerGone.Store(true)
 		require.ErrorIs(t, upload.WaitForPeer(c.ctx), ErrPeerGone)
-		require.ErrorIs(t, node.Push(c.ctx, getInfos(file)), ErrPeerGone)
+		require.ErrorIs(t, node.Peer.Push(c.ctx, getInfos(file)), ErrPeerGone)
 	}
-}
-
-func TestExhaustedBudgetGivesOverloaded(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1)
-	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
-	require.NoError(t, node.uploadBudget.Acquire(c.ctx, maxUploadBytes))
-	_, err := node.Upload(c.ctx, testTenant, 0, nil, bytes.NewReader(file.data))
-	requireCode(t, problem.Overloaded, err)
-	node.uploadBudget.Release(maxUploadBytes)
-	c.uploadToBothSites(node, file)
 }

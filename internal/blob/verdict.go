@@ -3,6 +3,8 @@ package blob
 import (
 	"context"
 	"sync"
+
+	"serafin.example/store/internal/wakeup"
 )
 
 // verdictSignal ends the waits for the peer site at the moment when it is found gone. Without it they
@@ -14,8 +16,11 @@ type verdictSignal struct {
 	cancel context.CancelFunc
 }
 
-// NotifyLivenessChanged must be called when the result of Options.IsPeerSiteGone has changed.
+// NotifyLivenessChanged must be called when a result of Options.IsUp or Options.IsPeerSiteGone has changed.
 func (s *Service) NotifyLivenessChanged() {
+	s.Coverage.gate.applyLiveness()
+	wakeup.Notify(s.Coverage.changed)
+	s.Peer.connectToPartner()
 	s.verdict.mutex.Lock()
 	defer s.verdict.mutex.Unlock()
 	if s.verdict.ctx != nil && s.options.IsPeerSiteGone() {

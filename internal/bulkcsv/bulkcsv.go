@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/service"
@@ -37,6 +38,12 @@ type Options struct {
 	SharedMetadata map[string]string
 	// AllowsDuplicates permits rows that make equal envelopes.
 	AllowsDuplicates bool
+	// TimeZone applies to dates without a UTC offset, which are refused if it is nil.
+	TimeZone *time.Location
+	// DateOrder is empty to take it from the column's cells.
+	DateOrder DateOrder
+	// MinExpiryTime is the earliest expiry that a row may have.
+	MinExpiryTime time.Time
 }
 
 // Table is a valid file.
@@ -136,6 +143,7 @@ func Parse(input io.Reader, options Options) (*Table, error) {
 			table.Rows = append(table.Rows, parser.parseRow(record))
 		}
 	}
+	parser.setExpiryTimes(table.Rows)
 	if len(parser.errors) > 0 {
 		return nil, parser.errors
 	}

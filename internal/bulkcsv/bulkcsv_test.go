@@ -153,7 +153,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{text: "Email,Role\na@example.com,Engineer", expected: "--column B=metadata:role"},
 		{text: "Email,Role\na@example.com,cc", expected: "is a signer"},
 		{text: "Email;Order\na@example.com;1.000", expected: "not an integer"},
-		{text: "Email,Expires At\na@example.com,01/02/2030", expected: "UTC offset is required"},
+		{text: "Email,Expires At\na@example.com,01/02/2030", expected: "pass --date-order"},
 		{text: "Email,External ID\na@example.com,1.23457E+11", expected: "digits the spreadsheet has dropped"},
 		{text: "Email,Note\na@example.com," + strings.Repeat("x", 1025), expected: "1025 bytes"},
 		{text: valid, options: Options{IgnoredColumns: []string{"Salary"}}, expected: `"Salary" in --column or --ignore-column`},

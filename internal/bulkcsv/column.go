@@ -7,6 +7,8 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"serafin.example/store/client"
 )
 
 // Field is the meaning of a column.
@@ -46,6 +48,7 @@ var (
 		"authtype": fieldAuthentication, "authvalue": fieldAuthentication,
 	}
 	envelopeFields = map[string]Field{"externalid": fieldExternalID, "expiresat": fieldExpiresAt}
+	impliedRoles   = map[string]client.Role{"cc": client.RoleCC, "bcc": client.RoleCC, "carboncopy": client.RoleCC, "approver": client.RoleApprover}
 )
 
 // Column is a column of the sheet and its meaning.
@@ -61,6 +64,16 @@ type Column struct {
 	prefix          string
 	isPartyExplicit bool
 	partyIndex      int
+}
+
+// getImpliedRole returns the role that a header such as "CC::Email" or "approver_2_email" names, or "".
+func (c *Column) getImpliedRole() client.Role {
+	for word := range strings.SplitSeq(strings.ReplaceAll(c.prefix, "carbon_copy", "cc"), "_") {
+		if role := impliedRoles[strings.TrimRightFunc(word, unicode.IsDigit)]; role != "" {
+			return role
+		}
+	}
+	return ""
 }
 
 func formatColumnLetter(index int) string {

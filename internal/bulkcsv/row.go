@@ -29,6 +29,7 @@ type rowParser struct {
 	options Options
 	// rowNumbers maps the digest of each row to its first occurrence.
 	rowNumbers map[[sha256.Size]byte]int
+	expiry     *expiryColumn
 	errors     CellErrors
 }
 
@@ -40,7 +41,7 @@ type partyCells struct {
 }
 
 func newRowParser(layout *layout, options Options) *rowParser {
-	return &rowParser{layout: layout, options: options, rowNumbers: map[[sha256.Size]byte]int{}}
+	return &rowParser{layout: layout, options: options, rowNumbers: map[[sha256.Size]byte]int{}, expiry: newExpiryColumn(options.DateOrder)}
 }
 
 func (p *rowParser) addRowError(rowNumber int, err error) {
@@ -62,7 +63,7 @@ func (p *rowParser) parseRow(record record) Row {
 	parties := make([]partyCells, len(p.layout.emailIndexes))
 	for index, cell := range record.cells {
 		if column := &p.layout.columns[index]; cell != "" && column.Field != fieldIgnored {
-			if err := parseCell(cell, column, &row, parties); err != nil {
+			if err := p.parseCell(cell, column, &row, parties); err != nil {
 				p.addCellError(row.Number, column, err)
 			}
 		}
@@ -91,7 +92,7 @@ func checkCell(cell string) error {
 	return nil
 }
 
-func parseCell(cell string, column *Column, row *Row, parties []partyCells) (err error) {
+func (p *rowParser) parseCell(cell string, column *Column, row *Row, parties []partyCells) (err error) {
 	if column.Field == fieldAuthentication {
 		if strings.EqualFold(cell, "none") {
 			return nil
@@ -120,7 +121,7 @@ func parseCell(cell string, column *Column, row *Row, parties []partyCells) (err
 	case fieldOrder:
 		party.Order, err = inputfield.ParseOrder(cell)
 	case fieldExpiresAt:
-		row.ExpiresAt, err = inputfield.ParseTime(cell)
+		err = p.expiry.addCell(row.Number, column, cell)
 	case fieldExternalID:
 		if row.ExternalID = cell; utf8.RuneCountInString(cell) > envelope.MaxExternalIDLength {
 			err = fmt.Errorf("the external id exceeds %d characters", envelope.MaxExternalIDLength)
@@ -140,7 +141,7 @@ func (p *rowParser) addParties(row *Row, parties []partyCells) {
 	row.Parties = make([]client.Party, 0, len(parties)+len(p.options.FixedParties))
 	for index, party := range parties {
 		column := &p.layout.columns[p.layout.emailIndexes[index]]
-		party.ID = column.PartyID
+		party.ID, party.Role = column.PartyID, cmp.Or(party.Role, column.getImpliedRole())
 		party.Name = inputfield.NormalizeName(cmp.Or(party.Name, strings.TrimSpace(party.firstName+" "+party.lastName), party.nameInAddress))
 		switch {
 		case party.hasEmailCell:

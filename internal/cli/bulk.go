@@ -49,6 +49,7 @@ func (o BulkOptions) readTable() (*bulkcsv.Table, error) {
 		input = file
 	}
 	o.CSV.FixedParties, o.CSV.IsSequential, o.CSV.SharedMetadata = o.Request.Parties, o.IsSequential, o.Request.Metadata
+	o.CSV.MinExpiryTime = o.getMinExpiryTime()
 	table, err := bulkcsv.Parse(input, o.CSV)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.CSVPath, err)
@@ -128,14 +129,20 @@ func (p *Printer) PreviewBulk(options BulkOptions) error {
 		columns = append(columns, []string{column.Letter, column.Header, meaning})
 	}
 	parties := [][]string{{"ROW", "PARTY", "ROLE", "ORDER", "ADDRESS"}}
+	expiries := [][]string{{"ROW", "EXPIRES"}}
 	for _, row := range plan.table.Rows[:min(len(plan.table.Rows), previewRowCount)] {
+		if !row.ExpiresAt.IsZero() {
+			expiries = append(expiries, []string{strconv.Itoa(row.Number), formatTime(row.ExpiresAt)})
+		}
 		for _, party := range row.Parties {
 			parties = append(parties, []string{strconv.Itoa(row.Number), party.ID, string(party.Role), strconv.Itoa(party.Order), formatAddress(party)})
 		}
 	}
-	for _, table := range [][][]string{columns, parties} {
-		p.printTable(table)
-		p.printLine("")
+	for _, table := range [][][]string{columns, parties, expiries} {
+		if len(table) > 1 {
+			p.printTable(table)
+			p.printLine("")
+		}
 	}
 	p.printLine("Dry run, nothing was sent. The header is in row %d. Envelopes with the title %q: %d.", plan.table.HeaderRow, plan.request.Title, len(plan.table.Rows))
 	return nil

@@ -26,11 +26,16 @@ func ParseParty(text string) (party client.Party, err error) {
 	if err != nil {
 		return party, fmt.Errorf("expected comma-separated KEY=VALUE fields: %w", err)
 	}
+	isSet := map[string]bool{}
 	for _, field := range fields {
 		key, value, err := ParseKeyValue(field)
 		if err != nil {
 			return party, err
 		}
+		if isSet[key] {
+			return party, fmt.Errorf("key %q is repeated; each party needs its own --party", key)
+		}
+		isSet[key] = true
 		switch key {
 		case "id":
 			party.ID = value

@@ -8,11 +8,20 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/bulkcsv"
 	"serafin.example/store/internal/inputfield"
 	"serafin.example/store/internal/service"
+)
+
+// Before it attaches a file of this size, a command reads the record, from which the client learns the possible bases.
+const (
+	minSizeForBaseSearch = 32 << 10
+	baseSearchTimeout    = 4 * time.Second
 )
 
 // Session runs commands against a cluster.
@@ -27,6 +36,15 @@ type EnvelopeOptions struct {
 	Request       client.CreateRequest
 	DocumentPaths []string
 	IsSequential  bool
+	// AllowsPastExpiry lets a command be repeated after its expiry.
+	AllowsPastExpiry bool
+}
+
+func (o EnvelopeOptions) getMinExpiryTime() time.Time {
+	if o.AllowsPastExpiry {
+		return time.Time{}
+	}
+	return time.Now()
 }
 
 // openedFiles holds local files whose content is read again for each attempt of a request.
@@ -77,6 +95,9 @@ func (o *openedFiles) closeAll() {
 // openDocuments returns the request with its documents. The default title is the first document's name.
 func (o EnvelopeOptions) openDocuments() (client.CreateRequest, *openedFiles, error) {
 	request := o.Request
+	if err := bulkcsv.CheckExpiry(request.ExpiresAt, o.getMinExpiryTime()); err != nil {
+		return request, nil, fmt.Errorf("--expires-at: %w", err)
+	}
 	documents, err := openFiles(o.DocumentPaths)
 	if err != nil {
 		return request, nil, err
@@ -99,13 +120,16 @@ func (s Session) SendEnvelope(ctx context.Context, options EnvelopeOptions) erro
 }
 
 // ApplyAction appends an action with the files at filePaths. request.PartyID may be a party's email address.
-func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths []string) error {
+func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths, replacedFiles []string) error {
 	attachments, err := openFiles(filePaths)
 	if err != nil {
 		return err
 	}
 	defer attachments.closeAll()
 	request.Files = attachments.files
+	if err := setReplacedHashes(request.Files, replacedFiles); err != nil {
+		return err
+	}
 	if strings.Contains(request.PartyID, "@") {
 		record, err := s.Client.GetEnvelope(ctx, envelopeID)
 		if err != nil {
@@ -114,6 +138,10 @@ func (s Session) ApplyAction(ctx context.Context, envelopeID string, request cli
 		if request.PartyID, err = findPartyID(record, request.PartyID); err != nil {
 			return err
 		}
+	} else if slices.ContainsFunc(request.Files[len(replacedFiles):], func(file client.File) bool { return file.Size >= minSizeForBaseSearch }) {
+		searchCtx, cancel := context.WithTimeout(ctx, baseSearchTimeout)
+		defer cancel()
+		_, _ = s.Client.GetEnvelope(searchCtx, envelopeID) // Without the record, the client sends whole files.
 	}
 	return s.printReceipt(s.Client.ApplyAction(ctx, envelopeID, request))
 }

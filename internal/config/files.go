@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"serafin.example/store/internal/anchor"
 	"serafin.example/store/internal/atomicfile"
 )
 
@@ -22,7 +23,16 @@ const (
 	TokenKeysFileName      = "token-public-keys.json"
 	SealKeysFileName       = "seal-public-keys.json"
 	SealKeyFileName        = "seal-key.json"
+	// BootstrapMarkerFileName lets a site start from empty disks once. A node deletes it when it is admitted.
+	BootstrapMarkerFileName = "bootstrap"
+	// AnchorFileName is created by each node and by the witness.
+	AnchorFileName = "anchor"
 )
+
+// OpenAnchor opens the anchor file of the process.
+func (p *Process) OpenAnchor() *anchor.File {
+	return anchor.Open(filepath.Join(p.Directory, AnchorFileName), p.ID+"/"+p.Self.String())
+}
 
 // ReadCluster reads and validates the topology file in directory.
 func ReadCluster(directory string) (*Cluster, error) {

@@ -6,12 +6,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 
 	"github.com/go-jose/go-jose/v4"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/transport"
@@ -30,6 +32,11 @@ type Settings struct {
 	GatewayAddress string `json:"gateway_address,omitempty"`
 	// Backlog selects how this node paces the files that its site is owed.
 	Backlog pacing.Settings `json:"backlog,omitzero"`
+	// DisablesLeaderLease and DisablesPeerLease keep reads current on machines that can be suspended with all their
+	// clocks: the first while a shard's other replicas run, and both while none does. They are off because a read
+	// then costs a round trip inside the site, and one across the link (journal/clocks.md).
+	DisablesLeaderLease bool `json:"disable_leader_lease,omitempty"`
+	DisablesPeerLease   bool `json:"disable_peer_lease,omitempty"`
 }
 
 // NeedsAPITLS reports whether the process serves TLS on its API port.
@@ -58,6 +65,8 @@ type Process struct {
 	SealKeys jose.JSONWebKeySet
 	// SealKey is the private key for new seals.
 	SealKey jose.JSONWebKey
+	// ClusterVersion is nil until OpenClusterVersion.
+	ClusterVersion *clusterversion.Tracker
 }
 
 // LoadProcess reads and validates the configuration directory of one process.
@@ -189,6 +198,19 @@ func (p *Process) GetDialAddress(id ids.NodeID, findNode NodeFinder) string {
 	return node.getAddressFrom(p.Self.GetSite())
 }
 
+// OpenClusterVersion sets ClusterVersion. It must precede any other use of dataDirectory. It fails, or later ends
+// the process, if the cluster requires a newer program.
+func (p *Process) OpenClusterVersion(dataDirectory string) (err error) {
+	p.ClusterVersion, err = clusterversion.Open(clusterversion.Options{
+		ClusterID: p.ID, Directories: []string{p.Directory, dataDirectory},
+		OnUnsupported: func(err error) {
+			slog.Error("stopping", "error", err)
+			os.Exit(1)
+		},
+	})
+	return err
+}
+
 // StartTransport listens on PeerListenAddress and returns the process's transport.
 func (p *Process) StartTransport(findNode NodeFinder) (*transport.Transport, error) {
 	listener, err := net.Listen("tcp", p.PeerListenAddress)
@@ -196,10 +218,11 @@ func (p *Process) StartTransport(findNode NodeFinder) (*transport.Transport, err
 		return nil, fmt.Errorf("open the peer port of %s: %w", p.Self, err)
 	}
 	return transport.New(transport.Options{
-		Self:        p.Self,
-		Listener:    listener,
-		Certificate: p.Certificate,
-		Roots:       p.Roots,
-		GetAddress:  func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
+		Self:           p.Self,
+		Listener:       listener,
+		Certificate:    p.Certificate,
+		Roots:          p.Roots,
+		ClusterVersion: p.ClusterVersion,
+		GetAddress:     func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
 	}), nil
 }

@@ -3,9 +3,9 @@ package coordinator
 import (
 	"context"
 	"iter"
+	"sync"
 	"time"
 
-	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -14,9 +14,14 @@ import (
 )
 
 const (
-	maxBatchRows = 64
-	maxBatchSize = 256 << 10
+	maxBatchRows        = 32
+	maxBatchSize        = 64 << 10
+	maxUnreadBatchCount = 512
+	// maxBulkAdmissionWait is how long the first row may wait behind the node's other bulk sends.
+	maxBulkAdmissionWait = time.Second
 )
+
+var errBulkQueueFull = problem.Errorf(problem.Overloaded, "the bulk sends in progress on this node leave no capacity for another")
 
 // rowBatch holds rows of one shard.
 type rowBatch struct {
@@ -26,6 +31,8 @@ type rowBatch struct {
 	size       int
 }
 
+func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRowCost }
+
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 // Its origin also orders the other rows, so a repeat at the other site cannot race the rows still in flight.
@@ -34,9 +41,14 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	if err != nil {
 		return err
 	}
-	origin, startTime := c.site, time.Now()
+	origin := c.site
 	for batch := range c.batchRows(tenant, bulk, origin, 0, 1, pins) {
-		first := c.submitBatch(ctx, batch)
+		admissionContext, cancel := context.WithTimeoutCause(ctx, maxBulkAdmissionWait, errBulkQueueFull)
+		permit, err := c.bulkScheduler.waitForPermit(admissionContext, tenant, batch.getCost())
+		if cancel(); err != nil {
+			return err
+		}
+		first := c.submitBatch(ctx, permit, batch)
 		if first[0].Err != nil && !problem.HasCode(first[0].Err, problem.Purged) {
 			return first[0].Err
 		}
@@ -49,8 +61,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	window := newBulkWindow(c.options.ShardCount, time.Since(startTime))
-	for results := range c.submitBatches(ctx, window, c.batchRows(tenant, bulk, origin, 1, bulk.RowCount, pins)) {
+	for results := range c.submitBatches(ctx, tenant, c.batchRows(tenant, bulk, origin, 1, bulk.RowCount, pins)) {
 		progress.Report(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -93,36 +104,33 @@ func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin
 }
 
 // submitBatches closes the returned channel after the last result. The caller must drain it.
-func (c *Coordinator) submitBatches(ctx context.Context, window *bulkWindow, batches iter.Seq[*rowBatch]) <-chan []service.RowResult {
+func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []service.RowResult {
 	results := make(chan []service.RowResult)
 	go func() {
 		defer close(results)
-		runningCount, latencies := 0, make(chan time.Duration, maxBatchCount)
+		var running sync.WaitGroup
+		defer running.Wait()
+		// unreadSlots bounds the results that a slow client leaves in memory.
+		unreadSlots := make(chan struct{}, maxUnreadBatchCount)
 		for batch := range batches {
-			for ; len(latencies) > 0 || runningCount >= window.getBatchCount(); runningCount-- {
-				window.recordLatency(<-latencies)
+			unreadSlots <- struct{}{}
+			permit, err := c.bulkScheduler.waitForPermit(ctx, tenant, batch.getCost())
+			if err != nil {
+				return
 			}
-			if ctxtime.Sleep(ctx, window.reserveStart(time.Now())) != nil {
-				break
-			}
-			runningCount++
-			go func() {
-				startTime := time.Now()
-				rows := c.submitBatch(ctx, batch)
-				latency := time.Since(startTime)
-				results <- rows
-				latencies <- latency
-			}()
-		}
-		for range runningCount {
-			<-latencies
+			running.Go(func() {
+				results <- c.submitBatch(ctx, permit, batch)
+				<-unreadSlots
+			})
 		}
 	}()
 	return results
 }
 
-func (c *Coordinator) submitBatch(ctx context.Context, batch *rowBatch) []service.RowResult {
-	results, err := c.submitOperations(ctx, batch.shard, batch.operations)
+func (c *Coordinator) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []service.RowResult {
+	var results []*shard.Result
+	var err error
+	permit.runBatch(ctx, func(ctx context.Context) { results, err = c.submitOperations(ctx, batch.shard, batch.operations) })
 	rows := make([]service.RowResult, len(batch.rowIndexes))
 	for index, rowIndex := range batch.rowIndexes {
 		rows[index] = service.RowResult{RowIndex: rowIndex, Err: err}

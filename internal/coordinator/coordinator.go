@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/shardhost"
 	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/timing"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/witness"
 )
@@ -36,6 +37,8 @@ const (
 	methodDeclareDestroyed
 	methodConsentToFence
 	methodAcceptLostFiles
+	// methodRelaySiteSummary returns the summary of the peer site.
+	methodRelaySiteSummary
 )
 
 // Options configures a Coordinator.
@@ -49,6 +52,8 @@ type Options struct {
 	SiteMap      *sitemap.Manager
 	Shards       *shardhost.Host
 	Files        *blob.Service
+	// HasUnmergedReplicas reports whether this node's quarantine may hold steps that the live shards lack.
+	HasUnmergedReplicas func() bool
 	// CheckFreeSpace returns an error while this node's disk is full.
 	CheckFreeSpace func() error
 	Witness        *witness.Client
@@ -56,12 +61,18 @@ type Options struct {
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
-	options     Options
-	site        ids.Site
-	statusCalls singleflight.Group
-	feedWatches feedWatches
-	space       spaceGuard
-	rejoin      rejoinGuard
+	options              Options
+	site                 ids.Site
+	statusCalls          singleflight.Group
+	feedWatches          feedWatches
+	bulkScheduler        bulkScheduler
+	feedReads            sharedFeedReads
+	fanOuts, fanOutCalls fairQueue
+	recordPager          recordPager
+	space                spaceGuard
+	rejoin               rejoinGuard
+	references           *referenceBatcher
+	prefixes             *prefixSearch
 }
 
 var _ service.Store = (*Coordinator)(nil)
@@ -69,10 +80,14 @@ var _ service.Store = (*Coordinator)(nil)
 // New requires a site map manager that has started.
 func New(options Options) *Coordinator {
 	c := &Coordinator{options: options, site: options.Transport.GetSelf().GetSite()}
+	c.fanOuts.capacity, c.fanOutCalls.capacity = maxQueuedCallCount, maxFanOutCallCount
+	c.prefixes = &prefixSearch{shardCount: options.ShardCount, shards: options.Shards, uploader: options.Files.Uploader}
 	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
 	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
+	c.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, c.relaySiteSummary)
 	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
 	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
+	c.startFileRecords()
 	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
 	c.rejoin.isComplete(c.hasRejoined)
 	return c
@@ -140,10 +155,11 @@ func (c *Coordinator) callLeader(ctx context.Context, id ids.Shard, operations [
 		reply *shard.Reply
 		err   error
 	}
-	outcomes := make(chan outcome, 1)
+	outcomes, span := make(chan outcome, 1), timing.StartSpan(ctx)
 	call := &shard.Call{Operations: &shard.Operations{Operations: operations, TimeoutMilliseconds: uint32(max(timeout.Milliseconds(), 0))}}
 	c.options.Shards.StartCall(id, call, timeout+replyMargin, func(reply *shard.Reply, err error) { outcomes <- outcome{reply, err} })
 	var result outcome
+	defer func() { c.recordLeaderCall(ctx, span, id, result.reply) }()
 	select {
 	case result = <-outcomes:
 	case <-ctx.Done():
@@ -158,6 +174,9 @@ func (c *Coordinator) callLeader(ctx context.Context, id ids.Shard, operations [
 	}
 	if len(result.reply.Results) != len(operations) {
 		return nil, problem.Unavailablef(problem.ReasonStarting, "shard %d at site %s is being rebuilt or has halted", id, c.site)
+	}
+	if operations[0].Request.GetIsBulk() && !result.reply.HasOnlyBulkSteps {
+		c.bulkScheduler.recordSigners()
 	}
 	return result.reply.Results, nil
 }

@@ -82,8 +82,11 @@ type Summary struct {
 	// The concatenated keys of the files that are at neither site. Several nodes may report one.
 	LostFileKeys         []byte `protobuf:"bytes,8,opt,name=lost_file_keys,json=lostFileKeys,proto3" json:"lost_file_keys,omitempty"`
 	IsLostFileReferenced bool   `protobuf:"varint,9,opt,name=is_lost_file_referenced,json=isLostFileReferenced,proto3" json:"is_lost_file_referenced,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The file groups of which the site may lack acknowledged files. Only in the summary of a whole site.
+	UncoveredFileGroups int32 `protobuf:"varint,50,opt,name=uncovered_file_groups,json=uncoveredFileGroups,proto3" json:"uncovered_file_groups,omitempty"`
+	HasUnmergedReplicas bool  `protobuf:"varint,60,opt,name=has_unmerged_replicas,json=hasUnmergedReplicas,proto3" json:"has_unmerged_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -179,13 +182,27 @@ func (x *Summary) GetIsLostFileReferenced() bool {
 	return false
 }
 
+func (x *Summary) GetUncoveredFileGroups() int32 {
+	if x != nil {
+		return x.UncoveredFileGroups
+	}
+	return 0
+}
+
+func (x *Summary) GetHasUnmergedReplicas() bool {
+	if x != nil {
+		return x.HasUnmergedReplicas
+	}
+	return false
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"9\n" +
 	"\x0eSummaryRequest\x12'\n" +
-	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\x91\x03\n" +
+	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\xf9\x03\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -197,7 +214,9 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"full_nodes\x18\a \x03(\rR\tfullNodes\x12$\n" +
 	"\x0elost_file_keys\x18\b \x01(\fR\flostFileKeys\x125\n" +
-	"\x17is_lost_file_referenced\x18\t \x01(\bR\x14isLostFileReferencedB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\x17is_lost_file_referenced\x18\t \x01(\bR\x14isLostFileReferenced\x122\n" +
+	"\x15uncovered_file_groups\x182 \x01(\x05R\x13uncoveredFileGroups\x122\n" +
+	"\x15has_unmerged_replicas\x18< \x01(\bR\x13hasUnmergedReplicasB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

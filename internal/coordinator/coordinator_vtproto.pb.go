@@ -93,6 +93,25 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnmergedReplicas {
+		i--
+		if m.HasUnmergedReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.UncoveredFileGroups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncoveredFileGroups))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsLostFileReferenced {
 		i--
 		if m.IsLostFileReferenced {
@@ -246,6 +265,12 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.IsLostFileReferenced {
 		n += 2
+	}
+	if m.UncoveredFileGroups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncoveredFileGroups))
+	}
+	if m.HasUnmergedReplicas {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -619,6 +644,45 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLostFileReferenced = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncoveredFileGroups", wireType)
+			}
+			m.UncoveredFileGroups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncoveredFileGroups |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnmergedReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnmergedReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,6 +17,8 @@ import (
 const (
 	cursorFormatFeed = 1
 	cursorFormatList = 2
+	// cursorFormatTimedFeed has the times of a feedCursor before its positions.
+	cursorFormatTimedFeed = 3
 
 	cursorChecksumLength = 4
 	// positionSplitBits is where re-seeding puts a log's generation. Encoded apart, both parts are short.

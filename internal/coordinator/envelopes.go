@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/timing"
 )
 
 // newCreateKey derives the key of a new envelope. A request with no idempotency key uses its random
@@ -33,16 +35,30 @@ func (c *Coordinator) CreateEnvelope(ctx context.Context, tenant ids.Tenant, req
 
 // ApplyAction implements service.Store.
 func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
+	// An older replica would ignore the precondition. The answer is 503, because a node that knows a higher version may have applied the request.
+	if request.ReplacesFiles() && !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
+		return service.Receipt{}, problem.Unavailablef(problem.ReasonUpgradePending,
+			"files[].replaces requires cluster version %d; upgrade all nodes and the witness, or use expected_version", clusterversion.Recovery)
+	}
 	pins, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
 	if err != nil {
+		service.AbandonFiles(staged)
 		return service.Receipt{}, err
 	}
 	operation := newWriteOperation(key, request, pins)
 	for _, file := range staged {
-		operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
+		if file.MissingBase == nil {
+			operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
+		}
+		if file.Form.IsDerived() {
+			operation.BaseFiles = append(operation.BaseFiles, shard.NewFileReference(file.Form.GetBase(file.Key), false))
+		}
 	}
 	result, err := c.submitOperation(ctx, c.getShard(key), operation)
 	if err != nil {
+		if result != nil && !problem.HasCode(err, problem.Unavailable) {
+			service.AbandonFiles(staged)
+		}
 		return service.Receipt{}, err
 	}
 	return decodeReceipt(key, result)
@@ -63,7 +79,7 @@ func decodeReceipt(key ids.EnvelopeKey, result *shard.Result) (service.Receipt, 
 		return service.Receipt{}, fmt.Errorf("the result for envelope %s has no receipt", key.GetID())
 	}
 	receipt := service.Receipt{
-		EnvelopeID: key.WithOrigin(ids.Site(encoded.Origin)).GetID(), Version: encoded.Version, Status: encoded.Status,
+		EnvelopeID: encoded.GetEnvelopeKey(key).GetID(), Version: encoded.Version, Status: encoded.Status,
 		StepHash: ids.Hash(encoded.StepHash), Durability: service.SingleSite,
 	}
 	if encoded.IsTwoSite {
@@ -81,6 +97,11 @@ type pinResult struct {
 
 // pinFiles makes sure that this site holds files, and sets their sizes.
 func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*envelope.File, staged []service.StagedFile) (pinResult, error) {
+	for _, file := range staged {
+		if file.MissingBase != nil {
+			return pinResult{missingHash: file.MissingBase[:]}, nil
+		}
+	}
 	result := pinResult{epoch: c.options.SiteMap.GetMap().GetEpoch()}
 	var referenced []*envelope.File
 	var keys []ids.FileKey
@@ -95,7 +116,7 @@ func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*
 	if err := c.checkNotFencedOrIsolated(); err != nil || len(keys) == 0 {
 		return result, err
 	}
-	sizes, err := c.options.Files.Resolve(ctx, keys)
+	sizes, err := c.resolveFiles(ctx, keys)
 	if err != nil {
 		return result, err
 	}
@@ -125,22 +146,47 @@ func (c *Coordinator) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minV
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return service.Record{}, err
 	}
-	result, err := c.submitOperation(ctx, c.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_READ, EnvelopeKey: key[:]})
+	first, steps, err := c.readRecordPage(ctx, key, &shard.RecordRange{})
 	if err != nil {
 		return service.Record{}, err
 	}
-	if version := len(result.Record.GetSteps()); version < int(max(minVersion, 1)) {
+	if version := max(uint32(len(steps)), first.GetRemainder().GetLastVersion()); len(steps) == 0 || version < minVersion {
 		return service.Record{}, problem.Unavailablef(problem.ReasonVersionUnavailable,
 			"envelope %s has version %d at site %s, below min_version %d", key.GetID(), version, c.site, minVersion)
 	}
-	steps, err := result.Record.DecodeSteps()
-	if err != nil {
-		return service.Record{}, err
+	record := service.Record{HomeSite: ids.Site(first.HomeSite), EncodedSize: max(int64(first.SizeVT()), first.Remainder.GetEncodedSize())}
+	if first.Remainder == nil {
+		record.Steps = steps
+		return record, c.checkStepFiles(ctx, key, steps)
 	}
+	record.LoadSteps = func() ([]*envelope.Step, error) {
+		all, err := c.recordPager.readRemainder(ctx, steps, first.Remainder, func(next *shard.RecordRange) ([]*envelope.Step, error) {
+			_, page, err := c.readRecordPage(ctx, key, next)
+			return page, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		return all, c.checkStepFiles(ctx, key, all)
+	}
+	return record, nil
+}
+
+// readRecordPage gets all steps from a leader of the previous release, which ignores the range.
+func (c *Coordinator) readRecordPage(ctx context.Context, key ids.EnvelopeKey, versions *shard.RecordRange) (*shard.Record, []*envelope.Step, error) {
+	result, err := c.submitOperation(ctx, c.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_READ, EnvelopeKey: key[:], RecordRange: versions})
+	if err != nil || result.Record == nil {
+		return nil, nil, err
+	}
+	steps, err := result.Record.DecodeSteps()
+	return result.Record, steps, err
+}
+
+func (c *Coordinator) checkStepFiles(ctx context.Context, key ids.EnvelopeKey, steps []*envelope.Step) error {
 	var files []ids.FileInfo
 	for _, step := range steps {
 		files = append(files, step.Request.GetFileInfos(key.GetTenant())...)
 	}
-	record := service.Record{HomeSite: ids.Site(result.Record.HomeSite), Steps: steps, EncodedSize: int64(result.Record.SizeVT())}
-	return record, c.options.Files.Check(ctx, files)
+	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
+	return c.options.Files.Resolver.Check(ctx, files)
 }

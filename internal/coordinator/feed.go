@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 )
@@ -22,17 +24,23 @@ const (
 	timeLayout = "2006-01-02T15:04:05.000000Z"
 )
 
+var errCursorLost = problem.Errorf(problem.InvalidRequest,
+	"the cursor follows events that this cluster no longer has, as after a restore from a backup; read the feed again without a cursor")
+
 // feedRead is one request for a page of the feed. Each shard has at most one call, timer or watch
 // outstanding, so a send to results never blocks.
 type feedRead struct {
 	*Coordinator
+	feedCursor
 	tenant    ids.Tenant
 	mode      shard.FeedMode
 	limit     uint32
-	positions feedPositions
+	startTime time.Time
 	results   chan feedResult
 	// pages holds the latest answer of each shard, or nil.
 	pages []*shard.FeedPage
+	// isCursorInDoubt is set when a shard is read again to confirm that the cursor is lost.
+	isCursorInDoubt atomic.Bool
 }
 
 // feedResult is the answer of a shard. Without a page, the shard must be read again.
@@ -43,44 +51,84 @@ type feedResult struct {
 
 // ReadFeed implements service.Store.
 func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
-	shardCount, waitDeadline := c.options.ShardCount, time.Now().Add(query.Wait)
-	scope := cursorScope{format: cursorFormatFeed, clusterID: c.options.ClusterID, tenant: tenant}
+	deadline := time.Now().Add(query.Wait)
+	shared := c.feedReads.joinRead(feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != service.CursorNow}, c.runFeedRead)
+	defer c.feedReads.leaveRead(shared)
+	return shared.waitForPage(ctx, deadline, query.StopWaiting)
+}
+
+// runFeedRead returns from a long poll only with events or an error.
+func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (service.FeedPage, error) {
+	shardCount, key := c.options.ShardCount, shared.key
 	read := &feedRead{
-		Coordinator: c, tenant: tenant, limit: getShardLimit(query.Limit, shardCount), positions: make(feedPositions, shardCount),
+		Coordinator: c, tenant: key.tenant, limit: getShardLimit(key.limit, shardCount), feedCursor: newFeedCursor(shardCount),
 		results: make(chan feedResult, shardCount), pages: make([]*shard.FeedPage, shardCount),
 	}
-	if query.Cursor == service.CursorNow {
+	if key.cursor == service.CursorNow {
 		read.mode = shard.FeedMode_FEED_MODE_FIND_END
-	} else if query.Cursor != "" && !read.positions.decodePayload(scope.decodeCursor(query.Cursor)) {
-		return service.FeedPage{}, newCursorError(query.Cursor)
+	} else if key.cursor != "" && !read.decodeText(read.getScope(), key.cursor) {
+		return service.FeedPage{}, newCursorError(key.cursor)
 	}
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return service.FeedPage{}, err
 	}
+	endFanOut, err := c.startFanOut(ctx, key.tenant)
+	if err != nil {
+		return service.FeedPage{}, err
+	}
+	if read.startTime = time.Now(); !key.isLongPoll {
+		// The answer could be older than a later request. A long poll's watches report what its first calls miss.
+		c.feedReads.endJoining(shared)
+	}
 	hasEvents, err := read.readAllShards(ctx)
-	if err == nil && !hasEvents && query.Wait > 0 && query.Cursor != service.CursorNow {
-		err = read.waitForEvents(ctx, waitDeadline, query.StopWaiting)
+	if endFanOut(); err == nil && !hasEvents && key.isLongPoll {
+		shared.emptyPage = read.buildPage(key.limit)
+		close(shared.waiting)
+		err = read.waitForEvents(ctx)
 	}
 	if err != nil {
 		return service.FeedPage{}, err
 	}
-	page := mergeFeedPages(read.pages, read.positions, query.Limit)
-	page.Cursor = scope.encodeCursor(read.positions.encodePayload())
-	return page, nil
+	return read.buildPage(key.limit), nil
+}
+
+func (r *feedRead) getScope() cursorScope {
+	return cursorScope{clusterID: r.options.ClusterID, tenant: r.tenant}
+}
+
+func (r *feedRead) buildPage(limit int) service.FeedPage {
+	next := feedCursor{slices.Clone(r.positions), slices.Clone(r.times)}
+	page := mergeFeedPages(r.pages, next.positions, limit)
+	if next.advanceTimes(r.pages); !r.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
+		clear(next.times) // An older release must be able to read the cursor.
+	}
+	page.Cursor = next.encodeText(r.getScope())
+	return page
 }
 
 func (r *feedRead) newRequest(id ids.Shard, mode shard.FeedMode, limit uint32) *shard.FeedRequest {
-	positions := r.positions[id]
-	return &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit}
+	positions, times := r.positions[id], r.times[id]
+	return &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit, AfterTimes: times[:]}
 }
 
-func (r *feedRead) startRead(id ids.Shard) {
+// startRead does nothing if ctx ends first.
+func (r *feedRead) startRead(ctx context.Context, id ids.Shard) {
+	endCall, err := r.startFanOutCall(ctx, r.tenant)
+	if err != nil {
+		return
+	}
+	isLossCertain := time.Since(r.startTime) >= shard.CursorDoubtTime
 	r.options.Shards.StartCall(id, &shard.Call{FeedRequest: r.newRequest(id, r.mode, r.limit)}, operationTimeout, func(reply *shard.Reply, err error) {
-		if page := reply.GetFeedPage(); err == nil && page != nil {
+		endCall()
+		switch page := reply.GetFeedPage(); {
+		case err != nil || page == nil:
+		case page.IsCursorLost && !isLossCertain:
+			r.isCursorInDoubt.Store(true)
+		default:
 			r.results <- feedResult{id, page}
-		} else {
-			time.AfterFunc(feedRetryDelay, func() { r.results <- feedResult{shard: id} })
+			return
 		}
+		time.AfterFunc(feedRetryDelay, func() { r.results <- feedResult{shard: id} })
 	})
 }
 
@@ -88,7 +136,7 @@ func (r *feedRead) startRead(id ids.Shard) {
 // shard may have the only events, because an empty page would hide the outage.
 func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error) {
 	for id := range r.pages {
-		r.startRead(ids.Shard(id))
+		r.startRead(ctx, ids.Shard(id))
 	}
 	timer := time.NewTimer(operationTimeout)
 	defer timer.Stop()
@@ -96,8 +144,11 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 		select {
 		case result := <-r.results:
 			if result.page == nil {
-				r.startRead(result.shard)
+				r.startRead(ctx, result.shard)
 				continue
+			}
+			if result.page.IsCursorLost {
+				return false, errCursorLost
 			}
 			r.pages[result.shard], missingCount = result.page, missingCount-1
 			if !hasEvents && len(result.page.Events) > 0 {
@@ -105,6 +156,10 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 				timer.Reset(slowShardTimeout)
 			}
 		case <-timer.C:
+			if hasEvents && r.isCursorInDoubt.Swap(false) {
+				timer.Reset(slowShardTimeout)
+				continue
+			}
 			if hasEvents {
 				return true, nil
 			}
@@ -116,36 +171,32 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 	return hasEvents, nil
 }
 
-// waitForEvents returns when a shard has events, at deadline, or when stop is closed.
-func (r *feedRead) waitForEvents(ctx context.Context, deadline time.Time, stop <-chan struct{}) error {
+// waitForEvents returns when a shard has events.
+func (r *feedRead) waitForEvents(ctx context.Context) error {
 	defer r.feedWatches.removeReader(r)
 	for id := range r.pages {
-		r.feedWatches.addReader(r, ids.Shard(id))
+		r.feedWatches.addReader(ctx, r, ids.Shard(id))
 	}
-	timer, ticker := time.NewTimer(time.Until(deadline)), time.NewTicker(progressInterval)
-	defer timer.Stop()
+	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	for progress.Report(ctx); ; {
+	for {
 		select {
 		case result := <-r.results:
 			switch {
 			case result.page == nil:
-				r.startRead(result.shard)
+				r.startRead(ctx, result.shard)
+			case result.page.IsCursorLost:
+				return errCursorLost
 			case len(result.page.Events) == 0:
-				r.feedWatches.addReader(r, result.shard)
+				r.feedWatches.addReader(ctx, r, result.shard)
 			default:
 				r.pages[result.shard] = result.page
 				return nil
 			}
 		case <-ticker.C:
-			progress.Report(ctx)
 			if err := r.checkNotFencedOrIsolated(); err != nil {
 				return err
 			}
-		case <-timer.C:
-			return nil
-		case <-stop:
-			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -178,14 +229,17 @@ func mergeFeedPages(pages []*shard.FeedPage, positions feedPositions, limit int)
 	}
 }
 
-// convertEvent derives the event's id from its log position. Unlike a version, that is not used again
+// convertEvent derives the event's id from its first log position. Unlike a version, that is not used again
 // after a step was lost with a destroyed site.
 func convertEvent(event *shard.FeedEvent) service.Event {
-	row, envelopeID, site := event.Row, event.GetEnvelopeID().String(), ids.Site(event.Site).String()
+	row, envelopeID, site, position := event.Row, event.GetEnvelopeID().String(), ids.Site(event.Site).String(), event.Position
+	if row.GetOriginalPosition() != 0 {
+		site, position = ids.Site(row.OriginalSite).String(), row.OriginalPosition
+	}
 	converted := service.Event{
-		ID: envelopeID + "-" + site + strconv.FormatUint(event.Position, 16), EnvelopeID: envelopeID, Version: row.GetVersion(),
+		ID: envelopeID + "-" + site + strconv.FormatUint(position, 16), EnvelopeID: envelopeID, Version: row.GetVersion(),
 		Type: row.GetType().GetName(), Status: row.GetStatus().GetName(), Time: time.UnixMicro(row.GetTimeUnixMicro()).UTC().Format(timeLayout), Site: site,
-		PartyID: event.PartyId, PendingPartyIDs: append([]string{}, event.PendingPartyIds...), ExternalID: event.ExternalId,
+		PartyID: event.PartyId, PendingPartyIDs: append([]string{}, event.PendingPartyIds...), ExternalID: event.ExternalId, DuplicateOf: event.DuplicateOf,
 	}
 	if converted.Type == "" {
 		converted.Type = "purge"

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ type feedWatches struct {
 }
 
 // addReader sends reader a result without a page when the shard may have events for it.
-func (w *feedWatches) addReader(reader *feedRead, id ids.Shard) {
+func (w *feedWatches) addReader(ctx context.Context, reader *feedRead, id ids.Shard) {
 	key := feedWatchKey{reader.tenant, id}
 	w.mutex.Lock()
 	if w.readers == nil {
@@ -38,6 +39,11 @@ func (w *feedWatches) addReader(reader *feedRead, id ids.Shard) {
 	w.readers[key][reader] = struct{}{}
 	w.mutex.Unlock()
 	if isWatched {
+		return
+	}
+	// The call's turn ends by its timeout, because the reply may take seconds.
+	if _, err := reader.startFanOutCall(ctx, reader.tenant); err != nil {
+		w.endWatch(key)
 		return
 	}
 	call := &shard.Call{FeedRequest: reader.newRequest(id, shard.FeedMode_FEED_MODE_WATCH, 1)}

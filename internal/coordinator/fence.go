@@ -2,9 +2,7 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/sitemap"
-	"serafin.example/store/internal/transport"
 )
 
 const (
@@ -23,6 +20,7 @@ const (
 // RunFenceMonitor fences this site if it blocks writes while the peer is healthy, so that the peer can
 // take over. It resumes a site that has space again. It returns when ctx ends.
 func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
+	c.options.Transport.MarkRecoveryMethod(methodConsentToFence) // A fenced site must be able to refuse.
 	var current fenceAction
 	var startTime time.Time
 	for ctxtime.Sleep(ctx, fenceCheckInterval) == nil {
@@ -79,19 +77,4 @@ func (c *Coordinator) runFenceAction(ctx context.Context, action fenceAction) {
 		cause = sitemap.CauseNoSpace
 	}
 	slog.Error("fencing this site; `serafin site resume` ends this", "cause", cause, "error", c.options.SiteMap.FenceSelf(ctx, cause, c.requestFenceConsent))
-}
-
-func (c *Coordinator) requestFenceConsent(ctx context.Context) error {
-	candidates := c.selectLiveNodes(c.options.GetPeerNodes())
-	if len(candidates) == 0 {
-		return errors.New("no node of the peer site is reachable")
-	}
-	_, err := c.options.Transport.Call(ctx, candidates[rand.IntN(len(candidates))], transport.ChannelRequest, methodConsentToFence)
-	return err
-}
-
-func (c *Coordinator) serveFenceConsent([]byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), fenceCommitTimeout)
-	defer cancel()
-	return nil, c.options.SiteMap.ConsentToPeerFence(ctx)
 }

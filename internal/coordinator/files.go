@@ -1,38 +1,69 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"slices"
 
 	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/timing"
 )
 
-func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, gateNode ids.NodeID, expectedHash *ids.Hash, body io.Reader) (*blob.Upload, error) {
+// uploadFile takes the zero target for a file that arrives without a step.
+func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (*blob.Upload, error) {
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
-	return c.options.Files.Upload(ctx, tenant, gateNode, expectedHash, body)
+	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
+	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body}
+	if target.Request != nil {
+		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
+	}
+	switch {
+	case content.BaseHash != nil:
+		return c.uploadDerivedFile(ctx, request, ids.NewFileKey(tenant, *content.BaseHash))
+	case target.Key != (ids.EnvelopeKey{}) && c.options.Files.SupportsDerivedFiles():
+		return c.prefixes.uploadFile(ctx, target, request)
+	default:
+		return c.options.Files.Uploader.Upload(ctx, request)
+	}
+}
+
+// minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
+const minAnnouncedSize = 16 << 10
+
+func (c *Coordinator) announceFile(target service.StageTarget, file ids.FileInfo) {
+	if file.Size < minAnnouncedSize {
+		return
+	}
+	if target.Key == (ids.EnvelopeKey{}) {
+		target.Key = c.newCreateKey(file.Key.GetTenant(), target.Request, 0)
+	}
+	c.options.Shards.Announcer.AnnounceFile(c.getShard(target.Key), file.Key)
 }
 
 // PutFile implements service.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
-func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (service.FileReceipt, error) {
-	upload, err := c.uploadFile(ctx, tenant, 0, expectedHash, body)
+func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content service.FileContent) (service.FileReceipt, error) {
+	upload, err := c.uploadFile(ctx, tenant, service.StageTarget{}, content)
 	if err != nil {
 		return service.FileReceipt{}, err
 	}
+	defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
 	receipt := service.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: service.TwoSite}
 	for {
-		if err := upload.WaitForPeer(ctx); !errors.Is(err, blob.ErrPeerGone) {
+		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return receipt, err
 		}
-		_, err := c.submitOperation(ctx, ids.Shard(int(upload.Key.GetGroup())%c.options.ShardCount), &shard.Operation{
+		_, err := c.submitOperation(ctx, c.getFileShard(upload.Key), &shard.Operation{
 			Kind:        shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD,
 			StagedFiles: []*shard.FileReference{shard.NewFileReference(upload.FileInfo, upload.IsNew)},
 		})
@@ -48,27 +79,102 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, expectedHa
 }
 
 // StageFile implements service.Store.
-func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, expectedHash ids.Hash, body io.Reader) (service.StagedFile, error) {
-	if target.Key == (ids.EnvelopeKey{}) {
-		target.Key = c.newCreateKey(tenant, target.Request, 0)
-	}
+func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (service.StagedFile, error) {
 	epoch := c.options.SiteMap.GetMap().GetEpoch()
-	upload, err := c.uploadFile(ctx, tenant, c.options.Shards.GetPeerLeader(c.getShard(target.Key)), &expectedHash, body)
+	c.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
+	upload, err := c.uploadFile(ctx, tenant, target, content)
+	if problem.HasCode(err, problem.FileNotFound) {
+		return service.StagedFile{MissingBase: content.BaseHash}, nil
+	}
 	if err != nil {
 		return service.StagedFile{}, err
 	}
-	if upload.Size > shard.MaxGatedSize {
-		if err := upload.WaitForPeer(ctx); err != nil && !errors.Is(err, blob.ErrPeerGone) {
-			return service.StagedFile{}, err
+	if err := waitBeforeStep(ctx, upload, upload.Size-upload.Form.BaseSize); err != nil {
+		return service.StagedFile{}, err
+	}
+	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Form: upload.Form, Transfer: upload}, nil
+}
+
+// maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.
+const maxPrefetchedFileCount = 4
+
+// prefetchPins pins the other files of a request while the bytes of stagedHash arrive.
+func (c *Coordinator) prefetchPins(tenant ids.Tenant, files []*envelope.File, stagedHash ids.Hash) {
+	if len(files) < 2 || len(files) > maxPrefetchedFileCount {
+		return
+	}
+	var others []ids.FileInfo
+	for _, file := range files {
+		if hash := ids.Hash(file.Sha256); hash != stagedHash {
+			others = append(others, ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: blob.UnknownSize})
 		}
 	}
-	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch}, nil
+	c.options.Files.Resolver.PrefetchPins(others)
 }
 
 // OpenFile implements service.Store.
-func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error) {
+func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
-	return c.options.Files.Open(ctx, key)
+	ctx, lookups := c.prepareReferenceLookups(ctx)
+	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
+	reader, size, err := c.options.Files.Downloader.Open(ctx, key)
+	if !problem.HasCode(err, problem.NotFound) {
+		return reader, size, err
+	}
+	if isReferenced, checkErr := c.checkAbsentFile(ctx, lookups, key); checkErr != nil || !isReferenced {
+		return nil, 0, cmp.Or(checkErr, err)
+	}
+	if reader, size, err = c.options.Files.Downloader.Open(ctx, key); problem.HasCode(err, problem.NotFound) {
+		err = &service.LostFilesError{Files: []ids.FileInfo{{Key: key}}}
+	}
+	return reader, size, err
+}
+
+// prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
+func (c *Coordinator) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
+	lookups := &referenceLookups{batcher: c.references}
+	return blob.WithSiteMissObserver(ctx, func(key ids.FileKey) {
+		if c.canFindReferences() {
+			lookups.startLookup(key)
+		}
+	}), lookups
+}
+
+func (c *Coordinator) canFindReferences() bool {
+	return c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
+}
+
+// checkAbsentFile takes a file that neither site had. If an envelope lists it, the file is lost and not
+// unknown: then the error is nil only if it has been uploaded since.
+func (c *Coordinator) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
+	if !c.canFindReferences() {
+		return false, nil
+	}
+	if isReferenced, err = lookups.startLookup(key).waitForResult(ctx); !isReferenced {
+		return false, err
+	}
+	return true, c.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
+}
+
+// resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
+func (c *Coordinator) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
+	ctx, lookups := c.prepareReferenceLookups(ctx)
+	for {
+		sizes, err := c.options.Files.Resolver.Resolve(ctx, keys)
+		index := slices.Index(sizes, blob.UnknownSize)
+		if index < 0 {
+			return sizes, err
+		}
+		if isReferenced, err := c.checkAbsentFile(ctx, lookups, keys[index]); err != nil || !isReferenced {
+			return sizes, err
+		}
+	}
+}
+
+// getFileShard returns the shard that owes a file which belongs to no envelope.
+func (c *Coordinator) getFileShard(key ids.FileKey) ids.Shard {
+	return ids.Shard(int(key.GetGroup()) % c.options.ShardCount)
 }

@@ -13,7 +13,7 @@ import (
 func FuzzDecodeFileKeys(f *testing.F) {
 	f.Add(make([]byte, 2*ids.FileKeyLength+1))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		keys := decodeFileKeys(encoded)
+		keys := ids.SplitFileKeySet(encoded)
 		require.True(t, slices.IsSortedFunc(keys, ids.CompareFileKeys))
 		for _, key := range keys {
 			require.True(t, bytes.Contains(encoded, key[:]))

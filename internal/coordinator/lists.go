@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -37,6 +38,11 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 	if err != nil {
 		return service.ListPage{}, err
 	}
+	endFanOut, err := c.startFanOut(ctx, tenant)
+	if err != nil {
+		return service.ListPage{}, err
+	}
+	defer endFanOut()
 	merge := newListMerge(c.options.ShardCount, after, query.Limit)
 	for round := range maxListRounds {
 		shards := merge.selectShards()
@@ -47,7 +53,12 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 		pages := make([]*shard.ListPage, len(shards))
 		group, groupContext := errgroup.WithContext(ctx)
 		for index, id := range shards {
+			endCall, err := c.startFanOutCall(groupContext, tenant)
+			if err != nil {
+				return service.ListPage{}, cmp.Or(group.Wait(), err)
+			}
 			group.Go(func() (err error) {
+				defer endCall()
 				pages[index], err = c.readShardList(groupContext, id, &shard.ListQuery{
 					Tenant: tenant[:], Term: query.Term[:], Status: query.Status, AfterPosition: merge.lastPositions[id], BeforePosition: before, Limit: limit,
 				})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -17,6 +18,9 @@ const declarationTimeout = 10 * time.Minute
 
 // SetSiteMode implements service.Store.
 func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+	if mode == service.ModeFenced && !c.isFenced() {
+		return c.fenceForOperator(ctx)
+	}
 	return c.options.SiteMap.SetSiteMode(ctx, mode)
 }
 
@@ -38,6 +42,11 @@ func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
 
 // DeclarePeerDestroyed implements service.Store.
 func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostStep, error) {
+	// The site's own verdict on the peer would not do, because it needs a majority of admitted nodes.
+	isPeerSilent, err := c.checkPeerStopped(ctx)
+	if err != nil {
+		return nil, err
+	}
 	replies := make(chan [][]byte)
 	go func() { replies <- c.callSiteNodes(ctx, methodDeclareDestroyed, nil) }()
 	for {
@@ -45,7 +54,11 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostS
 		case <-time.After(time.Second):
 			progress.Report(ctx)
 		case collected := <-replies:
-			lostSteps, err := c.mergeDeclarations(collected)
+			canDefer := isPeerSilent && c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
+			lostSteps, err := c.mergeDeclarations(collected, canDefer)
+			if err == nil && canDefer {
+				c.options.Shards.DeferDeclaration(ctx)
+			}
 			if err == nil {
 				// The steps that listed these files are gone. After a failure the status still shows them.
 				_, _ = c.AcceptLostFiles(ctx)
@@ -55,7 +68,8 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostS
 	}
 }
 
-func (c *Coordinator) mergeDeclarations(replies [][]byte) ([]service.LostStep, error) {
+// mergeDeclarations accepts shards without a leader if canDefer is set.
+func (c *Coordinator) mergeDeclarations(replies [][]byte, canDefer bool) ([]service.LostStep, error) {
 	lostSteps, isCompleted := []service.LostStep{}, map[ids.Shard]bool{}
 	var refusal *problem.Error
 	var refused []ids.Shard
@@ -80,7 +94,7 @@ func (c *Coordinator) mergeDeclarations(replies [][]byte) ([]service.LostStep, e
 		}
 	}
 	switch {
-	case len(isCompleted) == c.options.ShardCount:
+	case len(isCompleted) == c.options.ShardCount, canDefer && refusal == nil && len(replies) > 0:
 		return lostSteps, nil
 	case len(isCompleted) == 0 && len(lostSteps) == 0 && refusal != nil:
 		return nil, refusal

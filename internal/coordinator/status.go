@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 )
@@ -11,6 +12,8 @@ func (s *Summary) addSummary(other *Summary) {
 	s.NodeCount += other.NodeCount
 	s.WitnessReachableCount += other.WitnessReachableCount
 	s.IsWitnessRecovering = s.IsWitnessRecovering || other.IsWitnessRecovering
+	s.UncoveredFileGroups = max(s.UncoveredFileGroups, other.UncoveredFileGroups)
+	s.HasUnmergedReplicas = s.HasUnmergedReplicas || other.HasUnmergedReplicas
 	s.FilesStored += other.FilesStored
 	s.UnderReplicated += other.UnderReplicated
 	s.LostFileKeys = append(s.LostFileKeys, other.LostFileKeys...)
@@ -38,14 +41,24 @@ func isMirroredLive(sender, receiver *shard.Header) bool {
 	return sender != nil && receiver != nil && !sender.Protocol.IsDetached && receiver.Protocol.Closed == sender.Protocol.DetachNumber
 }
 
+// allowsInSync tests the conditions of service.InSync that concern a whole site. s may be nil.
+func (s *Summary) allowsInSync() bool {
+	return s != nil && !s.IsWitnessRecovering && !s.IsLostFileReferenced && s.UncoveredFileGroups == 0 && !s.HasUnmergedReplicas
+}
+
+// reachesWitness needs half of the running nodes, since up to half are degraded for a lost route and lead no shard.
+func (s *Summary) reachesWitness() bool {
+	return s.WitnessReachableCount > 0 && 2*s.WitnessReachableCount >= s.NodeCount
+}
+
 // computeStatus combines the summaries of both sites. peer is nil if that site cannot be reached.
 func computeStatus(local, peer *Summary, shardCount int) service.Status {
 	status := service.Status{
-		State: service.InSync, NodesUp: int(local.NodeCount), WitnessReachable: 2*local.WitnessReachableCount > local.NodeCount,
+		State: service.InSync, NodesUp: int(local.NodeCount), WitnessReachable: local.reachesWitness(),
 		FilesStored: local.FilesStored, UnderReplicated: int(local.UnderReplicated), ShardsTotal: shardCount,
-		FilesLost: len(decodeFileKeys(local.LostFileKeys)),
+		FilesLost: len(ids.SplitFileKeySet(local.LostFileKeys)),
 	}
-	isInSync := !local.IsWitnessRecovering && !peer.GetIsWitnessRecovering() && !local.IsLostFileReferenced && !peer.GetIsLostFileReferenced()
+	isInSync := local.allowsInSync() && peer.allowsInSync()
 	localShards, peerShards := local.indexShards(), peer.indexShards()
 	for index := range uint32(shardCount) {
 		own, other := localShards[index].GetHeader(), peerShards[index].GetHeader()
@@ -57,7 +70,7 @@ func computeStatus(local, peer *Summary, shardCount int) service.Status {
 		}
 		addShardStatus(&status, own, other)
 		owedCount := own.GetOwed().GetRecordCount() + other.GetOwed().GetRecordCount()
-		isInSync = isInSync && isMirroredLive(own, other) && isMirroredLive(other, own) && owedCount == 0
+		isInSync = isInSync && isMirroredLive(own, other) && isMirroredLive(other, own) && owedCount == 0 && localShards[index].IsSettled() && peerShards[index].IsSettled()
 	}
 	switch {
 	case peer == nil:

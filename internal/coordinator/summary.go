@@ -3,9 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transport"
@@ -24,7 +27,7 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 	shared, _, _ := c.statusCalls.Do("", func() (any, error) {
 		var local, peer *Summary
 		var queries sync.WaitGroup
-		queries.Go(func() { local = c.collectSiteSummary(true) })
+		queries.Go(func() { local = c.collectStatusSummary(true) })
 		queries.Go(func() { peer = c.fetchPeerSummary() })
 		queries.Wait()
 		siteMap := c.options.SiteMap.GetMap()
@@ -42,6 +45,9 @@ func (c *Coordinator) CheckReadiness() error {
 	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining {
 		return problem.Unavailablef(problem.ReasonDraining, "site %s is draining", c.site)
 	}
+	if count := c.options.SiteMap.CountUnverifiedReplicas(); count > 0 {
+		return problem.Unavailablef(problem.ReasonStarting, "%d restarted replicas on node %s wait for the other nodes of their shards", count, c.options.Transport.GetSelf())
+	}
 	if !c.options.Shards.AreReplicasSeeded() {
 		return problem.Unavailablef(problem.ReasonStarting, "a shard on node %s is being rebuilt or has halted", c.options.Transport.GetSelf())
 	}
@@ -58,23 +64,17 @@ func (c *Coordinator) CheckReadiness() error {
 }
 
 // callSiteNodes calls every live node of this site, and returns the replies of those that answered.
-func (c *Coordinator) callSiteNodes(ctx context.Context, method transport.Method, payload []byte) (replies [][]byte) {
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range c.options.SiteMap.GetMap().GetNodes() {
-		if !c.options.Liveness.IsUp(node) {
-			continue
-		}
-		calls.Go(func() {
-			if reply, err := c.options.Transport.Call(ctx, node, transport.ChannelRequest, method, payload); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				replies = append(replies, reply)
-			}
-		})
-	}
-	calls.Wait()
-	return replies
+func (c *Coordinator) callSiteNodes(ctx context.Context, method transport.Method, payload []byte) [][]byte {
+	return slices.Collect(maps.Values(c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), c.options.Liveness.IsUp, method, payload)))
+}
+
+// collectStatusSummary is collectSiteSummary with the coverage of the file groups.
+func (c *Coordinator) collectStatusSummary(includesRepair bool) *Summary {
+	counts := make(chan int, 1)
+	go func() { counts <- c.options.Files.Coverage.CountUncovered(context.Background()) }()
+	summary := c.collectSiteSummary(includesRepair)
+	summary.UncoveredFileGroups = int32(<-counts)
+	return summary
 }
 
 // collectSiteSummary waits out an election, so that one does not make the owed figures incomplete.
@@ -109,13 +109,14 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	summary := &Summary{Shards: shards, NodeCount: 1, IsWitnessRecovering: c.options.Witness.IsRecovering()}
+	summary.HasUnmergedReplicas = c.options.HasUnmergedReplicas()
 	if c.options.Witness.IsReachable() {
 		summary.WitnessReachableCount = 1
 	}
 	if c.space.isDiskFull(c.options.CheckFreeSpace) {
 		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
 	}
-	summary.SetLostFiles(c.options.Files.ListLostFiles())
+	summary.SetLostFiles(c.options.Files.Losses.ListLostFiles())
 	if request.IncludesRepair {
 		stats := c.options.Files.GetStats()
 		summary.FilesStored = stats.FilesStored
@@ -125,23 +126,41 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 }
 
 func (c *Coordinator) serveSiteSummary([]byte) ([]byte, error) {
-	return c.collectSiteSummary(false).MarshalVT()
+	return c.collectStatusSummary(false).MarshalVT()
 }
 
-// fetchPeerSummary returns nil if the peer site does not answer.
+func (c *Coordinator) relaySiteSummary([]byte) ([]byte, error) {
+	if summary := c.queryPeerSite(nil); summary != nil {
+		return summary.MarshalVT()
+	}
+	return nil, errors.New("the peer site does not answer")
+}
+
+// fetchPeerSummary returns nil if the peer site answers neither this node nor its neighbors.
 func (c *Coordinator) fetchPeerSummary() *Summary {
+	neighbors := c.selectLiveNodes(c.options.SiteMap.GetMap().GetNodes())
+	return c.queryPeerSite(slices.DeleteFunc(neighbors, func(node ids.NodeID) bool { return node == c.options.Transport.GetSelf() }))
+}
+
+// queryPeerSite also asks relays after the first hedge delay, in case only this node has lost its route.
+func (c *Coordinator) queryPeerSite(relays []ids.NodeID) *Summary {
 	candidates := c.selectLiveNodes(c.options.GetPeerNodes())
 	deadline := time.Now().Add(peerSummaryTimeout)
-	summaries := make(chan *Summary, len(candidates))
-	for index := 0; time.Now().Before(deadline) && !c.options.Liveness.IsPeerSiteGone(); index++ {
-		if index < len(candidates) {
-			node := candidates[(index+int(c.options.Transport.GetSelf().GetNumber()))%len(candidates)]
-			c.options.Transport.StartCall(node, transport.ChannelRequest, methodSiteSummary, peerSummaryTimeout, func(reply []byte, err error) {
-				if summary := new(Summary); err == nil && summary.UnmarshalVT(reply) == nil {
-					summaries <- summary
-				}
-			})
+	summaries := make(chan *Summary, len(candidates)+len(relays))
+	askNode := func(nodes []ids.NodeID, index int, method transport.Method) {
+		if index < 0 || index >= len(nodes) {
+			return
 		}
+		node := nodes[(index+int(c.options.Transport.GetSelf().GetNumber()))%len(nodes)]
+		c.options.Transport.StartCall(node, transport.ChannelRequest, method, peerSummaryTimeout, func(reply []byte, err error) {
+			if summary := new(Summary); err == nil && summary.UnmarshalVT(reply) == nil {
+				summaries <- summary
+			}
+		})
+	}
+	for index := 0; time.Now().Before(deadline) && !c.options.Liveness.IsPeerSiteGone(); index++ {
+		askNode(candidates, index, methodSiteSummary)
+		askNode(relays, index-min(len(candidates), 1), methodRelaySiteSummary)
 		select {
 		case summary := <-summaries:
 			return summary

@@ -79,12 +79,228 @@ func (MarkerKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{0}
 }
 
+// TakeoverDoubt is why a Takeover does not prove that the skipped steps were never acknowledged.
+type TakeoverDoubt int32
+
+const (
+	TakeoverDoubt_TAKEOVER_DOUBT_NONE TakeoverDoubt = 0
+	// The mirror has not caught up with the peer since a cold start.
+	TakeoverDoubt_TAKEOVER_DOUBT_COLD_START TakeoverDoubt = 1
+	// The same, and the group was confirmed with a report of possible loss.
+	TakeoverDoubt_TAKEOVER_DOUBT_POSSIBLE_LOSS TakeoverDoubt = 2
+)
+
+// Enum value maps for TakeoverDoubt.
+var (
+	TakeoverDoubt_name = map[int32]string{
+		0: "TAKEOVER_DOUBT_NONE",
+		1: "TAKEOVER_DOUBT_COLD_START",
+		2: "TAKEOVER_DOUBT_POSSIBLE_LOSS",
+	}
+	TakeoverDoubt_value = map[string]int32{
+		"TAKEOVER_DOUBT_NONE":          0,
+		"TAKEOVER_DOUBT_COLD_START":    1,
+		"TAKEOVER_DOUBT_POSSIBLE_LOSS": 2,
+	}
+)
+
+func (x TakeoverDoubt) Enum() *TakeoverDoubt {
+	p := new(TakeoverDoubt)
+	*p = x
+	return p
+}
+
+func (x TakeoverDoubt) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TakeoverDoubt) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_crosssite_crosssite_proto_enumTypes[1].Descriptor()
+}
+
+func (TakeoverDoubt) Type() protoreflect.EnumType {
+	return &file_internal_crosssite_crosssite_proto_enumTypes[1]
+}
+
+func (x TakeoverDoubt) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TakeoverDoubt.Descriptor instead.
+func (TakeoverDoubt) EnumDescriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{1}
+}
+
+// Trust is how far a group's state is known not to be an old copy.
+type Trust int32
+
+const (
+	Trust_TRUST_CONFIRMED Trust = 0
+	// Only private steps may be forgotten.
+	Trust_TRUST_PARTIAL     Trust = 1
+	Trust_TRUST_UNCONFIRMED Trust = 2
+)
+
+// Enum value maps for Trust.
+var (
+	Trust_name = map[int32]string{
+		0: "TRUST_CONFIRMED",
+		1: "TRUST_PARTIAL",
+		2: "TRUST_UNCONFIRMED",
+	}
+	Trust_value = map[string]int32{
+		"TRUST_CONFIRMED":   0,
+		"TRUST_PARTIAL":     1,
+		"TRUST_UNCONFIRMED": 2,
+	}
+)
+
+func (x Trust) Enum() *Trust {
+	p := new(Trust)
+	*p = x
+	return p
+}
+
+func (x Trust) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trust) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_crosssite_crosssite_proto_enumTypes[2].Descriptor()
+}
+
+func (Trust) Type() protoreflect.EnumType {
+	return &file_internal_crosssite_crosssite_proto_enumTypes[2]
+}
+
+func (x Trust) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trust.Descriptor instead.
+func (Trust) EnumDescriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{2}
+}
+
+// Defect is why a group cannot go on with its peer. The group with the higher value retires.
+type Defect int32
+
+const (
+	Defect_DEFECT_NONE Defect = 0
+	// The group had halted.
+	Defect_DEFECT_HALT Defect = 1
+	// The peer knows entries or confirmations of this group that it has forgotten.
+	Defect_DEFECT_OUTDATED Defect = 2
+)
+
+// Enum value maps for Defect.
+var (
+	Defect_name = map[int32]string{
+		0: "DEFECT_NONE",
+		1: "DEFECT_HALT",
+		2: "DEFECT_OUTDATED",
+	}
+	Defect_value = map[string]int32{
+		"DEFECT_NONE":     0,
+		"DEFECT_HALT":     1,
+		"DEFECT_OUTDATED": 2,
+	}
+)
+
+func (x Defect) Enum() *Defect {
+	p := new(Defect)
+	*p = x
+	return p
+}
+
+func (x Defect) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Defect) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_crosssite_crosssite_proto_enumTypes[3].Descriptor()
+}
+
+func (Defect) Type() protoreflect.EnumType {
+	return &file_internal_crosssite_crosssite_proto_enumTypes[3]
+}
+
+func (x Defect) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Defect.Descriptor instead.
+func (Defect) EnumDescriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{3}
+}
+
+// Hold selects the envelopes about which unmerged quarantined replicas may know better.
+type Hold int32
+
+const (
+	Hold_HOLD_NONE Hold = 0
+	// Those that TRUST_PARTIAL leaves in doubt.
+	Hold_HOLD_PRIVATE Hold = 1
+	// Those whose home is the peer.
+	Hold_HOLD_PEER_HOMES Hold = 2
+	// All but those that were born here after peer_hold_position.
+	Hold_HOLD_OLD Hold = 3
+	Hold_HOLD_ALL Hold = 4
+)
+
+// Enum value maps for Hold.
+var (
+	Hold_name = map[int32]string{
+		0: "HOLD_NONE",
+		1: "HOLD_PRIVATE",
+		2: "HOLD_PEER_HOMES",
+		3: "HOLD_OLD",
+		4: "HOLD_ALL",
+	}
+	Hold_value = map[string]int32{
+		"HOLD_NONE":       0,
+		"HOLD_PRIVATE":    1,
+		"HOLD_PEER_HOMES": 2,
+		"HOLD_OLD":        3,
+		"HOLD_ALL":        4,
+	}
+)
+
+func (x Hold) Enum() *Hold {
+	p := new(Hold)
+	*p = x
+	return p
+}
+
+func (x Hold) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hold) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_crosssite_crosssite_proto_enumTypes[4].Descriptor()
+}
+
+func (Hold) Type() protoreflect.EnumType {
+	return &file_internal_crosssite_crosssite_proto_enumTypes[4]
+}
+
+func (x Hold) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hold.Descriptor instead.
+func (Hold) EnumDescriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{4}
+}
+
 // Marker is a log entry that changes the protocol state and no envelope.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  MarkerKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=serafin.crosssite.v1.MarkerKind" json:"kind,omitempty"`
 	// The detach number for Detach and Resync, the mirror position for Takeover.
-	Argument      uint64 `protobuf:"varint,2,opt,name=argument,proto3" json:"argument,omitempty"`
+	Argument uint64 `protobuf:"varint,2,opt,name=argument,proto3" json:"argument,omitempty"`
+	// Set on a Takeover whose group may have confirmed entries after the argument, and then forgotten them.
+	Doubt         TakeoverDoubt `protobuf:"varint,3,opt,name=doubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +349,13 @@ func (x *Marker) GetArgument() uint64 {
 	return 0
 }
 
+func (x *Marker) GetDoubt() TakeoverDoubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return TakeoverDoubt_TAKEOVER_DOUBT_NONE
+}
+
 // State is one site's replicated protocol state for one shard.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -158,12 +381,29 @@ type State struct {
 	IsMirrorOpen bool `protobuf:"varint,12,opt,name=is_mirror_open,json=isMirrorOpen,proto3" json:"is_mirror_open,omitempty"`
 	// The peer's entries are discarded until its next Detach.
 	IsSkipping bool `protobuf:"varint,13,opt,name=is_skipping,json=isSkipping,proto3" json:"is_skipping,omitempty"`
+	// These describe the Takeover that started the skipping if it is doubtful, and are zero otherwise.
+	TakeoverDoubt            TakeoverDoubt `protobuf:"varint,140,opt,name=takeover_doubt,json=takeoverDoubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"takeover_doubt,omitempty"`
+	DoubtfulTakeoverArgument uint64        `protobuf:"varint,141,opt,name=doubtful_takeover_argument,json=doubtfulTakeoverArgument,proto3" json:"doubtful_takeover_argument,omitempty"`
+	// The highest doubt of the peer's Takeovers since its last Resync.
+	PeerTakeoverDoubt TakeoverDoubt `protobuf:"varint,142,opt,name=peer_takeover_doubt,json=peerTakeoverDoubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"peer_takeover_doubt,omitempty"`
 	// An envelope is homed away from its origin if its birth is at or below its origin's watermark.
 	OwnWatermark  uint64 `protobuf:"varint,14,opt,name=own_watermark,json=ownWatermark,proto3" json:"own_watermark,omitempty"`
 	PeerWatermark uint64 `protobuf:"varint,15,opt,name=peer_watermark,json=peerWatermark,proto3" json:"peer_watermark,omitempty"`
 	// The positions of both logs at the last re-seeding. Entries up to them reached one site by snapshot.
-	LogFloor      uint64 `protobuf:"varint,16,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
-	MirrorFloor   uint64 `protobuf:"varint,17,opt,name=mirror_floor,json=mirrorFloor,proto3" json:"mirror_floor,omitempty"`
+	LogFloor    uint64 `protobuf:"varint,16,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	MirrorFloor uint64 `protobuf:"varint,17,opt,name=mirror_floor,json=mirrorFloor,proto3" json:"mirror_floor,omitempty"`
+	// This site's creates from this position on are withdrawable. 0 if none is.
+	FirstWithdrawablePosition uint64 `protobuf:"varint,100,opt,name=first_withdrawable_position,json=firstWithdrawablePosition,proto3" json:"first_withdrawable_position,omitempty"`
+	// The position of the latest Detach, or 0 if a Takeover without doubt forced it. The withdrawable creates before it are not voided.
+	KeptPosition uint64 `protobuf:"varint,101,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
+	// The creates above confirmed_position that lost a tie-break, in ascending order.
+	WithdrawnPositions []uint64 `protobuf:"varint,102,rep,packed,name=withdrawn_positions,json=withdrawnPositions,proto3" json:"withdrawn_positions,omitempty"`
+	// The peer had mirrored this log up to here when it had voided the last withdrawable create that the mirror discarded.
+	DiscardPosition uint64 `protobuf:"varint,103,opt,name=discard_position,json=discardPosition,proto3" json:"discard_position,omitempty"`
+	// The peer's highest kept_position by which the mirror has judged a create.
+	PeerKeptPosition uint64 `protobuf:"varint,104,opt,name=peer_kept_position,json=peerKeptPosition,proto3" json:"peer_kept_position,omitempty"`
+	// Absent until the first cold start or re-seeding.
+	Recovery      *Recovery `protobuf:"bytes,18,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +529,27 @@ func (x *State) GetIsSkipping() bool {
 	return false
 }
 
+func (x *State) GetTakeoverDoubt() TakeoverDoubt {
+	if x != nil {
+		return x.TakeoverDoubt
+	}
+	return TakeoverDoubt_TAKEOVER_DOUBT_NONE
+}
+
+func (x *State) GetDoubtfulTakeoverArgument() uint64 {
+	if x != nil {
+		return x.DoubtfulTakeoverArgument
+	}
+	return 0
+}
+
+func (x *State) GetPeerTakeoverDoubt() TakeoverDoubt {
+	if x != nil {
+		return x.PeerTakeoverDoubt
+	}
+	return TakeoverDoubt_TAKEOVER_DOUBT_NONE
+}
+
 func (x *State) GetOwnWatermark() uint64 {
 	if x != nil {
 		return x.OwnWatermark
@@ -317,19 +578,562 @@ func (x *State) GetMirrorFloor() uint64 {
 	return 0
 }
 
+func (x *State) GetFirstWithdrawablePosition() uint64 {
+	if x != nil {
+		return x.FirstWithdrawablePosition
+	}
+	return 0
+}
+
+func (x *State) GetKeptPosition() uint64 {
+	if x != nil {
+		return x.KeptPosition
+	}
+	return 0
+}
+
+func (x *State) GetWithdrawnPositions() []uint64 {
+	if x != nil {
+		return x.WithdrawnPositions
+	}
+	return nil
+}
+
+func (x *State) GetDiscardPosition() uint64 {
+	if x != nil {
+		return x.DiscardPosition
+	}
+	return 0
+}
+
+func (x *State) GetPeerKeptPosition() uint64 {
+	if x != nil {
+		return x.PeerKeptPosition
+	}
+	return 0
+}
+
+func (x *State) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery is what a group knows about the completeness of its state. The zero value means no doubt.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Raft restart epoch of the last cold start that this state records.
+	RestartEpoch uint64 `protobuf:"varint,1,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
+	// A run lasts from one cold start to the next. The groups exchange entries only between these two runs.
+	RunId            uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	PeerRunId        uint64 `protobuf:"fixed64,3,opt,name=peer_run_id,json=peerRunId,proto3" json:"peer_run_id,omitempty"`
+	PeerRestartEpoch uint64 `protobuf:"varint,15,opt,name=peer_restart_epoch,json=peerRestartEpoch,proto3" json:"peer_restart_epoch,omitempty"`
+	Trust            Trust  `protobuf:"varint,4,opt,name=trust,proto3,enum=serafin.crosssite.v1.Trust" json:"trust,omitempty"`
+	// The log position at the last cold start. Envelopes born after private_position and up to it were private then.
+	RestartPosition uint64 `protobuf:"varint,5,opt,name=restart_position,json=restartPosition,proto3" json:"restart_position,omitempty"`
+	PrivatePosition uint64 `protobuf:"varint,6,opt,name=private_position,json=privatePosition,proto3" json:"private_position,omitempty"`
+	// The detach number when the group became unconfirmed.
+	RestartDetachNumber uint64 `protobuf:"varint,7,opt,name=restart_detach_number,json=restartDetachNumber,proto3" json:"restart_detach_number,omitempty"`
+	// Present from a cold start until the comparison with the peer. No later position has been sent to the peer.
+	UncomparedPosition *uint64 `protobuf:"varint,8,opt,name=uncompared_position,json=uncomparedPosition,proto3,oneof" json:"uncompared_position,omitempty"`
+	Defect             Defect  `protobuf:"varint,9,opt,name=defect,proto3,enum=serafin.crosssite.v1.Defect" json:"defect,omitempty"`
+	DefectReason       string  `protobuf:"bytes,10,opt,name=defect_reason,json=defectReason,proto3" json:"defect_reason,omitempty"`
+	// For the quarantined replicas of this site, and of the peer.
+	OwnHold          Hold   `protobuf:"varint,11,opt,name=own_hold,json=ownHold,proto3,enum=serafin.crosssite.v1.Hold" json:"own_hold,omitempty"`
+	PeerHold         Hold   `protobuf:"varint,12,opt,name=peer_hold,json=peerHold,proto3,enum=serafin.crosssite.v1.Hold" json:"peer_hold,omitempty"`
+	PeerHoldPosition uint64 `protobuf:"varint,13,opt,name=peer_hold_position,json=peerHoldPosition,proto3" json:"peer_hold_position,omitempty"`
+	// An operator has declared the peer destroyed, and no group has been seeded there since.
+	IsPeerDestroyed bool `protobuf:"varint,14,opt,name=is_peer_destroyed,json=isPeerDestroyed,proto3" json:"is_peer_destroyed,omitempty"`
+	// The nodes whose quarantined replicas own_hold waits for, in ascending order.
+	SourceNodes []uint32 `protobuf:"varint,110,rep,packed,name=source_nodes,json=sourceNodes,proto3" json:"source_nodes,omitempty"`
+	// The group has had DEFECT_HALT, which a higher defect may have replaced.
+	WasHalted bool `protobuf:"varint,30,opt,name=was_halted,json=wasHalted,proto3" json:"was_halted,omitempty"`
+	// No earlier run has confirmed an entry above this position that a Takeover could void. It is the
+	// maximum value from a cold start until the comparison with the peer.
+	CompleteMirrorPosition uint64 `protobuf:"varint,140,opt,name=complete_mirror_position,json=completeMirrorPosition,proto3" json:"complete_mirror_position,omitempty"`
+	// Possible loss was reported since the mirror was last complete.
+	IsLossPossible bool `protobuf:"varint,141,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
+	// The latest run that was trusted although it may lack committed commands, or 0.
+	UnprovenRunId uint64 `protobuf:"fixed64,150,opt,name=unproven_run_id,json=unprovenRunId,proto3" json:"unproven_run_id,omitempty"`
+	// An earlier run ended with TRUST_PARTIAL after its disks were marked as checked, so their counters cannot replace the missing voter.
+	AwaitsMissingVoter bool `protobuf:"varint,120,opt,name=awaits_missing_voter,json=awaitsMissingVoter,proto3" json:"awaits_missing_voter,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetRestartEpoch() uint64 {
+	if x != nil {
+		return x.RestartEpoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *Recovery) GetPeerRunId() uint64 {
+	if x != nil {
+		return x.PeerRunId
+	}
+	return 0
+}
+
+func (x *Recovery) GetPeerRestartEpoch() uint64 {
+	if x != nil {
+		return x.PeerRestartEpoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetTrust() Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Trust_TRUST_CONFIRMED
+}
+
+func (x *Recovery) GetRestartPosition() uint64 {
+	if x != nil {
+		return x.RestartPosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetPrivatePosition() uint64 {
+	if x != nil {
+		return x.PrivatePosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetRestartDetachNumber() uint64 {
+	if x != nil {
+		return x.RestartDetachNumber
+	}
+	return 0
+}
+
+func (x *Recovery) GetUncomparedPosition() uint64 {
+	if x != nil && x.UncomparedPosition != nil {
+		return *x.UncomparedPosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetDefect() Defect {
+	if x != nil {
+		return x.Defect
+	}
+	return Defect_DEFECT_NONE
+}
+
+func (x *Recovery) GetDefectReason() string {
+	if x != nil {
+		return x.DefectReason
+	}
+	return ""
+}
+
+func (x *Recovery) GetOwnHold() Hold {
+	if x != nil {
+		return x.OwnHold
+	}
+	return Hold_HOLD_NONE
+}
+
+func (x *Recovery) GetPeerHold() Hold {
+	if x != nil {
+		return x.PeerHold
+	}
+	return Hold_HOLD_NONE
+}
+
+func (x *Recovery) GetPeerHoldPosition() uint64 {
+	if x != nil {
+		return x.PeerHoldPosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetIsPeerDestroyed() bool {
+	if x != nil {
+		return x.IsPeerDestroyed
+	}
+	return false
+}
+
+func (x *Recovery) GetSourceNodes() []uint32 {
+	if x != nil {
+		return x.SourceNodes
+	}
+	return nil
+}
+
+func (x *Recovery) GetWasHalted() bool {
+	if x != nil {
+		return x.WasHalted
+	}
+	return false
+}
+
+func (x *Recovery) GetCompleteMirrorPosition() uint64 {
+	if x != nil {
+		return x.CompleteMirrorPosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetIsLossPossible() bool {
+	if x != nil {
+		return x.IsLossPossible
+	}
+	return false
+}
+
+func (x *Recovery) GetUnprovenRunId() uint64 {
+	if x != nil {
+		return x.UnprovenRunId
+	}
+	return 0
+}
+
+func (x *Recovery) GetAwaitsMissingVoter() bool {
+	if x != nil {
+		return x.AwaitsMissingVoter
+	}
+	return false
+}
+
+// RecoveryChange changes a State's Recovery. Absent and zero fields change nothing.
+type RecoveryChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change applies only while State.mirror_floor has this value.
+	MirrorFloor  uint64  `protobuf:"varint,1,opt,name=mirror_floor,json=mirrorFloor,proto3" json:"mirror_floor,omitempty"`
+	RestartEpoch *uint64 `protobuf:"varint,2,opt,name=restart_epoch,json=restartEpoch,proto3,oneof" json:"restart_epoch,omitempty"`
+	// Starts a run, in which the group is unconfirmed.
+	RunId            uint64  `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	PeerRunId        *uint64 `protobuf:"fixed64,4,opt,name=peer_run_id,json=peerRunId,proto3,oneof" json:"peer_run_id,omitempty"`
+	PeerRestartEpoch *uint64 `protobuf:"varint,12,opt,name=peer_restart_epoch,json=peerRestartEpoch,proto3,oneof" json:"peer_restart_epoch,omitempty"`
+	IsCompared       bool    `protobuf:"varint,5,opt,name=is_compared,json=isCompared,proto3" json:"is_compared,omitempty"`
+	// The peer's GetLiveLogPosition. Applies with is_compared.
+	PeerLogPosition uint64 `protobuf:"varint,140,opt,name=peer_log_position,json=peerLogPosition,proto3" json:"peer_log_position,omitempty"`
+	IsLossPossible  bool   `protobuf:"varint,141,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
+	// The result of Findings.MayLackCommits.
+	MayLackCommits bool   `protobuf:"varint,150,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`
+	Trust          *Trust `protobuf:"varint,6,opt,name=trust,proto3,enum=serafin.crosssite.v1.Trust,oneof" json:"trust,omitempty"`
+	Defect         Defect `protobuf:"varint,7,opt,name=defect,proto3,enum=serafin.crosssite.v1.Defect" json:"defect,omitempty"`
+	DefectReason   string `protobuf:"bytes,8,opt,name=defect_reason,json=defectReason,proto3" json:"defect_reason,omitempty"`
+	OwnHold        *Hold  `protobuf:"varint,9,opt,name=own_hold,json=ownHold,proto3,enum=serafin.crosssite.v1.Hold,oneof" json:"own_hold,omitempty"`
+	// Applies whenever own_hold is present.
+	SourceNodes []uint32 `protobuf:"varint,110,rep,packed,name=source_nodes,json=sourceNodes,proto3" json:"source_nodes,omitempty"`
+	// Any value but HOLD_NONE only widens the hold.
+	PeerHold *Hold `protobuf:"varint,10,opt,name=peer_hold,json=peerHold,proto3,enum=serafin.crosssite.v1.Hold,oneof" json:"peer_hold,omitempty"`
+	// The highest detach numbers that the witness has granted, indexed by ids.Site.
+	GrantedNumbers []uint64 `protobuf:"varint,11,rep,packed,name=granted_numbers,json=grantedNumbers,proto3" json:"granted_numbers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecoveryChange) Reset() {
+	*x = RecoveryChange{}
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryChange) ProtoMessage() {}
+
+func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
+func (*RecoveryChange) Descriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoveryChange) GetMirrorFloor() uint64 {
+	if x != nil {
+		return x.MirrorFloor
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetRestartEpoch() uint64 {
+	if x != nil && x.RestartEpoch != nil {
+		return *x.RestartEpoch
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetPeerRunId() uint64 {
+	if x != nil && x.PeerRunId != nil {
+		return *x.PeerRunId
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetPeerRestartEpoch() uint64 {
+	if x != nil && x.PeerRestartEpoch != nil {
+		return *x.PeerRestartEpoch
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetIsCompared() bool {
+	if x != nil {
+		return x.IsCompared
+	}
+	return false
+}
+
+func (x *RecoveryChange) GetPeerLogPosition() uint64 {
+	if x != nil {
+		return x.PeerLogPosition
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetIsLossPossible() bool {
+	if x != nil {
+		return x.IsLossPossible
+	}
+	return false
+}
+
+func (x *RecoveryChange) GetMayLackCommits() bool {
+	if x != nil {
+		return x.MayLackCommits
+	}
+	return false
+}
+
+func (x *RecoveryChange) GetTrust() Trust {
+	if x != nil && x.Trust != nil {
+		return *x.Trust
+	}
+	return Trust_TRUST_CONFIRMED
+}
+
+func (x *RecoveryChange) GetDefect() Defect {
+	if x != nil {
+		return x.Defect
+	}
+	return Defect_DEFECT_NONE
+}
+
+func (x *RecoveryChange) GetDefectReason() string {
+	if x != nil {
+		return x.DefectReason
+	}
+	return ""
+}
+
+func (x *RecoveryChange) GetOwnHold() Hold {
+	if x != nil && x.OwnHold != nil {
+		return *x.OwnHold
+	}
+	return Hold_HOLD_NONE
+}
+
+func (x *RecoveryChange) GetSourceNodes() []uint32 {
+	if x != nil {
+		return x.SourceNodes
+	}
+	return nil
+}
+
+func (x *RecoveryChange) GetPeerHold() Hold {
+	if x != nil && x.PeerHold != nil {
+		return *x.PeerHold
+	}
+	return Hold_HOLD_NONE
+}
+
+func (x *RecoveryChange) GetGrantedNumbers() []uint64 {
+	if x != nil {
+		return x.GrantedNumbers
+	}
+	return nil
+}
+
+// Sources summarizes a site's unmerged quarantined replicas of a shard.
+type Sources struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IsPending bool                   `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// No position or detach number in them is higher.
+	MaxNumber uint64 `protobuf:"varint,2,opt,name=max_number,json=maxNumber,proto3" json:"max_number,omitempty"`
+	// One of them has Recovery.is_peer_destroyed.
+	IsPeerDestroyed bool `protobuf:"varint,3,opt,name=is_peer_destroyed,json=isPeerDestroyed,proto3" json:"is_peer_destroyed,omitempty"`
+	// The position and the argument of the latest Takeover in their logs.
+	TakeoverPosition uint64 `protobuf:"varint,60,opt,name=takeover_position,json=takeoverPosition,proto3" json:"takeover_position,omitempty"`
+	TakeoverArgument uint64 `protobuf:"varint,61,opt,name=takeover_argument,json=takeoverArgument,proto3" json:"takeover_argument,omitempty"`
+	// One of them may have appended its Takeover after it had forgotten state.
+	IsTakeoverDoubtful bool `protobuf:"varint,62,opt,name=is_takeover_doubtful,json=isTakeoverDoubtful,proto3" json:"is_takeover_doubtful,omitempty"`
+	// The nodes that hold them, in ascending order.
+	Nodes []uint32 `protobuf:"varint,110,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// One of the replicas has a defect, so its group has retired itself.
+	HasDefect     bool `protobuf:"varint,40,opt,name=has_defect,json=hasDefect,proto3" json:"has_defect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sources) Reset() {
+	*x = Sources{}
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sources) ProtoMessage() {}
+
+func (x *Sources) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sources.ProtoReflect.Descriptor instead.
+func (*Sources) Descriptor() ([]byte, []int) {
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sources) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *Sources) GetMaxNumber() uint64 {
+	if x != nil {
+		return x.MaxNumber
+	}
+	return 0
+}
+
+func (x *Sources) GetIsPeerDestroyed() bool {
+	if x != nil {
+		return x.IsPeerDestroyed
+	}
+	return false
+}
+
+func (x *Sources) GetTakeoverPosition() uint64 {
+	if x != nil {
+		return x.TakeoverPosition
+	}
+	return 0
+}
+
+func (x *Sources) GetTakeoverArgument() uint64 {
+	if x != nil {
+		return x.TakeoverArgument
+	}
+	return 0
+}
+
+func (x *Sources) GetIsTakeoverDoubtful() bool {
+	if x != nil {
+		return x.IsTakeoverDoubtful
+	}
+	return false
+}
+
+func (x *Sources) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Sources) GetHasDefect() bool {
+	if x != nil {
+		return x.HasDefect
+	}
+	return false
+}
+
 // Confirmation is what a site states about its logs in every message.
 type Confirmation struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	MirrorPosition   uint64                 `protobuf:"varint,1,opt,name=mirror_position,json=mirrorPosition,proto3" json:"mirror_position,omitempty"`
-	TakeoverPosition uint64                 `protobuf:"varint,2,opt,name=takeover_position,json=takeoverPosition,proto3" json:"takeover_position,omitempty"`
-	LogPosition      uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	MirrorPosition     uint64                 `protobuf:"varint,1,opt,name=mirror_position,json=mirrorPosition,proto3" json:"mirror_position,omitempty"`
+	TakeoverPosition   uint64                 `protobuf:"varint,2,opt,name=takeover_position,json=takeoverPosition,proto3" json:"takeover_position,omitempty"`
+	LogPosition        uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	KeptPosition       uint64                 `protobuf:"varint,100,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
+	WithdrawnPositions []uint64               `protobuf:"varint,101,rep,packed,name=withdrawn_positions,json=withdrawnPositions,proto3" json:"withdrawn_positions,omitempty"`
+	DiscardPosition    uint64                 `protobuf:"varint,102,opt,name=discard_position,json=discardPosition,proto3" json:"discard_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_crosssite_crosssite_proto_msgTypes[2]
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +1145,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_crosssite_crosssite_proto_msgTypes[2]
+	mi := &file_internal_crosssite_crosssite_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +1158,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{2}
+	return file_internal_crosssite_crosssite_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Confirmation) GetMirrorPosition() uint64 {
@@ -378,14 +1182,36 @@ func (x *Confirmation) GetLogPosition() uint64 {
 	return 0
 }
 
+func (x *Confirmation) GetKeptPosition() uint64 {
+	if x != nil {
+		return x.KeptPosition
+	}
+	return 0
+}
+
+func (x *Confirmation) GetWithdrawnPositions() []uint64 {
+	if x != nil {
+		return x.WithdrawnPositions
+	}
+	return nil
+}
+
+func (x *Confirmation) GetDiscardPosition() uint64 {
+	if x != nil {
+		return x.DiscardPosition
+	}
+	return 0
+}
+
 var File_internal_crosssite_crosssite_proto protoreflect.FileDescriptor
 
 const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/crosssite/crosssite.proto\x12\x14serafin.crosssite.v1\"Z\n" +
+	"\"internal/crosssite/crosssite.proto\x12\x14serafin.crosssite.v1\"\x95\x01\n" +
 	"\x06Marker\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\x04kind\x12\x1a\n" +
-	"\bargument\x18\x02 \x01(\x04R\bargument\"\xf1\x04\n" +
+	"\bargument\x18\x02 \x01(\x04R\bargument\x129\n" +
+	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xfe\b\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12-\n" +
@@ -402,15 +1228,90 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x06closed\x18\v \x01(\x04R\x06closed\x12$\n" +
 	"\x0eis_mirror_open\x18\f \x01(\bR\fisMirrorOpen\x12\x1f\n" +
 	"\vis_skipping\x18\r \x01(\bR\n" +
-	"isSkipping\x12#\n" +
+	"isSkipping\x12K\n" +
+	"\x0etakeover_doubt\x18\x8c\x01 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\rtakeoverDoubt\x12=\n" +
+	"\x1adoubtful_takeover_argument\x18\x8d\x01 \x01(\x04R\x18doubtfulTakeoverArgument\x12T\n" +
+	"\x13peer_takeover_doubt\x18\x8e\x01 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x11peerTakeoverDoubt\x12#\n" +
 	"\rown_watermark\x18\x0e \x01(\x04R\fownWatermark\x12%\n" +
 	"\x0epeer_watermark\x18\x0f \x01(\x04R\rpeerWatermark\x12\x1b\n" +
 	"\tlog_floor\x18\x10 \x01(\x04R\blogFloor\x12!\n" +
-	"\fmirror_floor\x18\x11 \x01(\x04R\vmirrorFloor\"\x87\x01\n" +
+	"\fmirror_floor\x18\x11 \x01(\x04R\vmirrorFloor\x12>\n" +
+	"\x1bfirst_withdrawable_position\x18d \x01(\x04R\x19firstWithdrawablePosition\x12#\n" +
+	"\rkept_position\x18e \x01(\x04R\fkeptPosition\x12/\n" +
+	"\x13withdrawn_positions\x18f \x03(\x04R\x12withdrawnPositions\x12)\n" +
+	"\x10discard_position\x18g \x01(\x04R\x0fdiscardPosition\x12,\n" +
+	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x12:\n" +
+	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecovery\"\xc7\a\n" +
+	"\bRecovery\x12#\n" +
+	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1e\n" +
+	"\vpeer_run_id\x18\x03 \x01(\x06R\tpeerRunId\x12,\n" +
+	"\x12peer_restart_epoch\x18\x0f \x01(\x04R\x10peerRestartEpoch\x121\n" +
+	"\x05trust\x18\x04 \x01(\x0e2\x1b.serafin.crosssite.v1.TrustR\x05trust\x12)\n" +
+	"\x10restart_position\x18\x05 \x01(\x04R\x0frestartPosition\x12)\n" +
+	"\x10private_position\x18\x06 \x01(\x04R\x0fprivatePosition\x122\n" +
+	"\x15restart_detach_number\x18\a \x01(\x04R\x13restartDetachNumber\x124\n" +
+	"\x13uncompared_position\x18\b \x01(\x04H\x00R\x12uncomparedPosition\x88\x01\x01\x124\n" +
+	"\x06defect\x18\t \x01(\x0e2\x1c.serafin.crosssite.v1.DefectR\x06defect\x12#\n" +
+	"\rdefect_reason\x18\n" +
+	" \x01(\tR\fdefectReason\x125\n" +
+	"\bown_hold\x18\v \x01(\x0e2\x1a.serafin.crosssite.v1.HoldR\aownHold\x127\n" +
+	"\tpeer_hold\x18\f \x01(\x0e2\x1a.serafin.crosssite.v1.HoldR\bpeerHold\x12,\n" +
+	"\x12peer_hold_position\x18\r \x01(\x04R\x10peerHoldPosition\x12*\n" +
+	"\x11is_peer_destroyed\x18\x0e \x01(\bR\x0fisPeerDestroyed\x12!\n" +
+	"\fsource_nodes\x18n \x03(\rR\vsourceNodes\x12\x1d\n" +
+	"\n" +
+	"was_halted\x18\x1e \x01(\bR\twasHalted\x129\n" +
+	"\x18complete_mirror_position\x18\x8c\x01 \x01(\x04R\x16completeMirrorPosition\x12)\n" +
+	"\x10is_loss_possible\x18\x8d\x01 \x01(\bR\x0eisLossPossible\x12'\n" +
+	"\x0funproven_run_id\x18\x96\x01 \x01(\x06R\runprovenRunId\x120\n" +
+	"\x14awaits_missing_voter\x18x \x01(\bR\x12awaitsMissingVoterB\x16\n" +
+	"\x14_uncompared_position\"\xa7\x06\n" +
+	"\x0eRecoveryChange\x12!\n" +
+	"\fmirror_floor\x18\x01 \x01(\x04R\vmirrorFloor\x12(\n" +
+	"\rrestart_epoch\x18\x02 \x01(\x04H\x00R\frestartEpoch\x88\x01\x01\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12#\n" +
+	"\vpeer_run_id\x18\x04 \x01(\x06H\x01R\tpeerRunId\x88\x01\x01\x121\n" +
+	"\x12peer_restart_epoch\x18\f \x01(\x04H\x02R\x10peerRestartEpoch\x88\x01\x01\x12\x1f\n" +
+	"\vis_compared\x18\x05 \x01(\bR\n" +
+	"isCompared\x12+\n" +
+	"\x11peer_log_position\x18\x8c\x01 \x01(\x04R\x0fpeerLogPosition\x12)\n" +
+	"\x10is_loss_possible\x18\x8d\x01 \x01(\bR\x0eisLossPossible\x12)\n" +
+	"\x10may_lack_commits\x18\x96\x01 \x01(\bR\x0emayLackCommits\x126\n" +
+	"\x05trust\x18\x06 \x01(\x0e2\x1b.serafin.crosssite.v1.TrustH\x03R\x05trust\x88\x01\x01\x124\n" +
+	"\x06defect\x18\a \x01(\x0e2\x1c.serafin.crosssite.v1.DefectR\x06defect\x12#\n" +
+	"\rdefect_reason\x18\b \x01(\tR\fdefectReason\x12:\n" +
+	"\bown_hold\x18\t \x01(\x0e2\x1a.serafin.crosssite.v1.HoldH\x04R\aownHold\x88\x01\x01\x12!\n" +
+	"\fsource_nodes\x18n \x03(\rR\vsourceNodes\x12<\n" +
+	"\tpeer_hold\x18\n" +
+	" \x01(\x0e2\x1a.serafin.crosssite.v1.HoldH\x05R\bpeerHold\x88\x01\x01\x12'\n" +
+	"\x0fgranted_numbers\x18\v \x03(\x04R\x0egrantedNumbersB\x10\n" +
+	"\x0e_restart_epochB\x0e\n" +
+	"\f_peer_run_idB\x15\n" +
+	"\x13_peer_restart_epochB\b\n" +
+	"\x06_trustB\v\n" +
+	"\t_own_holdB\f\n" +
+	"\n" +
+	"_peer_hold\"\xb4\x02\n" +
+	"\aSources\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +
+	"\n" +
+	"max_number\x18\x02 \x01(\x04R\tmaxNumber\x12*\n" +
+	"\x11is_peer_destroyed\x18\x03 \x01(\bR\x0fisPeerDestroyed\x12+\n" +
+	"\x11takeover_position\x18< \x01(\x04R\x10takeoverPosition\x12+\n" +
+	"\x11takeover_argument\x18= \x01(\x04R\x10takeoverArgument\x120\n" +
+	"\x14is_takeover_doubtful\x18> \x01(\bR\x12isTakeoverDoubtful\x12\x14\n" +
+	"\x05nodes\x18n \x03(\rR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"has_defect\x18( \x01(\bR\thasDefect\"\x88\x02\n" +
 	"\fConfirmation\x12'\n" +
 	"\x0fmirror_position\x18\x01 \x01(\x04R\x0emirrorPosition\x12+\n" +
 	"\x11takeover_position\x18\x02 \x01(\x04R\x10takeoverPosition\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition*\xb0\x01\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12#\n" +
+	"\rkept_position\x18d \x01(\x04R\fkeptPosition\x12/\n" +
+	"\x13withdrawn_positions\x18e \x03(\x04R\x12withdrawnPositions\x12)\n" +
+	"\x10discard_position\x18f \x01(\x04R\x0fdiscardPosition*\xb0\x01\n" +
 	"\n" +
 	"MarkerKind\x12\x1b\n" +
 	"\x17MARKER_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -418,7 +1319,25 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x12MARKER_KIND_RESYNC\x10\x02\x12\x18\n" +
 	"\x14MARKER_KIND_TAKEOVER\x10\x03\x12\x1c\n" +
 	"\x18MARKER_KIND_TRANSFER_OWN\x10\x04\x12\x1d\n" +
-	"\x19MARKER_KIND_TRANSFER_BACK\x10\x05B*Z(serafin.example/store/internal/crosssiteb\x06proto3"
+	"\x19MARKER_KIND_TRANSFER_BACK\x10\x05*i\n" +
+	"\rTakeoverDoubt\x12\x17\n" +
+	"\x13TAKEOVER_DOUBT_NONE\x10\x00\x12\x1d\n" +
+	"\x19TAKEOVER_DOUBT_COLD_START\x10\x01\x12 \n" +
+	"\x1cTAKEOVER_DOUBT_POSSIBLE_LOSS\x10\x02*F\n" +
+	"\x05Trust\x12\x13\n" +
+	"\x0fTRUST_CONFIRMED\x10\x00\x12\x11\n" +
+	"\rTRUST_PARTIAL\x10\x01\x12\x15\n" +
+	"\x11TRUST_UNCONFIRMED\x10\x02*?\n" +
+	"\x06Defect\x12\x0f\n" +
+	"\vDEFECT_NONE\x10\x00\x12\x0f\n" +
+	"\vDEFECT_HALT\x10\x01\x12\x13\n" +
+	"\x0fDEFECT_OUTDATED\x10\x02*X\n" +
+	"\x04Hold\x12\r\n" +
+	"\tHOLD_NONE\x10\x00\x12\x10\n" +
+	"\fHOLD_PRIVATE\x10\x01\x12\x13\n" +
+	"\x0fHOLD_PEER_HOMES\x10\x02\x12\f\n" +
+	"\bHOLD_OLD\x10\x03\x12\f\n" +
+	"\bHOLD_ALL\x10\x04B*Z(serafin.example/store/internal/crosssiteb\x06proto3"
 
 var (
 	file_internal_crosssite_crosssite_proto_rawDescOnce sync.Once
@@ -432,21 +1351,40 @@ func file_internal_crosssite_crosssite_proto_rawDescGZIP() []byte {
 	return file_internal_crosssite_crosssite_proto_rawDescData
 }
 
-var file_internal_crosssite_crosssite_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_crosssite_crosssite_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_crosssite_crosssite_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_crosssite_crosssite_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_crosssite_crosssite_proto_goTypes = []any{
-	(MarkerKind)(0),      // 0: serafin.crosssite.v1.MarkerKind
-	(*Marker)(nil),       // 1: serafin.crosssite.v1.Marker
-	(*State)(nil),        // 2: serafin.crosssite.v1.State
-	(*Confirmation)(nil), // 3: serafin.crosssite.v1.Confirmation
+	(MarkerKind)(0),        // 0: serafin.crosssite.v1.MarkerKind
+	(TakeoverDoubt)(0),     // 1: serafin.crosssite.v1.TakeoverDoubt
+	(Trust)(0),             // 2: serafin.crosssite.v1.Trust
+	(Defect)(0),            // 3: serafin.crosssite.v1.Defect
+	(Hold)(0),              // 4: serafin.crosssite.v1.Hold
+	(*Marker)(nil),         // 5: serafin.crosssite.v1.Marker
+	(*State)(nil),          // 6: serafin.crosssite.v1.State
+	(*Recovery)(nil),       // 7: serafin.crosssite.v1.Recovery
+	(*RecoveryChange)(nil), // 8: serafin.crosssite.v1.RecoveryChange
+	(*Sources)(nil),        // 9: serafin.crosssite.v1.Sources
+	(*Confirmation)(nil),   // 10: serafin.crosssite.v1.Confirmation
 }
 var file_internal_crosssite_crosssite_proto_depIdxs = []int32{
-	0, // 0: serafin.crosssite.v1.Marker.kind:type_name -> serafin.crosssite.v1.MarkerKind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0,  // 0: serafin.crosssite.v1.Marker.kind:type_name -> serafin.crosssite.v1.MarkerKind
+	1,  // 1: serafin.crosssite.v1.Marker.doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
+	1,  // 2: serafin.crosssite.v1.State.takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
+	1,  // 3: serafin.crosssite.v1.State.peer_takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
+	7,  // 4: serafin.crosssite.v1.State.recovery:type_name -> serafin.crosssite.v1.Recovery
+	2,  // 5: serafin.crosssite.v1.Recovery.trust:type_name -> serafin.crosssite.v1.Trust
+	3,  // 6: serafin.crosssite.v1.Recovery.defect:type_name -> serafin.crosssite.v1.Defect
+	4,  // 7: serafin.crosssite.v1.Recovery.own_hold:type_name -> serafin.crosssite.v1.Hold
+	4,  // 8: serafin.crosssite.v1.Recovery.peer_hold:type_name -> serafin.crosssite.v1.Hold
+	2,  // 9: serafin.crosssite.v1.RecoveryChange.trust:type_name -> serafin.crosssite.v1.Trust
+	3,  // 10: serafin.crosssite.v1.RecoveryChange.defect:type_name -> serafin.crosssite.v1.Defect
+	4,  // 11: serafin.crosssite.v1.RecoveryChange.own_hold:type_name -> serafin.crosssite.v1.Hold
+	4,  // 12: serafin.crosssite.v1.RecoveryChange.peer_hold:type_name -> serafin.crosssite.v1.Hold
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_crosssite_crosssite_proto_init() }
@@ -454,13 +1392,15 @@ func file_internal_crosssite_crosssite_proto_init() {
 	if File_internal_crosssite_crosssite_proto != nil {
 		return
 	}
+	file_internal_crosssite_crosssite_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_crosssite_crosssite_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_crosssite_crosssite_proto_rawDesc), len(file_internal_crosssite_crosssite_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   3,
+			NumEnums:      5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

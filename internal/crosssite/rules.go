@@ -1,6 +1,10 @@
 package crosssite
 
-import "serafin.example/store/internal/ids"
+import (
+	"slices"
+
+	"serafin.example/store/internal/ids"
+)
 
 // Birth locates an envelope's Create entry.
 type Birth struct {
@@ -11,10 +15,12 @@ type Birth struct {
 
 // StepLocation locates a step in the log of the site that ordered it.
 type StepLocation struct {
-	Site     ids.Site
 	Position uint64
+	Site     ids.Site
 	// IsBacklog is set if that site was detached when it appended the step.
 	IsBacklog bool
+	// IsRestored is set, with IsBacklog, if Site did not order the step but appended it from another copy.
+	IsRestored bool
 }
 
 // Evidence is what the shard's leader knows beyond the replicated state.
@@ -56,7 +62,7 @@ func (s *State) IsAtBothSites(step StepLocation, evidence Evidence) bool {
 
 // IsFinal reports whether a step that was not voided may be shown to a client.
 func (s *State) IsFinal(birth Birth, step StepLocation, evidence Evidence) bool {
-	return s.IsAtBothSites(step, evidence) || s.HasSoloGrant || s.IsPrivate(birth) && evidence.HaveIssuedLeasesExpired
+	return s.IsAtBothSites(step, evidence) || s.HasSoloGrant || (s.IsPrivate(birth) || s.isKeptCreate(birth, step)) && evidence.HaveIssuedLeasesExpired
 }
 
 // IsGated reports whether a site ingests the step only while it holds all files of the envelope.
@@ -65,8 +71,11 @@ func (s *State) IsGated(step StepLocation) bool {
 	return !step.IsBacklog && !s.IsSeeded(step)
 }
 
-// IsSeeded reports whether one site received the step by snapshot, without its files.
+// IsSeeded reports whether one site received the step by snapshot or by a merge, without its files.
 func (s *State) IsSeeded(step StepLocation) bool {
+	if step.IsRestored {
+		return true
+	}
 	if step.Site == s.getSelf() {
 		return step.Position <= s.LogFloor
 	}
@@ -87,7 +96,10 @@ func (s *State) CanUseLease(detachNumber uint64) bool { return s.Closed == detac
 
 // NewConfirmation returns this site's current confirmation.
 func (s *State) NewConfirmation() *Confirmation {
-	return &Confirmation{MirrorPosition: s.MirrorPosition, TakeoverPosition: s.TakeoverPosition, LogPosition: s.LogPosition}
+	return &Confirmation{
+		MirrorPosition: s.MirrorPosition, TakeoverPosition: s.TakeoverPosition, LogPosition: s.LogPosition,
+		KeptPosition: s.KeptPosition, WithdrawnPositions: slices.Clone(s.WithdrawnPositions), DiscardPosition: s.DiscardPosition,
+	}
 }
 
 // IsObsolete reports whether a confirmation comes from a group that re-seeding has replaced.
@@ -96,8 +108,9 @@ func (s *State) IsObsolete(confirmation *Confirmation) bool {
 }
 
 // CanAccept reports whether a confirmation counts. One that follows a Takeover may cover skipped
-// entries, so it counts only after this site has ingested the Takeover and voided them.
+// entries, so it counts only after this site has ingested the Takeover and voided them. Likewise, a deposed
+// leader may still hold a create that its group has withdrawn.
 func (s *State) CanAccept(confirmation *Confirmation) bool {
-	return !s.IsObsolete(confirmation) && confirmation.GetTakeoverPosition() <= s.MirrorPosition &&
+	return !s.IsObsolete(confirmation) && max(confirmation.GetTakeoverPosition(), confirmation.GetDiscardPosition()) <= s.MirrorPosition &&
 		confirmation.GetMirrorPosition() <= s.LogPosition
 }

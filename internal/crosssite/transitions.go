@@ -7,16 +7,18 @@ package crosssite
 // No group appends that many entries, so all numbers of the lost group become obsolete.
 const reseedStride = 1 << 40
 
+func getNextFloor(number uint64) uint64 { return (number/reseedStride + 1) * reseedStride }
+
 // CanAppendMarker reports whether the precondition of a marker holds.
 func (s *State) CanAppendMarker(kind MarkerKind) bool {
-	canTransfer := !s.IsDetached && !s.IsMirrorOpen
+	canTransfer := !s.IsDetached && !s.IsMirrorOpen && !s.IsHeld()
 	switch kind {
 	case MarkerKind_MARKER_KIND_DETACH:
 		return !s.IsDetached
 	case MarkerKind_MARKER_KIND_RESYNC:
-		return s.IsDetached && s.ConfirmedPosition >= s.DetachPosition
+		return s.IsDetached && s.ConfirmedPosition >= s.DetachPosition && !s.HasDoubtfulPrivateEnvelopes() && !s.MergesSkippedSteps()
 	case MarkerKind_MARKER_KIND_TAKEOVER:
-		return s.HasTakeoverGrant && !s.IsMirrorOpen
+		return s.HasTakeoverGrant && !s.MayLackPeerSteps() && !s.MergesSkippedSteps()
 	case MarkerKind_MARKER_KIND_TRANSFER_OWN:
 		return canTransfer && s.OwnWatermark == 0
 	case MarkerKind_MARKER_KIND_TRANSFER_BACK:
@@ -40,11 +42,15 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 		s.DetachNumber++
 		s.IsDetached, s.DetachPosition, marker.Argument = true, position, s.DetachNumber
 		s.HasSoloGrant, s.HasTakeoverGrant = false, false
+		if s.isWithdrawable(position) {
+			s.KeptPosition = position
+		}
 	case MarkerKind_MARKER_KIND_RESYNC:
 		s.IsDetached, marker.Argument = false, s.DetachNumber
 		s.HasSoloGrant, s.HasTakeoverGrant = false, false
 	case MarkerKind_MARKER_KIND_TAKEOVER:
-		s.TakeoverPosition, s.IsSkipping, marker.Argument = position, true, s.MirrorPosition
+		s.startSkipping()
+		s.TakeoverPosition, marker.Argument, marker.Doubt = position, s.MirrorPosition, s.TakeoverDoubt
 		s.PeerWatermark, s.OwnWatermark = s.MirrorPosition, 0
 	case MarkerKind_MARKER_KIND_TRANSFER_OWN:
 		s.OwnWatermark = position
@@ -68,31 +74,40 @@ type IngestEffect struct {
 	// IsSkipped means that the entry must be discarded.
 	IsSkipped bool
 	// IsTakeover means that the caller must void the steps of its own log after the marker's
-	// argument, up to the next Detach.
+	// argument, up to the next Detach. Withdrawable creates below KeptPosition stay.
 	IsTakeover bool
 	// AppendedDetach is non-nil if a Detach was appended to this site's log.
 	AppendedDetach *Marker
 }
 
+// SkipsEntry reports whether the mirror discards its next entry. JudgeCreate decides for a withdrawable create.
+func (s *State) SkipsEntry(marker *Marker) bool {
+	return s.IsSkipping && marker.GetKind() != MarkerKind_MARKER_KIND_DETACH
+}
+
 // IngestEntry advances the mirror by one entry. marker is nil for an entry that is no marker.
 func (s *State) IngestEntry(marker *Marker) (effect IngestEffect) {
 	s.MirrorPosition++
-	if s.IsSkipping && marker.GetKind() != MarkerKind_MARKER_KIND_DETACH {
+	if s.SkipsEntry(marker) {
 		return IngestEffect{IsSkipped: true}
 	}
 	switch marker.GetKind() {
 	case MarkerKind_MARKER_KIND_DETACH:
-		s.IsMirrorOpen, s.IsSkipping = true, false
+		s.IsMirrorOpen = true
+		s.stopSkipping()
 	case MarkerKind_MARKER_KIND_RESYNC:
-		s.IsMirrorOpen, s.Closed = false, marker.Argument
+		s.IsMirrorOpen, s.Closed, s.PeerTakeoverDoubt = false, marker.Argument, TakeoverDoubt_TAKEOVER_DOUBT_NONE
 	case MarkerKind_MARKER_KIND_TRANSFER_OWN:
 		s.PeerWatermark = s.MirrorPosition
 	case MarkerKind_MARKER_KIND_TRANSFER_BACK:
 		s.OwnWatermark = 0
 	case MarkerKind_MARKER_KIND_TAKEOVER:
-		effect.IsTakeover = true
+		effect.IsTakeover, s.PeerTakeoverDoubt = true, max(s.PeerTakeoverDoubt, marker.Doubt)
 		if s.DetachPosition <= marker.Argument {
 			effect.AppendedDetach = s.AppendMarker(MarkerKind_MARKER_KIND_DETACH)
+			if !marker.Doubt.IsPresent() {
+				s.KeptPosition = 0
+			}
 		}
 		s.OwnWatermark, s.PeerWatermark = marker.Argument, 0
 	}
@@ -101,9 +116,9 @@ func (s *State) IngestEntry(marker *Marker) (effect IngestEffect) {
 
 // Reseed gives up on the peer's group, and returns the state in which its replacement starts.
 func (s *State) Reseed() *State {
-	s.MirrorPosition = (s.MirrorPosition/reseedStride + 1) * reseedStride
-	s.Closed = (s.Closed/reseedStride + 1) * reseedStride
-	s.IsMirrorOpen, s.IsSkipping = false, false
+	s.MirrorPosition, s.Closed = getNextFloor(s.MirrorPosition), getNextFloor(s.Closed)
+	s.IsMirrorOpen, s.PeerTakeoverDoubt = false, TakeoverDoubt_TAKEOVER_DOUBT_NONE
+	s.stopSkipping()
 	s.LogFloor, s.MirrorFloor = s.LogPosition, s.MirrorPosition
 	seeded := &State{
 		Site:        uint32(s.getSelf().GetPeer()),

@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/devcluster/linkproxy"
+	"serafin.example/store/internal/devcluster/nodesockets"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/provision"
 )
@@ -33,6 +34,7 @@ type Cluster struct {
 	lock    *os.File
 	ports   portReservations
 	proxy   *linkproxy.Proxy
+	shaper  *nodesockets.Shaper
 	// members holds the nodes of site a, those of site b, and the witness. mutex guards it and topology.
 	members []*member
 	// topology also keeps the nodes that were decommissioned during this run.
@@ -40,6 +42,7 @@ type Cluster struct {
 	// credentials holds the tokens that were issued at the first start.
 	credentials *clusterfile.File
 	control     *controlServer
+	stallReason error
 	// failStartup has no effect once Start has returned.
 	failStartup context.CancelCauseFunc
 	// lifetime ends with Stop.
@@ -53,7 +56,8 @@ type Cluster struct {
 	isPublished, isEnded bool
 }
 
-// Start returns once both sites are in sync and cluster.json is written. ctx bounds only the start-up.
+// Start returns once both sites are in sync, or a resumed cluster has stalled, and cluster.json is written.
+// ctx bounds only the start-up.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.resolvePaths(); err != nil {
 		return nil, err
@@ -98,6 +102,7 @@ func (c *Cluster) configureMembers(context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.shaper = nodesockets.NewShaper(c.proxy)
 	for _, settings := range layout.Processes {
 		settings.GatewayAddress = c.proxy.GetGatewayAddress(settings.Self)
 		added := newMember(&c.options, settings)
@@ -162,7 +167,7 @@ func (c *Cluster) startMembers(members []*member) error {
 			c.proxy.SetDown(true, m.Self)
 			return fmt.Errorf("start %s: %w", m.Self, err)
 		}
-		m.process = child
+		c.attachProcess(m, child)
 		go func() {
 			<-child.exited
 			c.mutex.Lock()
@@ -178,7 +183,7 @@ func (c *Cluster) recordExit(m *member, child *process) {
 	if m.process != child {
 		return
 	}
-	m.process = nil
+	c.detachProcess(m)
 	c.proxy.SetDown(true, m.Self)
 	switch {
 	case c.isRemoved(m):
@@ -197,11 +202,11 @@ func (c *Cluster) recordExit(m *member, child *process) {
 }
 
 // reapMembers waits for members to exit. It requires c.mutex.
-func reapMembers(members []*member) {
+func (c *Cluster) reapMembers(members []*member) {
 	for _, m := range members {
 		if m.process != nil {
 			<-m.process.exited
-			m.process = nil
+			c.detachProcess(m)
 		}
 	}
 }
@@ -219,14 +224,9 @@ func (c *Cluster) Stop() error {
 	if c.control != nil {
 		err = errors.Join(err, c.control.stopServer())
 	}
-	signalMembers(c.members, syscall.SIGTERM)
-	signalMembers(c.members, syscall.SIGCONT)
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if waitForProcesses(ctx, c.members, (*process).hasExited) != nil {
-		signalMembers(c.members, syscall.SIGKILL)
-	}
-	reapMembers(c.members)
+	terminateMembers(c.members, shutdownTimeout)
+	signalMembers(c.members, syscall.SIGKILL)
+	c.reapMembers(c.members)
 	if c.proxy != nil {
 		c.proxy.Close()
 	}

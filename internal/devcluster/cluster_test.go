@@ -225,7 +225,11 @@ func TestInvalidFaultsAreRejected(t *testing.T) {
 	c := startTestCluster(t, Options{Directory: t.TempDir()})
 	for arguments, expected := range map[string]string{
 		"": "is not one of", "restart a": "is not one of", "kill": "is not one of", "kill a --one-way": "is not one of",
-		"heal a": "is not one of", "hold record": "is not one of", "kill a4": `target "a4"`, "cut a a": "two different", "cut a1 b": `"a1"`,
+		"heal a": "is not one of", "hold record": "is not one of", "kill a4": `target "a4"`, "cut a a": "two different", "cut a4 b": `"a4"`,
+		"cut a1 a": "both in a", "cut a1 a2": "both in a", "cut a1 b --delay=1s": "is not one of", "slow": "needs one node", "slow a1 a2": "needs one node",
+		"slow a": `not "a"`, "slow a4": `not "a4"`, "slow a1 --one-way": "unknown flag: --one-way", "slow a1 --delay 50": `"50" for "--delay"`,
+		"slow a1 --delay -1s": "--delay -1s is not", "slow a1 --bandwidth-mbit -1": "--bandwidth-mbit -1 is not",
+		"slow a1 --cpu-share 0": "--cpu-share 0 is not", "slow a1 --cpu-share 20": "--cpu-share 20 is not", "slow a1 --cpu-share NaN": "--cpu-share NaN is not",
 	} {
 		require.ErrorContains(t, ApplyFault(t.Context(), c.options.Directory, strings.Fields(arguments)...), expected, arguments)
 	}
@@ -267,6 +271,17 @@ func TestClusterFileIsAbsentUntilInSync(t *testing.T) {
 	_, err := Start(ctx, Options{Directory: directory})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoFileExists(t, path)
+}
+
+func TestResumedClusterThatStallsAcceptsCommands(t *testing.T) {
+	t.Parallel()
+	options := Options{Directory: t.TempDir()}
+	require.NoError(t, startTestCluster(t, options).Stop())
+	writeMarker(t, options.Directory, "b1", catchUpMarker)
+	c := startTestCluster(t, options)
+	require.ErrorContains(t, c.GetStallReason(), "catching_up")
+	c.injectFault("stop a1")
+	require.Zero(t, c.readFile().Nodes[0].PID)
 }
 
 func TestChildrenDieWithSupervisor(t *testing.T) {

@@ -71,6 +71,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		return nil, err
 	}
 	if existing != nil {
+		options.isResumed = true
 		existing.FileGracePeriod, existing.GCInterval, existing.ReplaceAfter = options.FileGracePeriod, options.GCInterval, options.ReplaceAfter
 		return provision.NewLayout(*existing, machines)
 	}

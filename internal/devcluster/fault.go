@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"serafin.example/store/internal/devcluster/linkproxy"
 	"serafin.example/store/internal/ids"
 )
 
@@ -19,10 +20,12 @@ const (
 	OneWayFlag = "--one-way"
 	// pauseTimeout allows for a thread that is inside a long fsync, which a signal does not interrupt.
 	pauseTimeout = 30 * time.Second
+	// stopTimeout exceeds the time for which a node drains its requests.
+	stopTimeout = 15 * time.Second
 	// listenTimeout bounds the wait for a started process to open its port.
 	listenTimeout      = time.Second
 	listenPollInterval = 5 * time.Millisecond
-	faultUsage         = "kill|start|pause|resume|wipe TARGET, cut X Y [--one-way], hold bulk, or heal"
+	faultUsage         = "kill|stop|start|pause|resume|wipe TARGET, cut X Y [--one-way], " + slowUsage + ", hold bulk, or heal"
 )
 
 // applyFault parses the arguments of `serafin fault`, and returns once the fault is in force.
@@ -35,14 +38,15 @@ func (c *Cluster) applyFault(arguments []string) error {
 	words := slices.DeleteFunc(slices.Clone(arguments), func(word string) bool { return word == OneWayFlag })
 	isOneWay := len(words) < len(arguments)
 	processActions := map[string]func([]*member) error{
-		"kill": c.killMembers, "start": c.restartMembers, "pause": pauseMembers, "resume": resumeMembers, "wipe": c.wipeMembers,
+		"kill": c.killMembers, "stop": c.stopMembers, "start": c.restartMembers, "pause": pauseMembers, "resume": resumeMembers, "wipe": c.wipeMembers,
 	}
 	switch {
 	case len(words) == 3 && words[0] == "cut":
-		return c.cutSites(words[1], words[2], isOneWay)
+		return c.cutTraffic(words[1], words[2], isOneWay)
 	case slices.Equal(arguments, []string{"heal"}):
-		c.proxy.Heal()
-		return nil
+		return c.healFaults()
+	case len(arguments) > 0 && arguments[0] == "slow":
+		return c.slowNode(arguments[1:])
 	case slices.Equal(arguments, []string{"hold", "bulk"}):
 		c.proxy.HoldBulk()
 		return nil
@@ -69,15 +73,27 @@ func (c *Cluster) findMembers(target string) ([]*member, error) {
 	return members, nil
 }
 
-func (c *Cluster) cutSites(fromName, toName string, isOneWay bool) error {
-	sites := map[string]ids.Site{}
-	for _, site := range []ids.Site{ids.SiteA, ids.SiteB, ids.SiteWitness} {
-		sites[site.String()] = site
+// findEndpoint resolves the name of a site, of the witness or of a node.
+func (c *Cluster) findEndpoint(name string) (linkproxy.Endpoint, error) {
+	members, err := c.findMembers(name)
+	if err != nil {
+		return linkproxy.Endpoint{}, err
 	}
-	from, isFromValid := sites[fromName]
-	to, isToValid := sites[toName]
-	if !isFromValid || !isToValid || from == to {
-		return fmt.Errorf("cut needs two different names out of a, b and witness, not %q and %q", fromName, toName)
+	endpoint := linkproxy.Endpoint{Site: members[0].Self.GetSite()}
+	if endpoint.Site.String() != name {
+		endpoint.Node = members[0].Self
+	}
+	return endpoint, nil
+}
+
+func (c *Cluster) cutTraffic(fromName, toName string, isOneWay bool) error {
+	from, fromErr := c.findEndpoint(fromName)
+	to, toErr := c.findEndpoint(toName)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return err
+	}
+	if from.Site == to.Site {
+		return fmt.Errorf("cut needs two different sites out of a, b and witness, or nodes of them, but %q and %q are both in %s", fromName, toName, from.Site)
 	}
 	c.proxy.Cut(from, to, isOneWay)
 	return nil
@@ -91,8 +107,23 @@ func (c *Cluster) killMembers(members []*member) error {
 	}
 	c.proxy.SetDown(true, nodeIDs...)
 	signalMembers(members, syscall.SIGKILL)
-	reapMembers(members)
+	c.reapMembers(members)
 	return nil
+}
+
+// stopMembers sends SIGTERM, and kills the members that have not exited after stopTimeout.
+func (c *Cluster) stopMembers(members []*member) error {
+	terminateMembers(members, stopTimeout)
+	return c.killMembers(members)
+}
+
+// terminateMembers sends SIGTERM, also to paused members, and waits up to timeout for their exits.
+func terminateMembers(members []*member, timeout time.Duration) {
+	signalMembers(members, syscall.SIGTERM)
+	setPaused(members, false)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	_ = waitForProcesses(ctx, members, (*process).hasExited) // The caller kills the rest.
 }
 
 func (c *Cluster) wipeMembers(members []*member) error {
@@ -125,13 +156,13 @@ func isListening(ctx context.Context, address string) bool {
 }
 
 func pauseMembers(members []*member) error {
-	signalMembers(members, syscall.SIGSTOP)
+	setPaused(members, true)
 	ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
 	defer cancel()
 	return waitForProcesses(ctx, members, (*process).isStopped)
 }
 
 func resumeMembers(members []*member) error {
-	signalMembers(members, syscall.SIGCONT)
+	setPaused(members, false)
 	return nil
 }

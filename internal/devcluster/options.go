@@ -39,7 +39,7 @@ type Options struct {
 	// FileGracePeriod, GCInterval and ReplaceAfter select the default if they are 0.
 	FileGracePeriod, GCInterval, ReplaceAfter time.Duration
 
-	hasMembershipChanged bool
+	isResumed, hasMembershipChanged bool
 }
 
 // resolvePaths makes Directory absolute, and sets Executable.

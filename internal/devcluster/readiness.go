@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -18,16 +19,25 @@ const (
 	readinessInterval = 50 * time.Millisecond
 	readinessTimeout  = 5 * time.Second
 	progressInterval  = 10 * time.Second
+	// stallTimeout is the time without progress after which a resumed cluster is taken to wait for the operator.
+	stallTimeout = 15 * time.Second
 )
 
-// waitUntilInSync polls until every node is ready and both sites are in sync with all nodes up.
+// waitUntilInSync polls until every node is ready and both sites are in sync with all nodes up. It also returns
+// once a resumed cluster has stalled, because the operator's commands and `serafin fault` need cluster.json.
 func (c *Cluster) waitUntilInSync(ctx context.Context) error {
 	client := &http.Client{Transport: &http.Transport{}, Timeout: readinessTimeout}
 	defer client.CloseIdleConnections()
 	var lastFailure error
-	lastReportTime := time.Now()
+	lastReportTime, progressTime := time.Now(), time.Now()
 	err := waitUntil(ctx, readinessInterval, func() bool {
 		failure := c.checkReadiness(ctx, client)
+		if fmt.Sprint(failure) != fmt.Sprint(lastFailure) || errors.Is(failure, syscall.ECONNREFUSED) {
+			progressTime = time.Now()
+		} else if c.options.isResumed && time.Since(progressTime) >= stallTimeout {
+			c.stallReason = failure
+			return true
+		}
 		if ctx.Err() == nil {
 			lastFailure = failure
 		}
@@ -42,6 +52,9 @@ func (c *Cluster) waitUntilInSync(ctx context.Context) error {
 	}
 	return err
 }
+
+// GetStallReason returns why a resumed cluster was not in sync when Start returned, or nil.
+func (c *Cluster) GetStallReason() error { return c.stallReason }
 
 func (c *Cluster) checkReadiness(ctx context.Context, client *http.Client) error {
 	c.mutex.Lock()
@@ -63,11 +76,13 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *http.Client) error
 			return err
 		}
 		var status struct {
-			State   string `json:"state"`
-			NodesUp int    `json:"nodes_up"`
+			State       string `json:"state"`
+			NodesUp     int    `json:"nodes_up"`
+			RecordsOwed int64  `json:"records_owed"`
+			BytesOwed   int64  `json:"bytes_owed"`
 		}
 		if json.Unmarshal(body, &status) != nil || status.State != "in_sync" || status.NodesUp != len(nodes) {
-			return fmt.Errorf("the status of %s is %s", first.Self, body)
+			return fmt.Errorf("the status of %s is %+v", first.Self, status)
 		}
 	}
 	return nil

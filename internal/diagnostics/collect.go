@@ -8,6 +8,7 @@ import (
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/coordinator"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 )
 
@@ -26,14 +27,16 @@ func (s *Service) getReport() *Report {
 
 func (s *Service) collectReport() *Report {
 	now := time.Now()
-	samples := callBothSites(s, methodSampleSite, struct{}{}, nodeCallTimeout, s.sampleSite)
-	report := &Report{Time: now.UTC().Truncate(time.Second), ReportedBy: s.self, ShardCount: s.options.ShardCount}
+	samples := callBothSites(s, methodSampleSite, struct{}{}, nodeCallTimeout, s.sampleOwnSite)
+	report := &Report{Time: now.UTC().Truncate(time.Second), ReportedBy: s.self, VersionReport: s.getVersionReport(), ShardCount: s.options.ShardCount}
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
 		report.Sites[site] = buildSiteReport(site, s.options.Members.GetRoster(site).Nodes, samples[site], samples[site.GetPeer()], report.ShardCount)
 	}
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
 		s.histories[site].updateEstimate(&report.Sites[site], &report.Sites[site.GetPeer()], now)
 	}
+	s.markWaitingNodes(report.Sites[:]...)
+	s.markDegradedNodes(report)
 	report.Findings = listClusterFindings(report)
 	return report
 }
@@ -64,8 +67,37 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	report.Witness = getWitnessState(status.WitnessReachable, isWitnessRecovering)
 	report.Shards, report.HaltedShards = CountShards(conditions)
 	slices.SortFunc(report.HaltedShards, func(a, b HaltedShard) int { return cmp.Compare(a.Shard, b.Shard) })
+	report.ShardDoubt = describeFirstDoubt(conditions)
+	report.MergeReport = SumMergeReports(own.Nodes...)
 	report.Owed = Backlog{Records: status.RecordsOwed, Files: status.FilesOwed, Bytes: status.BytesOwed}
 	report.FilesStored, report.FilesLost, report.UnderReplicated = status.FilesStored, status.FilesLost, status.UnderReplicated
+	report.UncoveredFileGroups = own.UncoveredFileGroups
 	report.MovingShards, report.MovingFileGroups, report.GCRoundsCompleted = own.MovingShards, own.MovingFileGroups, own.GCRoundsCompleted
+	if report.State == service.CatchingUp {
+		report.State = refineCatchingUp(own, peer, shardCount)
+	}
 	return report
+}
+
+// refineCatchingUp separates the cases of service.CatchingUp in which no catch-up can finish.
+func refineCatchingUp(own, peer *siteSample, shardCount int) service.SiteState {
+	switch {
+	case own.countLedShards() < shardCount:
+		return StateNoQuorum
+	case !slices.ContainsFunc(own.Nodes, func(node *NodeSample) bool { return !node.IsPeerSiteGone }):
+		return service.Alone
+	case peer.countLedShards() < shardCount:
+		return StateAwaitingPeer
+	default:
+		return service.CatchingUp
+	}
+}
+
+func (s *siteSample) countLedShards() int {
+	var conditions []shard.Condition
+	for _, node := range s.Nodes {
+		conditions = append(conditions, node.Conditions...)
+	}
+	counts, _ := CountShards(conditions)
+	return counts.Led
 }

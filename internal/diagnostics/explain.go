@@ -35,11 +35,13 @@ type Explanation struct {
 	Findings []Finding `json:"findings"`
 }
 
-// SiteDiagnosis is the state of an envelope at one site. An unreachable site has only its name.
+// SiteDiagnosis is the state of an envelope at one site. An unreachable site has only its name and WaitingNodes.
 type SiteDiagnosis struct {
 	Site        string           `json:"site"`
 	IsReachable bool             `json:"reachable"`
 	Mode        service.SiteMode `json:"mode,omitempty"`
+	// WaitingNodes holds the nodes of an unreachable site that run, but await admission.
+	WaitingNodes []ids.NodeID `json:"waiting_nodes,omitempty"`
 	// ReadResult is "ok", or the reason or code with which a read of the envelope failed.
 	ReadResult         string `json:"read_result,omitempty"`
 	IsPeerSiteGone     bool   `json:"peer_site_gone"`
@@ -51,8 +53,10 @@ type SiteDiagnosis struct {
 	Leader     ids.NodeID `json:"leader,omitempty"`
 	IsEmpty    bool       `json:"shard_empty"`
 	HaltReason string     `json:"halt_reason,omitempty"`
-	IsDetached bool       `json:"detached"`
-	HasGrant   bool       `json:"granted"`
+	// Doubt completes the sentence "The shard ..." if it may lack steps of the envelope.
+	Doubt      string `json:"doubt,omitempty"`
+	IsDetached bool   `json:"detached"`
+	HasGrant   bool   `json:"granted"`
 
 	// Version is 0 if the site does not have the envelope. It includes TentativeSteps, which no client has seen.
 	Version        uint32 `json:"version"`
@@ -93,6 +97,9 @@ func (s *Service) explainEnvelope(key ids.EnvelopeKey) *Explanation {
 	diagnoses := callBothSites(s, methodDiagnoseSite, key, readTimeout+nodeCallTimeout+fileSearchTimeout, func() *SiteDiagnosis { return s.diagnoseSite(key) })
 	for site, diagnosis := range diagnoses {
 		explanation.Sites[site] = *cmp.Or(diagnosis, &SiteDiagnosis{Site: ids.Site(site).String()})
+		if diagnosis == nil {
+			explanation.Sites[site].WaitingNodes = s.findWaitingNodes(ids.Site(site))
+		}
 	}
 	explanation.Findings = listEnvelopeFindings(explanation)
 	return explanation
@@ -135,7 +142,10 @@ func (s *Service) diagnoseSite(key ids.EnvelopeKey) *SiteDiagnosis {
 func (s *Service) probeRead(key ids.EnvelopeKey) string {
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
-	_, err := s.options.Store.GetEnvelope(ctx, key, 0)
+	record, err := s.options.Store.GetEnvelope(ctx, key, 0)
+	if record.LoadSteps != nil {
+		_, err = record.LoadSteps()
+	}
 	switch refusal, isRefused := errors.AsType[*problem.Error](err); {
 	case err == nil:
 		return readSucceeded
@@ -153,6 +163,7 @@ func (d *SiteDiagnosis) copyReplicaState(replica *replicaDiagnosis) {
 		d.Leader = replica.Node
 	}
 	protocol := replica.Protocol
+	d.Doubt = replica.Doubt
 	d.IsEmpty, d.HaltReason, d.IsDetached, d.HasGrant = protocol == nil, replica.HaltReason, protocol.GetIsDetached(), protocol.GetHasSoloGrant()
 	d.Version, d.TentativeSteps, d.IsTerminal, d.IsPurged = replica.Version, replica.TentativeStepCount, replica.IsTerminal, replica.IsPurged
 	if d.Version > 0 {
@@ -166,7 +177,7 @@ func (s *Service) findMissingFiles(site *SiteDiagnosis, files []ids.FileInfo) {
 	slices.SortFunc(files, func(a, b ids.FileInfo) int { return slices.Compare(a.Key[:], b.Key[:]) })
 	files = slices.Compact(files)
 	site.FileCount = len(files)
-	absent, err := s.options.Files.FindAbsent(ctx, files)
+	absent, err := s.options.Files.Resolver.FindAbsent(ctx, files)
 	if err != nil {
 		return
 	}

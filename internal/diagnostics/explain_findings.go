@@ -15,8 +15,13 @@ func listEnvelopeFindings(explanation *Explanation) []Finding {
 	switch {
 	case hasReadResult(problem.NotFound):
 		findings.addFinding(SeverityCritical, "not_found", "Check the id and the tenant's name.", "This tenant has no such envelope.")
+	case hasReadResult(problem.Code(problem.ReasonEnvelopeMissing)):
+		findings.addFinding(SeverityCritical, "steps_lost", "Start a node on the disk that holds it, or run 'serafin site acknowledge-loss' for the site that created it.",
+			"The store issued this id, but no disk in use holds the envelope.")
 	case hasReadResult(problem.Purged):
 		findings.addFinding(SeverityCritical, "purged", "None. A purge cannot be undone.", "The tenant has purged the envelope.")
+	case a.ReadResult == string(problem.ReasonForked) || b.ReadResult == string(problem.ReasonForked):
+		findings.addFinding(SeverityCritical, "envelopes_forked", actionResolveFork, "The envelope has conflicting histories.")
 	default:
 		findings.addEnvelopeFindings(a, b, explanation.Shard)
 		findings.addEnvelopeFindings(b, a, explanation.Shard)
@@ -28,6 +33,10 @@ func listEnvelopeFindings(explanation *Explanation) []Finding {
 func (l *findingList) addEnvelopeFindings(site, peer *SiteDiagnosis, shard ids.Shard) {
 	isReadable := site.ReadResult == readSucceeded
 	switch {
+	case len(site.WaitingNodes) > 0:
+		l.addFinding(SeverityCritical, "node_not_admitted", describePeerRecovery(site), summaryNotAdmitted, site.Site, formatNodeNames(site.WaitingNodes))
+	case !site.IsReachable && peer.Mode == service.ModeFenced:
+		l.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionAskSite, site.Site), summaryHiddenByFence, peer.Site, site.Site)
 	case !site.IsReachable:
 		l.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionRestoreSite, site.Site), "Site %s does not answer.", site.Site)
 	case site.Mode == service.ModeFenced:
@@ -39,6 +48,8 @@ func (l *findingList) addEnvelopeFindings(site, peer *SiteDiagnosis, shard ids.S
 			"Shard %d has no working leader at site %s: %d of its replicas %v answer.", shard, site.Site, len(site.AnsweringReplicas), site.Replicas)
 	case site.IsEmpty:
 		l.addFinding(SeverityCritical, "shard_empty", actionEmptyShard, "Shard %d is empty at site %s, and awaits a copy from the other site.", shard, site.Site)
+	case site.Doubt != "":
+		l.addFinding(SeverityCritical, "shard_in_doubt", actionShardInDoubt, "At site %s, shard %d %s.", site.Site, shard, site.Doubt)
 	case len(site.MissingFiles) > 0:
 		l.addFinding(SeverityCritical, "files_missing", describeFileRecovery(peer), "Site %s lacks %d of the envelope's %d files.", site.Site, *site.MissingFileCount, site.FileCount)
 	case site.IsPeerSiteGone && (!isReadable || !site.IsTerminal && !site.CanOrderSteps) && site.ReadResult != string(problem.ReasonFileUnavailable):
@@ -58,10 +69,22 @@ func (l *findingList) addEnvelopeFindings(site, peer *SiteDiagnosis, shard ids.S
 	}
 }
 
+// describePeerRecovery mentions a declaration of destruction only if no node of peer answers.
+func describePeerRecovery(peer *SiteDiagnosis) string {
+	switch {
+	case len(peer.WaitingNodes) > 0:
+		return fmt.Sprintf(actionMissingDisks, peer.Site)
+	case peer.IsReachable:
+		return "Restore the link between the sites."
+	default:
+		return fmt.Sprintf(actionRestoreSite, peer.Site)
+	}
+}
+
 func describeFileRecovery(peer *SiteDiagnosis) string {
 	switch {
 	case !peer.IsReachable || peer.IsPeerSiteGone:
-		return fmt.Sprintf(actionRestoreSite, peer.Site)
+		return describePeerRecovery(peer)
 	case len(peer.MissingFiles) > 0:
 		return "Both sites lack files. Start all nodes that are down, or upload the files again."
 	default:
@@ -71,14 +94,12 @@ func describeFileRecovery(peer *SiteDiagnosis) string {
 
 // addHandoffFinding is for a site that cannot reach its peer, and may not proceed alone.
 func (l *findingList) addHandoffFinding(site, peer *SiteDiagnosis) {
-	action := fmt.Sprintf(actionRestoreSite, peer.Site)
+	action := describePeerRecovery(peer)
 	switch {
 	case peer.ReadResult == readSucceeded && (peer.CanOrderSteps || peer.IsTerminal):
 		action = fmt.Sprintf("Send its requests to site %s, which serves it, and restore the link.", peer.Site)
 	case !site.IsWitnessReachable:
 		action = fmt.Sprintf("Restore the witness, site %s or the link to it.", peer.Site)
-	case peer.IsReachable:
-		action = "Restore the link between the sites."
 	}
 	cause := "the witness has refused, because the other site still runs or may have acknowledged steps alone"
 	if !site.IsWitnessReachable {

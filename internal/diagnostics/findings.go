@@ -14,10 +14,14 @@ const minFreeDiskDivisor = 10
 
 // The actions that the findings on the cluster and on an envelope share.
 const (
-	actionRestoreQuorum = "Start the site's nodes that are down. Until then, send requests to the other site; if this lasts, run 'serafin site fence %s'."
-	actionHaltedShard   = "Nothing was overwritten. Keep the data directories of both sites, and follow \"Halted shard\" in the runbook."
+	actionRestoreQuorum = "Start all nodes of the site, each on its newest disk, and until then send requests to the other site. If disks are lost for good, run 'serafin site recover %s'."
+	actionHaltedShard   = "Nothing was overwritten. Keep the logs of both sites, and run 'serafin site recover' for either."
+	actionShardInDoubt  = "If this lasts, follow \"Restored site\" in the runbook."
 	actionEmptyShard    = "Wait for the rebuild. If it does not start, the other site still lacks files of the lost disks: follow \"Destroyed site\" in the runbook."
-	actionResumeSite    = "Once the cause is removed, run 'serafin site resume %s'."
+	actionConfirmDisk   = "None, if both sites run and reach the witness. Otherwise, only if the witness has the disk on which it last ran, run 'serafin witness confirm-disk'."
+	actionMissingDisks  = "If this lasts, follow \"Missing disks\" in the runbook: start each node on its disk, or run 'serafin site recover %s' if disks are lost for good."
+	actionAskSite       = "This report cannot tell whether site %s runs. Ask one of its nodes, and start it if it is down."
+	actionResumeSite    = "Once the cause is removed, run 'serafin site resume %[1]s', or 'serafin site recover %[1]s' if disks are lost for good."
 	actionRestoreSite   = "Restore the site or the link. Only if its disks are lost for good, run 'serafin site declare-destroyed %s'."
 )
 
@@ -43,37 +47,46 @@ func listClusterFindings(report *Report) []Finding {
 	}
 	for index, site := range []*SiteReport{a, b} {
 		peer := &report.Sites[ids.Site(index).GetPeer()]
-		if site.Shards.AwaitingTakeover > 0 && site.Mode != service.ModeFenced && (peer.State == StateUnreachable || peer.Mode == service.ModeFenced) {
-			findings.addFinding(SeverityCritical, "no_takeover", fmt.Sprintf(actionRestoreSite, peer.Site),
+		findings.addAdmissionFindings(site, report.ShardCount)
+		if site.Shards.AwaitingTakeover > 0 && site.Mode != service.ModeFenced && (peer.Shards.Led == 0 || peer.Mode == service.ModeFenced) {
+			findings.addFinding(SeverityCritical, "no_takeover", describeSiteRecovery(peer, site),
 				"Site %s has not taken over %d of %d shards. There, open envelopes whose home is site %s answer 503.", site.Site, site.Shards.AwaitingTakeover, report.ShardCount, peer.Site)
 		}
 		switch {
+		case site.State == StateUnreachable && peer.Mode == service.ModeFenced:
+			findings.addFinding(SeverityWarning, "site_unreachable", describeSiteRecovery(site, peer), summaryHiddenByFence, peer.Site, site.Site)
 		case site.State == StateUnreachable:
-			findings.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionRestoreSite, site.Site),
+			findings.addFinding(SeverityWarning, "site_unreachable", describeSiteRecovery(site, peer),
 				"Site %s does not answer. Writes are stored at one site only.", site.Site)
 		case site.Mode == service.ModeFenced:
-			findings.addFinding(SeverityCritical, "site_fenced", fmt.Sprintf(actionResumeSite, site.Site), "Site %s is fenced and refuses requests.", site.Site)
+			findings.addFinding(SeverityCritical, "site_fenced", describeSiteRecovery(site, peer), "Site %s is fenced and refuses requests.", site.Site)
 			findings.addNodeFindings(site)
 		default:
 			findings.addShardFindings(site, report.ShardCount)
 			findings.addNodeFindings(site)
-			findings.addSiteFindings(site)
+			findings.addDegradedFinding(site)
+			findings.addSiteFindings(site, peer)
 		}
 	}
 	if a.State == service.CatchingUp && len(findings) == 0 {
 		findings.addFinding(SeverityWarning, "catching_up", "None.", "The sites are resuming synchronous replication.")
 	}
+	findings.addProgramFindings(report)
+	findings.addMergeFindings(report)
 	return findings.sortBySeverity()
 }
 
 func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 	shards := site.Shards
 	if shards.Led < shardCount {
-		l.addFinding(SeverityCritical, "no_leader", fmt.Sprintf(actionRestoreQuorum, site.Site), "%d of %d shards have no leader at site %s.", shardCount-shards.Led, shardCount, site.Site)
+		l.addFinding(SeverityCritical, "no_leader", describeQuorumRecovery(site), "%d of %d shards have no leader at site %s.", shardCount-shards.Led, shardCount, site.Site)
 	}
 	if shards.Halted > 0 {
 		first := site.HaltedShards[0]
 		l.addFinding(SeverityCritical, "shard_halted", actionHaltedShard, "%d of %d shards have halted at site %s. Shard %d: %s.", shards.Halted, shardCount, site.Site, first.Shard, first.Reason)
+	}
+	if shards.InDoubt > 0 {
+		l.addFinding(SeverityWarning, "shard_in_doubt", actionShardInDoubt, "%d of %d shards at site %s answer 503 for envelopes that may lack steps. %s", shards.InDoubt, shardCount, site.Site, site.ShardDoubt)
 	}
 	if shards.Empty > 0 {
 		l.addFinding(SeverityCritical, "shard_empty", actionEmptyShard, "%d of %d shards are empty at site %s, and await a copy from the other site.", shards.Empty, shardCount, site.Site)
@@ -87,7 +100,7 @@ func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 func (l *findingList) addNodeFindings(site *SiteReport) {
 	var downNodes, fullNodes []string
 	for _, node := range site.Nodes {
-		if !node.IsUp() {
+		if node.State == NodeDown {
 			downNodes = append(downNodes, node.Name.String())
 		} else if node.DiskFreeBytes < node.DiskTotalBytes/minFreeDiskDivisor {
 			fullNodes = append(fullNodes, node.Name.String())
@@ -102,18 +115,25 @@ func (l *findingList) addNodeFindings(site *SiteReport) {
 	}
 }
 
-func (l *findingList) addSiteFindings(site *SiteReport) {
+func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	switch site.Witness {
 	case WitnessUnreachable:
 		l.addFinding(SeverityWarning, "witness_unreachable", "Start the witness, or restore the route to it.", "Site %s cannot reach the witness, so it cannot take over from the other site.", site.Site)
 	case WitnessRecovering:
-		l.addFinding(SeverityWarning, "witness_recovering", "None, if both sites can reach the witness.", "The witness has restarted, and cannot grant site %s a handoff yet.", site.Site)
+		l.addFinding(SeverityWarning, "witness_recovering", actionConfirmDisk, "The witness has restarted, and cannot grant site %s a handoff yet.", site.Site)
 	}
 	if site.Mode == service.ModeDraining {
 		l.addFinding(SeverityWarning, "site_draining", fmt.Sprintf("After the maintenance, run 'serafin site resume %s'.", site.Site), "Site %s is draining.", site.Site)
 	}
-	if site.Owed != (Backlog{}) {
+	if site.Owed.Files > 0 && site.State == service.Alone {
+		l.addFinding(SeverityCritical, "files_missing", describeSiteRecovery(peer, site),
+			"Site %s lacks up to %d files that only site %s has. They and their envelopes answer 503.", site.Site, site.Owed.Files, peer.Site)
+	} else if site.Owed != (Backlog{}) {
 		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
+	}
+	if site.UncoveredFileGroups > 0 {
+		l.addFinding(SeverityWarning, "files_uncovered", "Keep the other site running: missing files are fetched from it.",
+			"Site %s may lack files of %d file groups, in which two nodes have restarted or lost copies.", site.Site, site.UncoveredFileGroups)
 	}
 	if site.FilesLost > 0 {
 		l.addFinding(SeverityCritical, "files_lost", fmt.Sprintf("Upload the files again, or run 'serafin site accept-lost-files %s'.", site.Site),

@@ -39,9 +39,11 @@ func (h *backlogHistory) updateEstimate(site, peer *SiteReport, now time.Time) {
 		return
 	}
 	latest := measurement{now, site.Owed, peer.FilesStored - site.FilesStored, [3]int{site.Shards.Led, site.NodesUp, peer.NodesUp}}
-	// A rise, as when a rebuilt site learns what it lacks, says nothing about the rate of the transfer.
 	h.measurements = slices.DeleteFunc(h.measurements, func(earlier measurement) bool {
-		return now.Sub(earlier.time) > maxRateWindow || earlier.coverage != latest.coverage || earlier.owed.Files < latest.owed.Files
+		// Live writes raise the owed files during a transfer too. Only a rise without any progress, as when a
+		// rebuilt site learns what it lacks, precedes the transfer.
+		hasProgressed := latest.storedFileGap < earlier.storedFileGap || latest.owed.Records < earlier.owed.Records
+		return now.Sub(earlier.time) > maxRateWindow || earlier.coverage != latest.coverage || earlier.owed.Files < latest.owed.Files && !hasProgressed
 	})
 	if h.hasEstimate = len(h.measurements) > 0 && now.Sub(h.measurements[0].time) >= minRateWindow; h.hasEstimate {
 		site.Rate, site.SecondsLeft = estimateCompletion(h.measurements[0], latest)

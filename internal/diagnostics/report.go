@@ -4,6 +4,7 @@ package diagnostics
 import (
 	"time"
 
+	"serafin.example/store/internal/health"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 )
@@ -13,14 +14,21 @@ type Report struct {
 	Time       time.Time  `json:"time"`
 	ReportedBy ids.NodeID `json:"reported_by"`
 	ShardCount int        `json:"shards_total"`
+	VersionReport
 	// Sites is indexed by ids.Site.
 	Sites [2]SiteReport `json:"sites"`
 	// Findings is empty for a healthy cluster.
 	Findings []Finding `json:"findings"`
 }
 
-// StateUnreachable is the state of a site that did not answer. Only its name and its nodes' addresses are known.
-const StateUnreachable service.SiteState = "unreachable"
+// The states that a SiteReport has beyond those of package service.
+const (
+	// StateUnreachable means that no admitted node answered. Only the site's name and nodes are known.
+	StateUnreachable service.SiteState = "unreachable"
+	// StateNoQuorum means that some of the site's shards have no leader, and StateAwaitingPeer that some of the other site's have none.
+	StateNoQuorum     service.SiteState = "no_quorum"
+	StateAwaitingPeer service.SiteState = "awaiting_peer"
+)
 
 // SiteReport describes one site.
 type SiteReport struct {
@@ -33,12 +41,16 @@ type SiteReport struct {
 	Shards  ShardCounts       `json:"shards"`
 	// HaltedShards lists the shards that Shards.Halted counts.
 	HaltedShards []HaltedShard `json:"halted_shards,omitempty"`
-	Owed         Backlog       `json:"owed"`
+	// ShardDoubt is a sentence on the first shard that Shards.InDoubt counts.
+	ShardDoubt string  `json:"shard_doubt,omitempty"`
+	Owed       Backlog `json:"owed"`
 	// Rate and SecondsLeft are nil while nothing is owed, or the amount owed is not falling.
 	Rate        *BacklogRate `json:"rate,omitempty"`
 	SecondsLeft *float64     `json:"seconds_left,omitempty"`
 
 	FilesStored int64 `json:"files_stored"`
+	// UncoveredFileGroups counts the file groups that await a comparison with the other site, or its missing files.
+	UncoveredFileGroups int `json:"uncovered_file_groups"`
 	// FilesLost counts the files that the site has found at neither site.
 	FilesLost int `json:"files_lost"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.
@@ -46,6 +58,7 @@ type SiteReport struct {
 	MovingShards      int    `json:"moving_shards"`
 	MovingFileGroups  int    `json:"moving_file_groups"`
 	GCRoundsCompleted uint64 `json:"gc_rounds_completed"`
+	MergeReport
 }
 
 // WitnessState is a site's or a node's view of the witness.
@@ -64,6 +77,8 @@ type ShardCounts struct {
 	// Empty shards await a snapshot from the other site.
 	Empty  int `json:"empty"`
 	Halted int `json:"halted"`
+	// InDoubt shards answer 503 for envelopes that their disks may have forgotten, or that await a merge.
+	InDoubt int `json:"in_doubt"`
 	// Detached shards do not wait for the other site. Granted counts those of them that have the witness's grant.
 	Detached int `json:"detached"`
 	Granted  int `json:"granted"`
@@ -104,17 +119,21 @@ const (
 	NodeReady NodeState = "ready"
 	// NodeNotReady serves requests, but fails its readiness check.
 	NodeNotReady NodeState = "not_ready"
+	// NodeNotAdmitted runs, but serves no requests. It has a NotReadyReason.
+	NodeNotAdmitted NodeState = "not_admitted"
 	// NodeDown does not answer its own site. NodeUnknown is at an unreachable site.
 	NodeDown    NodeState = "down"
 	NodeUnknown NodeState = "unknown"
 )
 
-// NodeReport describes one node. One that did not answer has only the first four fields.
+// NodeReport describes one node. One that did not answer has only the first five fields.
 type NodeReport struct {
 	Name       ids.NodeID `json:"name"`
 	Rack       string     `json:"rack,omitempty"`
 	APIAddress string     `json:"api_address"`
 	State      NodeState  `json:"state"`
+	// DegradedReason is empty unless the node is degraded.
+	DegradedReason health.Reason `json:"degraded_reason,omitempty"`
 
 	NotReadyReason string       `json:"not_ready_reason,omitempty"`
 	Version        string       `json:"version,omitempty"`
@@ -124,6 +143,9 @@ type NodeReport struct {
 	DiskFreeBytes  uint64       `json:"disk_free_bytes"`
 	DiskTotalBytes uint64       `json:"disk_total_bytes"`
 	KeyChangeCount int          `json:"key_change_count"`
+	// AwaitedDisks lists the nodes for whose disks this node's restarted replicas wait.
+	AwaitedDisks []ids.NodeID `json:"awaited_disks,omitempty"`
+	ProgramReport
 }
 
 // IsUp reports whether the node answered.

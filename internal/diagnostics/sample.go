@@ -3,12 +3,14 @@ package diagnostics
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/coordinator"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/merge"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
@@ -22,14 +24,17 @@ type NodeSample struct {
 	// Conditions has one element per shard that the node leads.
 	Conditions           []shard.Condition
 	FilesStored          int64
+	Quarantine           merge.Inventory
 	UnderReplicated      int
 	LostFiles            []ids.FileKey
 	IsLostFileReferenced bool
+	ExaminationCount     uint64
 
 	// The remaining fields are this node's view of its site.
 	Mode                           service.SiteMode
 	IsPeerSiteGone                 bool
 	SiteNodeCount, SiteNodeUpCount int
+	SiteNodeDegradedCount          int
 	GCRoundsCompleted              uint64
 }
 
@@ -38,6 +43,7 @@ type siteSample struct {
 	Nodes                          []*NodeSample
 	Mode                           service.SiteMode
 	MovingShards, MovingFileGroups int
+	UncoveredFileGroups            int
 	GCRoundsCompleted              uint64
 }
 
@@ -57,6 +63,10 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	if err != nil {
 		return nil, err
 	}
+	removedNodes := siteMap.GetRemovedNodes()
+	for _, condition := range conditions {
+		condition.Summary.Header.ReportRemovedSources(removedNodes)
+	}
 	stats := options.Files.GetStats()
 	sample := &NodeSample{
 		NodeReport: NodeReport{
@@ -66,9 +76,11 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 		},
 		Conditions: conditions, FilesStored: stats.FilesStored, UnderReplicated: stats.UnderReplicatedGroups + options.SiteMap.CountUnderReplicated(ctx),
 		Mode: siteMap.GetSiteMode(), IsPeerSiteGone: options.Liveness.IsPeerSiteGone(), SiteNodeCount: len(siteMap.GetNodes()),
-		GCRoundsCompleted: siteMap.GetCleanupRoundCount(),
+		GCRoundsCompleted: siteMap.GetCleanupRoundCount(), Quarantine: options.Merge.GetInventory(),
 	}
-	sample.LostFiles, sample.IsLostFileReferenced = options.Files.ListLostFiles()
+	sample.ProgramReport, sample.AwaitedDisks = s.sampleProgram(), options.SiteMap.ListAwaitedDisks()
+	s.sampleHealth(sample)
+	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {
 		if options.Liveness.IsUp(node) {
 			sample.SiteNodeUpCount++
@@ -93,11 +105,14 @@ func getWitnessState(isReachable, isRecovering bool) WitnessState {
 
 func (s *Service) sampleSite() *siteSample {
 	siteMap := s.options.SiteMap.GetMap()
+	uncoveredCounts := make(chan int, 1)
+	go func() { uncoveredCounts <- s.options.Files.Coverage.CountUncovered(context.Background()) }()
 	sample := &siteSample{
 		Nodes: callSiteNodes[NodeSample](s, siteMap.GetNodes(), methodSampleNode, struct{}{}),
 		Mode:  siteMap.GetSiteMode(), GCRoundsCompleted: siteMap.GetCleanupRoundCount(),
 	}
 	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
+	sample.UncoveredFileGroups = <-uncoveredCounts
 	return sample
 }
 
@@ -119,6 +134,7 @@ func CountShards(conditions []shard.Condition) (counts ShardCounts, halted []Hal
 			halted = append(halted, HaltedShard{Shard: condition.Summary.Shard, Reason: condition.HaltReason})
 		}
 		countIf(&counts.Empty, protocol == nil && condition.HaltReason == "")
+		countIf(&counts.InDoubt, condition.Summary.Doubt != "")
 		countIf(&counts.Detached, protocol.GetIsDetached())
 		countIf(&counts.Granted, protocol.GetHasSoloGrant())
 		countIf(&counts.HandedOff, protocol.GetOwnWatermark() != 0)
@@ -133,6 +149,19 @@ func CountShards(conditions []shard.Condition) (counts ShardCounts, halted []Hal
 	return counts, halted
 }
 
+func describeFirstDoubt(conditions []shard.Condition) string {
+	var first *shard.Summary
+	for _, condition := range conditions {
+		if summary := condition.Summary; summary.Doubt != "" && (first == nil || summary.Shard < first.Shard) {
+			first = summary
+		}
+	}
+	if first == nil {
+		return ""
+	}
+	return fmt.Sprintf("Shard %d %s.", first.Shard, first.Doubt)
+}
+
 // listSummaries converts the samples to the input of the status rules. s may be nil.
 func (s *siteSample) listSummaries() (summaries []*coordinator.Summary) {
 	if s == nil {
@@ -142,7 +171,9 @@ func (s *siteSample) listSummaries() (summaries []*coordinator.Summary) {
 		summary := &coordinator.Summary{
 			NodeCount: 1, IsWitnessRecovering: node.Witness == WitnessRecovering, FilesStored: node.FilesStored, UnderReplicated: int32(node.UnderReplicated),
 		}
+		summary.UncoveredFileGroups = int32(s.UncoveredFileGroups)
 		summary.SetLostFiles(node.LostFiles, node.IsLostFileReferenced)
+		summary.HasUnmergedReplicas = node.Quarantine.UnmergedCount > 0
 		if node.Witness != WitnessUnreachable {
 			summary.WitnessReachableCount = 1
 		}

@@ -15,9 +15,11 @@ import (
 
 	"serafin.example/store/internal/api"
 	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/health"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/merge"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
@@ -35,6 +37,7 @@ const (
 	methodSampleSite
 	methodDiagnoseReplica
 	methodDiagnoseSite
+	methodGetAdmissionWait
 )
 
 const (
@@ -51,14 +54,18 @@ type Options struct {
 	DataDirectory string
 	Transport     *transport.Transport
 	Liveness      *liveness.Monitor
+	Health        *health.Monitor
 	Members       *membership.Directory
 	SiteMap       *sitemap.Manager
 	Shards        *shardhost.Host
 	Files         *blob.Service
 	Witness       *witness.Client
+	Merge         *merge.Service
 	Store         service.Store
 
-	GetKeyChangeCount func() int
+	GetKeyChangeCount     func() int
+	CountDivergedReplicas func() int64
+	GetAgreedTime         func() time.Time
 }
 
 // Service works only on request, so it costs nothing while no operator is looking.
@@ -66,6 +73,8 @@ type Service struct {
 	options   Options
 	self      ids.NodeID
 	startTime time.Time
+	// sampleOwnSite returns nil if no node of the site is admitted.
+	sampleOwnSite func() *siteSample
 	// reportCalls lets concurrent requests share one query of the cluster, and guards histories.
 	reportCalls singleflight.Group
 	histories   [2]backlogHistory
@@ -74,6 +83,7 @@ type Service struct {
 // New registers the handlers for other nodes.
 func New(options Options) *Service {
 	s := &Service{options: options, self: options.Transport.GetSelf(), startTime: time.Now()}
+	s.sampleOwnSite = s.sampleSite
 	handleMethod(s, methodSampleNode, transport.ScopeSite, func(struct{}) (*NodeSample, error) { return s.SampleNode() })
 	handleMethod(s, methodSampleSite, transport.ScopeCluster, func(struct{}) (*siteSample, error) { return s.sampleSite(), nil })
 	handleMethod(s, methodDiagnoseReplica, transport.ScopeSite, s.diagnoseReplica)
@@ -84,7 +94,7 @@ func New(options Options) *Service {
 // GetRoutes returns the operator's endpoints.
 func (s *Service) GetRoutes() []api.Route {
 	return []api.Route{
-		{Pattern: StatusPath, Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: s.serveReport}},
+		s.getStatusRoute(),
 		{Pattern: "/v1/admin/envelopes/{id}/explanation", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: s.serveExplanation}},
 	}
 }
@@ -175,20 +185,20 @@ func callBothSites[Result any](s *Service, method transport.Method, argument any
 	site := s.self.GetSite()
 	var peerCall sync.WaitGroup
 	peerCall.Go(func() {
-		results[site.GetPeer()] = callPeerSite[Result](s, method, argument, serveTimeout+wideAreaMargin)
+		results[site.GetPeer()] = callAnyNode[Result](s, site.GetPeer(), method, argument, serveTimeout+wideAreaMargin)
 	})
 	results[site] = serveLocally()
 	peerCall.Wait()
 	return results
 }
 
-func callPeerSite[Result any](s *Service, method transport.Method, argument any, timeout time.Duration) *Result {
+func callAnyNode[Result any](s *Service, site ids.Site, method transport.Method, argument any, timeout time.Duration) *Result {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	monitor := s.options.Liveness
-	candidates := slices.DeleteFunc(slices.Clone(s.options.Members.GetNodeIDs(s.self.GetSite().GetPeer())), func(node ids.NodeID) bool { return !monitor.IsUp(node) })
+	candidates := slices.DeleteFunc(slices.Clone(s.options.Members.GetNodeIDs(site)), func(node ids.NodeID) bool { return !monitor.IsUp(node) })
 	results := make(chan *Result, len(candidates))
-	for startedCount, failedCount := 0, 0; failedCount < len(candidates) && !monitor.IsPeerSiteGone(); {
+	for startedCount, failedCount := 0, 0; failedCount < len(candidates) && (site == s.self.GetSite() || !monitor.IsPeerSiteGone()); {
 		if startedCount < len(candidates) && ctx.Err() == nil {
 			node := candidates[(startedCount+int(s.self.GetNumber()))%len(candidates)]
 			startedCount++

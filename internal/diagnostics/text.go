@@ -18,7 +18,7 @@ func newTable(output io.Writer) *tabwriter.Writer {
 // WriteText prints the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	table := newTable(output)
-	fmt.Fprintf(table, "Reported by %s at %s\n\n", r.ReportedBy, r.Time.Format(time.RFC3339))
+	fmt.Fprintf(table, "Reported by %s at %s\n%s\n\n", r.ReportedBy, r.Time.Format(time.RFC3339), r.formatVersion())
 	writeFindings(table, r.Findings, "Healthy: both sites are in sync, and all nodes are up.")
 	writeRow := func(label string, formatCell func(*SiteReport) string) {
 		cells := [2]string{"-", "-"}
@@ -57,6 +57,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			details := "-\t-\t-\t-"
 			if node.IsUp() {
 				details = fmt.Sprintf("%d\t%s\t%s\t%s", node.ShardsLed, formatBytes(float64(node.DiskFreeBytes)), time.Duration(node.UptimeSeconds)*time.Second, node.Version)
+			}
+			if node.NotReadyReason != "" {
+				details += "   (" + node.NotReadyReason + ")"
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", node.Name, node.State, node.APIAddress, details)
 		}

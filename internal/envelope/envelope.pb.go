@@ -248,10 +248,12 @@ func (SealMode) EnumDescriptor() ([]byte, []int) {
 }
 
 type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sha256 []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size   int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The hash of the envelope's file that this one succeeds, or empty. Like expected_version, it is outside the step's hash.
+	Replaces      []byte `protobuf:"bytes,110,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *File) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *File) GetReplaces() []byte {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 type Party struct {
@@ -840,15 +849,85 @@ func (x *Summary) GetBulkSendId() []byte {
 	return nil
 }
 
+// Limits holds the limits that depend on an envelope's state. The constants of the same names describe them.
+type Limits struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	MaxStepCount   uint32                 `protobuf:"varint,1,opt,name=max_step_count,json=maxStepCount,proto3" json:"max_step_count,omitempty"`
+	MaxViewVersion uint32                 `protobuf:"varint,2,opt,name=max_view_version,json=maxViewVersion,proto3" json:"max_view_version,omitempty"`
+	MaxViewSize    uint32                 `protobuf:"varint,3,opt,name=max_view_size,json=maxViewSize,proto3" json:"max_view_size,omitempty"`
+	MaxFileCount   uint32                 `protobuf:"varint,4,opt,name=max_file_count,json=maxFileCount,proto3" json:"max_file_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Limits) Reset() {
+	*x = Limits{}
+	mi := &file_internal_envelope_envelope_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limits) ProtoMessage() {}
+
+func (x *Limits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_envelope_envelope_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limits.ProtoReflect.Descriptor instead.
+func (*Limits) Descriptor() ([]byte, []int) {
+	return file_internal_envelope_envelope_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Limits) GetMaxStepCount() uint32 {
+	if x != nil {
+		return x.MaxStepCount
+	}
+	return 0
+}
+
+func (x *Limits) GetMaxViewVersion() uint32 {
+	if x != nil {
+		return x.MaxViewVersion
+	}
+	return 0
+}
+
+func (x *Limits) GetMaxViewSize() uint32 {
+	if x != nil {
+		return x.MaxViewSize
+	}
+	return 0
+}
+
+func (x *Limits) GetMaxFileCount() uint32 {
+	if x != nil {
+		return x.MaxFileCount
+	}
+	return 0
+}
+
 var File_internal_envelope_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\n" +
-	" internal/envelope/envelope.proto\x12\x13serafin.envelope.v1\"F\n" +
+	" internal/envelope/envelope.proto\x12\x13serafin.envelope.v1\"b\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x86\x01\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
+	"\breplaces\x18n \x01(\fR\breplaces\"\x86\x01\n" +
 	"\x05Party\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -902,7 +981,12 @@ const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\tseal_mode\x18\n" +
 	" \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12 \n" +
 	"\fbulk_send_id\x18\v \x01(\fR\n" +
-	"bulkSendId*\xe7\x01\n" +
+	"bulkSendId\"\xa2\x01\n" +
+	"\x06Limits\x12$\n" +
+	"\x0emax_step_count\x18\x01 \x01(\rR\fmaxStepCount\x12(\n" +
+	"\x10max_view_version\x18\x02 \x01(\rR\x0emaxViewVersion\x12\"\n" +
+	"\rmax_view_size\x18\x03 \x01(\rR\vmaxViewSize\x12$\n" +
+	"\x0emax_file_count\x18\x04 \x01(\rR\fmaxFileCount*\xe7\x01\n" +
 	"\bStepType\x12\x19\n" +
 	"\x15STEP_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_TYPE_CREATE\x10\x01\x12\x12\n" +
@@ -942,7 +1026,7 @@ func file_internal_envelope_envelope_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_envelope_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_envelope_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_envelope_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_envelope_envelope_proto_goTypes = []any{
 	(StepType)(0),         // 0: serafin.envelope.v1.StepType
 	(Role)(0),             // 1: serafin.envelope.v1.Role
@@ -954,6 +1038,7 @@ var file_internal_envelope_envelope_proto_goTypes = []any{
 	(*Request)(nil),       // 7: serafin.envelope.v1.Request
 	(*Step)(nil),          // 8: serafin.envelope.v1.Step
 	(*Summary)(nil),       // 9: serafin.envelope.v1.Summary
+	(*Limits)(nil),        // 10: serafin.envelope.v1.Limits
 }
 var file_internal_envelope_envelope_proto_depIdxs = []int32{
 	1,  // 0: serafin.envelope.v1.Party.role:type_name -> serafin.envelope.v1.Role
@@ -986,7 +1071,7 @@ func file_internal_envelope_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_envelope_envelope_proto_rawDesc), len(file_internal_envelope_envelope_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

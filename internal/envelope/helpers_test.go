@@ -45,7 +45,7 @@ func newTestEnvelope(t require.TestingT, create *Request) *testEnvelope {
 
 func (e *testEnvelope) appendStep(t require.TestingT, request *Request) {
 	require.Nil(t, request.Validate())
-	require.Nil(t, e.CheckRequest(request))
+	require.Nil(t, e.CheckRequest(request, nil))
 	step := e.BuildStep(testID, request, ids.Site(len(e.steps)%2), testTimeMicro+int64(len(e.steps))*1_500_000, e.sealer)
 	require.NoError(t, e.ApplyStep(step))
 	e.steps = append(e.steps, step)

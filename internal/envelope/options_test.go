@@ -31,8 +31,8 @@ func TestManualSealIsPossibleAtTheLimits(t *testing.T) {
 	for e.GetVersion() < MaxViewVersion {
 		e.appendStep(t, newReassign("p1", "deputy@example.com"))
 	}
-	require.Equal(t, problem.TooLarge, e.CheckRequest(newReassign("p1", "deputy@example.com")).Code)
-	require.Equal(t, problem.TooLarge, e.CheckRequest(newSignAction("p1")).Code)
+	require.Equal(t, problem.TooLarge, e.CheckRequest(newReassign("p1", "deputy@example.com"), nil).Code)
+	require.Equal(t, problem.TooLarge, e.CheckRequest(newSignAction("p1"), nil).Code)
 	e.appendStep(t, newAction(typeSign, "p1"))
 	require.False(t, e.IsTerminal())
 	e.appendStep(t, &Request{Type: typeSeal, Files: newFiles(1)})
@@ -49,7 +49,7 @@ func TestOnlyAnOpenEnvelopeExpires(t *testing.T) {
 	require.EqualValues(t, expiryTime, e.BuildStep(testID, NewExpireRequest(), ids.SiteA, testTimeMicro, nil).TimeUnixMicro, "after a clock was set back")
 	e.appendStep(t, newAction(typeSign, "p1"))
 	require.False(t, e.IsExpiryDue(expiryTime))
-	require.Equal(t, problem.InvalidTransition, e.CheckRequest(NewExpireRequest()).Code)
+	require.Equal(t, problem.InvalidTransition, e.CheckRequest(NewExpireRequest(), nil).Code)
 }
 
 func TestReassignmentLeavesCopiesOfTheStateUnchanged(t *testing.T) {

@@ -4,6 +4,11 @@ import "serafin.example/store/internal/ids"
 
 // AppendRecordJSON appends the public record of an envelope. steps is its whole chain from version 1.
 func AppendRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps []*Step) []byte {
+	return StreamRecordJSON(buffer, id, homeSite, steps, func(buffer []byte) []byte { return buffer })
+}
+
+// StreamRecordJSON is AppendRecordJSON, except that after each step it continues with the buffer that flushBuffer returns.
+func StreamRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps []*Step, flushBuffer func([]byte) []byte) []byte {
 	create, last := steps[0].Request, steps[len(steps)-1]
 	state := State{routing: newRouting(create.Parties), version: last.Version, status: last.Status}
 	var reassignments []*Request
@@ -22,7 +27,7 @@ func AppendRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps
 	buffer = appendMetadata(append(buffer, `,"metadata":`...), create.Metadata)
 	buffer = append(buffer, `,"steps":[`...)
 	for index, step := range steps {
-		buffer = appendStep(appendSeparator(buffer, index), step, step.Hash)
+		buffer = flushBuffer(appendStep(appendSeparator(buffer, index), step, step.Hash))
 	}
 	buffer = append(buffer, ']')
 	if last.Seal != "" {

@@ -64,15 +64,18 @@ func ValidateDocuments(documents []*File, sealMode SealMode) *problem.Error {
 	if len(documents) == 0 {
 		return problem.Permanentf(problem.InvalidRequest, "documents is empty; an envelope needs at least one document")
 	}
-	return validateFileCount("documents", documents, sealMode.getFileLimit())
+	if index := slices.IndexFunc(documents, (*File).hasPrecondition); index >= 0 {
+		return problem.Permanentf(problem.InvalidRequest, "documents[%d].replaces is %x, but only the files of an action take replaces", index, documents[index].Replaces)
+	}
+	return validateFileCount("documents", documents, sealMode.getFileLimit(MaxFileCount))
 }
 
 // getFileLimit returns the limit for the steps before the seal. It reserves one file for a step of type seal.
-func (m SealMode) getFileLimit() int {
+func (m SealMode) getFileLimit(maxFileCount int) int {
 	if m == SealMode_SEAL_MODE_MANUAL {
-		return MaxFileCount - 1
+		return maxFileCount - 1
 	}
-	return MaxFileCount
+	return maxFileCount
 }
 
 func validateFileCount(fieldName string, files []*File, limit int) *problem.Error {
@@ -148,11 +151,11 @@ func AppendMergedMetadata(merged, base, overlay []*MetadataEntry) []*MetadataEnt
 // GetFileInfos returns the key and size of each entry of r.Files, in the same order. A hash that is
 // listed twice appears twice.
 func (r *Request) GetFileInfos(tenant ids.Tenant) []ids.FileInfo {
-	if len(r.Files) == 0 {
+	if len(r.GetFiles()) == 0 {
 		return nil
 	}
-	infos := make([]ids.FileInfo, len(r.Files))
-	for index, file := range r.Files {
+	infos := make([]ids.FileInfo, len(r.GetFiles()))
+	for index, file := range r.GetFiles() {
 		infos[index] = ids.FileInfo{Key: ids.NewFileKey(tenant, ids.Hash(file.Sha256)), Size: file.Size}
 	}
 	return infos

@@ -4,6 +4,7 @@ package envelope
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -16,6 +17,7 @@ import (
 // value means that the envelope does not exist. A copy made by assignment is independent.
 type State struct {
 	routing       routing
+	files         fileVersions
 	lastHash      ids.Hash
 	lastTimeMicro int64
 	version       uint32
@@ -45,6 +47,9 @@ func (s Status) IsTerminal() bool { return s != Status_STATUS_SENT && s != Statu
 
 // GetCreateTime returns the time of step 1 in Unix microseconds.
 func (s *State) GetCreateTime() int64 { return s.createTimeMicro }
+
+// GetLastTime returns the time of the last step in Unix microseconds.
+func (s *State) GetLastTime() int64 { return s.lastTimeMicro }
 
 // GetExternalID returns the external id, or "".
 func (s *State) GetExternalID() string { return s.externalID }
@@ -80,8 +85,8 @@ func (s *State) AppendPendingIndexes(indexes []uint8) []uint8 {
 }
 
 // CheckRequest returns nil if request, which has passed Validate, can be the next step. It does not
-// consider the time; see IsExpiryDue.
-func (s *State) CheckRequest(request *Request) *problem.Error {
+// consider the time; see IsExpiryDue. Nil limits are those of clusterversion.Initial.
+func (s *State) CheckRequest(request *Request, limits *Limits) *problem.Error {
 	isCreate := request.Type == StepType_STEP_TYPE_CREATE
 	switch {
 	case isCreate && s.version == 0:
@@ -105,7 +110,10 @@ func (s *State) CheckRequest(request *Request) *problem.Error {
 	if err := s.checkTransition(request.Type, partyIndex); err != nil {
 		return err
 	}
-	return s.checkLimits(request)
+	if err := s.files.checkPreconditions(request.Files); err != nil {
+		return err
+	}
+	return s.checkLimits(request, cmp.Or(limits, initialLimits))
 }
 
 func (s *State) checkTransition(stepType StepType, partyIndex int) *problem.Error {
@@ -148,22 +156,22 @@ func (s *State) checkTurn(stepType StepType, partyIndex int) *problem.Error {
 	}
 }
 
-func (s *State) checkLimits(request *Request) *problem.Error {
-	maxVersion := uint32(MaxStepCount)
+func (s *State) checkLimits(request *Request, limits *Limits) *problem.Error {
+	maxVersion := limits.MaxStepCount
 	if request.Type == StepType_STEP_TYPE_VIEW || request.Type == StepType_STEP_TYPE_REASSIGN {
-		maxVersion = MaxViewVersion
-		if size := s.requestBytes + request.SizeVT(); size > MaxViewSize {
+		maxVersion = limits.MaxViewVersion
+		if size := s.requestBytes + request.SizeVT(); size > int(limits.MaxViewSize) {
 			return problem.Permanentf(problem.TooLarge,
-				"the envelope would have %d bytes; the limit for type %q is %d", size, request.Type.GetName(), MaxViewSize)
+				"the envelope would have %d bytes; the limit for type %q is %d", size, request.Type.GetName(), limits.MaxViewSize)
 		}
 	}
 	if s.version >= maxVersion {
 		return problem.Permanentf(problem.TooLarge,
 			"the envelope has %d steps; the limit for type %q is %d", s.version, request.Type.GetName(), maxVersion)
 	}
-	fileLimit := s.sealMode.getFileLimit()
+	fileLimit := s.sealMode.getFileLimit(int(limits.MaxFileCount))
 	if request.Type == StepType_STEP_TYPE_SEAL {
-		fileLimit = MaxFileCount
+		fileLimit = int(limits.MaxFileCount)
 	}
 	if s.fileCount+len(request.Files) > fileLimit {
 		return problem.Permanentf(problem.TooLarge,
@@ -189,7 +197,7 @@ func (s *State) BuildUnsealedStep(id ids.EnvelopeID, request *Request, site ids.
 		previousHash, hash ids.Hash
 	}{previousHash: s.lastHash}
 	if s.version == 0 {
-		storage.previousHash = sha256.Sum256([]byte(id.String()))
+		storage.previousHash = computeFirstHash(id)
 	}
 	step := &storage.step
 	step.Request = request
@@ -205,6 +213,9 @@ func (s *State) BuildUnsealedStep(id ids.EnvelopeID, request *Request, site ids.
 	step.Hash = storage.hash[:]
 	return step
 }
+
+// computeFirstHash returns the previous_hash of step 1.
+func computeFirstHash(id ids.EnvelopeID) ids.Hash { return sha256.Sum256([]byte(id.String())) }
 
 // IsCompletedBy reports whether a request that CheckRequest has accepted would seal the envelope.
 func (s *State) IsCompletedBy(request *Request) bool {
@@ -258,6 +269,7 @@ func (s *State) ApplyStep(step *Step) error {
 	s.lastTimeMicro = step.TimeUnixMicro
 	s.version = step.Version
 	s.status = step.Status
+	s.files = s.files.applyFiles(request.Files, step.Version)
 	s.fileCount += len(request.Files)
 	s.requestBytes += request.SizeVT()
 	return nil

@@ -47,13 +47,13 @@ func TestCheckRequestRejections(t *testing.T) {
 		"terminal, version":       {voided.State, expectVersion(4), problem.VersionConflict, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := test.state.CheckRequest(test.request)
+			err := test.state.CheckRequest(test.request, nil)
 			require.NotNil(t, err)
 			require.Equal(t, test.code, err.Code)
 			require.Equal(t, test.isPermanent, err.IsPermanent)
 		})
 	}
-	require.Nil(t, e.CheckRequest(expectVersion(2)))
+	require.Nil(t, e.CheckRequest(expectVersion(2), nil))
 }
 
 func TestAllPartiesCanSignAtTheLimits(t *testing.T) {
@@ -62,13 +62,13 @@ func TestAllPartiesCanSignAtTheLimits(t *testing.T) {
 		create.Parties = append(create.Parties, newParty(fmt.Sprint(index), Role_ROLE_SIGNER, 1))
 	}
 	e := newTestEnvelope(t, create)
-	require.Equal(t, problem.TooLarge, e.CheckRequest(&Request{Type: typeView, PartyId: "0", Files: newFiles(MaxFileCount)}).Code)
+	require.Equal(t, problem.TooLarge, e.CheckRequest(&Request{Type: typeView, PartyId: "0", Files: newFiles(MaxFileCount)}, nil).Code)
 	e.appendStep(t, &Request{Type: typeView, PartyId: "0", Files: newFiles(MaxFileCount - 1)})
-	require.Equal(t, problem.TooLarge, e.CheckRequest(&Request{Type: typeSign, PartyId: "0", Files: newFiles(1)}).Code)
+	require.Equal(t, problem.TooLarge, e.CheckRequest(&Request{Type: typeSign, PartyId: "0", Files: newFiles(1)}, nil).Code)
 	for e.GetVersion() < 1800 {
 		e.appendStep(t, newAction(typeView, "0"))
 	}
-	require.Equal(t, problem.TooLarge, e.CheckRequest(newAction(typeView, "0")).Code)
+	require.Equal(t, problem.TooLarge, e.CheckRequest(newAction(typeView, "0"), nil).Code)
 	for _, party := range create.Parties {
 		e.appendStep(t, newAction(typeSign, party.Id))
 	}
@@ -168,7 +168,7 @@ func TestRoutingMatchesModel(t *testing.T) {
 				request.PartyId = ""
 			}
 			if !model.applyAction(request.Type, party) {
-				err := e.CheckRequest(request)
+				err := e.CheckRequest(request, nil)
 				require.Equal(t, problem.InvalidTransition, err.Code)
 				if err.IsPermanent {
 					permanentlyRejected = append(permanentlyRejected, request)
@@ -187,7 +187,7 @@ func TestRoutingMatchesModel(t *testing.T) {
 				require.Equal(t, model.getPartyStatus(party), record.Parties[index].Status)
 			}
 			for _, rejected := range permanentlyRejected {
-				require.NotNil(t, e.CheckRequest(rejected))
+				require.NotNil(t, e.CheckRequest(rejected, nil))
 			}
 		}
 	})
@@ -240,13 +240,13 @@ func TestRecordFitsInOneMessage(t *testing.T) {
 		require.NoError(t, e.ApplyStep(step))
 		recordSize += step.SizeVT()
 	}
-	for e.CheckRequest(reassign) == nil {
+	for e.CheckRequest(reassign, nil) == nil {
 		appendUnhashedStep(reassign)
 	}
-	require.Equal(t, problem.TooLarge, e.CheckRequest(reassign).Code)
+	require.Equal(t, problem.TooLarge, e.CheckRequest(reassign, nil).Code)
 	for _, party := range parties {
 		sign := &Request{Type: StepType_STEP_TYPE_SIGN, PartyId: party.Id, Files: []*File{{Name: largeName}}}
-		require.Nil(t, e.CheckRequest(sign))
+		require.Nil(t, e.CheckRequest(sign, nil))
 		appendUnhashedStep(sign)
 	}
 	require.Less(t, recordSize, maxMessageSize)

@@ -10,11 +10,11 @@ import (
 )
 
 func FuzzDecodeKeys(f *testing.F) {
-	f.Add(encodeKeys([]ids.FileKey{{1}, {2}}))
+	f.Add(ids.JoinFileKeys([]ids.FileKey{{1}, {2}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if keys, err := decodeKeys(encoded); err == nil {
-			require.LessOrEqual(t, len(keys), maxRequestKeys)
-			require.True(t, bytes.Equal(encoded, encodeKeys(keys)))
+			require.LessOrEqual(t, len(keys), maxBatchKeys)
+			require.True(t, bytes.Equal(encoded, ids.JoinFileKeys(keys)))
 		}
 	})
 }

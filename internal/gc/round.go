@@ -1,6 +1,6 @@
 // Package gc deletes the files of a site that no envelope references. docs/cleanup.md has the rules.
 //
-// round.go, sources.go, copies.go and replica.go hold the decisions. They have no I/O, goroutine or
+// round.go, sources.go, copies.go, dependents.go and replica.go hold the decisions. They have no I/O, goroutine or
 // wall clock, so a simulation can run them under any schedule. service.go connects them to a node.
 package gc
 
@@ -13,9 +13,6 @@ import (
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/shard"
 )
-
-// shardsPerBatch shards are asked at once. Later batches are not asked about files already found referenced.
-const shardsPerBatch = 16
 
 var errPlacementChanged = errors.New("the file placement has changed")
 
@@ -37,19 +34,20 @@ type roundTotals struct{ candidateCount, deletedCount, postponedCount int }
 
 // round is one pass over the candidates that are due at its start. Any number may run at once.
 type round struct {
-	site       site
-	self       ids.NodeID
-	shardCount int
-	placement  *placement.Files
-	sources    *sources
+	site            site
+	self            ids.NodeID
+	shardCount      int
+	deleteBatchSize int
+	placement       *placement.Files
+	sources         *sources
 	// epoch is 0 until the round has found a candidate, so an idle site commits no epochs.
 	epoch  uint64
 	totals roundTotals
 }
 
 // runRound returns nil if the round completed. After an error, the unsettled candidates stay queued.
-func runRound(site site, self ids.NodeID, shardCount int) (roundTotals, error) {
-	r := &round{site: site, self: self, shardCount: shardCount, placement: site.getPlacement()}
+func runRound(site site, self ids.NodeID, shardCount, deleteBatchSize int) (roundTotals, error) {
+	r := &round{site: site, self: self, shardCount: shardCount, deleteBatchSize: deleteBatchSize, placement: site.getPlacement()}
 	r.sources = newSources(site, site.getNodes(), shardCount)
 	for r.sources.hasMore() {
 		candidates, err := r.sources.readBatch()
@@ -75,66 +73,31 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 	if err != nil {
 		return err
 	}
-	for keys := range slices.Chunk(unreferenced, maxRequestKeys) {
-		remaining, err := r.deleteFiles(keys)
+	var releasedBases []ids.FileKey
+	for keys := range slices.Chunk(unreferenced, r.deleteBatchSize) {
+		remaining, bases, err := r.deleteFiles(keys)
 		if err != nil {
 			return err
 		}
 		if err := r.postponeFiles(remaining); err != nil {
 			return err
 		}
+		releasedBases = append(releasedBases, bases...)
 	}
-	return nil
-}
-
-// findUnreferenced returns the files for which every shard, after committing the epoch, has no reference.
-// Any later reference to one of them needs a pin at the epoch or above.
-func (r *round) findUnreferenced(keys []ids.FileKey) ([]ids.FileKey, error) {
-	for firstShard := 0; firstShard < r.shardCount; firstShard += shardsPerBatch {
-		var unreferenced []ids.FileKey
-		for page := range slices.Chunk(keys, shard.MaxCleanupKeys) {
-			isReferenced, err := r.askShards(firstShard, min(firstShard+shardsPerBatch, r.shardCount), page)
-			if err != nil {
-				return nil, err
-			}
-			for index, key := range page {
-				if !isReferenced[index] {
-					unreferenced = append(unreferenced, key)
-				}
-			}
-		}
-		keys = unreferenced
+	if len(releasedBases) == 0 {
+		return nil
 	}
-	return keys, nil
-}
-
-// askShards reports for each key whether a shard in [start, end) references it.
-func (r *round) askShards(start, end int, keys []ids.FileKey) (isReferenced []bool, err error) {
-	request := &shard.CleanupRequest{Epoch: r.epoch, FileKeys: slices.Collect(slices.Chunk(encodeKeys(keys), ids.FileKeyLength))}
-	requests := map[ids.Shard]*shard.CleanupRequest{}
-	for id := start; id < end; id++ {
-		requests[ids.Shard(id)] = request
-	}
-	replies := r.site.callShards(requests)
-	isReferenced = make([]bool, len(keys))
-	for id := start; id < end; id++ {
-		answers := replies[ids.Shard(id)].GetIsReferenced()
-		if len(answers) != len(keys) {
-			return nil, newShardError(ids.Shard(id))
-		}
-		for index, answer := range answers {
-			isReferenced[index] = isReferenced[index] || answer
-		}
-	}
-	return isReferenced, nil
+	// These are referenced or queued in any case. Without this, a purge would free them one grace period late.
+	slices.SortFunc(releasedBases, ids.CompareFileKeys)
+	return r.settleCandidates(slices.Compact(releasedBases))
 }
 
 func newShardError(id ids.Shard) error {
 	return fmt.Errorf("shard %d did not answer, or is not in sync with the peer site", id)
 }
 
-// deleteFiles deletes unreferenced files, and returns those that a node may still hold.
-func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err error) {
+// checkFiles counts every reason to keep an unreferenced file as a node that retains it.
+func (r *round) checkFiles(keys []ids.FileKey) ([]fileCopies, error) {
 	if r.site.getPlacement().Version != r.placement.Version {
 		return nil, errPlacementChanged
 	}
@@ -143,21 +106,33 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err er
 	if err != nil {
 		return nil, err
 	}
+	retainBases(r.site, r.placement, keys, files, r.epoch)
 	// The peer's upload time counts too: an upload during an outage renews only one site's.
 	isRetainedAtPeer, err := r.site.checkPeerSite(keys)
+	for index, isRetained := range isRetainedAtPeer {
+		if isRetained {
+			files[index].retainedCount++
+		}
+	}
+	return files, err
+}
+
+// deleteFiles deletes unreferenced files. It returns those that a node may still hold, and the bases of the deleted copies.
+func (r *round) deleteFiles(keys []ids.FileKey) (remaining, releasedBases []ids.FileKey, err error) {
+	files, err := r.checkFiles(keys)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	targets := map[ids.NodeID][]int{}
 	for index, file := range files {
-		if !file.isRetained() && !isRetainedAtPeer[index] {
+		if !file.isRetained() {
 			for _, node := range file.deletableNodes {
 				targets[node] = append(targets[node], index)
 			}
 		}
 	}
 	deletedCounts := make([]int, len(keys))
-	err = callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
+	replies, err := callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
 		return &Request{Action: Action_ACTION_DELETE, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
 	}, func(_ ids.NodeID, index int, state FileState) {
 		if state == FileState_FILE_STATE_ABSENT {
@@ -171,7 +146,7 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err er
 			r.totals.deletedCount++
 		}
 	}
-	return remaining, err
+	return remaining, collectKeys(replies, (*Reply).GetReleasedBaseKeys), err
 }
 
 // postponeFiles moves candidates to the end of this node's queue, so that they hold up no source.
@@ -179,7 +154,7 @@ func (r *round) postponeFiles(keys []ids.FileKey) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	replies := r.site.callNodes(map[ids.NodeID]*Request{r.self: {Action: Action_ACTION_POSTPONE, FileKeys: encodeKeys(keys)}})
+	replies := r.site.callNodes(map[ids.NodeID]*Request{r.self: {Action: Action_ACTION_POSTPONE, FileKeys: ids.JoinFileKeys(keys)}})
 	if replies[r.self] == nil {
 		return fmt.Errorf("node %s did not queue %d postponed candidates", r.self, len(keys))
 	}

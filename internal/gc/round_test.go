@@ -28,13 +28,13 @@ func newWorldWithFiles(t *testing.T, fileCount int) (*world, *modelSite) {
 
 func mustRunRound(t *testing.T, s *modelSite) roundTotals {
 	t.Helper()
-	totals, err := runRound(s, modelNodeCount, modelShardCount)
+	totals, err := runRound(s, modelNodeCount, modelShardCount, getDeleteBatchSize(modelNodeCount))
 	require.NoError(t, err)
 	return totals
 }
 
 func TestRoundExaminesEachFileOnce(t *testing.T) {
-	const fileCount = maxRequestKeys + shard.MaxCleanupKeys + 1
+	const fileCount = keysPerNode + shard.MaxCleanupKeys + 1
 	w, s := newWorldWithFiles(t, fileCount)
 	for index, key := range w.keys[1:] {
 		s.shards[index%modelShardCount].references[key]++
@@ -118,7 +118,7 @@ func TestReplicaRejectsMalformedRequests(t *testing.T) {
 	for name, request := range map[string]*Request{
 		"no action":     {},
 		"partial key":   {Action: Action_ACTION_CHECK, FileKeys: make([]byte, ids.FileKeyLength+1)},
-		"too many keys": {Action: Action_ACTION_POSTPONE, FileKeys: make([]byte, (maxRequestKeys+1)*ids.FileKeyLength)},
+		"too many keys": {Action: Action_ACTION_POSTPONE, FileKeys: make([]byte, (maxBatchKeys+1)*ids.FileKeyLength)},
 		"short cursor":  {Action: Action_ACTION_LIST, StartId: target.startID, SettledCursor: []byte{1}},
 		"no start id":   {Action: Action_ACTION_DELETE, PlacementVersion: 1},
 	} {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
@@ -35,6 +36,9 @@ const (
 	maxRetryDelay = 10 * time.Second
 	// maxHandlerCount leaves room for overlapping rounds of both sites.
 	maxHandlerCount = 16
+	// A node waits for epochTimeout for the site map with a round's epoch.
+	epochTimeout      = time.Second
+	epochPollInterval = 5 * time.Millisecond
 )
 
 // Options configures a Service.
@@ -47,6 +51,8 @@ type Options struct {
 	GetPeerNodes          func() []ids.NodeID
 	ShardCount            int
 	GracePeriod, Interval time.Duration
+	// CheckQuarantinesEmpty fails while a quarantined replica of this site may reference files that no live shard does.
+	CheckQuarantinesEmpty func(context.Context) error
 }
 
 // Service answers the calls of rounds, and runs its site's rounds while this node leads the site map.
@@ -65,9 +71,11 @@ func New(options Options) *Service {
 	s.replica = replica{
 		store: options.Store, startID: rand.Uint64() | 1, gracePeriod: options.GracePeriod,
 		getPlacementVersion: func() uint64 { return s.getPlacement().Version },
+		getEpoch:            func() uint64 { return options.SiteMap.GetMap().GetEpoch() },
+		allowsDerived:       func() bool { return options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) },
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.registerHandler(methodCallNode, transport.ScopeSite, s.replica.serveRequest)
+	s.registerHandler(methodCallNode, transport.ScopeSite, s.serveNodeRequest)
 	s.registerHandler(methodCheckSite, transport.ScopeCluster, s.serveSiteCheck)
 	s.runner.Go(s.runRounds)
 	return s
@@ -97,7 +105,11 @@ func (s *Service) runAndCountRound() error {
 		return errors.New("the peer site cannot be reached")
 	}
 	startTime := time.Now()
-	totals, err := runRound(s, s.options.Transport.GetSelf(), s.options.ShardCount)
+	deleteBatchSize := maxRequestKeys
+	if s.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
+		deleteBatchSize = getDeleteBatchSize(len(s.getNodes()))
+	}
+	totals, err := runRound(s, s.options.Transport.GetSelf(), s.options.ShardCount, deleteBatchSize)
 	if totals.candidateCount > 0 {
 		slog.Info("cleanup round ended", "candidate_count", totals.candidateCount, "deleted_count", totals.deletedCount,
 			"postponed_count", totals.postponedCount, "duration", time.Since(startTime), "error", err)
@@ -134,9 +146,27 @@ func (s *Service) registerHandler(method transport.Method, scope transport.Scope
 	})
 }
 
+func (s *Service) serveNodeRequest(request *Request) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, epochTimeout)
+	defer cancel()
+	for request.Action == Action_ACTION_FIND_DEPENDENTS && s.replica.getEpoch() < request.Epoch && ctx.Err() == nil {
+		_ = ctxtime.Sleep(ctx, epochPollInterval) // The replica refuses the request after the timeout.
+	}
+	return s.replica.serveRequest(request)
+}
+
+// FindBases reports for each key whether a node that answers has a copy which is derived from it.
+func (s *Service) FindBases(keys []ids.FileKey) (isBase []bool) {
+	for page := range slices.Chunk(keys, maxRequestKeys) {
+		hasDependent, _ := findDependents(s, s.getPlacement(), page, 0)
+		isBase = append(isBase, hasDependent...)
+	}
+	return isBase
+}
+
 func (s *Service) serveSiteCheck(request *Request) (*Reply, error) {
 	keys, err := decodeKeys(request.FileKeys)
-	if err != nil {
+	if err = errors.Join(err, s.options.CheckQuarantinesEmpty(s.ctx)); err != nil {
 		return nil, err
 	}
 	results, err := findRetained(s, keys)
@@ -196,7 +226,11 @@ func (s *Service) startNodeCall(node ids.NodeID, method transport.Method, reques
 		done(nil)
 		return
 	}
-	s.options.Transport.StartCall(node, transport.ChannelRequest, method, callTimeout, func(payload []byte, err error) {
+	channel := transport.ChannelRequest
+	if len(request.FileKeys) > maxRequestKeys*ids.FileKeyLength {
+		channel = transport.ChannelBulkBacklog // No client's request may queue behind it.
+	}
+	s.options.Transport.StartCall(node, channel, method, callTimeout, func(payload []byte, err error) {
 		reply := new(Reply)
 		if err = errors.Join(err, reply.UnmarshalVT(payload)); err != nil {
 			slog.Debug("cleanup call failed", "target", node, "error", err)
@@ -220,18 +254,27 @@ func (s *Service) callShards(requests map[ids.Shard]*shard.CleanupRequest) map[i
 }
 
 func (s *Service) checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error) {
+	// This is the last call before a delete.
+	if err := s.options.CheckQuarantinesEmpty(s.ctx); err != nil {
+		return nil, err
+	}
 	liveNodes := slices.DeleteFunc(slices.Clone(s.options.GetPeerNodes()), func(node ids.NodeID) bool { return !s.options.Liveness.IsUp(node) })
 	if len(liveNodes) == 0 {
 		return nil, errors.New("no node of the peer site is up")
 	}
 	partner := liveNodes[rand.IntN(len(liveNodes))]
-	replies := callAll(s.ctx, map[ids.NodeID]*Request{partner: {FileKeys: encodeKeys(keys)}}, func(node ids.NodeID, request *Request, done func(*Reply)) {
-		s.startNodeCall(node, methodCheckSite, request, done)
-	})
-	if len(replies[partner].GetStates()) != len(keys) {
+	// callAll would pause for the round trip. The partner pauses after its own calls.
+	replies := make(chan *Reply, 1)
+	s.startNodeCall(partner, methodCheckSite, &Request{FileKeys: ids.JoinFileKeys(keys)}, func(reply *Reply) { replies <- reply })
+	var reply *Reply
+	select {
+	case reply = <-replies:
+	case <-s.ctx.Done():
+	}
+	if len(reply.GetStates()) != len(keys) {
 		return nil, fmt.Errorf("node %s did not check the upload times at the peer site", partner)
 	}
-	for _, state := range replies[partner].States {
+	for _, state := range reply.States {
 		isRetained = append(isRetained, state != FileState_FILE_STATE_DELETABLE)
 	}
 	return isRetained, nil

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -35,13 +36,22 @@ const (
 	Pause    FaultKind = "pause"
 	Wipe     FaultKind = "wipe"
 	Rollback FaultKind = "rollback"
+	// Stop is a graceful shutdown that has completed. Unmount leaves an empty data directory, and Remount puts the
+	// disk back. Their targets are those of Kill.
+	Stop    FaultKind = "stop"
+	Unmount FaultKind = "unmount"
+	Remount FaultKind = "remount"
 	// Terminate is a graceful shutdown of a node. It lasts until the node is killed, if it has not exited by then.
 	Terminate FaultKind = "terminate"
 	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
 	Cut FaultKind = "cut"
+	// Slow delays or caps the traffic of a node, or limits its CPU time.
+	Slow FaultKind = "slow"
+	// Overload is a time in which the tenant in Detail offers more files than the link takes. It has no Target.
+	Overload FaultKind = "overload"
 	// HoldBulk stops the transfer of files between the sites.
 	HoldBulk FaultKind = "hold"
-	// Damage corrupts or removes files on the disk of a node.
+	// Damage corrupts or removes files on the disk of a node or the witness.
 	Damage FaultKind = "damage"
 	// Drain and Fence are modes that an operator sets on a site.
 	Drain FaultKind = "drain"
@@ -53,10 +63,16 @@ const (
 	// AddNode acts on a site, and lasts until the new node serves. Decommission lasts until its node has exited.
 	AddNode      FaultKind = "add"
 	Decommission FaultKind = "decommission"
+	// Recover and ConfirmDisk last while `serafin site recover` and `serafin witness confirm-disk` run.
+	Recover     FaultKind = "recover"
+	ConfirmDisk FaultKind = "confirm-disk"
 	// Stall is a time in which the recording process was not scheduled. That process also runs the
 	// simulated link of a local cluster.
 	Stall FaultKind = "stall"
 )
+
+// StoppingKinds holds the faults that end their target's processes, and last until those are started.
+var StoppingKinds = []FaultKind{Kill, Stop, Wipe, Rollback, Unmount, Remount}
 
 // Witness is the Target of a fault of the witness.
 const Witness = "witness"
@@ -68,6 +84,8 @@ type Fault struct {
 	Target   string `json:",omitzero"`
 	Peer     string `json:",omitzero"`
 	IsOneWay bool   `json:",omitzero"`
+	// Detail of Damage is its kind, followed by the file.
+	Detail string `json:",omitzero"`
 	Interval
 	// EffectiveStart and EffectiveEnd bound the time in which a Cut, HoldBulk, Kill, Pause or Wipe was certainly in force.
 	EffectiveStart, EffectiveEnd time.Duration `json:",omitzero"`
@@ -75,13 +93,21 @@ type Fault struct {
 
 func (f Fault) String() string {
 	text := fmt.Sprintf("%s %s %s", f.Interval, f.Kind, f.Target)
-	if f.Peer != "" {
-		text += " " + f.Peer
+	if suffix := f.Peer + f.Detail; suffix != "" {
+		text += " " + suffix
 	}
 	if f.IsOneWay {
 		text += " --one-way"
 	}
 	return text
+}
+
+// EndsProcess reports a fault whose end is a start of its target.
+func (f Fault) EndsProcess() bool { return f.Kind == Crash || slices.Contains(StoppingKinds, f.Kind) }
+
+// ChangesDisk reports a fault after which a data directory lacks something that its process wrote.
+func (f Fault) ChangesDisk() bool {
+	return slices.Contains([]FaultKind{Wipe, Rollback, Unmount, Remount, Damage}, f.Kind)
 }
 
 // IsSiteTarget reports whether the fault acts on a whole site.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"serafin.example/store/client"
@@ -26,6 +27,10 @@ type History struct {
 	// Steps holds every step of every returned record, by hash.
 	Steps  map[client.Hash]Step
 	Faults []Fault
+	// DiskLosses holds the faults that may have destroyed every copy of a write.
+	DiskLosses []DiskLoss
+	// CaseName is the type of a case of the storage sweep.
+	CaseName string `json:",omitzero"`
 	// HasUnrecordedFaults is true if Faults may be incomplete.
 	HasUnrecordedFaults bool
 	FileGracePeriod     time.Duration
@@ -71,6 +76,8 @@ type Operation struct {
 	Request    *Request    `json:",omitzero"`
 	MinVersion int         `json:",omitzero"`
 	FileHash   client.Hash `json:",omitzero"`
+	// BaseHash names the prefix that an Upload omits.
+	BaseHash client.Hash `json:",omitzero"`
 	// ListingStart is the Start of the read at the same site whose record listed FileHash, or 0.
 	ListingStart time.Duration `json:",omitzero"`
 
@@ -149,6 +156,11 @@ func (o *Operation) IsSuccess() bool {
 // IsRetryable reports that the client has no final answer yet.
 func (o *Operation) IsRetryable() bool {
 	return o.Status == 0 || o.Status == http.StatusTooManyRequests || o.Status >= http.StatusInternalServerError
+}
+
+// IsEnvelopeMissing reports the 503 for an envelope that no disk in use holds, which no retry ends.
+func (o *Operation) IsEnvelopeMissing() bool {
+	return o.Status == http.StatusServiceUnavailable && strings.HasPrefix(o.Detail, "envelope_missing")
 }
 
 // MayHaveApplied is false if the answer promises that this attempt of a write had no effect.

@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// IDLength is the length of the results of NewID.
+	IDLength           = 16
 	clockProbeInterval = 20 * time.Millisecond
 	// minStallDuration is well below the second of silence after which a site counts as gone.
 	minStallDuration      = 250 * time.Millisecond
@@ -40,9 +42,11 @@ type Recorder struct {
 	// verifiedDigests holds the records that need no second verification.
 	verifiedDigests sync.Map
 
-	mutex   sync.Mutex
-	history History
-	clock   clockTracker
+	mutex          sync.Mutex
+	history        History
+	clock          clockTracker
+	sentRequestIDs map[string]bool
+	sentFiles      map[TenantFile]bool
 }
 
 // members is the immutable state of a Recorder that depends on the cluster's nodes.
@@ -64,7 +68,7 @@ func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod
 		return nil, err
 	}
 	r := &Recorder{
-		runID: rand.Uint32(), startTime: time.Now(),
+		runID: rand.Uint32(), startTime: time.Now(), sentRequestIDs: map[string]bool{}, sentFiles: map[TenantFile]bool{},
 		transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
 	}
 	r.history = History{StartTime: r.startTime, Steps: map[client.Hash]Step{}, FileGracePeriod: fileGracePeriod}
@@ -131,12 +135,11 @@ func (r *Recorder) PickTarget(tenant, siteOrNode string) Target {
 
 // NewRequest returns a request with a new ID and a new idempotency key.
 func (r *Recorder) NewRequest(stepType client.StepType) *Request {
-	id := r.NewID()
-	return &Request{ID: id, Key: id, Type: stepType}
+	return &Request{ID: r.NewID(), Key: r.NewID(), Type: stepType}
 }
 
 // NewID returns a string that is unique among the runs on a cluster.
-func (r *Recorder) NewID() string { return fmt.Sprintf("%08x-%d", r.runID, r.requestCount.Add(1)) }
+func (r *Recorder) NewID() string { return fmt.Sprintf("%08x-%07x", r.runID, r.requestCount.Add(1)) }
 
 // IsOwnID reports whether id has the form of this recorder's ids.
 func (r *Recorder) IsOwnID(id string) bool {
@@ -152,6 +155,7 @@ func (r *Recorder) GetHistory() *History {
 	snapshot.Operations, snapshot.Faults = slices.Clone(snapshot.Operations), slices.Clone(snapshot.Faults)
 	snapshot.Steps, snapshot.RecoveryErrors = maps.Clone(snapshot.Steps), slices.Clone(snapshot.RecoveryErrors)
 	snapshot.Crashes, snapshot.ClockSteps = slices.Clone(snapshot.Crashes), slices.Clone(r.clock.steps)
+	snapshot.DiskLosses = slices.Clone(snapshot.DiskLosses)
 	return &snapshot
 }
 
@@ -177,6 +181,13 @@ func (r *Recorder) ListFaults() []Fault {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Clone(r.history.Faults)
+}
+
+// SetCaseName records the type of a case of the storage sweep.
+func (r *Recorder) SetCaseName(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.CaseName = name
 }
 
 // AddCrash records an unexpected exit or a panic.

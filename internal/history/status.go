@@ -33,21 +33,31 @@ func (r *Recorder) ReadStatus(ctx context.Context, target Target) *Operation {
 func (r *Recorder) WaitForStatus(ctx context.Context, site string, isExpected func(client.SiteStatus) bool) error {
 	var lastFailure error
 	for {
-		requestContext, cancel := context.WithTimeout(ctx, statusRequestTimeout)
-		status, err := r.members.Load().statusClient.GetStatus(requestContext, site)
-		cancel()
-		switch {
-		case err == nil && isExpected(status):
+		err := r.checkStatus(ctx, site, isExpected)
+		if err == nil {
 			return nil
-		case err == nil:
-			lastFailure = fmt.Errorf("the status of site %s is %+v", site, status)
-		case ctx.Err() == nil || lastFailure == nil:
-			lastFailure = fmt.Errorf("get the status of site %s: %w", site, err)
+		}
+		if ctx.Err() == nil || lastFailure == nil {
+			lastFailure = err
 		}
 		if !Sleep(ctx, statusPollInterval) {
 			return lastFailure
 		}
 	}
+}
+
+// checkStatus returns an error unless site answers with a status that isExpected accepts.
+func (r *Recorder) checkStatus(ctx context.Context, site string, isExpected func(client.SiteStatus) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+	defer cancel()
+	status, err := r.members.Load().statusClient.GetStatus(ctx, site)
+	if err != nil {
+		return fmt.Errorf("get the status of site %s: %w", site, err)
+	}
+	if !isExpected(status) {
+		return fmt.Errorf("the status of site %s is %+v", site, status)
+	}
+	return nil
 }
 
 // IsRepaired reports that all nodes of a site are up and everything has three copies there.
@@ -62,12 +72,13 @@ func IsRecovered(status client.SiteStatus) bool {
 
 // WaitForRecovery reports whether both sites become repaired and in sync within timeout, and records a failure.
 func (r *Recorder) WaitForRecovery(ctx context.Context, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer r.ReportProgress(ctx, "the recovery of both sites")()
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, site := range Sites {
-		err := r.WaitForStatus(ctx, site, IsRecovered)
+		err := r.WaitForStatus(waitContext, site, IsRecovered)
 		if err != nil {
-			r.AddRecoveryError(fmt.Errorf("no recovery within %s: %w", timeout, err))
+			r.AddRecoveryError(fmt.Errorf("no recovery within %s: %w", timeout, r.addFindings(ctx, err)))
 			return false
 		}
 	}

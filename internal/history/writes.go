@@ -19,6 +19,7 @@ const envelopeTitle = "History check"
 // SendWrite makes one attempt of a create, for which envelopeID is empty, or of an action.
 func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID string, request *Request) *Operation {
 	operation := &Operation{Kind: Action, Target: target, EnvelopeID: envelopeID, Request: request}
+	r.addSentRequests(target.Tenant, request)
 	path := "/v1/envelopes/" + envelopeID + "/actions"
 	var payload any = client.ActionRequest{
 		Type: request.Type, PartyID: request.PartyID, ExpectedVersion: request.ExpectedVersion, Files: request.listFiles(), Metadata: request.getMetadata(),
@@ -63,6 +64,7 @@ func (r *Recorder) NewBulkRows(rowCount int, parties []client.Party, documents [
 
 // SendBulk makes one attempt of a bulk send, and returns an operation for each row.
 func (r *Recorder) SendBulk(ctx context.Context, target Target, rows []*Request) []*Operation {
+	r.addSentRequests(target.Tenant, rows...)
 	encodedRows := make([]map[string]any, len(rows))
 	for index, row := range rows {
 		encodedRows[index] = map[string]any{"parties": row.Parties, "metadata": row.getMetadata(), "external_id": row.ID}
@@ -126,8 +128,9 @@ func (r *Recorder) PurgeEnvelope(ctx context.Context, target Target, envelopeID 
 
 // UploadFile makes one attempt of an upload.
 func (r *Recorder) UploadFile(ctx context.Context, target Target, file File) *Operation {
-	operation := &Operation{Kind: Upload, Target: target, FileHash: file.Hash}
-	request := httpRequest{method: http.MethodPut, path: "/v1/files/" + file.Hash.String(), body: file.GetContent()}
+	operation := &Operation{Kind: Upload, Target: target, FileHash: file.Hash, BaseHash: file.Base.SHA256}
+	r.addSentFiles(target.Tenant, file)
+	request := httpRequest{method: http.MethodPut, path: "/v1/files/" + file.getSentName("?base="), body: file.GetContent()[file.Base.Size:]}
 	if body, isSuccess := r.fetchAnswer(ctx, operation, request); isSuccess {
 		var receipt client.FileReceipt
 		if json.Unmarshal(body, &receipt) != nil || receipt.SHA256 != file.Hash || receipt.Size != int64(file.Size) {
@@ -158,7 +161,7 @@ func (r *Request) encodePost(path string, payload any) httpRequest {
 		writer := multipart.NewWriter(&buffer)
 		_ = writer.WriteField("request", string(encoded))
 		for _, file := range r.Files {
-			_ = writer.WriteField(file.Hash.String(), string(file.GetContent()))
+			_ = writer.WriteField(file.getSentName("+"), string(file.GetContent()[file.Base.Size:]))
 		}
 		_ = writer.Close()
 		encoded, contentType = buffer.Bytes(), writer.FormDataContentType()

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/connlimit"
 )
 
 // scriptedConn delivers input in reads of at most readSize bytes, and discards its output.
@@ -36,7 +38,7 @@ func parseWithServer(input []byte, readSize int) (requests []parsedRequest) {
 		}
 	}
 	server := New(Options{Handler: handle, MaxHeaderLength: 2 * readBufferSize})
-	(&connection{server: server}).serveRequests(&scriptedConn{input: bytes.NewReader(input), readSize: readSize})
+	(&connection{entry: new(connlimit.Entry), server: server}).serveRequests(&scriptedConn{input: bytes.NewReader(input), readSize: readSize})
 	return requests
 }
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"serafin.example/store/internal/connlimit"
 )
 
 // readBufferSize holds the head and body of an action with a small file, so one read gets both.
@@ -29,11 +31,14 @@ type connection struct {
 	server *Server
 	// accepted is the TCP connection below TLS.
 	accepted net.Conn
+	entry    *connlimit.Entry
 	state    atomic.Int32
 	socket   timedSocket
 	reader   *bufio.Reader
 	// mustClose makes the current request the last.
 	mustClose bool
+	// isRefused is true if the latest response has status 429.
+	isRefused bool
 	// watchFinished is not nil while WatchDisconnect reads.
 	watchFinished chan struct{}
 
@@ -84,10 +89,12 @@ func (c *connection) serveRequest() {
 		return
 	}
 	c.mustClose = c.head.ConnectionClose()
+	c.entry.SetState(connlimit.StateActive)
 	c.openBody()
 	c.server.options.Handler(c)
 	c.stopWatch()
 	c.finishResponse()
+	c.entry.SetState(connlimit.StateIdle)
 	if !c.mustClose {
 		c.discardBody()
 	}
@@ -106,8 +113,18 @@ func (c *connection) refuseLongHead() {
 // and the client could lose the response.
 func (c *connection) waitForClose() {
 	if closer, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && closer.CloseWrite() == nil && !c.server.isStopping.Load() {
-		c.socket.limitAllReads(c.server.options.BodyTimeout)
+		c.limitDiscarding()
 		_, _ = io.Copy(io.Discard, c.reader) // The connection is closed in any case.
+	}
+}
+
+// limitDiscarding lets a refused client take as long as an admitted one. Many clients read only after they have
+// sent the whole body, and would miss Retry-After.
+func (c *connection) limitDiscarding() {
+	if c.isRefused {
+		c.socket.limitEachRead(c.server.options.BodyTimeout)
+	} else {
+		c.socket.limitAllReads(c.server.options.BodyTimeout)
 	}
 }
 

@@ -177,7 +177,7 @@ func convertEOF(err error) error {
 // the response instead of a reset, and the connection stays reusable.
 func (c *connection) discardBody() {
 	if c.body.err == nil {
-		c.socket.limitAllReads(c.server.options.BodyTimeout)
+		c.limitDiscarding()
 		_, _ = io.Copy(io.Discard, readerFunction(c.ReadBody)) // ReadBody sets mustClose on a failure.
 	}
 }

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -53,7 +54,7 @@ func (c *connection) WriteHeader(status int, contentLength int64) {
 	output = append(append(append(output, ' '), http.StatusText(status)...), lineEnd...)
 	output = append(append(output, c.server.date.getLine()...), r.headerLines...)
 
-	r.isBodyless = c.request.Method == http.MethodHead
+	r.isBodyless, c.isRefused = c.request.Method == http.MethodHead, status == http.StatusTooManyRequests
 	switch {
 	case status == http.StatusNoContent || status == http.StatusNotModified:
 		r.isBodyless = true
@@ -130,8 +131,8 @@ func (c *connection) finishResponse() {
 func writeRefusal(socket net.Conn, status int, reason string) {
 	// The connection is closed next, so errors make no difference.
 	_ = socket.SetWriteDeadline(time.Now().Add(refusalTimeout))
-	_, _ = fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\nContent-Type: text/plain; charset=utf-8\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s\n",
-		status, http.StatusText(status), len(reason)+1, reason)
+	_, _ = fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\nContent-Type: text/plain; charset=utf-8\r\nContent-Length: %d\r\nX-Request-Id: %016x\r\nConnection: close\r\n\r\n%s\n",
+		status, http.StatusText(status), len(reason)+1, rand.Uint64(), reason)
 }
 
 // dateCache formats the header Date once per second.

@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
+
+	"serafin.example/store/internal/connlimit"
 )
 
 // http2Server passes connections that have negotiated HTTP/2 to net/http, for which it is the net.Listener.
@@ -16,6 +19,7 @@ type http2Server struct {
 	server   *http.Server
 	pending  chan net.Conn
 	stopping <-chan struct{}
+	entries  sync.Map // *tls.Conn to *connlimit.Entry
 }
 
 func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
@@ -24,17 +28,34 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 		defer exchange.stopWatch()
 		options.Handler(exchange)
 	}
-	return &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
+	s := &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
 		Handler: http.HandlerFunc(serve), ReadHeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
-		MaxHeaderBytes: options.MaxHeaderLength, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		MaxHeaderBytes: options.MaxHeaderLength, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}}
+	s.server.ConnState = s.updateEntry
+	return s
+}
+
+func (s *http2Server) updateEntry(secured net.Conn, state http.ConnState) {
+	found, isFound := s.entries.Load(secured)
+	switch entry, _ := found.(*connlimit.Entry); {
+	case !isFound:
+	case state == http.StateActive:
+		entry.SetState(connlimit.StateActive)
+	case state == http.StateIdle:
+		entry.SetState(connlimit.StateIdle)
+	case state == http.StateClosed:
+		entry.Remove()
+		s.entries.Delete(secured)
+	}
 }
 
 func (s *http2Server) serveConnections() {
 	_ = s.server.Serve(s) // Accept fails only at shutdown.
 }
 
-func (s *http2Server) addConnection(secured *tls.Conn) {
+func (s *http2Server) addConnection(secured *tls.Conn, entry *connlimit.Entry) {
+	s.entries.Store(secured, entry)
 	select {
 	case s.pending <- secured:
 	case <-s.stopping:

@@ -13,6 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"serafin.example/store/internal/connlimit"
+	"serafin.example/store/internal/rawsocket"
 )
 
 const (
@@ -34,6 +39,8 @@ type Options struct {
 	// IdleTimeout limits the wait between requests.
 	IdleTimeout     time.Duration
 	MaxHeaderLength int
+	// GetConnectionLimit returns the number of connections at which idle ones are closed.
+	GetConnectionLimit func() int
 }
 
 // Server serves one listener.
@@ -41,6 +48,9 @@ type Server struct {
 	options Options
 	http2   *http2Server
 	date    dateCache
+	tracker *connlimit.Tracker
+	// warnings limits the log lines that clients can cause.
+	warnings rate.Sometimes
 
 	isStopping atomic.Bool
 	stopping   chan struct{}
@@ -54,6 +64,7 @@ type Server struct {
 // New returns a Server. The caller runs Serve, and Shutdown or Close.
 func New(options Options) *Server {
 	s := &Server{options: options, stopping: make(chan struct{}), connections: map[*connection]struct{}{}}
+	s.tracker, s.warnings.Interval = connlimit.NewTracker("api", options.GetConnectionLimit), connlimit.LogInterval
 	if options.TLSConfig != nil {
 		s.options.TLSConfig = options.TLSConfig.Clone()
 		s.options.TLSConfig.NextProtos = []string{http2Protocol, "http/1.1"}
@@ -84,7 +95,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			return err
 		default:
 			// The usual cause is the limit of open files, which passes.
-			slog.Warn("accepting an API connection failed", "error", err)
+			s.warnings.Do(func() { slog.Warn("accepting an API connection failed", "error", err) })
 			time.Sleep(acceptRetryDelay)
 		}
 	}
@@ -98,27 +109,30 @@ func (s *Server) startConnection(accepted net.Conn) {
 		accepted.Close()
 		return
 	}
-	c := &connection{server: s, accepted: accepted}
+	c := &connection{server: s, accepted: accepted, entry: s.tracker.AddConnection(accepted)}
 	s.connections[c] = struct{}{}
 	s.running.Go(func() {
-		s.serveConnection(c)
+		if isHTTP2 := s.serveConnection(c); !isHTTP2 {
+			c.entry.Remove()
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
 	})
 }
 
-func (s *Server) serveConnection(c *connection) {
+func (s *Server) serveConnection(c *connection) (isHTTP2 bool) {
 	stream := c.accepted
 	if s.options.TLSConfig != nil {
+		rawsocket.EnableReadAhead(stream)
 		secured := tls.Server(stream, s.options.TLSConfig)
 		if !s.completeHandshake(secured) {
 			stream.Close()
-			return
+			return false
 		}
 		if secured.ConnectionState().NegotiatedProtocol == http2Protocol {
-			s.http2.addConnection(secured)
-			return
+			s.http2.addConnection(secured, c.entry)
+			return true
 		}
 		stream = secured
 	}
@@ -129,6 +143,7 @@ func (s *Server) serveConnection(c *connection) {
 		}
 	}()
 	c.serveRequests(stream)
+	return false
 }
 
 func (s *Server) completeHandshake(secured *tls.Conn) bool {
@@ -139,7 +154,9 @@ func (s *Server) completeHandshake(secured *tls.Conn) bool {
 		writeRefusal(record.Conn, http.StatusBadRequest, "this port requires HTTPS")
 	}
 	if err != nil {
-		slog.Warn("the TLS handshake of an API connection failed", "address", secured.RemoteAddr(), "error", err)
+		s.warnings.Do(func() {
+			slog.Warn("the TLS handshake of an API connection failed", "address", secured.RemoteAddr(), "error", err)
+		})
 	}
 	return err == nil
 }

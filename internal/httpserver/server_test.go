@@ -52,7 +52,7 @@ func echoRequest(exchange Exchange) {
 
 func newOptions(handler Handler) Options {
 	return Options{
-		Handler: handler, MaxHeaderLength: maxHeaderLength,
+		Handler: handler, MaxHeaderLength: maxHeaderLength, GetConnectionLimit: func() int { return 1024 },
 		HeaderTimeout: testDeadline, BodyTimeout: testDeadline, WriteTimeout: testDeadline, IdleTimeout: testDeadline,
 	}
 }

@@ -46,13 +46,13 @@ type FileInfo struct {
 
 // EnvelopeID is the public id of an envelope. It is unique within a tenant.
 type EnvelopeID struct {
-	// Digest is derived from the tenant and the idempotency key of the create request.
+	// Digest is derived from the tenant and the idempotency key of the create request. An Issuer replaces its last bytes.
 	Digest [16]byte
 	// Origin is the site that accepted the create request.
 	Origin Site
 }
 
-// NewEnvelopeID derives the id for a create request. rowIndex is the row of a bulk send; a single
+// NewEnvelopeID derives the id for a create request, which an Issuer completes. rowIndex is the row of a bulk send; a single
 // create uses 0, so both kinds of request share one key space.
 func NewEnvelopeID(origin Site, tenant Tenant, idempotencyKey string, rowIndex int) EnvelopeID {
 	input := append(make([]byte, 0, 320), "serafin envelope v1\x00"...)
@@ -115,6 +115,31 @@ func (k EnvelopeKey) WithOrigin(origin Site) EnvelopeKey {
 	k[EnvelopeKeyLength-1] = byte(origin)
 	return k
 }
+
+// EpochMask is combined by XOR with the end of a digest. It turns the key of a create request into the issued key.
+type EpochMask uint32
+
+const (
+	epochMaskLength = 4
+	createKeyLength = EnvelopeKeyLength - epochMaskLength - 1
+)
+
+// WithMask returns the key with mask applied. It stays in the same shard.
+func (k EnvelopeKey) WithMask(mask EpochMask) EnvelopeKey {
+	binary.BigEndian.PutUint32(k[createKeyLength:], binary.BigEndian.Uint32(k[createKeyLength:])^uint32(mask))
+	return k
+}
+
+// GetMask returns the mask that turns the digest of base into that of k. Both must have one CreateKey.
+func (k EnvelopeKey) GetMask(base EnvelopeKey) EpochMask {
+	return EpochMask(binary.BigEndian.Uint32(k[createKeyLength:]) ^ binary.BigEndian.Uint32(base[createKeyLength:]))
+}
+
+// CreateKey is the prefix of an EnvelopeKey that depends on neither the origin nor its id epoch.
+type CreateKey [createKeyLength]byte
+
+// GetCreateKey returns the prefix that all envelopes of one create request share.
+func (k EnvelopeKey) GetCreateKey() CreateKey { return CreateKey(k[:]) }
 
 // CompareFileKeys orders keys by their bytes.
 func CompareFileKeys(a, b FileKey) int { return bytes.Compare(a[:], b[:]) }

@@ -4,6 +4,7 @@ package inputfield
 import (
 	"fmt"
 	"net/mail"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,21 +19,47 @@ import (
 // maxYear is the last year that RFC 3339 can express.
 const maxYear = 9999
 
+var (
+	// composablePattern omits the CJK compatibility ideographs. NFC would replace them, and names depend on their form.
+	composablePattern = regexp.MustCompile(`[^\x{F900}-\x{FAFF}\x{2F800}-\x{2FA1F}]+`)
+	// quotedStringPattern and quotedPairPattern match the productions of RFC 5322.
+	quotedStringPattern = regexp.MustCompile(`^"((?:[^"\\]|\\.)*)"$`)
+	quotedPairPattern   = regexp.MustCompile(`\\(["\\])`)
+)
+
 // NormalizeText composes accents (NFC) and removes spaces and invisible characters from both ends.
 func NormalizeText(text string) string {
-	return norm.NFC.String(strings.TrimFunc(text, func(character rune) bool {
+	text = strings.TrimFunc(text, func(character rune) bool {
 		return unicode.IsSpace(character) || character == '\u200b' || character == '\ufeff' || unicode.Is(unicode.Bidi_Control, character)
-	}))
+	})
+	if norm.NFC.IsNormalString(text) {
+		return text
+	}
+	return composablePattern.ReplaceAllStringFunc(text, norm.NFC.String)
 }
 
-// NormalizeName is NormalizeText that also replaces each run of white space with one space.
-func NormalizeName(text string) string { return strings.Join(strings.Fields(NormalizeText(text)), " ") }
+// NormalizeName is NormalizeText that also replaces each run of ASCII spaces, tabs and line breaks with one
+// space. Other spaces, such as U+3000, are part of the name.
+func NormalizeName(text string) string {
+	return strings.Join(strings.FieldsFunc(NormalizeText(text), func(character rune) bool {
+		return character == ' ' || unicode.IsSpace(character) && !unicode.Is(unicode.Zs, character)
+	}), " ")
+}
+
+// parseDisplayName removes only a pair of quotes that encloses the whole name.
+func parseDisplayName(text string) string {
+	name := NormalizeName(text)
+	if match := quotedStringPattern.FindStringSubmatch(name); match != nil {
+		return NormalizeName(quotedPairPattern.ReplaceAllString(match[1], "$1"))
+	}
+	return name
+}
 
 // ParseAddress parses "ada@example.com" or "Ada Lovelace <ada@example.com>". Letter case is preserved.
 func ParseAddress(text string) (name, email string, err error) {
 	email = NormalizeText(text)
 	if before, after, isFound := strings.Cut(email, "<"); isFound && strings.HasSuffix(after, ">") {
-		name, email = NormalizeName(strings.Trim(before, `" `)), NormalizeText(strings.TrimSuffix(after, ">"))
+		name, email = parseDisplayName(before), NormalizeText(strings.TrimSuffix(after, ">"))
 	}
 	email = strings.TrimPrefix(email, "mailto:")
 	if !isEmail(email) || strings.Contains(name, "@") && name != email {

@@ -1,4 +1,4 @@
-// Package iobuffer reads a stream into a buffer of fixed capacity.
+// Package iobuffer provides pooled and reference-counted buffers, and fills them from streams.
 package iobuffer
 
 import "io"

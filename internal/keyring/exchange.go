@@ -148,22 +148,40 @@ func (e *Exchanger) FetchChanges() {
 }
 
 func (e *Exchanger) fetchFromMajority(site ids.Site) {
-	self, nodes := e.options.Transport.GetSelf(), e.options.GetNodes(site)
-	results := make(chan bool, len(nodes))
-	for _, node := range nodes {
-		// This node does not count, because it may have lost its disk.
-		go func() { results <- node != self && e.exchangeChanges(node) }()
+	type result struct {
+		node      ids.NodeID
+		isSuccess bool
 	}
-	for resultCount, successCount := 0, 0; resultCount < len(nodes) && 2*successCount <= len(nodes); {
+	self, nodes := e.options.Transport.GetSelf(), e.options.GetNodes(site)
+	results, ended, hasResult := make(chan result), make(chan struct{}), map[ids.NodeID]bool{}
+	defer close(ended)
+	callSilentNodes := func() {
+		for _, node := range nodes {
+			if hasResult[node] {
+				continue
+			}
+			go func() {
+				select {
+				// This node does not count, because it may have lost its disk.
+				case results <- result{node, node != self && e.exchangeChanges(node)}:
+				case <-ended:
+				}
+			}()
+		}
+	}
+	callSilentNodes()
+	succeeded := map[ids.NodeID]bool{}
+	for len(hasResult) < len(nodes) && 2*len(succeeded) <= len(nodes) {
 		select {
-		case isSuccess := <-results:
-			if resultCount++; isSuccess {
-				successCount++
+		case received := <-results:
+			if hasResult[received.node] = true; received.isSuccess {
+				succeeded[received.node] = true
 			}
 		case <-time.After(fetchTimeout):
 			if site == self.GetSite() || e.options.IsPeerSiteGone() {
 				return
 			}
+			callSilentNodes() // A cut or a fence that has ended since may have dropped the earlier calls.
 		}
 	}
 }

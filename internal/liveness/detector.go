@@ -44,6 +44,8 @@ type effects struct {
 	needsBroadcast bool
 	// staleControlNodes and staleDataNodes ask to close the control connection, or all others, to a node.
 	staleControlNodes, staleDataNodes []ids.NodeID
+	// isSiteLate is indexed by ids.Site, and true if a node of that site is late to answer.
+	isSiteLate [ids.SiteWitness]bool
 }
 
 // detector is the failure detector of one node, with no I/O and no clock. It joins the node's own probes
@@ -56,8 +58,12 @@ type detector struct {
 	output     effects
 	starvation starvation
 
-	isReady, isVoting   bool
-	wasIsolated         bool
+	isReady, isVoting bool
+	wasIsolated       bool
+	// isDegraded is true while this node is so slow, or has lost so many routes, that it would misjudge others.
+	isDegraded bool
+	// isCutFromSite is true while the peer site confirms an isolation, which is sooner than silence would.
+	isCutFromSite       bool
 	remainingGraceTicks int
 	// lastClockTick and plannedClockTick are the previous and the next tick, numbered by the wall clock.
 	lastClockTick, plannedClockTick int
@@ -144,7 +150,7 @@ func (d *detector) isPeerSiteGone() bool {
 func (d *detector) isIsolated() bool {
 	silenceTicks := isolationTicks + d.starvation.getExtensionTicks()
 	silentCount := d.site.countTargets(func(t *target) bool { return t.isUnreachable && t.awaitedTicks >= silenceTicks })
-	return isMajority(silentCount, len(d.table))
+	return d.isCutFromSite || isMajority(silentCount, len(d.table))
 }
 
 // updateIsolation ends the calls that wait for this site when the node becomes isolated, so that its
@@ -153,12 +159,15 @@ func (d *detector) updateIsolation() {
 	isIsolated := d.isIsolated()
 	if isIsolated && !d.wasIsolated {
 		for _, t := range d.site.targets {
-			if t.isUnreachable {
+			if t.isUnreachable || d.isCutFromSite {
 				d.output.staleDataNodes = append(d.output.staleDataNodes, t.node)
 			}
 		}
 	}
 	d.wasIsolated = isIsolated
+	if d.site.countUnreachable() >= MinPartialLossCount {
+		d.output.isSiteLate[d.self.GetSite()] = true
+	}
 }
 
 func isMajority(count, total int) bool { return 2*count > total }
@@ -205,8 +214,8 @@ func (d *detector) advanceTick(clockTick int) {
 	}
 	d.starvation.advanceTicks(elapsedTicks)
 	if d.plannedClockTick != 0 {
-		d.site.recordStall(clockTick - d.plannedClockTick)
-		d.peer.recordStall(clockTick - d.plannedClockTick)
+		d.site.recordOwnStall(clockTick - d.plannedClockTick)
+		d.peer.recordOwnStall(clockTick - d.plannedClockTick)
 	}
 	d.lastClockTick, d.plannedClockTick = clockTick, 0
 	d.site.advanceTicks(clockTick, elapsedTicks)
@@ -226,6 +235,9 @@ func (d *detector) advanceTick(clockTick int) {
 // claimUnreachableNodes announces nothing while most of the site is unreachable, since the fault is then
 // probably at this node.
 func (d *detector) claimUnreachableNodes() {
+	if d.isDegraded {
+		return
+	}
 	isIsolated := isMajority(d.site.countUnreachable(), len(d.table))
 	for _, t := range d.site.targets {
 		if !t.isUnreachable || d.isClaimed[t.node] {

@@ -407,3 +407,16 @@ func FuzzDecodeTable(f *testing.F) {
 		}
 	})
 }
+
+func TestOneSlowCallPerNodeSetsTheTimeOfTheVerdict(t *testing.T) {
+	for seed := range uint64(20) {
+		s := startSimulation(t, seed, 3, 3)
+		s.runFor(s.drawDuration(200 * ms))
+		s.killNodes(s.sites[siteB]...)
+		s.runFor(100 * ms)
+		for index, caller := range s.listRunning(siteA) {
+			s.applyEvent(caller, func() { caller.reportFailure(s.sites[siteB][index]) })
+		}
+		s.requireWithin(770*ms, siteA, hasVerdict)
+	}
+}

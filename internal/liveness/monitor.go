@@ -34,8 +34,9 @@ const (
 	// probeTimeout ends a probe that a fenced node has dropped on a working connection.
 	probeTimeout = 3 * time.Second
 	// reportTicks is the least interval between two probes that reports of one node cause.
-	reportTicks  = 2
-	maxTickDelay = 8 * tickInterval
+	reportTicks = 2
+	// minOutageLength is the least silence that causes a reset. A younger connection was made after it, and has live calls.
+	minOutageLength = 500 * time.Millisecond
 )
 
 var errNotReady = errors.New("node is not ready")
@@ -55,11 +56,13 @@ type nodeState struct {
 
 // Monitor runs the failure detector of one node. Its methods are safe for concurrent use and do not block.
 type Monitor struct {
-	options Options
+	options   Options
+	startTime time.Time
 	// states is replaced, never modified. It keeps former members, which are down.
 	states         atomic.Pointer[map[ids.NodeID]*nodeState]
 	isPeerSiteGone atomic.Bool
 	isIsolated     atomic.Bool
+	observer       atomic.Pointer[Observer]
 
 	mutex       sync.Mutex
 	detector    *detector
@@ -74,8 +77,9 @@ type Monitor struct {
 func New(options Options) *Monitor {
 	self := options.Transport.GetSelf()
 	m := &Monitor{
-		options:  options,
-		detector: newDetector(self, options.SiteNodes, options.PeerNodes, uint64(time.Now().UnixMicro())),
+		options:   options,
+		startTime: time.Now(),
+		detector:  newDetector(self, options.SiteNodes, options.PeerNodes, uint64(time.Now().UnixMicro())),
 	}
 	m.states.Store(&map[ids.NodeID]*nodeState{self: {}})
 	m.addStates(slices.Concat(options.SiteNodes, options.PeerNodes))
@@ -154,29 +158,31 @@ func (m *Monitor) probeNode(node ids.NodeID) {
 
 func (m *Monitor) advanceTick() {
 	m.updateDetector(func(d *detector) {
-		clockTick := getClockTick(time.Now().Round(tickInterval))
+		clockTick := getClockTick(m.readTickClock().Round(tickInterval))
 		if clockTick/reportTicks != d.lastClockTick/reportTicks {
 			for _, state := range m.getStates() {
 				state.isReported.Store(false)
 			}
 		}
-		m.scheduledTick = 0
+		m.scheduledTick, d.isDegraded = 0, m.isSelfDegraded()
 		d.advanceTick(clockTick)
 	})
 }
+
+// readTickClock returns the wall clock as if it had not been set since the start.
+func (m *Monitor) readTickClock() time.Time { return m.startTime.Add(time.Since(m.startTime)) }
 
 func getClockTick(now time.Time) int { return int(now.UnixNano() / int64(tickInterval)) }
 
 // scheduleTick uses multiples of tickInterval on the wall clock, so that the timers of one process, and
 // the messages that they cause, share thread wake-ups.
 func (m *Monitor) scheduleTick() {
-	now := time.Now()
+	now := m.readTickClock()
 	planned := m.detector.planNextTick(getClockTick(now))
 	if planned == m.scheduledTick {
 		return
 	}
-	// The limit matters only if the wall clock has been set back.
-	delay := min(time.Unix(0, int64(planned)*int64(tickInterval)).Sub(now), maxTickDelay)
+	delay := time.Unix(0, int64(planned)*int64(tickInterval)).Sub(now)
 	if m.timer == nil {
 		m.timer = time.AfterFunc(delay, m.advanceTick)
 	} else if m.scheduledTick == 0 || m.timer.Stop() {
@@ -221,6 +227,9 @@ func (m *Monitor) handleTable(request *transport.Request) {
 }
 
 func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []byte, err error) {
+	if observer := m.observer.Load(); observer != nil && err == nil {
+		(*observer).RecordHeartbeat(sent.node, delay)
+	}
 	var received table
 	if err == nil && m.isInSite(sent.node) {
 		received, err = decodeTable(payload)
@@ -293,11 +302,12 @@ func (m *Monitor) getLogLevel(node ids.NodeID) slog.Level {
 
 func (m *Monitor) runEffects(output effects, snapshot table) {
 	network := m.options.Transport
+	m.reportLateSites(output)
 	for _, node := range output.staleControlNodes {
 		network.ResetConnections(node, func(channel transport.Channel) bool { return channel == transport.ChannelControl })
 	}
 	for _, node := range output.staleDataNodes {
-		network.ResetConnections(node, func(channel transport.Channel) bool { return channel != transport.ChannelControl })
+		network.ResetOldConnections(node, minOutageLength, func(channel transport.Channel) bool { return channel != transport.ChannelControl })
 	}
 	if output.needsBroadcast {
 		encoded := snapshot.encode()

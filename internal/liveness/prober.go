@@ -11,8 +11,10 @@ const (
 	maxRoundTripTicks = 10
 	// coldRoundTripCount is the cost of a probe without a connection: TCP, TLS and the call.
 	coldRoundTripCount = 3
-	// minSweepTicks is the least interval between the sweeps that a late partner causes.
+	// minSweepTicks is the least interval between the sweeps that late replies cause.
 	minSweepTicks = 2
+	// suspectSweepTicks replaces sweepTicks for a node of the peer site to which a call was slow before the probe.
+	suspectSweepTicks = 2
 	// hintRetryTicks covers the transport's redial delay and the reset of a stale connection.
 	hintRetryTicks = 8
 )
@@ -51,6 +53,10 @@ type target struct {
 	probeTick int
 	// remainingRetryTicks is the number of ticks at which an unreachable node is still probed.
 	remainingRetryTicks int
+	// stallExpiryTick is the tickCount until which the node counts as starved.
+	stallExpiryTick int
+	// expectedTicks is the prober's roundTripTicks at the last probe.
+	expectedTicks int
 }
 
 // prober finds out which nodes of one site answer this node. It sends regular heartbeats to one partner
@@ -121,11 +127,6 @@ func (p *prober) getSilenceTicks() int {
 
 func (p *prober) isSilent(t *target) bool { return p.getOverdueTicks(t) >= p.getSilenceTicks() }
 
-func (p *prober) recordStall(stallTicks int) {
-	p.slack.recordStall(stallTicks)
-	p.starvation.recordStall(stallTicks)
-}
-
 func (p *prober) countTargets(matches func(*target) bool) (count int) {
 	for _, t := range p.targets {
 		if matches(t) {
@@ -146,6 +147,14 @@ func (p *prober) needsEveryTick() bool {
 	}) > 0
 }
 
+// causesSweep reports whether the reply of t is so late that the other nodes must be probed. Their silence
+// counts only from their probes, so this sets the time of the verdict on a peer site.
+func (p *prober) causesSweep(t, partner *target) bool {
+	overdueTicks := p.getOverdueTicks(t)
+	return t == partner && overdueTicks >= p.config.sweepTicks ||
+		p.config.isRemote && t.isSuspected && !t.isUnreachable && overdueTicks >= suspectSweepTicks
+}
+
 // advanceTicks sends a heartbeat at the first tick of each period of heartbeatTicks on the wall clock.
 func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 	p.tickCount += elapsedTicks
@@ -159,8 +168,11 @@ func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 			} else {
 				t.awaitedTicks += elapsedTicks
 			}
-			needsSweep = needsSweep || t == partner && p.getOverdueTicks(t) >= p.config.sweepTicks
+			needsSweep = needsSweep || p.causesSweep(t, partner)
 			t.isUnreachable = t.isUnreachable || p.isTimedOut(t)
+			if (!t.isUnreachable || partner == nil) && p.getOverdueTicks(t) >= suspectSweepTicks {
+				p.output.isSiteLate[t.node.GetSite()] = true
+			}
 		}
 	}
 	if partner = p.getPartner(); partner != nil && clockTick/p.config.heartbeatTicks != p.lastHeartbeatPeriod {
@@ -188,7 +200,7 @@ func (p *prober) sendHeartbeat(t *target) {
 	if !t.isAwaited && !p.isInTick {
 		t.awaitedTicks = -1
 	}
-	t.isAwaited, t.probeTick = true, p.tickCount
+	t.isAwaited, t.probeTick, t.expectedTicks = true, p.tickCount, p.roundTripTicks
 	t.pendingCount++
 	p.output.probes = append(p.output.probes, probe{t.node, t.isConnected})
 }
@@ -271,14 +283,14 @@ func (p *prober) recordReply(sent probe, delayTicks int) {
 	hasReturned := t.isUnreachable
 	switch hadOutage := t.awaitedTicks > p.getSilenceTicks()+p.roundTripTicks; {
 	case !p.config.isRemote:
-		p.recordStall(delayTicks)
+		p.recordDelay(t, delayTicks)
 	case hadOutage && hasReturned:
 		p.output.staleDataNodes = append(p.output.staleDataNodes, t.node)
 	case sent.isTimed:
-		p.recordStall(delayTicks - p.roundTripTicks)
+		p.recordDelay(t, delayTicks)
 		p.roundTripTicks = min(delayTicks, maxRoundTripTicks)
 	}
-	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true}
+	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true, stallExpiryTick: t.stallExpiryTick, expectedTicks: t.expectedTicks}
 	if t.pendingCount > 0 {
 		t.isAwaited, t.isSuspected, t.awaitedTicks = true, true, -1
 	}

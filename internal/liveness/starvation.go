@@ -8,7 +8,10 @@ const (
 	// maxExtensionTicks keeps the silence for a verdict below probeTimeout.
 	maxExtensionTicks = 36
 	// stallDecayTicks is the time in which one tick of stalled time is forgotten.
-	stallDecayTicks = 20
+	stallDecayTicks   = 20
+	maxRemainingTicks = (toleratedStallTicks + maxExtensionTicks/2) * stallDecayTicks
+	// spreadTicks is the period in which the stalls of different nodes count as one starvation.
+	spreadTicks = 60
 )
 
 // starvation extends the silence for a verdict and for isolation while stalls that end by themselves take more
@@ -19,12 +22,41 @@ type starvation struct {
 	remainingTicks int
 	// ticksSinceStall is the time since the end of the last recorded stall, up to outageTicks.
 	ticksSinceStall int
+	// remainingWidespreadTicks is positive after this node, or a third of a site, has stalled. Fewer
+	// nodes cannot cause either decision, so their stalls alone extend nothing.
+	remainingWidespreadTicks int
+}
+
+func isStarvationStall(stallTicks int) bool {
+	return stallTicks >= minStarvationStallTicks && stallTicks < outageTicks
+}
+
+// recordOwnStall takes a late tick of this node.
+func (p *prober) recordOwnStall(stallTicks int) {
+	p.slack.recordStall(stallTicks)
+	p.starvation.recordStall(stallTicks)
+	if isStarvationStall(stallTicks) {
+		p.starvation.remainingWidespreadTicks = maxRemainingTicks
+	}
+}
+
+// recordDelay takes the delay of a reply of source. The round trip of the own site is 0.
+func (p *prober) recordDelay(source *target, delayTicks int) {
+	p.slack.recordStall(delayTicks - p.roundTripTicks)
+	p.starvation.recordStall(delayTicks - p.roundTripTicks)
+	// The first late reply of a sweep raises roundTripTicks, which would hide the others.
+	if !isStarvationStall(delayTicks - source.expectedTicks) {
+		return
+	}
+	source.stallExpiryTick = p.tickCount + spreadTicks
+	if 3*p.countTargets(func(t *target) bool { return t.stallExpiryTick > p.tickCount }) >= len(p.targets) {
+		p.starvation.remainingWidespreadTicks = maxRemainingTicks
+	}
 }
 
 // recordStall takes a stall that has just ended. Time that an earlier stall covers does not count again.
 func (s *starvation) recordStall(stallTicks int) {
-	const maxRemainingTicks = (toleratedStallTicks + maxExtensionTicks/2) * stallDecayTicks
-	if stallTicks >= minStarvationStallTicks && stallTicks < outageTicks {
+	if isStarvationStall(stallTicks) {
 		s.remainingTicks = min(s.remainingTicks+min(stallTicks, s.ticksSinceStall)*stallDecayTicks, maxRemainingTicks)
 		s.ticksSinceStall = 0
 	}
@@ -32,10 +64,14 @@ func (s *starvation) recordStall(stallTicks int) {
 
 func (s *starvation) advanceTicks(elapsedTicks int) {
 	s.remainingTicks = max(s.remainingTicks-elapsedTicks, 0)
+	s.remainingWidespreadTicks = max(s.remainingWidespreadTicks-elapsedTicks, 0)
 	s.ticksSinceStall = min(s.ticksSinceStall+elapsedTicks, outageTicks)
 }
 
 // getExtensionTicks returns twice the recent stalled time beyond toleratedStallTicks.
 func (s *starvation) getExtensionTicks() int {
+	if s.remainingWidespreadTicks == 0 {
+		return 0
+	}
 	return 2 * max(s.remainingTicks/stallDecayTicks-toleratedStallTicks, 0)
 }

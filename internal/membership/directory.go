@@ -5,23 +5,17 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 )
-
-// FileName is the file in which a process stores the rosters.
-const FileName = "members.json"
 
 const formatVersion = 1
 
@@ -88,6 +82,8 @@ type Directory struct {
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
 	subscribers []func()
+	// requiredVersion is 0 until barInitialPrograms.
+	requiredVersion clusterversion.Version
 }
 
 // Open starts from the nodes of cluster, and applies the newest rosters stored in any of directories.
@@ -102,18 +98,7 @@ func Open(cluster *config.Cluster, directories ...string) (*Directory, error) {
 	for _, directory := range directories {
 		path := filepath.Join(directory, FileName)
 		d.paths = append(d.paths, path)
-		var stored document
-		err := config.ReadJSON(path, &stored)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err == nil {
-			err = stored.validate(cluster.ID)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, err)
-		}
-		d.applyRosters(stored.Sites)
+		d.applyRosters(readFile(path, cluster.ID).Sites)
 	}
 	return d, nil
 }
@@ -167,12 +152,7 @@ func (d *Directory) installRosters(rosters [2]Roster) {
 		return
 	}
 	slog.Info("membership changed", "site_a", d.GetNodeIDs(ids.SiteA), "site_b", d.GetNodeIDs(ids.SiteB))
-	// The other processes repeat a roster to one that has restarted, so a failed write is not fatal.
-	for _, path := range d.paths {
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), atomicfile.WriteJSON(path, d.newDocument(versions{}), atomicfile.Sync)); err != nil {
-			slog.Warn("cannot store the rosters", "error", err)
-		}
-	}
+	d.storeRosters()
 	for _, onChange := range d.subscribers {
 		onChange()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/membership"
@@ -41,11 +42,28 @@ func TestNewestRosterOutlivesEitherDirectory(t *testing.T) {
 			require.Equal(t, expected, node.PeerAddress)
 		}
 	}
-	_, err := membership.Open(&config.Cluster{ID: "other"}, dataDirectory)
-	require.ErrorContains(t, err, `cluster "test"`)
-	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, membership.FileName), []byte("{"), 0o600))
-	_, err = membership.Open(cluster, dataDirectory)
-	require.ErrorContains(t, err, membership.FileName)
+}
+
+func TestDamagedOrForeignFileSuppliesNoRoster(t *testing.T) {
+	dataDirectory, endpoint := t.TempDir(), transporttest.NewNetwork(t).StartTransport(a1)
+	path, first := filepath.Join(dataDirectory, membership.FileName), openDirectory(t, dataDirectory)
+	first.Serve(endpoint)
+	require.NoError(t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.Current))
+	first.InstallRoster(ids.SiteA, grown)
+	foreign, err := membership.Open(&config.Cluster{ID: "other"}, dataDirectory)
+	require.NoError(t, err)
+	require.Empty(t, foreign.GetAllNodeIDs())
+	require.Equal(t, &grown, openDirectory(t, dataDirectory).GetRoster(ids.SiteA))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset := range content {
+		content[offset] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		content[offset] ^= 1
+		if roster := openDirectory(t, dataDirectory).GetRoster(ids.SiteA); roster.Version != 0 {
+			require.Equal(t, &grown, roster, "bit flipped at offset %d", offset)
+		}
+	}
 }
 
 func TestRosterReachesProcessesThatStartLater(t *testing.T) {

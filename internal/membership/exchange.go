@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/wakeup"
@@ -32,6 +33,11 @@ const (
 // Serve answers the exchanges of other processes, and makes network refuse decommissioned nodes. Those
 // can only read the rosters, from which they learn of their removal.
 func (d *Directory) Serve(network *transport.Transport) {
+	network.GetClusterVersion().Subscribe(func() {
+		if network.GetClusterVersion().IsActive(clusterversion.Recovery) {
+			d.barInitialPrograms()
+		}
+	})
 	d.Subscribe(func() {
 		network.SetRemovedNodes(slices.Concat(d.GetRoster(ids.SiteA).Removed, d.GetRoster(ids.SiteB).Removed))
 	})

@@ -8,12 +8,12 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/api"
 	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/ids"
@@ -26,6 +26,7 @@ var durationBuckets = []float64{.001, .005, .01, .025, .04, .06, .1, .25, .5, 1,
 type Options struct {
 	Node       ids.NodeID
 	ShardCount int
+	Admission  *admission.Controller
 	// SampleNode is called once per scrape.
 	SampleNode func() (*diagnostics.NodeSample, error)
 }
@@ -45,6 +46,8 @@ type Registry struct {
 	handler   http.Handler
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
+	stages    *stageHistograms
+	refusals  refusalCounters
 	// series is copied on write, so a request takes no lock and formats no label. Its keys are bounded,
 	// because routes are patterns and unknown methods have one name.
 	series      atomic.Pointer[map[requestKey]requestSeries]
@@ -60,12 +63,13 @@ func New(options Options) *Registry {
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "serafin_http_request_duration_seconds", Help: "Time from the request's headers to the end of the response.", Buckets: durationBuckets,
 		}, []string{"route", "method"}),
+		stages: newStageHistograms(), refusals: newRefusalCounters(),
 	}
 	r.series.Store(&map[requestKey]requestSeries{})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	prometheus.WrapRegistererWith(prometheus.Labels{"site": options.Node.GetSite().String(), "node": options.Node.String()}, registry).
-		MustRegister(r.requests, r.durations, nodeCollector{options})
+		MustRegister(r.requests, r.durations, r.stages.vector, r.refusals.vector, admissionCollector{options.Admission}, nodeCollector{options})
 	r.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{
 		ErrorHandling: promhttp.ContinueOnError, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	})
@@ -82,14 +86,18 @@ func (r *Registry) GetRoute() api.Route {
 }
 
 // ObserveRequest is an api.RequestObserver.
-func (r *Registry) ObserveRequest(route, method string, status int, duration time.Duration) {
-	key := requestKey{route, method, status}
+func (r *Registry) ObserveRequest(observed api.Observation) {
+	key := requestKey{observed.Route, observed.Method, observed.Status}
 	series, isKnown := (*r.series.Load())[key]
 	if !isKnown {
 		series = r.addSeries(key)
 	}
 	series.counter.Inc()
-	series.duration.Observe(duration.Seconds())
+	series.duration.Observe(observed.Duration.Seconds())
+	r.stages.observeStages(&observed)
+	if observed.Status == http.StatusTooManyRequests {
+		r.refusals.countRefusal(observed.RefusalCause)
+	}
 }
 
 func (r *Registry) addSeries(key requestKey) requestSeries {

@@ -26,6 +26,8 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	emitMetric(prometheus.GaugeValue, "build_info", "Always 1. The label has the version.", 1, prometheus.Labels{"version": sample.Version})
 	emitGauge("ready", "1 if /readyz answers 200.", toFloat(sample.State == diagnostics.NodeReady))
+	emitGauge("degraded", "1 while this node is slow or has lost a route.", toFloat(sample.DegradedReason != ""))
+	emitMetric(prometheus.CounterValue, "node_examinations_total", "Times that this node has probed another because calls to it were slow.", float64(sample.ExaminationCount), nil)
 	emitGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(sample.DiskFreeBytes))
 	emitGauge("disk_size_bytes", "Size of the data directory's file system, without its reserved blocks.", float64(sample.DiskTotalBytes))
 	emitGauge("key_changes", "Key changes and revocations that this node has applied.", float64(sample.KeyChangeCount))
@@ -35,6 +37,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	emitGauge("site_nodes", "Members of this site.", float64(sample.SiteNodeCount))
 	emitGauge("site_nodes_up", "Members of this site that this node considers up.", float64(sample.SiteNodeUpCount))
+	emitGauge("site_nodes_degraded", "Members of this site that are degraded.", float64(sample.SiteNodeDegradedCount))
 	emitGauge("peer_site_reachable", "0 while this site considers the other site gone.", toFloat(!sample.IsPeerSiteGone))
 	emitGauge("witness_reachable", "1 if this node reaches the witness.", toFloat(sample.Witness != diagnostics.WitnessUnreachable))
 	emitGauge("witness_recovering", "1 while the witness has restarted and cannot grant yet.", toFloat(sample.Witness == diagnostics.WitnessRecovering))
@@ -59,6 +62,11 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("owed_bytes", "Size of the owed files.", float64(owedByteCount))
 	emitGauge("stored_files", "This node's share of the site's distinct files.", float64(sample.FilesStored))
 	emitGauge("lost_files", "Files that this node has found at neither site. Several nodes may count one.", float64(len(sample.LostFiles)))
+	merges := diagnostics.SumMergeReports(sample)
+	emitGauge("quarantined_replicas", "Unmerged or damaged replicas in this node's quarantine.", float64(merges.Quarantine.UnmergedCount+merges.Quarantine.DamagedCount))
+	emitGauge("forked_envelopes", "Envelopes of led shards that await the operator's choice of a branch.", float64(merges.ForkedEnvelopes))
+	emitGauge("lost_steps", "Steps that led shards have lost since the operator's last acknowledgement.", float64(merges.Loss.LostStepCount))
+	emitGauge("shards_with_possible_loss", "Led shards that may have lost steps since the operator's last acknowledgement.", float64(merges.Loss.PossibleShardCount))
 	emitGauge("under_replicated_groups", "This node's share of the shards and file groups with fewer than three current copies.", float64(sample.UnderReplicated))
 }
 

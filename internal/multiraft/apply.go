@@ -43,6 +43,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 		if err != nil {
 			g.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 		}
+		g.recordDigest()
 		if !g.isServing && g.role == raft.StateLeader && entry.GetTerm() == g.term {
 			g.startServing()
 		}

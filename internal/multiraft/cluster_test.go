@@ -61,12 +61,13 @@ type process struct {
 	host      *Host
 
 	// beforeOperation may delay or fail an operation of the file system.
-	beforeOperation atomic.Pointer[func(errorfs.Op) error]
-	skipsWALSync    atomic.Bool
-	hasCrashed      atomic.Bool
-	cloneMutex      sync.Mutex
-	crashOnce       sync.Once
-	stopOnce        sync.Once
+	beforeOperation      atomic.Pointer[func(errorfs.Op) error]
+	skipsWALSync         atomic.Bool
+	hasCrashed           atomic.Bool
+	cloneMutex           sync.Mutex
+	crashOnce            sync.Once
+	stopOnce             sync.Once
+	quarantinedCopyCount atomic.Int64
 	// crashImage is the disk as the crash left it.
 	crashImage *vfs.MemFS
 }
@@ -244,7 +245,13 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 			return !c.isDown[other]
 		},
 		ReportFailure: func(ids.NodeID) {},
-		OnFatal:       func(err error) { c.onFatal(fmt.Errorf("node %s: %w", node, err)) },
+		CopyToQuarantine: func(GroupID, string) error {
+			p.quarantinedCopyCount.Add(1)
+			return nil
+		},
+		IsQuarantined:       func(GroupID, uint64, Member) bool { return p.quarantinedCopyCount.Load() > 0 },
+		OnQuarantineRequest: func() {},
+		OnFatal:             func(err error) { c.onFatal(fmt.Errorf("node %s: %w", node, err)) },
 	})
 	require.NoError(c.tb, err)
 	c.mutex.Lock()
@@ -254,7 +261,10 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 }
 
 func (c *cluster) startNode(node ids.NodeID, memory *vfs.MemFS) {
-	p := c.openNode(node, memory)
+	c.startHost(node, c.openNode(node, memory))
+}
+
+func (c *cluster) startHost(node ids.NodeID, p *process) {
 	require.NoError(c.tb, p.host.startWithFrameHandler(func(request *transport.Request) {
 		var frame WireFrame
 		assert.NoError(c.tb, frame.UnmarshalVT(request.Payload))
@@ -413,3 +423,5 @@ func (c *cluster) waitForQuiescence() {
 		})
 	})
 }
+
+func skipQuarantine(uint64) string { return "" }

@@ -148,6 +148,11 @@ func TestCrashDuringSnapshotLosesNothing(t *testing.T) {
 			c.setFilter(nil)
 			c.setDown(node, false)
 			c.restartAfterCrash(c.getProcess(node))
+			for id := range GroupID(crashGroupCount) {
+				waitUntil(t, "the other voters have answered", func() bool {
+					return inspectMachine(c, node, id, func(m *listMachine) bool { return !m.group.isSuspended() })
+				})
+			}
 		}
 		stopLoad()
 		c.requireRecovery()
@@ -209,7 +214,7 @@ func TestMembershipChangesSurviveCrashes(t *testing.T) {
 			retryChange((*Group).AddLearner, added)
 			retryChange((*Group).RemoveMember, removed)
 			c.commitCommands(0, 1) // The remaining voters now know that they no longer need the removed one.
-			require.NoError(t, c.getProcess(node).host.RemoveReplica(0))
+			require.NoError(t, c.getProcess(node).host.RemoveReplica(0, skipQuarantine))
 			require.NoError(t, c.getProcess(node).host.CreateReplica(0, testGeneration, added, nil))
 			retryChange((*Group).PromoteLearner, added)
 		}

@@ -9,13 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/admission"
 )
 
 const (
-	// blockCacheSize includes the memtables, for which Pebble reserves space in the cache. If they leave
+	// The block cache includes the memtables, for which Pebble reserves space in the cache. If they leave
 	// none, every lookup reads its Bloom filters and index blocks from the file system again.
-	blockCacheSize = 8 * memTableSize
-	memTableSize   = 64 << 20
+	memTablesPerCache = 8
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey = 10
 )
@@ -23,21 +24,35 @@ const (
 // OpenDB opens or creates a node's records DB. A failed write or fsync of its WAL or manifest, and
 // detected corruption, end the process with exit status 1: after a failed fsync the kernel may have
 // dropped the dirty pages, so a retry would prove nothing.
-func OpenDB(fs vfs.FS, directory string) (*pebble.DB, error) {
-	db, err := pebble.Open(directory, newDBOptions(fs))
+func OpenDB(fs vfs.FS, directory string, adjustments ...func(*pebble.Options)) (*pebble.DB, error) {
+	options := newDBOptions(fs)
+	for _, adjust := range adjustments {
+		adjust(options)
+	}
+	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open records DB in %q: %w", directory, err)
 	}
 	return db, nil
 }
 
+// OpenReadOnlyDB opens a records DB without changing it. Its reads return a damaged or missing table as an error.
+func OpenReadOnlyDB(fs vfs.FS, directory string) (*pebble.DB, error) {
+	return OpenDB(fs, directory, func(options *pebble.Options) {
+		options.ReadOnly, options.DisableConsistencyCheck = true, true
+		options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
+	})
+}
+
 func newDBOptions(fs vfs.FS) *pebble.Options {
+	// The cache has half the size of the memory budget: 512 MiB from 4 GiB of memory.
+	memTableSize := admission.GetMemoryBudget() / 2 / memTablesPerCache
 	options := &pebble.Options{
 		FS:                 fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
-		CacheSize:          blockCacheSize,
-		MemTableSize:       memTableSize,
+		CacheSize:          memTablesPerCache * memTableSize,
+		MemTableSize:       uint64(memTableSize),
 		// A write stall stops every group of the node, so these limits are far above the defaults of 2
 		// and 12. Installing a snapshot alone adds two entries to the memtable queue.
 		MemTableStopWritesThreshold: 6,

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/wakeup"
 )
 
 // DiskState identifies a disk and a point in its history. A disk whose Counter is below one that
@@ -26,6 +27,8 @@ type diskStates struct {
 	db *pebble.DB
 	// recordNumber counts the commits, with or without data. It belongs to the log writer.
 	recordNumber uint64
+	// changes has capacity 1, and is notified when own changes.
+	changes chan struct{}
 
 	mutex   sync.Mutex
 	own     DiskState
@@ -35,7 +38,7 @@ type diskStates struct {
 
 // loadDiskStates checks the format version, or initializes a new disk.
 func loadDiskStates(db *pebble.DB) (*diskStates, error) {
-	d := &diskStates{db: db, seen: map[ids.NodeID]DiskState{}, unsaved: map[ids.NodeID]struct{}{}}
+	d := &diskStates{db: db, changes: make(chan struct{}, 1), seen: map[ids.NodeID]DiskState{}, unsaved: map[ids.NodeID]struct{}{}}
 	var format StoredFormat
 	err := getRecord(db, []byte(formatKey), &format)
 	switch {
@@ -93,6 +96,7 @@ func (d *diskStates) resetDisk() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.own, d.recordNumber = state, 0
+	wakeup.Notify(d.changes)
 	clear(d.seen)
 	clear(d.unsaved)
 	return nil
@@ -153,4 +157,14 @@ func (d *diskStates) raiseCounter() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.own.Counter++
+	wakeup.Notify(d.changes)
 }
+
+// GetDiskCounter returns the fields of GetDiskState.
+func (h *Host) GetDiskCounter() (storeID, counter uint64) {
+	state := h.disk.getOwn()
+	return state.StoreID, state.Counter
+}
+
+// GetDiskChanges returns a channel that is notified after each change of GetDiskState. It is for one receiver.
+func (h *Host) GetDiskChanges() <-chan struct{} { return h.disk.changes }

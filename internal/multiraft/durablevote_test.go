@@ -64,7 +64,10 @@ func TestCandidateThatCrashesBeforeItsVoteIsDurableLosesNoCommit(t *testing.T) {
 	c.setFilter(func(from, to ids.NodeID, message *WireMessage) bool {
 		return !isRivalPreVote(from, message) && from != node1 && to != node1
 	})
-	c.restartNode(node2)
+	// As at the initial cluster version. A cold start would hide a repeated term.
+	restarted := c.openNode(node2, c.stopNode(node2))
+	restarted.host.SkipVerification()
+	c.startHost(node2, restarted)
 	c.commitCommands(0, 2)
 	c.waitForReplicas(0, node2, node3)
 

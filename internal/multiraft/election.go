@@ -26,6 +26,8 @@ const (
 	transferTimeoutTicks = 5
 	// maxStalledTicks is how long a leader's disk may stall before a follower takes over.
 	maxStalledTicks = 10
+	// lostVoterTicks is the silence that confirms that a voter which is down has been lost.
+	lostVoterTicks = 3
 )
 
 type electionState struct {
@@ -81,7 +83,7 @@ func (g *Group) replaceLeader() {
 
 func (g *Group) startFastElection() {
 	self, voters := g.self.getRaftID(), g.log.applied.Voters
-	if g.leader != raft.None || !g.isVoter(self) || g.term == bootstrapTerm && voters[0] != self {
+	if g.leader != raft.None || g.isSuspended() || !g.isVoter(self) || g.term == bootstrapTerm && voters[0] != self {
 		return
 	}
 	now := monotime.ReadClock()
@@ -119,7 +121,7 @@ func (g *Group) campaignIfDue() {
 
 // canCampaign is false while the term is not durable, so a replica with a stalled disk wastes only one election.
 func (g *Group) canCampaign() bool {
-	return !g.hasPromise() && !g.hasLostEntries() && g.term <= g.election.durableTerm
+	return g.IsVerified() && !g.hasPromise() && !g.hasLostEntries() && g.term <= g.election.durableTerm
 }
 
 // deferVote reports whether a MsgVoteResp must wait for this replica's own vote to become durable. Raft
@@ -154,6 +156,8 @@ func (g *Group) admitVoteRequest(from uint64, request *WireMessage) bool {
 	switch isTransfer := request.getRaftType() == raftpb.MsgVote && len(request.Context) > 0; {
 	case g.hasLostEntries() && request.Index < g.lostIndex:
 		return false // The candidate lacks committed entries, which this replica's log no longer shows.
+	case logPosition{request.LogTerm, request.Index}.isBefore(g.verification.floor):
+		return false
 	case isTransfer:
 		return true
 	default:
@@ -208,6 +212,10 @@ func (g *Group) superviseLeadership() {
 		}
 		return
 	}
+	if g.hasLostQuorum() {
+		g.stepDown()
+		return
+	}
 	if g.pendingWriteCount == 0 {
 		return
 	}
@@ -224,4 +232,16 @@ func (g *Group) superviseLeadership() {
 		g.logger.Warn("the leader's disk has stalled, so it transfers leadership", "target", decodeMember(target).String())
 		g.startTransfer(target)
 	}
+}
+
+// hasLostQuorum finds sooner than Raft's own check, which takes up to two election timeouts, that a leader is cut
+// from its followers. Until it steps down, the nodes that still reach it wait for it.
+func (g *Group) hasLostQuorum() bool {
+	voters, lostCount := g.log.applied.Voters, 0
+	for _, voter := range voters {
+		if voter != g.leader && !g.isUp(voter) && g.getFollower(voter).silentTickCount >= lostVoterTicks {
+			lostCount++
+		}
+	}
+	return 2*lostCount >= len(voters)
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -40,6 +41,10 @@ type Group struct {
 	// The copies of machine and leader for other goroutines.
 	publishedMachine atomic.Pointer[StateMachine]
 	publishedLeader  atomic.Uint32
+	// isVerified is true while the log has every entry that this replica has ever acknowledged.
+	isVerified             atomic.Bool
+	hasAppliedRestartEpoch atomic.Bool
+	quarantineReason       atomic.Pointer[string]
 
 	// The fields below belong to the group's goroutine.
 
@@ -76,10 +81,12 @@ type Group struct {
 	// stagedSnapshot is set while Raft decides whether to install it.
 	stagedSnapshot *stagedSnapshot
 
-	lease      leaseState
-	election   electionState
-	quiescence quiescenceState
-	membership membershipState
+	digests      digestComparison
+	lease        leaseState
+	election     electionState
+	quiescence   quiescenceState
+	membership   membershipState
+	verification verificationState
 }
 
 func loadGroup(host *Host, id GroupID, replica *StoredReplica) (*Group, error) {
@@ -92,20 +99,26 @@ func loadGroup(host *Host, id GroupID, replica *StoredReplica) (*Group, error) {
 	g.writes.queue.db = host.options.DB
 	g.quiescence.followers = map[uint64]*followerState{}
 	g.log = logStore{db: host.options.DB, keys: g.keys, fail: g.fail, commitWrites: g.commitWrites}
-	err := g.log.load()
+	err := errors.Join(g.log.load(), g.loadDamageRecord())
 	if err == nil {
 		g.election = electionState{durableTerm: g.log.hardState.Term, deferredVotes: map[ids.NodeID]*WireMessage{}}
-		g.node, err = raft.NewRawNode(&raft.Config{
-			ID: replica.RaftId, Storage: &g.log, Applied: g.log.applied.Index, Logger: raftLogger{g.logger},
-			ElectionTick: electionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
-			AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-			MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		})
+		err = g.resetRawNode()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load group %d: %w", id, err)
 	}
 	return g, nil
+}
+
+// resetRawNode starts Raft as a follower with the state of g.log.
+func (g *Group) resetRawNode() (err error) {
+	g.node, err = raft.NewRawNode(&raft.Config{
+		ID: g.self.getRaftID(), Storage: &g.log, Applied: g.log.applied.Index, Logger: raftLogger{g.logger},
+		ElectionTick: electionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+	})
+	return err
 }
 
 // GetID returns the id of the group.
@@ -177,6 +190,10 @@ func callGroup[T any](ctx context.Context, g *Group, function func() (T, error))
 
 func (g *Group) start() {
 	g.ctx, g.cancel = context.WithCancel(context.Background())
+	if g.GetQuarantineReason() != "" {
+		g.host.options.OnQuarantineRequest()
+		return
+	}
 	g.goroutines.Add(1)
 	g.mailbox.setOpen(true)
 	machine := g.host.options.NewStateMachine(g)
@@ -205,12 +222,16 @@ func (g *Group) runOnce() {
 	if g.publishedMachine.Load() == nil || g.ctx.Err() != nil {
 		return
 	}
+	defer g.recordStateDamage()
 	if !g.isRestored {
 		g.isRestored = true
-		g.machine.Restore()
+		g.restoreMachine()
 		g.refreshRole()
-		g.sendWakeToAll()
-		g.startFastElection()
+		if g.IsVerified() {
+			g.announceStart()
+		} else {
+			g.startVerification()
+		}
 	}
 	g.current = g.mailbox.takeEvents(g.current)
 	g.handleEvents(&g.current)
@@ -220,10 +241,16 @@ func (g *Group) runOnce() {
 		g.goroutines.Done()
 		return
 	}
+	g.updateVerified()
 	g.updateTicking()
 	if g.hasWork() {
 		g.mailbox.job.Schedule()
 	}
+}
+
+func (g *Group) announceStart() {
+	g.sendWakeToAll()
+	g.startFastElection()
 }
 
 func (g *Group) hasWork() bool {

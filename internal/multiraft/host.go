@@ -29,6 +29,8 @@ const (
 // Host runs the replicas of one node. Its methods are safe for concurrent use. CreateReplica,
 // RemoveReplica and Close block, and must not be called from a group's goroutine.
 type Host struct {
+	divergedReplicaCount atomic.Int64
+
 	options   Options
 	disk      *diskStates
 	writer    *logWriter
@@ -94,7 +96,15 @@ func (h *Host) loadGroups() error {
 	})
 }
 
-// Start runs all groups.
+// SkipVerification lets all replicas vote at once. It must be called before Start, and is safe only if
+// none of them has existed before, which holds for a StoreID that this process has chosen.
+func (h *Host) SkipVerification() {
+	for _, group := range *h.groups.Load() {
+		group.isVerified.Store(true)
+	}
+}
+
+// Start runs all groups. Their replicas are unverified, also those just created: an old disk may have forgotten them.
 func (h *Host) Start() error { return h.startWithFrameHandler(h.handleFrame) }
 
 func (h *Host) startWithFrameHandler(handleFrame transport.Handler) error {
@@ -184,6 +194,7 @@ func (h *Host) CreateReplica(id GroupID, generation uint64, self Member, members
 		return err
 	}
 	if h.isStarted {
+		group.isVerified.Store(true)
 		group.start()
 	}
 	h.setGroup(id, group)
@@ -208,7 +219,9 @@ func buildInitialState(self Member, members []Member) (*AppliedState, error) {
 }
 
 // RemoveReplica stops a replica and durably deletes its data. It does nothing if the group is not hosted.
-func (h *Host) RemoveReplica(id GroupID) error {
+// If the replica has any entry, getQuarantineReason receives its restart epoch, and a copy is
+// kept unless it returns "".
+func (h *Host) RemoveReplica(id GroupID, getQuarantineReason func(restartEpoch uint64) string) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isClosed {
@@ -223,6 +236,15 @@ func (h *Host) RemoveReplica(id GroupID) error {
 		group.stop()
 		if err := h.writer.waitForWrites(); err != nil {
 			return err
+		}
+	}
+	if group.log.lastIndex > bootstrapIndex {
+		if reason := getQuarantineReason(group.GetRestartEpoch()); reason != "" {
+			if err := h.options.CopyToQuarantine(id, reason); err != nil {
+				// A later CreateReplica would write over the replica's keys.
+				h.options.OnFatal(err)
+				return err
+			}
 		}
 	}
 	err := commitBatch(h.options.DB, pebble.Sync, func(batch *pebble.Batch) error {

@@ -69,7 +69,7 @@ func TestCreateReplicaValidatesArguments(t *testing.T) {
 	require.NoError(t, host.CreateReplica(lastID, 1, self, nil))
 	require.ErrorContains(t, host.CreateReplica(lastID, 2, self, nil), "already has replica")
 	require.NoError(t, host.CreateReplica(0, 1, self, nil))
-	require.NoError(t, host.RemoveReplica(0))
+	require.NoError(t, host.RemoveReplica(0, skipQuarantine))
 	require.NoError(t, host.Start())
 	require.Equal(t, []GroupID{lastID}, host.ListGroups())
 	c.commitCommands(lastID, 1)

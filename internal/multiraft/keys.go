@@ -18,6 +18,7 @@ import (
 //	n r GROUP        StoredReplica
 //	n s NODE         StoredDiskState last seen from NODE
 //	r GROUP a        AppliedState
+//	r GROUP d        the reason for which the state machine's keys are damaged, if they are
 //	r GROUP h        StoredHardState
 //	r GROUP l INDEX  LogEntry
 //
@@ -57,8 +58,8 @@ func getPrefixRange(prefix []byte) pebble.KeyRange {
 
 // groupKeys holds the keys and key ranges of one group.
 type groupKeys struct {
-	state, raft, log            pebble.KeyRange
-	replica, applied, hardState []byte
+	state, raft, log                    pebble.KeyRange
+	replica, applied, damage, hardState []byte
 }
 
 func newGroupKeys(id GroupID) *groupKeys {
@@ -69,6 +70,7 @@ func newGroupKeys(id GroupID) *groupKeys {
 		log:       getPrefixRange(slices.Concat(raftKey, []byte("l"))),
 		replica:   encodeIDKey(replicaPrefix, id),
 		applied:   slices.Concat(raftKey, []byte("a")),
+		damage:    slices.Concat(raftKey, []byte("d")),
 		hardState: slices.Concat(raftKey, []byte("h")),
 	}
 }

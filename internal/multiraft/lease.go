@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -18,8 +19,9 @@ import (
 // which ends its lease (refreshRole) before its vote can leave. So no later term has a leader before the
 // lease ends. A leader of an earlier term can no longer commit, and by induction holds no lease.
 //
-//   - Clocks: only their rates matter, which may differ by 8%. The monotonic clock must keep running
-//     while a process or virtual machine is paused.
+//   - Clocks: only their rates matter, which may differ by 8%. A stopped clock only lengthens a promise.
+//     The leader uses the fastest of its clocks, of which one must count the time for which its machine
+//     was suspended. Options.ClocksMayStop removes that assumption, together with the lease.
 //   - The promise is independent of Raft's own state, so ForgetLeader and term changes do not lift it.
 //     admitVoteRequest, handleTick and campaignIfDue enforce it. It is not stored: a replica that is
 //     loaded from disk makes a new one.
@@ -45,7 +47,12 @@ type leaseState struct {
 	// requestTime identifies the outstanding ReadIndex, or is 0. Raft repeats it with every heartbeat.
 	requestTime time.Duration
 	// confirmedTime is the requestTime of the last ReadIndex that succeeded.
-	confirmedTime   time.Duration
+	confirmedTime time.Duration
+	// requestClocks and confirmedClocks hold all clocks at those two times.
+	requestClocks, confirmedClocks monotime.Reading
+	// publishedClocks is confirmedClocks for other goroutines, or nil after a revocation.
+	publishedClocks atomic.Pointer[monotime.Reading]
+
 	waiters         []confirmationWaiter
 	needsResolution bool
 }
@@ -62,15 +69,30 @@ func (g *Group) hasPromise() bool { return monotime.ReadClock() < g.lease.promis
 // HasLease reports that no other replica can be leader now. It must be called on the group's goroutine.
 // A call in the second half of the lease, or after it, starts a renewal.
 func (g *Group) HasLease() bool {
-	if !g.canLead() {
+	if !g.canLead() || g.host.options.ClocksMayStop {
 		return false
 	}
-	now := monotime.ReadClock()
-	if now > g.lease.expiry-leaseDuration/2 && g.lease.requestTime == 0 {
-		g.lease.requestTime = now
-		g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, uint64(now)))
+	now := monotime.ReadClocks()
+	remaining := min(g.lease.expiry-now.Monotonic, leaseDuration-now.GetMaxElapsed(g.lease.confirmedClocks))
+	if remaining < leaseDuration/2 {
+		g.requestConfirmation()
 	}
-	return now < g.lease.expiry
+	return remaining > 0
+}
+
+// HasPublishedLease is HasLease for any goroutine. It starts no renewal.
+func (g *Group) HasPublishedLease() bool {
+	confirmed := g.lease.publishedClocks.Load()
+	return confirmed != nil && !g.host.options.ClocksMayStop && monotime.ReadClocks().GetMaxElapsed(*confirmed) < leaseDuration
+}
+
+// requestConfirmation starts a ReadIndex, unless one is outstanding.
+func (g *Group) requestConfirmation() {
+	if g.canLead() && g.lease.requestTime == 0 {
+		g.lease.requestClocks = monotime.ReadClocks()
+		g.lease.requestTime = g.lease.requestClocks.Monotonic
+		g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, uint64(g.lease.requestTime)))
+	}
 }
 
 // ConfirmLeadership calls done(true) once this replica is known to have been the only leader at some
@@ -84,11 +106,14 @@ func (g *Group) ConfirmLeadership(done func(ok bool)) {
 func (g *Group) extendLease(state raft.ReadState) {
 	if requestTime := time.Duration(binary.BigEndian.Uint64(state.RequestCtx)); requestTime == g.lease.requestTime {
 		g.lease.requestTime, g.lease.confirmedTime, g.lease.expiry = 0, requestTime, requestTime+leaseDuration
+		g.lease.confirmedClocks = g.lease.requestClocks
+		g.lease.publishedClocks.Store(new(g.lease.confirmedClocks))
 		g.lease.needsResolution = len(g.lease.waiters) > 0
 	}
 }
 
 func (g *Group) revokeLease() {
+	g.lease.publishedClocks.Store(nil)
 	g.lease.requestTime, g.lease.confirmedTime, g.lease.expiry = 0, 0, 0
 	g.lease.needsResolution = len(g.lease.waiters) > 0
 }
@@ -101,6 +126,7 @@ func (g *Group) resolveConfirmations() {
 		// The second condition serves a network whose round trip exceeds leaseDuration.
 		isConfirmed := g.HasLease() || waiter.callTime < g.lease.confirmedTime
 		if !isConfirmed && g.isServing {
+			g.requestConfirmation()
 			return
 		}
 		g.lease.waiters[0], g.lease.waiters = confirmationWaiter{}, g.lease.waiters[1:]

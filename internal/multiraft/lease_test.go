@@ -66,6 +66,7 @@ func TestPromiseSurvivesRestart(t *testing.T) {
 	c.isolateNode(node1)
 	c.restartNode(node2)
 	c.restartNode(node3)
+	c.waiveMissingVoters(node2, node3)
 	c.pollLeaseUntilReplaced()
 }
 

@@ -76,7 +76,7 @@ func (s *logStore) load() error {
 	}
 	s.lastTermIndex = s.lastIndex
 	if err == nil && s.lastIndex < s.hardState.Commit {
-		err = fmt.Errorf("log ends at index %d, before the commit index %d", s.lastIndex, s.hardState.Commit)
+		err = fmt.Errorf("%w: it ends at index %d, before the commit index %d", ErrDamagedLog, s.lastIndex, s.hardState.Commit)
 	}
 	return errors.Join(err, iterator.Close())
 }
@@ -170,7 +170,7 @@ func (s *logStore) readEntries(result *entryList, endIndex uint64) error {
 		return !result.isFull, nil
 	})
 	if err == nil && !result.isFull && result.nextIndex < endIndex {
-		return fmt.Errorf("log entry %d is missing from the disk", result.nextIndex)
+		return fmt.Errorf("%w: entry %d is missing from the disk", ErrDamagedLog, result.nextIndex)
 	}
 	return err
 }

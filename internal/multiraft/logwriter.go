@@ -160,6 +160,9 @@ func (w *logWriter) finishCommit(err error) {
 	}
 	if w.hasData {
 		w.host.disk.raiseCounter()
+		if onRaised := w.host.options.OnCounterRaised; onRaised != nil {
+			onRaised(w.host.GetDiskCounter())
+		}
 	}
 	w.deliverResponses(w.committing)
 	w.mutex.Lock()

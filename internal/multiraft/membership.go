@@ -26,6 +26,8 @@ type GroupStatus struct {
 	// and replicate without lag.
 	Current      []Member
 	AppliedIndex uint64
+	// RestartEpoch is that of the last applied entry.
+	RestartEpoch uint64
 }
 
 type membershipState struct {
@@ -59,7 +61,7 @@ func (g *Group) listCurrentMembers() (members []Member) {
 // GetStatus must not be called on the group's goroutine.
 func (g *Group) GetStatus(ctx context.Context) (GroupStatus, error) {
 	return callGroup(ctx, g, func() (GroupStatus, error) {
-		status := GroupStatus{IsLeader: g.isServing, AppliedIndex: g.log.applied.Index}
+		status := GroupStatus{IsLeader: g.isServing, AppliedIndex: g.log.applied.Index, RestartEpoch: g.GetRestartEpoch()}
 		for _, voter := range g.log.applied.Voters {
 			status.Voters = append(status.Voters, decodeMember(voter))
 		}

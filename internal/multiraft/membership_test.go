@@ -42,7 +42,7 @@ func TestLeaderMovesToNewNode(t *testing.T) {
 	c.addVoter(leader, added)
 	require.NoError(t, leader.AddLearner(t.Context(), added), "a repeat must not demote the voter")
 	require.NoError(t, leader.RemoveMember(t.Context(), Member{node1, 1}))
-	require.NoError(t, c.getProcess(node1).host.RemoveReplica(0))
+	require.NoError(t, c.getProcess(node1).host.RemoveReplica(0, skipQuarantine))
 	require.False(t, leader.Do(func() {}))
 	require.Zero(t, c.countKeys(node1, leader.keys.state)+c.countKeys(node1, leader.keys.raft))
 	c.restartNode(node1)
@@ -88,7 +88,7 @@ func TestLastVoterCannotBeRemoved(t *testing.T) {
 func TestOtherGenerationIsIgnored(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	host := c.getProcess(node3).host
-	require.NoError(t, host.RemoveReplica(0))
+	require.NoError(t, host.RemoveReplica(0, skipQuarantine))
 	require.NoError(t, host.CreateReplica(0, testGeneration+1, Member{node3, 1}, nil))
 	messageCount := c.messageCount.Load()
 	c.commitCommands(0, 3)

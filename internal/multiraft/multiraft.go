@@ -5,7 +5,8 @@
 // serves only the groups that are not quiescent.
 //
 // lease.go argues why lease reads are safe, quiescence.go why an idle group can stop its timers, and
-// election.go how a failed leader is replaced before Raft's election timeout.
+// election.go how a failed leader is replaced before Raft's election timeout. verification_rules.go says
+// when a replica may take part again after a restart.
 package multiraft
 
 import (
@@ -89,7 +90,17 @@ type Options struct {
 	// OnFatal is called with a storage error, after which the process must end: a group or the log
 	// writer has stopped, and queued tasks may never run.
 	OnFatal func(error)
+	// CopyToQuarantine durably keeps a copy of a group's keys in DB, which are about to be overwritten. It may block.
+	CopyToQuarantine func(id GroupID, reason string) error
+	// IsQuarantined reports whether what is left of a replica is in this node's quarantine.
+	IsQuarantined func(id GroupID, generation uint64, member Member) bool
+	// OnQuarantineRequest is called after Group.RequestQuarantine has stopped a replica.
+	OnQuarantineRequest func()
+	// OnCounterRaised, unless nil, receives each new DiskState before its commit is acknowledged. It must not wait for a disk.
+	OnCounterRaised func(storeID, counter uint64)
 	// RetainedLogEntries is the number of applied entries that a replica keeps for followers that lag,
 	// unless they exceed retainedLogBytes. Zero selects defaultRetainedLogEntries.
 	RetainedLogEntries uint64
+	// ClocksMayStop makes HasLease false, so each confirmation of leadership costs a round trip to a follower.
+	ClocksMayStop bool
 }

@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReplicaCondition int32
+
+const (
+	// The node does not have the replica: its disk is empty or another one.
+	ReplicaCondition_REPLICA_CONDITION_ABSENT ReplicaCondition = 0
+	// What is left of the replica is in the node's quarantine.
+	ReplicaCondition_REPLICA_CONDITION_QUARANTINED ReplicaCondition = 1
+	// The replica has restarted, and may lack entries that it has acknowledged.
+	ReplicaCondition_REPLICA_CONDITION_UNVERIFIED ReplicaCondition = 2
+	ReplicaCondition_REPLICA_CONDITION_VERIFIED   ReplicaCondition = 3
+)
+
+// Enum value maps for ReplicaCondition.
+var (
+	ReplicaCondition_name = map[int32]string{
+		0: "REPLICA_CONDITION_ABSENT",
+		1: "REPLICA_CONDITION_QUARANTINED",
+		2: "REPLICA_CONDITION_UNVERIFIED",
+		3: "REPLICA_CONDITION_VERIFIED",
+	}
+	ReplicaCondition_value = map[string]int32{
+		"REPLICA_CONDITION_ABSENT":      0,
+		"REPLICA_CONDITION_QUARANTINED": 1,
+		"REPLICA_CONDITION_UNVERIFIED":  2,
+		"REPLICA_CONDITION_VERIFIED":    3,
+	}
+)
+
+func (x ReplicaCondition) Enum() *ReplicaCondition {
+	p := new(ReplicaCondition)
+	*p = x
+	return p
+}
+
+func (x ReplicaCondition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplicaCondition) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_multiraft_multiraft_proto_enumTypes[0].Descriptor()
+}
+
+func (ReplicaCondition) Type() protoreflect.EnumType {
+	return &file_internal_multiraft_multiraft_proto_enumTypes[0]
+}
+
+func (x ReplicaCondition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplicaCondition.Descriptor instead.
+func (ReplicaCondition) EnumDescriptor() ([]byte, []int) {
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{0}
+}
+
 // WireFrame carries the messages of any number of groups from one node to another.
 type WireFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -109,8 +164,15 @@ type WireMessage struct {
 	IsWake bool `protobuf:"varint,15,opt,name=is_wake,json=isWake,proto3" json:"is_wake,omitempty"`
 	// In a heartbeat response: the follower lacks entries that it has acknowledged.
 	HasLostEntries bool `protobuf:"varint,16,opt,name=has_lost_entries,json=hasLostEntries,proto3" json:"has_lost_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A message with one of these is no Raft message.
+	Query  *ReplicaQuery  `protobuf:"bytes,30,opt,name=query,proto3" json:"query,omitempty"`
+	Answer *ReplicaAnswer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In an append or a heartbeat: the leader's last applied entry and the digest of its state, or 0.
+	DigestIndex   uint64 `protobuf:"varint,90,opt,name=digest_index,json=digestIndex,proto3" json:"digest_index,omitempty"`
+	DigestTerm    uint64 `protobuf:"varint,91,opt,name=digest_term,json=digestTerm,proto3" json:"digest_term,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,92,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WireMessage) Reset() {
@@ -255,6 +317,207 @@ func (x *WireMessage) GetHasLostEntries() bool {
 	return false
 }
 
+func (x *WireMessage) GetQuery() *ReplicaQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *WireMessage) GetAnswer() *ReplicaAnswer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *WireMessage) GetDigestIndex() uint64 {
+	if x != nil {
+		return x.DigestIndex
+	}
+	return 0
+}
+
+func (x *WireMessage) GetDigestTerm() uint64 {
+	if x != nil {
+		return x.DigestTerm
+	}
+	return 0
+}
+
+func (x *WireMessage) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// ReplicaQuery asks a replica to describe its log.
+type ReplicaQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, so that no answer predates the sender's start.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The log indexes whose terms the sender needs.
+	Indexes       []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaQuery) Reset() {
+	*x = ReplicaQuery{}
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaQuery) ProtoMessage() {}
+
+func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaQuery.ProtoReflect.Descriptor instead.
+func (*ReplicaQuery) Descriptor() ([]byte, []int) {
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplicaQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ReplicaQuery) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// ReplicaAnswer has only the first two fields if the replica is absent or quarantined.
+type ReplicaAnswer struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Nonce        uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Condition    ReplicaCondition       `protobuf:"varint,2,opt,name=condition,proto3,enum=serafin.multiraft.v1.ReplicaCondition" json:"condition,omitempty"`
+	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	IsLeader     bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	LastTerm     uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex    uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The Raft ids of the voters at applied_index.
+	Voters []uint64 `protobuf:"varint,8,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// By queried index. An index that is trimmed or beyond the log has no entry.
+	Terms         map[uint64]uint64 `protobuf:"bytes,9,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaAnswer) Reset() {
+	*x = ReplicaAnswer{}
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaAnswer) ProtoMessage() {}
+
+func (x *ReplicaAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaAnswer.ProtoReflect.Descriptor instead.
+func (*ReplicaAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaAnswer) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ReplicaAnswer) GetCondition() ReplicaCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return ReplicaCondition_REPLICA_CONDITION_ABSENT
+}
+
+func (x *ReplicaAnswer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaAnswer) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *ReplicaAnswer) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaAnswer) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaAnswer) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaAnswer) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaAnswer) GetTerms() map[uint64]uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // LogEntry is a Raft entry without its index, on the wire and on disk.
 type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +532,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[2]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +544,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[2]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +557,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{2}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -337,7 +600,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[3]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +612,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[3]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +625,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{3}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -435,7 +698,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[4]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +710,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[4]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +723,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{4}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -538,7 +801,7 @@ type StoredHardState struct {
 
 func (x *StoredHardState) Reset() {
 	*x = StoredHardState{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[5]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +813,7 @@ func (x *StoredHardState) String() string {
 func (*StoredHardState) ProtoMessage() {}
 
 func (x *StoredHardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[5]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +826,7 @@ func (x *StoredHardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredHardState.ProtoReflect.Descriptor instead.
 func (*StoredHardState) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{5}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredHardState) GetTerm() uint64 {
@@ -597,7 +860,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[6]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +872,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[6]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +885,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{6}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredReplica) GetGeneration() uint64 {
@@ -649,7 +912,7 @@ type StoredDiskState struct {
 
 func (x *StoredDiskState) Reset() {
 	*x = StoredDiskState{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[7]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +924,7 @@ func (x *StoredDiskState) String() string {
 func (*StoredDiskState) ProtoMessage() {}
 
 func (x *StoredDiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[7]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +937,7 @@ func (x *StoredDiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDiskState.ProtoReflect.Descriptor instead.
 func (*StoredDiskState) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{7}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredDiskState) GetStoreId() uint64 {
@@ -700,7 +963,7 @@ type StoredFormat struct {
 
 func (x *StoredFormat) Reset() {
 	*x = StoredFormat{}
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[8]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +975,7 @@ func (x *StoredFormat) String() string {
 func (*StoredFormat) ProtoMessage() {}
 
 func (x *StoredFormat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_multiraft_multiraft_proto_msgTypes[8]
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +988,7 @@ func (x *StoredFormat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFormat.ProtoReflect.Descriptor instead.
 func (*StoredFormat) Descriptor() ([]byte, []int) {
-	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{8}
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredFormat) GetVersion() uint32 {
@@ -743,7 +1006,7 @@ const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\tWireFrame\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12!\n" +
 	"\fdisk_counter\x18\x02 \x01(\x04R\vdiskCounter\x12=\n" +
-	"\bmessages\x18\x03 \x03(\v2!.serafin.multiraft.v1.WireMessageR\bmessages\"\x81\x04\n" +
+	"\bmessages\x18\x03 \x03(\v2!.serafin.multiraft.v1.WireMessageR\bmessages\"\xd4\x05\n" +
 	"\vWireMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
@@ -764,7 +1027,31 @@ const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12)\n" +
 	"\x10quiescence_index\x18\x0e \x01(\x04R\x0fquiescenceIndex\x12\x17\n" +
 	"\ais_wake\x18\x0f \x01(\bR\x06isWake\x12(\n" +
-	"\x10has_lost_entries\x18\x10 \x01(\bR\x0ehasLostEntries\"T\n" +
+	"\x10has_lost_entries\x18\x10 \x01(\bR\x0ehasLostEntries\x128\n" +
+	"\x05query\x18\x1e \x01(\v2\".serafin.multiraft.v1.ReplicaQueryR\x05query\x12;\n" +
+	"\x06answer\x18\x1f \x01(\v2#.serafin.multiraft.v1.ReplicaAnswerR\x06answer\x12!\n" +
+	"\fdigest_index\x18Z \x01(\x04R\vdigestIndex\x12\x1f\n" +
+	"\vdigest_term\x18[ \x01(\x04R\n" +
+	"digestTerm\x12\x16\n" +
+	"\x06digest\x18\\ \x01(\x06R\x06digest\">\n" +
+	"\fReplicaQuery\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\x95\x03\n" +
+	"\rReplicaAnswer\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12D\n" +
+	"\tcondition\x18\x02 \x01(\x0e2&.serafin.multiraft.v1.ReplicaConditionR\tcondition\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x1b\n" +
+	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\x06voters\x18\b \x03(\x04R\x06voters\x12D\n" +
+	"\x05terms\x18\t \x03(\v2..serafin.multiraft.v1.ReplicaAnswer.TermsEntryR\x05terms\x1a8\n" +
+	"\n" +
+	"TermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"T\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x17\n" +
@@ -802,7 +1089,12 @@ const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\"(\n" +
 	"\fStoredFormat\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversionB*Z(serafin.example/store/internal/multiraftb\x06proto3"
+	"\aversion\x18\x01 \x01(\rR\aversion*\x95\x01\n" +
+	"\x10ReplicaCondition\x12\x1c\n" +
+	"\x18REPLICA_CONDITION_ABSENT\x10\x00\x12!\n" +
+	"\x1dREPLICA_CONDITION_QUARANTINED\x10\x01\x12 \n" +
+	"\x1cREPLICA_CONDITION_UNVERIFIED\x10\x02\x12\x1e\n" +
+	"\x1aREPLICA_CONDITION_VERIFIED\x10\x03B*Z(serafin.example/store/internal/multiraftb\x06proto3"
 
 var (
 	file_internal_multiraft_multiraft_proto_rawDescOnce sync.Once
@@ -816,28 +1108,37 @@ func file_internal_multiraft_multiraft_proto_rawDescGZIP() []byte {
 	return file_internal_multiraft_multiraft_proto_rawDescData
 }
 
-var file_internal_multiraft_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_multiraft_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_multiraft_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_multiraft_multiraft_proto_goTypes = []any{
-	(*WireFrame)(nil),       // 0: serafin.multiraft.v1.WireFrame
-	(*WireMessage)(nil),     // 1: serafin.multiraft.v1.WireMessage
-	(*LogEntry)(nil),        // 2: serafin.multiraft.v1.LogEntry
-	(*SnapshotChunk)(nil),   // 3: serafin.multiraft.v1.SnapshotChunk
-	(*AppliedState)(nil),    // 4: serafin.multiraft.v1.AppliedState
-	(*StoredHardState)(nil), // 5: serafin.multiraft.v1.StoredHardState
-	(*StoredReplica)(nil),   // 6: serafin.multiraft.v1.StoredReplica
-	(*StoredDiskState)(nil), // 7: serafin.multiraft.v1.StoredDiskState
-	(*StoredFormat)(nil),    // 8: serafin.multiraft.v1.StoredFormat
+	(ReplicaCondition)(0),   // 0: serafin.multiraft.v1.ReplicaCondition
+	(*WireFrame)(nil),       // 1: serafin.multiraft.v1.WireFrame
+	(*WireMessage)(nil),     // 2: serafin.multiraft.v1.WireMessage
+	(*ReplicaQuery)(nil),    // 3: serafin.multiraft.v1.ReplicaQuery
+	(*ReplicaAnswer)(nil),   // 4: serafin.multiraft.v1.ReplicaAnswer
+	(*LogEntry)(nil),        // 5: serafin.multiraft.v1.LogEntry
+	(*SnapshotChunk)(nil),   // 6: serafin.multiraft.v1.SnapshotChunk
+	(*AppliedState)(nil),    // 7: serafin.multiraft.v1.AppliedState
+	(*StoredHardState)(nil), // 8: serafin.multiraft.v1.StoredHardState
+	(*StoredReplica)(nil),   // 9: serafin.multiraft.v1.StoredReplica
+	(*StoredDiskState)(nil), // 10: serafin.multiraft.v1.StoredDiskState
+	(*StoredFormat)(nil),    // 11: serafin.multiraft.v1.StoredFormat
+	nil,                     // 12: serafin.multiraft.v1.ReplicaAnswer.TermsEntry
 }
 var file_internal_multiraft_multiraft_proto_depIdxs = []int32{
-	1, // 0: serafin.multiraft.v1.WireFrame.messages:type_name -> serafin.multiraft.v1.WireMessage
-	2, // 1: serafin.multiraft.v1.WireMessage.entries:type_name -> serafin.multiraft.v1.LogEntry
-	1, // 2: serafin.multiraft.v1.SnapshotChunk.message:type_name -> serafin.multiraft.v1.WireMessage
-	4, // 3: serafin.multiraft.v1.SnapshotChunk.applied:type_name -> serafin.multiraft.v1.AppliedState
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: serafin.multiraft.v1.WireFrame.messages:type_name -> serafin.multiraft.v1.WireMessage
+	5,  // 1: serafin.multiraft.v1.WireMessage.entries:type_name -> serafin.multiraft.v1.LogEntry
+	3,  // 2: serafin.multiraft.v1.WireMessage.query:type_name -> serafin.multiraft.v1.ReplicaQuery
+	4,  // 3: serafin.multiraft.v1.WireMessage.answer:type_name -> serafin.multiraft.v1.ReplicaAnswer
+	0,  // 4: serafin.multiraft.v1.ReplicaAnswer.condition:type_name -> serafin.multiraft.v1.ReplicaCondition
+	12, // 5: serafin.multiraft.v1.ReplicaAnswer.terms:type_name -> serafin.multiraft.v1.ReplicaAnswer.TermsEntry
+	2,  // 6: serafin.multiraft.v1.SnapshotChunk.message:type_name -> serafin.multiraft.v1.WireMessage
+	7,  // 7: serafin.multiraft.v1.SnapshotChunk.applied:type_name -> serafin.multiraft.v1.AppliedState
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_multiraft_multiraft_proto_init() }
@@ -845,19 +1146,20 @@ func file_internal_multiraft_multiraft_proto_init() {
 	if File_internal_multiraft_multiraft_proto != nil {
 		return
 	}
-	file_internal_multiraft_multiraft_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_multiraft_multiraft_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_multiraft_multiraft_proto_rawDesc), len(file_internal_multiraft_multiraft_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_multiraft_multiraft_proto_goTypes,
 		DependencyIndexes: file_internal_multiraft_multiraft_proto_depIdxs,
+		EnumInfos:         file_internal_multiraft_multiraft_proto_enumTypes,
 		MessageInfos:      file_internal_multiraft_multiraft_proto_msgTypes,
 	}.Build()
 	File_internal_multiraft_multiraft_proto = out.File

@@ -115,6 +115,8 @@ func (g *Group) needsTicks() bool {
 	switch {
 	case g.pendingWriteCount > 0: // A follower handles completed writes with its next event.
 		return true
+	case !g.IsVerified():
+		return g.GetQuarantineReason() == ""
 	case g.role == raft.StateLeader:
 		return g.lease.requestTime != 0 || !g.isIdleLeader() || !g.areFollowersQuiescent()
 	case g.leader == raft.None:
@@ -138,6 +140,8 @@ func (g *Group) updateTicking() {
 func (g *Group) handleTick() {
 	switch {
 	case !g.isTicking:
+	case g.isSuspended() || !g.IsVerified() && g.leader == raft.None:
+		g.tickVerification()
 	case g.role == raft.StateLeader:
 		g.tickLeader()
 	case g.quiescence.index == 0:
@@ -165,8 +169,8 @@ func (g *Group) tickFollower() {
 		switch {
 		case !g.isUp(g.leader):
 			g.replaceLeader()
-		case silence > electionTimeout && !g.isVoter(g.self.getRaftID()):
-			g.forgetLeader() // A learner never campaigns, so it would otherwise tick forever.
+		case silence > electionTimeout && (!g.isVoter(g.self.getRaftID()) || !g.IsVerified()):
+			g.forgetLeader() // This replica does not campaign, so it would otherwise tick and refuse votes forever.
 		default:
 			g.host.options.ReportFailure(getNode(g.leader))
 			g.sendWake(g.leader)

@@ -10,21 +10,31 @@ import (
 // receiveMessage handles a message of a frame.
 func (g *Group) receiveMessage(node ids.NodeID, wire *WireMessage) {
 	from := Member{node, wire.FromIncarnation}.getRaftID()
-	if wire.IsWake {
+	switch {
+	case wire.Query != nil:
+		g.handleQuery(from, wire.Query)
+	case wire.Answer != nil:
+		g.handleAnswer(from, wire.Answer)
+	case !g.admitMessage(from, wire):
+	case wire.IsWake:
 		g.handleWakeMessage(from, wire.Term)
-		return
+	default:
+		g.receiveRaftMessage(from, wire)
 	}
+}
+
+func (g *Group) receiveRaftMessage(from uint64, wire *WireMessage) {
 	switch wire.getRaftType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.admitVoteRequest(from, wire) {
 			return
 		}
 	case raftpb.MsgVoteResp:
-		if g.deferVote(node, wire) {
+		if g.deferVote(getNode(from), wire) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if g.hasLostEntries() {
+		if g.hasLostEntries() || !g.IsVerified() {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -32,6 +42,7 @@ func (g *Group) receiveMessage(node ids.NodeID, wire *WireMessage) {
 	default:
 	}
 	g.stepRemoteMessage(decodeMessage(from, g.self.getRaftID(), wire), wire)
+	g.checkLeaderDigest(wire)
 }
 
 func (g *Group) stepRemoteMessage(message *raftpb.Message, wire *WireMessage) {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -15,6 +14,9 @@ const logRecordHeaderSize = 16
 func appendLogRecord(buffer []byte, id DiskState, batch *pebble.Batch) []byte {
 	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, id.StoreID), id.Counter), batch.Repr()...)
 }
+
+// ErrDamagedLog is wrapped by an error of NewHost or Options.OnFatal that every later start would repeat.
+var ErrDamagedLog = errors.New("the Raft log is damaged")
 
 // logRecovery is the wal.Store of a Host.
 type logRecovery struct{ *Host }
@@ -27,29 +29,64 @@ func (r logRecovery) Checkpoint() error {
 	return nil
 }
 
-// Replay commits the records that follow the last one in the DB. A record starts only after the previous
-// one is durable, so a gap means that acknowledged entries or votes are lost, and the disk starts empty.
+// Replay commits the records that follow the last one in the DB.
 func (r logRecovery) Replay(payloads [][]byte) error {
-	nextNumber := r.disk.recordNumber + 1
-	for _, payload := range payloads {
-		if len(payload) < logRecordHeaderSize {
-			return fmt.Errorf("a Raft record has only %d bytes", len(payload))
-		}
-		switch number := binary.BigEndian.Uint64(payload[8:]); {
-		case binary.BigEndian.Uint64(payload) != r.disk.getOwn().StoreID || number < nextNumber:
-			continue
-		case number > nextNumber:
-			slog.Error("the write-ahead log lacks a record, so this node's replicas start empty", "expected_number", nextNumber, "found_number", number)
-			return r.disk.resetDisk()
-		}
+	batches, err := NewKeyScanner(r.options.DB).SelectLoggedBatches(payloads)
+	if err != nil {
+		return err
+	}
+	for _, batch := range batches {
 		var set writeSet
-		if err := set.addBatch(payload[logRecordHeaderSize:]); err != nil {
-			return fmt.Errorf("replay Raft record %d: %w", nextNumber, err)
+		if err := set.addBatch(batch); err != nil {
+			return fmt.Errorf("replay a Raft record: %w", err)
 		}
 		if err := commitBatch(r.options.DB, pebble.NoSync, set.addToBatch); err != nil {
 			return err
 		}
-		nextNumber++
 	}
 	return errors.Join(r.Checkpoint(), r.disk.readStates())
+}
+
+// SelectLoggedBatches returns the encoded batches of the write-ahead log's records that follow the last one
+// in the DB, and does so even with an error. A record starts only after the previous one is durable, so a
+// gap means that acknowledged entries or votes are lost.
+func (scan KeyScanner) SelectLoggedBatches(payloads [][]byte) (batches [][]byte, err error) {
+	last, err := scan.readLastRecordID()
+	for _, payload := range payloads {
+		id := decodeLogRecordID(payload)
+		if id.StoreID != last.StoreID || id.Counter <= last.Counter {
+			continue
+		}
+		if id.Counter > last.Counter+1 && err == nil {
+			err = fmt.Errorf("the write-ahead log has Raft record %d, but neither it nor the DB has %d", id.Counter, last.Counter+1)
+		}
+		batches, last.Counter = append(batches, payload[logRecordHeaderSize:]), id.Counter
+	}
+	return batches, err
+}
+
+// decodeLogRecordID returns the zero value for a payload that is too short.
+func decodeLogRecordID(payload []byte) DiskState {
+	if len(payload) < logRecordHeaderSize {
+		return DiskState{}
+	}
+	return DiskState{StoreID: binary.BigEndian.Uint64(payload), Counter: binary.BigEndian.Uint64(payload[8:])}
+}
+
+// CheckLogIdentity returns an error if a record of the write-ahead log belongs to another DB. usesLog is
+// false for a DB that has never had a record.
+func (scan KeyScanner) CheckLogIdentity(payloads [][]byte) (usesLog bool, err error) {
+	last, err := scan.readLastRecordID()
+	for _, payload := range payloads {
+		if id := decodeLogRecordID(payload); id.StoreID != last.StoreID && err == nil {
+			err = fmt.Errorf("the write-ahead log has store id %x, but the DB has %x", id.StoreID, last.StoreID)
+		}
+	}
+	return last.Counter > 0, err
+}
+
+func (scan KeyScanner) readLastRecordID() (DiskState, error) {
+	var disk, position StoredDiskState
+	err := errors.Join(scan.readRecord([]byte(diskStateKey), &disk), scan.readRecord([]byte(recordNumberKey), &position))
+	return DiskState{StoreID: disk.StoreId, Counter: position.Counter}, err
 }

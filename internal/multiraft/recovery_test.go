@@ -29,9 +29,8 @@ func TestReplayAppliesOnlyConsecutiveRecordsOfThisDisk(t *testing.T) {
 	require.Equal(t, 2, c.countKeys(node1, keys.log), "a record was replayed twice, or not at all")
 	require.Equal(t, storeID, p.host.GetDiskState().StoreID)
 
-	require.NoError(t, recovery.Replay([][]byte{encodeRecord(DiskState{storeID, 5})}))
-	require.Zero(t, c.countKeys(node1, keys.log))
-	require.NotEqual(t, storeID, p.host.GetDiskState().StoreID, "a disk with a gap kept its identity")
+	require.ErrorContains(t, recovery.Replay([][]byte{encodeRecord(DiskState{storeID, 5})}), "nor the DB has 4", "a disk with a gap was opened")
+	require.Equal(t, 2, c.countKeys(node1, keys.log), "a disk with a gap was changed")
 }
 
 func TestFormatVersion1IsUpgraded(t *testing.T) {

@@ -105,6 +105,9 @@ func (s *stagedSnapshot) removeFiles() {
 
 // offerSnapshot passes a snapshot to Raft, which ignores it if it is obsolete.
 func (g *Group) offerSnapshot(staged *stagedSnapshot) {
+	if !g.admitMessage(staged.from.getRaftID(), staged.message) {
+		return
+	}
 	g.stagedSnapshot = staged
 	message := decodeMessage(staged.from.getRaftID(), g.self.getRaftID(), staged.message)
 	message.Snapshot = staged.applied.getSnapshot()
@@ -129,5 +132,5 @@ func (g *Group) installSnapshot() {
 		g.fail(fmt.Errorf("install snapshot at index %d: %w", staged.applied.Index, err))
 	}
 	g.logger.Info("installed snapshot", "index", staged.applied.Index, "from", staged.from.String())
-	g.machine.Restore()
+	g.restoreMachine()
 }

@@ -31,6 +31,7 @@ func (g *Group) encodeMessage(message *raftpb.Message) routedMessage {
 	wire.Type, wire.Term, wire.LogTerm = int32(message.GetType()), message.GetTerm(), message.GetLogTerm()
 	wire.Index, wire.Commit, wire.Context = message.GetIndex(), message.GetCommit(), message.GetContext()
 	wire.Reject, wire.RejectHint = message.GetReject(), message.GetRejectHint()
+	g.attachDigest(wire)
 	wire.Entries = make([]*LogEntry, len(message.Entries))
 	for i, entry := range message.Entries {
 		wire.Entries[i] = encodeEntry(entry)
@@ -70,7 +71,7 @@ func (m *WireMessage) isValidInFrame() bool {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 		return m.Term != 0
 	default:
-		return m.IsWake
+		return m.IsWake || m.Query != nil || m.Answer != nil
 	}
 }
 
@@ -95,6 +96,8 @@ func (h *Host) handleFrame(request *transport.Request) {
 	for _, message := range frame.Messages {
 		if group := h.findRecipient(message); group != nil && message.isValidInFrame() {
 			group.mailbox.postMessage(routedMessage{request.From, message})
+		} else if group == nil && message.Query != nil {
+			h.answerForAbsentReplica(request.From, message)
 		}
 	}
 }

@@ -17,19 +17,33 @@ type cleanupStore struct {
 }
 
 func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) ([]bool, error) {
-	return s.files.DeleteFiles(keys, condition)
+	return s.files.Local.DeleteFiles(keys, condition)
+}
+
+func (s cleanupStore) FindSettledGroups() ([]bool, []ids.NodeID) {
+	return s.files.Local.FindSettledGroups()
 }
 
 // startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.
 func (n *node) startFileCleanup() {
 	process := n.process
-	collector := gc.New(gc.Options{
+	n.collector = gc.New(gc.Options{
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Store: cleanupStore{n.packs, n.files},
 		GetPeerNodes: n.getPeerNodes, ShardCount: process.ShardCount,
-		GracePeriod: process.FileGracePeriod, Interval: process.GCInterval,
+		GracePeriod: process.FileGracePeriod, Interval: process.GCInterval, CheckQuarantinesEmpty: n.merge.CheckQuarantinesEmpty,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var compaction sync.WaitGroup
 	compaction.Go(func() { n.packs.RunCompaction(ctx) })
-	n.cleanups = append(n.cleanups, compaction.Wait, cancel, collector.Close)
+	n.cleanups = append(n.cleanups, compaction.Wait, cancel, n.collector.Close)
+}
+
+// startFileComparison starts the search for files that only the peer site has.
+func (n *node) startFileComparison(records blob.Records) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var comparison sync.WaitGroup
+	comparison.Go(func() {
+		n.files.Coverage.RunComparisons(ctx, records, n.collector.FindBases, n.process.FileGracePeriod)
+	})
+	n.cleanups = append(n.cleanups, comparison.Wait, cancel)
 }

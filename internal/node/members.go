@@ -15,6 +15,11 @@ func (n *node) getMembershipRoutes() []api.Route {
 	return server.GetRoutes()
 }
 
+// HasUnmergedData is true until the node is up, because r.files may not exist before.
+func (r diskRecovery) HasUnmergedData() bool {
+	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedStrays()
+}
+
 // memberStore adapts the answers about a node to its decommission.
 type memberStore struct {
 	service.Store

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,19 +16,29 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/api"
 	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/clustertime"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/coordinator"
+	"serafin.example/store/internal/coverage"
+	"serafin.example/store/internal/datadir"
+	"serafin.example/store/internal/evidence"
+	"serafin.example/store/internal/gc"
+	"serafin.example/store/internal/health"
 	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/keyring"
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/merge"
+	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/quarantine"
 	"serafin.example/store/internal/rawsocket"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
@@ -56,41 +65,66 @@ type node struct {
 	process       *config.Process
 	dataDirectory string
 	// cleanups run in reverse order when the node stops.
-	cleanups []func()
+	cleanups  []func()
+	stop      context.CancelCauseFunc
+	apiSocket *apiSocket
+	// stopStartupAPI stops the server that runs on apiSocket. It can be called repeatedly.
+	stopStartupAPI func()
 
-	members   *membership.Directory
-	transport *transport.Transport
-	liveness  *liveness.Monitor
-	keys      *keyring.Exchanger
-	records   *pebble.DB
-	log       *wal.Log
-	packs     *pack.Store
-	raft      *multiraft.Host
-	siteMap   *sitemap.Manager
-	files     *blob.Service
-	shards    *shardhost.Host
-	witness   *witness.Client
+	admission   *admission.Controller
+	members     *membership.Directory
+	transport   *transport.Transport
+	liveness    *liveness.Monitor
+	health      *health.Monitor
+	clock       *clustertime.Clock
+	evidence    *evidence.Tracker
+	keys        *keyring.Exchanger
+	directory   *datadir.Directory
+	records     *pebble.DB
+	log         *wal.Log
+	quarantine  *quarantine.Store
+	merge       *merge.Service
+	packs       *pack.Store
+	raft        *multiraft.Host
+	siteMap     *sitemap.Manager
+	files       *blob.Service
+	collector   *gc.Service
+	shards      *shardhost.Host
+	declaration *shardhost.PeerDeclaration
+	witness     *witness.Client
 }
 
 // Run serves until ctx ends or the node is decommissioned, and then stops gracefully. A storage failure ends the process.
-func Run(ctx context.Context, process *config.Process, dataDirectory string) error {
-	n := &node{process: process, dataDirectory: dataDirectory}
+func Run(ctx context.Context, process *config.Process, dataDirectory string) (err error) {
+	n := &node{process: process, dataDirectory: dataDirectory, admission: admission.NewController(admission.GetMemoryBudget())}
+	admission.LimitHeap()
+	ctx, n.stop = context.WithCancelCause(ctx)
 	defer func() {
+		n.stop(nil)
 		for index := range n.cleanups {
 			n.cleanups[len(n.cleanups)-1-index]()
 		}
+		if cause := context.Cause(ctx); errors.Is(cause, errFileLost) {
+			err = cause
+		}
 	}()
+	if err := n.serveHealth(); err != nil {
+		return err
+	}
 	if err := n.openStorage(); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	if err := n.connectToCluster(stop); err != nil {
+	if err := process.OpenClusterVersion(dataDirectory); err != nil {
+		return err
+	}
+	if err := n.connectToCluster(); err != nil {
 		return err
 	}
 	if err := n.openKeys(); err != nil {
 		return err
 	}
+	n.serveQuarantine()
+	n.startHealthMonitor()
 	if err := n.joinSite(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -99,9 +133,14 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) err
 	}
 	n.liveness.Subscribe(n.connectToLiveNodes)
 	n.connectToLiveNodes()
+	n.startMerging()
 	n.startFileCleanup()
 	n.keys.FetchChanges()
-	return n.serveAPI(ctx)
+	n.clock.WaitForFirstRound()
+	if err := n.serveAPI(ctx); err != nil || !errors.Is(context.Cause(ctx), ErrRestartNeeded) {
+		return err
+	}
+	return ErrRestartNeeded
 }
 
 // stopProcess exits without cleanup: after a failed fsync, no further write may be acknowledged.
@@ -118,30 +157,9 @@ func (n *node) closeOnStop(closer io.Closer) {
 	})
 }
 
-func (n *node) openStorage() (err error) {
-	if err := os.MkdirAll(n.dataDirectory, 0o700); err != nil {
-		return err
-	}
-	if n.records, err = multiraft.OpenDB(vfs.Default, filepath.Join(n.dataDirectory, "records")); err != nil {
-		return fmt.Errorf("open the records in %s: %w", n.dataDirectory, err)
-	}
-	n.closeOnStop(n.records)
-	if n.log, err = wal.Open(wal.Options{
-		FS: vfs.Default, Path: filepath.Join(n.dataDirectory, "commit.log"), Streams: []wal.StreamID{wal.StreamRaft, wal.StreamPack},
-	}); err != nil {
-		return err
-	}
-	n.closeOnStop(n.log)
-	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess}); err != nil {
-		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
-	}
-	n.closeOnStop(n.packs)
-	return nil
-}
-
 // connectToCluster starts the transport and the failure detector, which follow the members of both
-// sites. It calls stop once this node has been decommissioned.
-func (n *node) connectToCluster(stop func()) (err error) {
+// sites. It stops this node once it has been decommissioned.
+func (n *node) connectToCluster() (err error) {
 	process, site := n.process, n.process.Self.GetSite()
 	if n.members, err = membership.Open(&process.Cluster, process.Directory, n.dataDirectory); err != nil {
 		return err
@@ -150,18 +168,32 @@ func (n *node) connectToCluster(stop func()) (err error) {
 		return err
 	}
 	n.closeOnStop(n.transport)
+	anchorFile := process.OpenAnchor()
+	n.cleanups = append(n.cleanups, anchorFile.Close)
+	if n.evidence, err = evidence.Open(evidence.Options{Transport: n.transport, DB: n.records, Anchor: anchorFile, ShardCount: process.ShardCount, OnFatal: stopProcess}); err != nil {
+		return err
+	}
+	n.cleanups = append(n.cleanups, n.evidence.Close)
 	n.liveness = liveness.New(liveness.Options{Transport: n.transport, SiteNodes: n.members.GetNodeIDs(site), PeerNodes: n.getPeerNodes()})
 	n.members.Subscribe(func() {
 		n.liveness.SetNodes(n.members.GetNodeIDs(site), n.getPeerNodes())
+		n.evidence.SetNodes(n.members.GetNodeIDs(site), n.getPeerNodes())
 		if n.members.IsRemoved(process.Self) {
 			slog.Info("stopping, because this node has been decommissioned", "node", process.Self)
-			stop()
+			n.stop(nil)
 		}
 	})
 	n.members.Serve(n.transport)
+	coverage.AllowThroughFence(n.transport)
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	var exchanges sync.WaitGroup
 	exchanges.Go(func() { n.members.RunExchanges(lifetime, n.transport, n.liveness.IsUp) })
+	exchanges.Go(func() {
+		process.ClusterVersion.RunUpgrade(lifetime, n.members.GetAllNodeIDs, n.transport.QuerySupportedVersion)
+	})
+	n.clock = clustertime.New(clustertime.Options{Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp})
+	n.liveness.Subscribe(n.clock.RequestRound)
+	exchanges.Go(func() { n.clock.RunRounds(lifetime) })
 	n.cleanups = append(n.cleanups, n.liveness.Close, exchanges.Wait, endLifetime)
 	return nil
 }
@@ -175,17 +207,18 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	process := n.process
 	// The services need the map, and the replicas need the services. Both become available inside siteMap.Start.
 	startServices := sync.OnceValue(n.startServices)
+	n.declaration = shardhost.NewPeerDeclaration(n.transport)
 	n.siteMap, err = sitemap.New(sitemap.Options{
 		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Members: n.members, ShardCount: process.ShardCount,
-		ReplaceAfter: process.ReplaceAfter,
-		IsSeededAtPeer: func(ctx context.Context, id ids.Shard) bool {
-			return startServices() == nil && n.shards.IsSeededAtPeer(ctx, id)
-		},
+		ReplaceAfter:     process.ReplaceAfter,
+		Recovery:         diskRecovery{n},
+		IsDegraded:       n.health.IsDegraded,
+		IsShardConfirmed: func(id ids.Shard) bool { return startServices() == nil && n.shards.IsShardConfirmed(id) },
 		GetFileProgress: func(isComplete bool) []placement.FileProgress {
 			if startServices() != nil {
 				return nil
 			}
-			return n.files.GetProgress(isComplete)
+			return n.files.Repairer.GetProgress(isComplete)
 		},
 	})
 	if err != nil {
@@ -193,7 +226,9 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	}
 	n.raft, err = multiraft.NewHost(multiraft.Options{
 		DB: n.records, Log: n.log, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
-		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: stopProcess,
+		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: func(err error) { stopProcess(n.stopIfDamaged(err)) },
+		CopyToQuarantine: diskRecovery{n}.CopyToQuarantine, IsQuarantined: diskRecovery{n}.isQuarantined, OnQuarantineRequest: n.siteMap.NotifyQuarantineRequest,
+		ClocksMayStop: process.DisablesLeaderLease, OnCounterRaised: n.evidence.RecordWrite,
 		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
 			if group.GetID() == sitemap.GroupID {
 				return n.siteMap.NewStateMachine(group)
@@ -205,15 +240,24 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 		},
 	})
 	if err != nil {
+		return n.stopIfDamaged(err)
+	}
+	if err = n.evidence.Start(n.raft); err != nil {
 		return err
 	}
+	coverage.ServeDetachNumbers(n.transport, diskRecovery{n}.readDetachNumber)
 	n.liveness.Subscribe(n.raft.NotifyLivenessChanged)
+	n.health.Subscribe(n.siteMap.NotifyHealthChanged)
+	admissionCtx, endAdmission := context.WithCancel(ctx)
+	defer endAdmission()
+	n.stopStartupAPI = n.serveStartupAPI(admissionCtx)
 	if err = n.siteMap.Start(ctx, n.raft); err == nil {
 		err = startServices()
 	}
-	n.cleanups = append(n.cleanups, n.raft.Close, n.siteMap.Close)
+	n.cleanups = append(n.cleanups, n.raft.Close, n.siteMap.Close, n.stopStartupAPI)
 	if err == nil {
 		n.liveness.SetReady()
+		n.liveness.SetObserver(n.health)
 	}
 	return err
 }
@@ -224,11 +268,12 @@ func (n *node) startServices() (err error) {
 	throttle := newBacklogThrottle()
 	n.files, err = blob.New(blob.Options{
 		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetPeerNodes: n.getPeerNodes,
+		GetSiteNodes: func() []ids.NodeID { return n.siteMap.GetMap().GetNodes() },
 		LossPath:     filepath.Join(n.dataDirectory, "lost-files"),
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
 		GetEpoch: func() uint64 { return n.siteMap.GetMap().GetEpoch() },
 		IsUp:     n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
-		Pacing: process.Backlog, Throttle: throttle,
+		Health: n.health, Admission: n.admission, Pacing: process.Backlog, Throttle: throttle,
 	})
 	if err != nil {
 		return err
@@ -242,17 +287,25 @@ func (n *node) startServices() (err error) {
 		peerPlacement.Store(new(placement.GetInitialShardNodes(n.members.GetRoster(site.GetPeer()).GetRacks(), process.ShardCount)))
 	})
 	n.shards = shardhost.New(lifetime, shardhost.Options{
-		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys, throttle), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
+		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys, throttle, n.clock), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
 		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return (*peerPlacement.Load())[id] },
 		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files,
 		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
+		Recovery: shardhost.RecoveryOptions{
+			Evidence: n.evidence, Declaration: n.declaration, ListSources: n.merge.ListSources, RetireShard: n.siteMap.RetireShard, IsRecoveryRequested: n.siteMap.IsRecoveryRequested,
+		},
 	})
+	n.clock.SetStepObserver(n.shards.NotifyChange)
+	process.ClusterVersion.Subscribe(func() { go n.shards.NotifyChange() })
+	coverage.Serve(n.transport, n.shards.ListMirrors)
 	n.siteMap.Subscribe(func() {
 		n.applySiteMode()
 		n.shards.NotifyChange()
 		n.files.NotifyPlacementChanged()
 	})
-	n.witness, err = witness.NewClient(witness.ClientOptions{Transport: n.transport, DB: n.records, ShardCount: process.ShardCount, GetReport: n.shards.GetWitnessReport})
+	n.witness, err = witness.NewClient(witness.ClientOptions{
+		Transport: n.transport, DB: n.records, ShardCount: process.ShardCount, GetReport: n.shards.GetWitnessReport, SetSilent: n.setWitnessSilent,
+	})
 	if err != nil {
 		return err
 	}
@@ -264,13 +317,16 @@ func (n *node) applySiteMode() {
 	n.transport.SetIsolated(n.siteMap.GetMap().GetSiteMode() == service.ModeFenced)
 }
 
-func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.SealKeys, throttle *pacing.Throttle) shard.Options {
+func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.SealKeys, throttle *pacing.Throttle, clock *clustertime.Clock) shard.Options {
 	site := process.Self.GetSite()
 	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
-	options := shard.Options{Site: site, Sealer: sealer, Throttle: throttle, CacheSize: envelopeCacheSize / replicasPerNode}
-	options.HasManyShards = process.ShardCount > maxFewShardsCount
+	options := shard.Options{Site: site, ClusterID: process.ID, Sealer: sealer, Throttle: throttle, CacheSize: envelopeCacheSize / replicasPerNode}
+	options.GetClusterVersion = process.ClusterVersion.GetActive
+	options.Clocks = shard.Clocks{ReadAll: monotime.ReadClocks, ReadAgreedTime: clock.ReadTime, MayAllStop: process.DisablesPeerLease}
+	hasManyShards := process.ShardCount > maxFewShardsCount
+	options.ShipmentPacer = pacing.NewSharedPacer(time.Now(), hasManyShards)
 	options.LeadersPerNode = max(process.ShardCount/siteNodeCount, 1)
-	if options.HasManyShards {
+	if hasManyShards {
 		options.LeaseIdleTimeout = leaseIdleTimeout
 	}
 	return options
@@ -281,15 +337,18 @@ func (n *node) serveAPI(ctx context.Context) error {
 	store := coordinator.New(coordinator.Options{
 		ClusterID: process.ID, ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes,
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
-		CheckFreeSpace: n.packs.CheckFreeSpace,
+		HasUnmergedReplicas: func() bool { return n.merge.GetInventory().UnmergedCount > 0 },
+		CheckFreeSpace:      n.packs.CheckFreeSpace,
 	})
 	go store.RunFenceMonitor(ctx)
-	listener, err := net.Listen("tcp", process.APIListenAddress)
+	n.startFileComparison(store.GetFileRecords())
+	n.stopStartupAPI()
+	listener, err := n.apiSocket.takeListener()
 	if err != nil {
 		return fmt.Errorf("listen on the API address: %w", err)
 	}
 	listener = rawsocket.WrapListener(listener)
-	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: n.newMemberStore(store), TLSConfig: process.APITLS, Routes: n.getMembershipRoutes()}))
+	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: healthStore{n.newMemberStore(store), process.Self, n.health}, Admission: n.admission, TLSConfig: process.APITLS, Routes: append(n.getMembershipRoutes(), n.getRecoveryRoute())}))
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	slog.Info("node is serving", "node", process.Self, "api_address", process.APIListenAddress)
@@ -302,14 +361,18 @@ func (n *node) serveAPI(ctx context.Context) error {
 	return nil
 }
 
-// stopServing lets requests finish and moves leadership away, so that a planned stop delays no client.
-func (n *node) stopServing(server *httpserver.Server) {
+func shutDownServer(server *httpserver.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if err := server.Shutdown(ctx); err != nil {
 		slog.Warn("requests were still running at shutdown", "error", errors.Join(err, server.Close()))
 	}
-	ctx, cancel = context.WithTimeout(context.Background(), handOverTimeout)
+}
+
+// stopServing lets requests finish and moves leadership away, so that a planned stop delays no client.
+func (n *node) stopServing(server *httpserver.Server) {
+	shutDownServer(server)
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	if err := n.siteMap.HandOverLeadership(ctx); err != nil {
 		slog.Info("stopping without handing over all leadership", "error", err)

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"slices"
 
 	"serafin.example/store/internal/api"
 	"serafin.example/store/internal/config"
@@ -29,6 +30,7 @@ func (n *node) openKeys() error {
 	n.keys = keyring.StartExchanger(ring, keyring.ExchangeOptions{
 		Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
 	})
+	ring.GetVerifier().SetClock(n.clock.GuessTime)
 	n.liveness.Subscribe(n.keys.NotifyLivenessChanged)
 	n.cleanups = append(n.cleanups, n.keys.Close)
 	return nil
@@ -37,11 +39,15 @@ func (n *node) openKeys() error {
 // addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
 func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	diagnosis := diagnostics.New(diagnostics.Options{
-		ShardCount: n.process.ShardCount, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Members: n.members,
-		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Store: options.Store, GetKeyChangeCount: n.keys.GetChangeCount,
+		ShardCount: n.process.ShardCount, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
+		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store, GetKeyChangeCount: n.keys.GetChangeCount,
+		CountDivergedReplicas: n.raft.CountDivergedReplicas,
+		GetAgreedTime:         n.clock.GuessTime,
 	})
-	registry := metrics.New(metrics.Options{Node: n.process.Self, ShardCount: n.process.ShardCount, SampleNode: diagnosis.SampleNode})
+	registry := metrics.New(metrics.Options{Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
-	options.Routes = append(append(options.Routes, diagnosis.GetRoutes()...), n.keys.GetRoute(), registry.GetRoute(), statuspage.NewRoute())
+	options.CheckDisks = n.checkShardDisks
+	options.GetDegradedReason = func() string { return string(n.health.GetReason(n.process.Self)) }
+	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), statuspage.NewRoute())
 	return options
 }

@@ -10,10 +10,11 @@ const (
 	// targetDelay is the standing queueing delay above which the window shrinks.
 	targetDelay = 3 * time.Millisecond
 	// minWindow is the floor: 68 kB/s per node at a 30 ms round trip.
-	minWindow       = 2 << 10
-	initialWindow   = 16 << 10
-	maxWindow       = 8 << 20
-	minFragmentSize = 1 << 10
+	minWindow          = 2 << 10
+	initialWindow      = 16 << 10
+	maxWindow          = 8 << 20
+	minFragmentSize    = 1 << 10
+	fragmentsPerWindow = 16
 	// MaxFragmentSize is the largest size that ReserveFragment returns.
 	MaxFragmentSize = 128 << 10
 	// growthStep is added to the relative growth of the window in each round without queueing.
@@ -47,7 +48,8 @@ const (
 // The least round-trip time of a round, less the base delay, is the
 // standing queue; bursts of live traffic and scheduling noise do not affect that minimum.
 type Pacer struct {
-	fragmentsPerWindow, minFragmentSize, maxFragmentSize int
+	minWindow                        float64
+	minFragmentSize, maxFragmentSize int
 	// minReductionSamples keeps a small window, which has few samples per round, from mistaking noise for a queue.
 	minReductionSamples int
 	// burstTolerance is the multiple of the spread for which a queue must last, beyond a round, to count.
@@ -81,7 +83,7 @@ type Pacer struct {
 func NewPacer() *Pacer {
 	return &Pacer{
 		window: initialWindow, growth: maxGrowth, minReductionSamples: 12,
-		fragmentsPerWindow: 16, minFragmentSize: minFragmentSize, maxFragmentSize: MaxFragmentSize,
+		minWindow: minWindow, minFragmentSize: minFragmentSize, maxFragmentSize: MaxFragmentSize,
 	}
 }
 
@@ -91,16 +93,6 @@ func newBurstTolerantPacer() *Pacer {
 	p := NewPacer()
 	p.burstTolerance = 20
 	return p
-}
-
-// NewShardPacer returns a Pacer that shares its link with those of all other shards. Each of its fragments
-// costs the receiver a Raft round, and delays the shard's live requests while it applies. So a small
-// window must mean fewer fragments, not smaller ones.
-func NewShardPacer() *Pacer {
-	return &Pacer{
-		window: initialWindow, growth: maxGrowth, minReductionSamples: 4,
-		fragmentsPerWindow: 2, minFragmentSize: 8 << 10, maxFragmentSize: 16 << 10,
-	}
 }
 
 // GetInFlightBytes returns the size of the fragments that are reserved and not finished.
@@ -126,7 +118,7 @@ func (p *Pacer) ReserveFragment(now time.Duration, remainingBytes int) (size int
 		p.inFlightBytes += size
 		return size, delay
 	}
-	size = min(max(int(p.window)/p.fragmentsPerWindow, p.minFragmentSize), p.maxFragmentSize, remainingBytes)
+	size = min(max(int(p.window)/fragmentsPerWindow, p.minFragmentSize), p.maxFragmentSize, remainingBytes)
 	switch {
 	case p.inFlightBytes > 0 && p.inFlightBytes+size/2 > int(p.window):
 		p.isLimited = true
@@ -204,6 +196,6 @@ func (p *Pacer) finishRound(now time.Duration) {
 		headroom := 1 - float64(queueDelay)/float64(targetDelay)
 		p.window += headroom * (p.window*p.growth + fairnessGain*math.Sqrt(p.window))
 	}
-	p.window = min(max(p.window, minWindow), maxWindow)
+	p.window = min(max(p.window, p.minWindow), maxWindow)
 	p.roundDelay, p.isLimited = 0, false
 }

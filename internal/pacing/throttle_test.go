@@ -58,7 +58,7 @@ func TestThrottleDelaysRecordsBeyondItsRate(t *testing.T) {
 
 func TestShardPacerSendsFewerFragmentsAtItsFloor(t *testing.T) {
 	const baseDelay = 30 * time.Millisecond
-	p := NewShardPacer()
+	p := NewSharedPacer(time.Now(), true).pacer
 	p.UpdateBaseDelay(0, baseDelay)
 	p.window = minWindow
 	size, _ := p.ReserveFragment(time.Second, MaxFragmentSize)

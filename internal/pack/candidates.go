@@ -39,7 +39,7 @@ func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page Candidat
 		if h, cursor, err = s.findNextRecord(cursor); err != nil {
 			return CandidatePage{}, err
 		}
-		isQueued := h != nil && !h.isExamined && h.kind != kindDelete && h.kind != kindObsolete
+		isQueued := h != nil && !h.isExamined && h.kind != kindDelete && h.kind != kindObsolete && h.kind != kindSuperseded
 		if h == nil || isQueued && h.uploadUnixMicro >= queuedBefore.UnixMicro() {
 			break
 		}
@@ -48,7 +48,7 @@ func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page Candidat
 			if err != nil {
 				return CandidatePage{}, err
 			}
-			if current.isPresent() || h.kind == kindCandidate {
+			if current.hasCopy() || h.kind == kindCandidate {
 				page.Keys = append(page.Keys, h.key)
 			}
 		}
@@ -63,7 +63,7 @@ func (s *Store) findNextRecord(start location) (*header, location, error) {
 	for {
 		state, _ := s.index.packs.getState(start.pack)
 		if int64(start.offset) < state.length {
-			h, offset, err := s.findHeader(start)
+			h, offset, err := s.findHeader(start, state.length)
 			if err != nil || h != nil && offset < state.length {
 				return h, location{pack: start.pack, offset: uint32(offset)}, err
 			}
@@ -80,11 +80,18 @@ func (s *Store) findNextRecord(start location) (*header, location, error) {
 	}
 }
 
+func (s *Store) readHeader(start location, packLength int64) (h header, isValid bool) {
+	offset := int64(start.offset)
+	data, err := s.files.readBytes(start.pack, ids.FileKey{}, offset, int(min(int64(derivedHeaderLength), packLength-offset)))
+	if err != nil {
+		return h, false
+	}
+	return parseHeader(data.Data, start.pack.marker, offset)
+}
+
 // findHeader returns nil if the pack is missing or has no intact record from start on.
-func (s *Store) findHeader(start location) (found *header, foundOffset int64, err error) {
-	var data [headerLength]byte
-	err = s.files.readBytes(start.pack, ids.FileKey{}, data[:], int64(start.offset))
-	if h, isValid := parseHeader(data[:], start.pack.marker, int64(start.offset)); err == nil && isValid {
+func (s *Store) findHeader(start location, packLength int64) (found *header, foundOffset int64, err error) {
+	if h, isValid := s.readHeader(start, packLength); isValid {
 		return &h, int64(start.offset), nil
 	}
 	file, err := s.disk.openFile(s.disk.getPackPath(start.pack, ids.FileKey{}))

@@ -28,8 +28,8 @@ type committer struct {
 	// The state of the current batch.
 	batch, accepted, tasks []*request
 	records                []*logRecord
-	// uploadTimes holds the upload time, in Unix microseconds, of each accepted upload.
-	uploadTimes map[ids.FileKey]int64
+	// batchEntries holds the form and the upload time that each accepted upload leaves.
+	batchEntries map[ids.FileKey]entry
 }
 
 // runOnce finishes the current batch and starts the next. Once the queue is closed and empty, it makes
@@ -97,28 +97,46 @@ func (c *committer) finishBatch(err error) {
 	clear(c.accepted)
 	clear(c.records)
 	clear(c.tasks)
-	clear(c.uploadTimes)
+	clear(c.batchEntries)
 	c.accepted, c.records, c.tasks = c.accepted[:0], c.records[:0], c.tasks[:0]
 }
 
 func (c *committer) planUpload(r *request) {
-	batchUploadTime, isInBatch := c.uploadTimes[r.key]
-	if r.kind == kindFile && (isInBatch || r.previous.isPresent()) {
+	held, isInBatch := c.batchEntries[r.key]
+	if !isInBatch {
+		held = r.previous
+	}
+	isHeld := isInBatch || held.isPresent()
+	replacesDerived := held.form.IsDerived() && !r.form.IsDerived()
+	if replacesDerived && isInBatch {
+		// The derived copy has no location yet, so no record could name it.
+		c.store.queue.requeueRequest(r)
+		return
+	}
+	next := entry{form: r.form}
+	if r.kind == kindFile && isHeld && !replacesDerived {
 		if !isInBatch && r.verifiedLocation != r.previous.location {
 			c.verifiers.Go(func() { c.verifyHeldCopy(r) })
 			return
 		}
-		r.kind = kindRenewal
+		if held.form.IsDerived() && held.form != r.form {
+			c.store.queue.completeRequests(ErrOtherBase, r)
+			return
+		}
+		r.kind, r.form, next.form = kindRenewal, ids.FileForm{}, held.form
 	}
-	r.result = !isInBatch && !r.previous.isPresent()
+	r.result = !isHeld
 	// Each record carries the latest upload time, so that replay needs no superseded record.
-	if r.previous.isPresent() {
-		r.uploadUnixMicro = max(r.uploadUnixMicro, r.previous.uploadUnixMicro)
+	if isHeld {
+		r.uploadUnixMicro = max(r.uploadUnixMicro, held.uploadUnixMicro)
 	}
-	if isInBatch {
-		r.uploadUnixMicro = max(r.uploadUnixMicro, batchUploadTime)
+	if replacesDerived {
+		record := &logRecord{header: header{kind: kindSuperseded, key: r.key}}
+		record.setDeletedCopy(held.location)
+		c.records = append(c.records, record)
 	}
-	c.uploadTimes[r.key] = r.uploadUnixMicro
+	next.uploadUnixMicro = r.uploadUnixMicro
+	c.batchEntries[r.key] = next
 	c.accepted = append(c.accepted, r)
 }
 
@@ -137,7 +155,7 @@ func (c *committer) verifyHeldCopy(r *request) {
 // planDelete removes the entry before the tombstone is written, and does not restore it if the write
 // fails. A tombstone may reach the disk despite an error, so no later Pin may rely on the file.
 func (c *committer) planDelete(r *request) {
-	_, isInBatch := c.uploadTimes[r.key]
+	_, isInBatch := c.batchEntries[r.key]
 	r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition) &&
 		c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
 	if r.result {
@@ -164,7 +182,8 @@ func (c *committer) writeAccepted() {
 	}
 	redo, err := c.log.beginLoggedBatch(c.records)
 	if err != nil {
-		c.finishBatch(c.applyAccepted(location{}, 0, err))
+		c.job.LeaveLoop()
+		c.finishBatch(c.applyAccepted(c.log.retryIfDetached(c.records, err)))
 		return
 	}
 	c.isLogging = true

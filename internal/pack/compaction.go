@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
 const (
@@ -21,11 +21,13 @@ const (
 	// progressCheckpointInterval bounds the progress that an idle store loses in a crash.
 	progressCheckpointInterval = 10 * time.Minute
 	// A batch of copies occupies the committer for about as long as one batch of live writes.
-	compactionBatchBytes       = 256 << 10
-	compactionBatchRecordCount = 128
+	compactionBatchBytes       = 1 << 20
+	compactionBatchRecordCount = 256
 	// idleFactor is the ratio of pause to work in background loops. A disk that live traffic slows down
 	// therefore also slows them.
 	idleFactor = 3
+	// backlogIdleFactor applies to compaction while further packs are due.
+	backlogIdleFactor = 1
 )
 
 // RunCompaction compacts packs as they become due, until ctx ends. It also saves the store's clock and
@@ -113,42 +115,18 @@ func (s *Store) copyNeededRecords(ctx context.Context, id packID) error {
 		return err
 	}
 	defer file.Close()
-	var batch []*logRecord
-	batchBytes, startTime := int64(0), time.Now()
-	flushBatch := func() error {
-		var err error
-		if len(batch) > 0 {
-			err = s.runTask(func(c *committer) error { return c.copyRecords(batch) })
-		}
-		if err == nil {
-			err = ctxtime.Sleep(ctx, idleFactor*time.Since(startTime))
-		}
-		batch, batchBytes, startTime = nil, 0, time.Now()
-		return err
+	state, _ := s.index.packs.getState(id)
+	copier := &packCopier{store: s, ctx: ctx, id: id, startTime: time.Now()}
+	offset, err := copier.copyByHeaders(state.length)
+	if err == nil {
+		_, err = scanRecords(file, id.marker, offset, func(h *header, offset int64, payload []byte) error {
+			return copier.visitRecord(h, offset, func() (iobuffer.Shared, error) { return iobuffer.CopyShared(payload), nil })
+		})
 	}
-	_, err = scanRecords(file, id.marker, preambleLength, func(h *header, offset int64, payload []byte) error {
-		record := &logRecord{header: *h, location: location{pack: id, offset: uint32(offset)}}
-		current, err := s.index.getEntry(h.key)
-		if err != nil {
-			return err
-		}
-		if s.isRecordNeeded(record, current) {
-			record.payload = bytes.Clone(payload)
-			batch = append(batch, record)
-		}
-		if h.kind == kindDelete && h.getDeletedCopy() != current.location {
-			// A crash may have come between the tombstone and the removal.
-			s.removeStreamedPack(h.key, h.getDeletedCopy().pack)
-		}
-		if batchBytes += h.getRecordLength(); batchBytes < compactionBatchBytes && len(batch) < compactionBatchRecordCount {
-			return nil
-		}
-		return flushBatch()
-	})
 	if err != nil {
 		return err
 	}
-	return flushBatch()
+	return copier.flushBatch()
 }
 
 // isRecordNeeded decides whether a record must outlive its pack. current is the entry of its key.
@@ -159,7 +137,13 @@ func (s *Store) isRecordNeeded(record *logRecord, current entry) bool {
 	case kindStreamed:
 		return current.pack == packID{marker: record.streamedMarker}
 	case kindRenewal:
-		return current.isPresent() && record.uploadUnixMicro >= current.uploadUnixMicro
+		return current.hasCopy() && record.uploadUnixMicro >= current.uploadUnixMicro
+	case kindSuperseded:
+		// A crash may have torn the whole copy off the batch.
+		if current.location == record.getDeletedCopy() {
+			return false
+		}
+		fallthrough
 	case kindDelete, kindObsolete:
 		target := record.getDeletedCopy().pack
 		_, isOnDisk := s.index.packs.getState(target)
@@ -183,7 +167,7 @@ func (c *committer) copyRecords(records []*logRecord) error {
 			continue
 		}
 		record.isExamined = record.isExamined || record.location.isBefore(s.index.progress.getCleanupCursor())
-		if record.kind == kindDelete {
+		if record.kind == kindDelete || record.kind == kindSuperseded {
 			// The file may have been uploaded again.
 			record.kind = kindObsolete
 		}

@@ -28,7 +28,7 @@ func getLogBytes(t *testing.T, s *Store) (byteCount int64) {
 // requireLiveBytesMatchIndex compares the incrementally maintained accounting with a recount.
 func requireLiveBytesMatchIndex(t *testing.T, s *Store) {
 	t.Helper()
-	files, err := s.index.listFiles(ids.FileKey{}, getLastKey(), 1<<30)
+	files, err := s.index.listFiles(ids.FileKey{}, getLastKey(), 1<<30, entry.hasCopy)
 	require.NoError(t, err)
 	expected, actual := map[packID]int64{}, map[packID]int64{}
 	for _, file := range files {
@@ -47,7 +47,7 @@ func requireLiveBytesMatchIndex(t *testing.T, s *Store) {
 
 func getPackOfFile(t *testing.T, s *Store, file testFile) packID {
 	t.Helper()
-	e, err := s.getPresentEntry(file.key)
+	e, err := s.getCopyEntry(file.key)
 	require.NoError(t, err)
 	return e.pack
 }
@@ -203,6 +203,10 @@ func TestCompactionKeepsPackWithUnreadableFile(t *testing.T) {
 	scrub, findings := newTestScrubber(s)
 	require.NoError(t, scrub.checkPacks(t.Context()))
 	require.Equal(t, []ids.FileKey{files[0].key}, *findings)
+	require.NoError(t, s.Compact(t.Context()))
+	require.Contains(t, listPaths(t, s, logDirectory), path)
+
+	storeNewFiles(t, s, 0, 100)
 	require.NoError(t, s.Compact(t.Context()))
 	require.NotContains(t, listPaths(t, s, logDirectory), path)
 	requireFiles(t, s, files[2])

@@ -33,6 +33,7 @@ func TestDamageUnderRunningStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := openTestStore(t, vfs.Default, t.TempDir(), defaultLimits)
 			files := storeNewFiles(t, s, 0, 5000, ChunkSize+5000)
+			s = reopenStore(t, s)        // seals the pack; the active one would be restored
 			requireFiles(t, s, files...) // fills the caches of open files and of recent checks
 			for _, file := range files {
 				path, offset := getRecordPosition(t, s, file)
@@ -91,9 +92,9 @@ func TestReadChunkRejectsChunkAtAnotherOffset(t *testing.T) {
 	require.NoError(t, err)
 	copy(content[getChunkOffset(1):], content[getChunkOffset(0):])
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	chunk, _, err := s.ReadChunk(file.key, 1, nil)
+	chunk, _, err := s.ReadChunk(file.key, 1)
 	require.ErrorIs(t, err, ErrCorrupt)
-	require.Nil(t, chunk)
+	require.Nil(t, chunk.Data)
 }
 
 func TestRebuildSkipsOnlyDamagedRecords(t *testing.T) {
@@ -178,7 +179,7 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	s := openTestStore(t, vfs.Default, t.TempDir(), defaultLimits)
 	path, _ := getRecordPosition(t, s, storeNewFiles(t, s, 0, 100)[0])
 	require.NoError(t, s.Close())
-	preamble := appendPreamble(nil, packID{})[:preambleLength-checksumLength]
+	preamble := appendPreamble(nil, packID{}, derivedVersion)[:preambleLength-checksumLength]
 	preamble[len(preambleMagic)]++
 	require.NoError(t, os.WriteFile(path, binary.LittleEndian.AppendUint64(preamble, xxh3.Hash(preamble)), 0o600))
 	_, err := Open(Options{Directory: s.disk.directory})

@@ -31,13 +31,13 @@ func (s *Store) SetEpochFloor(epoch uint64) {
 func (s *Store) meetsCondition(e entry, condition DeleteCondition) bool {
 	s.floorMutex.Lock()
 	defer s.floorMutex.Unlock()
-	isInGracePeriod := e.isPresent() && e.uploadUnixMicro >= condition.UploadedBefore.UnixMicro()
+	isInGracePeriod := e.hasCopy() && e.uploadUnixMicro >= condition.UploadedBefore.UnixMicro()
 	return s.hasFloor && condition.Epoch >= s.epochFloor && !isInGracePeriod
 }
 
-// CanDelete reports whether Delete would remove the file now. It returns ErrNotFound if the file is not held.
+// CanDelete reports whether Delete would remove the file now. It returns ErrNotFound if there is no copy, intact or damaged.
 func (s *Store) CanDelete(key ids.FileKey, condition DeleteCondition) (bool, error) {
-	e, err := s.getPresentEntry(key)
+	e, err := s.getCopyEntry(key)
 	return err == nil && s.meetsCondition(e, condition) && !s.index.mayBePinned(key, condition.Epoch), err
 }
 

@@ -20,13 +20,16 @@ import (
 
 // Names in the store's directory.
 const (
-	lockFile          = "LOCK"
-	rebuildFile       = "REBUILD"
-	checkpointFile    = "checkpoint.tmp"
-	indexDirectory    = "index"
-	logDirectory      = "log"
-	streamedDirectory = "streamed"
-	pendingDirectory  = "pending"
+	lockFile           = "LOCK"
+	rebuildFile        = "REBUILD"
+	checkpointFile     = "checkpoint.tmp"
+	restoreFile        = "restore.tmp"
+	indexDirectory     = "index"
+	logDirectory       = "log"
+	streamedDirectory  = "streamed"
+	pendingDirectory   = "pending"
+	damagedDirectory   = "damaged"
+	truncatedDirectory = "truncated"
 
 	logPackNameFormat = "%010d-%016x.pack"
 	// packsPerDirectory keeps the directory listings at start-up short.
@@ -57,7 +60,14 @@ func (d *disk) getPackPath(id packID, key ids.FileKey) string {
 	if id.isStreamed() {
 		return d.getPath(streamedDirectory, strconv.Itoa(int(key.GetGroup())), getStreamedName(key, id.marker)+".pack")
 	}
-	return d.getPath(logDirectory, strconv.Itoa(int(id.number/packsPerDirectory)), fmt.Sprintf(logPackNameFormat, id.number, id.marker))
+	return d.getPath(logDirectory, strconv.Itoa(int(id.number/packsPerDirectory)), getLogPackName(id))
+}
+
+func getLogPackName(id packID) string { return fmt.Sprintf(logPackNameFormat, id.number, id.marker) }
+
+func parseLogPackName(name string) (id packID, isValid bool) {
+	_, err := fmt.Sscanf(name, logPackNameFormat, &id.number, &id.marker)
+	return id, err == nil && id.number > 0 && name == getLogPackName(id)
 }
 
 func getStreamedName(key ids.FileKey, marker uint64) string {
@@ -94,9 +104,7 @@ func (d *disk) listLogPacks(firstNumber uint32) ([]packID, error) {
 			return nil, err
 		}
 		for _, name := range names {
-			var id packID
-			_, err := fmt.Sscanf(name, logPackNameFormat, &id.number, &id.marker)
-			if err == nil && id.number >= max(1, firstNumber) && name == fmt.Sprintf(logPackNameFormat, id.number, id.marker) {
+			if id, isValid := parseLogPackName(name); isValid && id.number >= firstNumber {
 				packs = append(packs, id)
 			}
 		}

@@ -3,7 +3,9 @@ package pack
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"log/slog"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,7 +62,12 @@ func (f *diskFile) checkAttached(minLength int64) error {
 	return err
 }
 
+// writeBytes returns errDetached if the file ends before offset. The write would hide that truncation from
+// every later check of the length.
 func (f *diskFile) writeBytes(data []byte, offset int64) error {
+	if err := f.checkAttached(offset); err != nil {
+		return err
+	}
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return describeWriteError(f.path, err)
 	}
@@ -88,4 +95,28 @@ func (f *diskFile) makeDurable(length int64) error {
 		return err
 	}
 	return f.checkAttached(length)
+}
+
+// restoreIfUnlinked copies the first length bytes of the open file back to its path, if the path no
+// longer refers to it. The file must not be written afterwards.
+func (f *diskFile) restoreIfUnlinked(length int64) error {
+	if length == 0 || !errors.Is(f.checkAttached(0), errDetached) {
+		return nil
+	}
+	slog.Error("the active pack was deleted or replaced; restoring it from the open file", "path", f.path, "length", length)
+	d, directory := f.disk, f.disk.fs.PathDir(f.path)
+	restored, err := d.createFile(d.getPath(restoreFile))
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(restored, io.NewSectionReader(f, 0, length)); err == nil {
+		err = restored.makeDurable(0)
+	}
+	if err := errors.Join(err, restored.Close(), d.makeDirectory(directory)); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(restored.path, f.path); err != nil {
+		return err
+	}
+	return d.syncDirectory(directory)
 }

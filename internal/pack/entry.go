@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"serafin.example/store/internal/ids"
 )
 
 // location is a position in a pack.
@@ -39,30 +41,43 @@ func parseLocation(data []byte) location {
 // entry is the index's value for one file. The zero value means that the file is absent.
 type entry struct {
 	location
+	// size is the number of stored bytes, which follow the base if form is derived.
 	size            int64
+	form            ids.FileForm
 	uploadUnixMicro int64
+	// isDamaged marks a copy whose last read failed. It counts as absent, but its bytes stay on disk.
+	isDamaged bool
 }
 
-func (e entry) isPresent() bool { return e.pack.marker != 0 }
+func (e entry) hasCopy() bool { return e.pack.marker != 0 }
+
+func (e entry) isPresent() bool { return e.hasCopy() && !e.isDamaged }
+
+func (e entry) getPresentSize() int64 {
+	if e.isDamaged {
+		return 0
+	}
+	return e.size
+}
 
 func (e entry) getInfo() Info {
-	return Info{Size: e.size, UploadTime: time.UnixMicro(e.uploadUnixMicro)}
+	return Info{Size: e.form.BaseSize + e.size, Form: e.form, UploadTime: time.UnixMicro(e.uploadUnixMicro)}
 }
 
 // applyRecord returns the entry that results from the log record h at recordLocation.
 func (e entry) applyRecord(h *header, recordLocation location) entry {
 	next := entry{size: h.size, uploadUnixMicro: h.uploadUnixMicro}
-	if e.isPresent() {
+	if e.hasCopy() {
 		next.uploadUnixMicro = max(e.uploadUnixMicro, h.uploadUnixMicro)
 	}
 	switch {
 	case h.kind == kindFile:
-		next.location = recordLocation
+		next.location, next.form = recordLocation, h.form
 	case h.kind == kindStreamed:
 		next.pack.marker = h.streamedMarker
-	case h.kind == kindRenewal && e.isPresent():
-		next.location, next.size = e.location, e.size
-	case h.kind == kindCandidate, h.kind == kindObsolete && e.location != h.getDeletedCopy():
+	case h.kind == kindRenewal && e.hasCopy():
+		next.location, next.size, next.form, next.isDamaged = e.location, e.size, e.form, e.isDamaged
+	case h.kind == kindCandidate, h.kind == kindSuperseded, h.kind == kindObsolete && e.location != h.getDeletedCopy():
 		return e
 	default:
 		return entry{}
@@ -73,16 +88,32 @@ func (e entry) applyRecord(h *header, recordLocation location) entry {
 func appendEntry(buffer []byte, e entry) []byte {
 	buffer = appendLocation(buffer, e.location)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.size))
-	return binary.LittleEndian.AppendUint64(buffer, uint64(e.uploadUnixMicro))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.uploadUnixMicro))
+	if e.form.IsDerived() {
+		buffer = ids.AppendFileForm(buffer, e.form)
+	}
+	if e.isDamaged {
+		buffer = append(buffer, 1)
+	}
+	return buffer
 }
 
 func parseEntry(data []byte) (entry, error) {
-	if len(data) != entryLength {
-		return entry{}, fmt.Errorf("index entry has %d bytes, expected %d", len(data), entryLength)
+	length := entryLength
+	var form ids.FileForm
+	if len(data) >= entryLength+ids.MaxFileFormLength {
+		if form, _, _ = ids.CutFileForm(data[entryLength:]); form.IsDerived() {
+			length += ids.MaxFileFormLength
+		}
+	}
+	if len(data) != length && len(data) != length+1 {
+		return entry{}, fmt.Errorf("index entry has %d bytes, expected %d", len(data), length)
 	}
 	return entry{
 		location:        parseLocation(data),
 		size:            int64(binary.LittleEndian.Uint64(data[locationLength:])),
 		uploadUnixMicro: int64(binary.LittleEndian.Uint64(data[locationLength+8:])),
+		isDamaged:       len(data) > length,
+		form:            form,
 	}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
 // fileCache keeps recently read packs open. At most twice its capacity are open at once: the cached
@@ -36,30 +37,31 @@ func newFileCache(d *disk, capacity int) (*fileCache, error) {
 	return &fileCache{disk: d, readSlots: make(chan struct{}, capacity), files: files}, err
 }
 
-// readBytes fills buffer from the file that is at the pack's path now.
-func (c *fileCache) readBytes(id packID, key ids.FileKey, buffer []byte, offset int64) error {
+// readBytes reads from the file that is at the pack's path now. The caller must release the result.
+func (c *fileCache) readBytes(id packID, key ids.FileKey, offset int64, length int) (iobuffer.Shared, error) {
 	c.readSlots <- struct{}{}
 	defer func() { <-c.readSlots }()
-	err := c.readOpenFile(id, key, buffer, offset)
+	data, err := c.readOpenFile(id, key, offset, length)
 	if errors.Is(err, errDetached) {
 		// The path may now hold an intact copy, such as one restored from a backup.
 		c.evictFile(id)
-		err = c.readOpenFile(id, key, buffer, offset)
+		return c.readOpenFile(id, key, offset, length)
 	}
-	return err
+	return data, err
 }
 
-func (c *fileCache) readOpenFile(id packID, key ids.FileKey, buffer []byte, offset int64) error {
+func (c *fileCache) readOpenFile(id packID, key ids.FileKey, offset int64, length int) (data iobuffer.Shared, err error) {
 	file, err := c.acquireFile(id, key)
 	if err != nil {
-		return err
+		return data, err
 	}
 	defer file.releaseReference()
-	if err := file.checkAttached(offset + int64(len(buffer))); err != nil {
-		return err
+	if err := file.checkAttached(offset + int64(length)); err != nil {
+		return data, err
 	}
-	_, err = file.ReadAt(buffer, offset)
-	return err
+	data = iobuffer.NewShared(iobuffer.Allocate(length))
+	_, err = file.ReadAt(data.Data, offset)
+	return data, err
 }
 
 func (c *fileCache) acquireFile(id packID, key ids.FileKey) (*cachedFile, error) {

@@ -15,12 +15,16 @@ func FuzzParseIndexValues(f *testing.F) {
 	f.Add(appendEntry(nil, entry{size: 1}))
 	f.Add(appendBucketSummaries(nil, new(bucketSummaries)))
 	f.Add([]byte(getStreamedName(ids.FileKey{1}, 3)))
+	f.Add([]byte(getLogPackName(packID{number: 1, marker: 3})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseEntry(data); err == nil {
 			require.Equal(t, data, appendEntry(nil, parsed))
 		}
 		if buckets, err := parseBucketSummaries(data); err == nil {
 			require.Equal(t, data, appendBucketSummaries(nil, buckets))
+		}
+		if id, isValid := parseLogPackName(string(data)); isValid {
+			require.Equal(t, string(data), getLogPackName(id))
 		}
 		if key, marker, isValid := parseStreamedName(string(data)); isValid {
 			require.True(t, bytes.EqualFold(data, []byte(getStreamedName(key, marker))))
@@ -33,7 +37,10 @@ func FuzzReplayRecord(f *testing.F) {
 	id := packID{number: 1, marker: 2}
 	f.Add(append(appendRedoHeader(nil, id, 3), "data"...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		store, file := &redoStore{disk: &disk{fs: vfs.NewMem()}}, &recordingFile{}
+		store := &redoStore{disk: &disk{fs: vfs.NewMem(), directory: testDirectory}}
+		emptyPack, err := store.disk.createFile(store.disk.getPackPath(id, ids.FileKey{}))
+		require.NoError(t, err)
+		file := &recordingFile{File: emptyPack}
 		if store.replayRecord(map[packID]vfs.File{id: file}, payload) == nil && file.isWritten {
 			require.Equal(t, payload, append(appendRedoHeader(nil, id, file.offset), file.data...))
 		}

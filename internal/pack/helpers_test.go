@@ -108,8 +108,8 @@ func storeNewFiles(t *testing.T, s *Store, firstSeed int, sizes ...int) (files [
 
 func readFile(s *Store, key ids.FileKey) (data []byte, err error) {
 	for chunkIndex := 0; ; chunkIndex++ {
-		chunk, info, err := s.ReadChunk(key, chunkIndex, nil)
-		if data = append(data, chunk...); err != nil || int64(len(data)) >= info.Size {
+		chunk, info, err := s.ReadChunk(key, chunkIndex)
+		if data = append(data, chunk.Data...); err != nil || int64(len(data)) >= info.Size {
 			return data, err
 		}
 	}
@@ -166,7 +166,7 @@ func requireSummariesMatchList(t *testing.T, s *Store) {
 // getRecordPosition returns the pack path and the offset of the file's first record.
 func getRecordPosition(t *testing.T, s *Store, file testFile) (path string, offset int64) {
 	t.Helper()
-	e, err := s.getPresentEntry(file.key)
+	e, err := s.getCopyEntry(file.key)
 	require.NoError(t, err)
 	return s.disk.getPackPath(e.pack, file.key), max(preambleLength, int64(e.offset))
 }

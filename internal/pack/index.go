@@ -11,13 +11,14 @@ import (
 
 // index maps keys to entries. It is the last checkpoint, in Pebble, overlaid with the changes since
 // then, in memory. One goroutine, the replay or the committer, applies records and starts
-// checkpoints; any goroutine may read, pin and discard.
+// checkpoints; any goroutine may read, pin and call setDamaged.
 type index struct {
-	db       *indexDB
-	groups   [ids.FileGroupCount]indexGroup
-	packs    *packTable
-	progress *progress
-	// freezeMutex keeps a discard from reaching a checkpoint in packs but not in its group.
+	db         *indexDB
+	groups     [ids.FileGroupCount]indexGroup
+	packs      *packTable
+	progress   *progress
+	dependents *dependentTable
+	// freezeMutex keeps the change of setDamaged from reaching a checkpoint in packs but not in its group.
 	freezeMutex sync.RWMutex
 	// changeCount counts the changes since the last call of freezeChanges.
 	changeCount atomic.Int64
@@ -42,7 +43,7 @@ type indexedFile struct {
 }
 
 func newIndex(db *indexDB) *index {
-	return &index{db: db, packs: newPackTable(db), progress: newProgress()}
+	return &index{db: db, packs: newPackTable(db), progress: newProgress(), dependents: &dependentTable{db: db}}
 }
 
 func (x *index) lockGroup(group ids.FileGroup) *indexGroup {
@@ -84,6 +85,7 @@ func (x *index) setEntry(g *indexGroup, key ids.FileKey, previous, next entry) {
 	g.changed[key] = next
 	g.buckets.replaceEntry(key, previous, next)
 	x.packs.replaceEntry(previous, next)
+	x.dependents.replaceForm(key, previous.form, next.form)
 	x.changeCount.Add(1)
 }
 
@@ -119,8 +121,9 @@ func (x *index) removeUnlessPinned(key ids.FileKey, epoch uint64, previous entry
 	return true
 }
 
-// discardCopy removes key and returns true if its entry still refers to damaged.
-func (x *index) discardCopy(key ids.FileKey, damaged location) (isDiscarded bool, err error) {
+// setDamaged changes the state of the copy at copyLocation. It returns false if the entry of key refers to
+// another copy, or has that state already.
+func (x *index) setDamaged(key ids.FileKey, copyLocation location, isDamaged bool) (isChanged bool, err error) {
 	x.freezeMutex.RLock()
 	defer x.freezeMutex.RUnlock()
 	g := x.lockGroup(key.GetGroup())
@@ -129,10 +132,12 @@ func (x *index) discardCopy(key ids.FileKey, damaged location) (isDiscarded bool
 	if !isFound {
 		current, err = x.db.getEntry(key)
 	}
-	if err != nil || current.location != damaged {
+	if err != nil || current.location != copyLocation || current.isDamaged == isDamaged {
 		return false, err
 	}
-	x.setEntry(g, key, current, entry{})
+	next := current
+	next.isDamaged = isDamaged
+	x.setEntry(g, key, current, next)
 	return true, nil
 }
 
@@ -157,20 +162,20 @@ func (x *index) getBucketSummaries(group ids.FileGroup) (buckets bucketSummaries
 	return buckets
 }
 
-// listFiles returns the first limit files with start <= key <= end, in ascending order.
-func (x *index) listFiles(start, end ids.FileKey, limit int) (files []indexedFile, err error) {
+// listFiles returns the first limit files with start <= key <= end that satisfy isListed, in ascending order.
+func (x *index) listFiles(start, end ids.FileKey, limit int, isListed func(entry) bool) (files []indexedFile, err error) {
 	if ids.CompareFileKeys(start, end) > 0 {
 		return nil, nil
 	}
 	for group := start.GetGroup(); group <= end.GetGroup() && len(files) < limit && err == nil; group++ {
-		files, err = x.appendGroupFiles(files, group, start, end, limit)
+		files, err = x.appendGroupFiles(files, group, start, end, limit, isListed)
 	}
 	return files, err
 }
 
 // appendGroupFiles appends the files of group from start to end, in key order, until files has
 // limit elements.
-func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start, end ids.FileKey, limit int) ([]indexedFile, error) {
+func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start, end ids.FileKey, limit int, isListed func(entry) bool) ([]indexedFile, error) {
 	groupStart, _ := GetBucketRange(group, 0)
 	_, groupEnd := GetBucketRange(group, BucketCount-1)
 	start = slices.MaxFunc([]ids.FileKey{start, groupStart}, ids.CompareFileKeys)
@@ -189,7 +194,7 @@ func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start
 
 	firstIndex := len(files)
 	err := x.db.visitEntries(start, end, func(key ids.FileKey, e entry) bool {
-		if _, isOverlaid := overlay[key]; !isOverlaid {
+		if _, isOverlaid := overlay[key]; !isOverlaid && isListed(e) {
 			files = append(files, indexedFile{key, e})
 		}
 		return len(files) < limit
@@ -198,7 +203,7 @@ func (x *index) appendGroupFiles(files []indexedFile, group ids.FileGroup, start
 		return nil, err
 	}
 	for key, e := range overlay {
-		if e.isPresent() && ids.CompareFileKeys(start, key) <= 0 && ids.CompareFileKeys(key, end) <= 0 {
+		if isListed(e) && ids.CompareFileKeys(start, key) <= 0 && ids.CompareFileKeys(key, end) <= 0 {
 			files = append(files, indexedFile{key, e})
 		}
 	}
@@ -213,6 +218,7 @@ func (x *index) freezeChanges(logEnd location) *checkpoint {
 	defer x.freezeMutex.Unlock()
 	x.changeCount.Store(0)
 	result := &checkpoint{logEnd: logEnd, progress: x.progress.encodeState(), packs: x.packs.freezeChanges(), finished: make(chan struct{})}
+	result.dependents, result.version = x.dependents.freezeChanges()
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		g := x.lockGroup(group)
 		g.frozen, g.changed = g.changed, nil

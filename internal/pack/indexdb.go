@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,6 +23,7 @@ import (
 // Key prefixes of the index, in sort order.
 const (
 	checkpointPrefix = 'c' // format version, the end of the indexed log and the progress
+	dependentPrefix  = 'd' // followed by the key of a base and the hash of a derived copy
 	entryPrefix      = 'f' // followed by the file key
 	packPrefix       = 'p' // followed by the number and the marker of a log pack
 	summaryPrefix    = 's' // followed by the file group
@@ -36,9 +38,11 @@ const (
 
 // checkpoint is the set of index changes that the log up to logEnd has caused since the previous one.
 type checkpoint struct {
-	logEnd   location
-	progress []byte
-	groups   []groupCheckpoint
+	logEnd     location
+	progress   []byte
+	groups     []groupCheckpoint
+	dependents dependentChanges
+	version    byte
 	// packs holds nil for a removed pack.
 	packs map[packID]*packState
 	// finished is closed once the first attempt to write the checkpoint has set err.
@@ -86,7 +90,24 @@ func openIndexDB(d *disk, onCorruption func(error)) (*indexDB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
+	if err := checkSequenceNumbers(db); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
 	return &indexDB{disk: d, options: options, db: db}, nil
+}
+
+// checkSequenceNumbers fails if the manifest has lost the record with the last sequence number, which Pebble
+// takes for a torn write. Earlier checkpoints would then hide later ones.
+func checkSequenceNumbers(db *pebble.DB) error {
+	snapshot := db.NewSnapshot()
+	next := db.Metrics().Snapshots.EarliestSeqNum
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= next {
+			err = fmt.Errorf("index table %s has sequence number %d, expected less than %d", table.FileNum, table.LargestSeqNum, next)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
 }
 
 func (x *indexDB) close() error {
@@ -148,9 +169,13 @@ func (x *indexDB) loadCheckpoint(target *index) (logEnd location, err error) {
 			return nil
 		}
 		value := iterator.Value()
-		if len(value) != 1+locationLength+progressLength || value[0] != formatVersion {
-			return fmt.Errorf("%w: checkpoint %x is not of version %d", errUnsupportedVersion, value, formatVersion)
+		if !bytes.Equal(iterator.Key(), []byte{checkpointPrefix}) {
+			return fmt.Errorf("the first key %x is not that of a checkpoint", iterator.Key())
 		}
+		if len(value) != 1+locationLength+progressLength || value[0] != formatVersion && value[0] != derivedVersion {
+			return fmt.Errorf("%w: checkpoint %x is not of version %d or %d", errUnsupportedVersion, value, formatVersion, derivedVersion)
+		}
+		target.dependents.wasUsed = value[0] == derivedVersion
 		logEnd = parseLocation(value[1:])
 		target.progress.restoreState(value[1+locationLength:])
 		for isValid := iterator.SeekGE([]byte{summaryPrefix}); isValid && err == nil; isValid = iterator.Next() {
@@ -190,7 +215,10 @@ func (x *indexDB) writeTable(path string, c *checkpoint) (err error) {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackLength})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.db.TableFormat()))
 	defer func() { err = errors.Join(err, table.Close()) }()
-	if err := table.Set([]byte{checkpointPrefix}, append(appendLocation([]byte{formatVersion}, c.logEnd), c.progress...)); err != nil {
+	if err := table.Set([]byte{checkpointPrefix}, append(appendLocation([]byte{c.version}, c.logEnd), c.progress...)); err != nil {
+		return err
+	}
+	if err := writeDependents(table, c.dependents); err != nil {
 		return err
 	}
 	for _, group := range c.groups {
@@ -213,7 +241,7 @@ func writeEntries(table *sstable.Writer, entries map[ids.FileKey]entry) (err err
 	var encodedKey, encodedEntry []byte
 	for _, key := range slices.SortedFunc(maps.Keys(entries), ids.CompareFileKeys) {
 		encodedKey = appendEntryKey(encodedKey[:0], key)
-		if e := entries[key]; e.isPresent() {
+		if e := entries[key]; e.hasCopy() {
 			encodedEntry = appendEntry(encodedEntry[:0], e)
 			err = table.Set(encodedKey, encodedEntry)
 		} else {

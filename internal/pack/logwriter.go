@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"serafin.example/store/internal/ids"
 )
@@ -32,13 +33,17 @@ type logWriter struct {
 	packBytes int64
 	// onFailedBatch receives a pack that may hold records which never reach the index.
 	onFailedBatch func(packID)
-	id            packID
+	// publishFile receives each new value of file.
+	publishFile func(*diskFile)
+	id          packID
 	// file is nil if the next batch starts a pack.
 	file *diskFile
 	// syncedLength is the end of the last durable batch.
 	syncedLength int64
 	buffer       []byte
 	redoRecord   []byte
+	// hasDerived is set from the first derived record on, which starts a pack of derivedVersion.
+	hasDerived bool
 }
 
 // appendBatch makes records durable with one sync. It returns the end of the log and the number of
@@ -52,7 +57,7 @@ func (w *logWriter) appendBatch(records []*logRecord) (logEnd location, byteCoun
 		if !errors.Is(err, errDetached) {
 			break
 		}
-		slog.Error("the active pack is lost; writing the batch to a new pack", "error", err)
+		slog.Error("the active pack was deleted, replaced or truncated; writing the batch to a new pack", "error", err)
 	}
 	return location{}, 0, err
 }
@@ -79,14 +84,14 @@ func (w *logWriter) canLogBatch(records []*logRecord) bool {
 	for _, record := range records {
 		length += record.getRecordLength()
 	}
-	return w.file != nil && length <= maxLoggedBatchLength && w.syncedLength+length < w.packBytes
+	return w.file != nil && !w.needsNewVersion(records) && length <= maxLoggedBatchLength && w.syncedLength+length < w.packBytes
 }
 
 // beginLoggedBatch writes records without a sync, and returns the record for the write-ahead log.
+// An error must be passed to retryIfDetached.
 func (w *logWriter) beginLoggedBatch(records []*logRecord) (redo []byte, err error) {
 	w.buffer = w.buffer[:0]
 	if _, err = w.writeRecords(records); err != nil {
-		w.abandonBatch()
 		return nil, err
 	}
 	w.redo.setUnsynced(w.file)
@@ -104,21 +109,35 @@ func (w *logWriter) finishLoggedBatch(records []*logRecord, logErr error) (logEn
 		w.syncedLength += byteCount
 		return w.finishBatch(), byteCount, nil
 	}
+	return w.retryIfDetached(records, err)
+}
+
+// retryIfDetached abandons a logged batch that has failed with err. After errDetached it appends records to a new pack.
+func (w *logWriter) retryIfDetached(records []*logRecord, err error) (logEnd location, byteCount int64, _ error) {
 	if w.abandonBatch(); errors.Is(err, errDetached) {
 		return w.appendBatch(records)
 	}
 	return location{}, 0, err
 }
 
+func (w *logWriter) needsNewVersion(records []*logRecord) bool {
+	return !w.hasDerived && slices.ContainsFunc(records, func(record *logRecord) bool { return record.form.IsDerived() })
+}
+
 func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error) {
+	if w.needsNewVersion(records) {
+		w.sealPack()
+		w.hasDerived = true
+	}
 	w.buffer = w.buffer[:0]
 	if w.file == nil {
 		w.id = packID{number: w.id.number + 1, marker: newMarker()}
 		if w.file, err = w.disk.createFile(w.disk.getPackPath(w.id, ids.FileKey{})); err != nil {
 			return 0, err
 		}
+		w.publishFile(w.file)
 		w.syncedLength = 0
-		w.buffer = appendPreamble(w.buffer, w.id)
+		w.buffer = appendPreamble(w.buffer, w.id, getVersion(w.hasDerived))
 	}
 	endOffset, err := w.writeRecords(records)
 	if err != nil {
@@ -160,7 +179,7 @@ func (w *logWriter) sealPack() {
 	if w.file == nil {
 		return
 	}
-	err := errors.Join(w.redo.Checkpoint(), w.file.Close())
+	err := errors.Join(w.redo.Checkpoint(), w.file.restoreIfUnlinked(w.syncedLength), w.file.Close())
 	if w.syncedLength == 0 {
 		err = errors.Join(err, w.disk.removeFile(w.file.path))
 	}
@@ -168,4 +187,5 @@ func (w *logWriter) sealPack() {
 		slog.Warn("cannot close a pack", "path", w.file.path, "error", err)
 	}
 	w.file = nil
+	w.publishFile(nil)
 }

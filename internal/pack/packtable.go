@@ -35,6 +35,8 @@ const (
 	flagHasUntrackedCopy
 	// flagIsDamaged means that the scrub must verify the pack's files before compaction can remove it.
 	flagIsDamaged
+	// flagHasUnreadRange means that the replay has skipped unreadable sectors, whose files are not indexed.
+	flagHasUnreadRange
 )
 
 // packState is the accounting of one log pack.
@@ -45,13 +47,18 @@ type packState struct {
 	liveBytes int64
 	// retainedBytes is the length of the records without payload that compaction has copied here.
 	retainedBytes int64
-	flags         packFlags
+	// damagedCount is the number of index entries that refer to a damaged copy in this pack.
+	damagedCount int64
+	flags        packFlags
 }
 
 func (p *packState) isCompactionDue() bool {
 	copiedBytes := p.liveBytes + p.retainedBytes
 	deadBytes := p.length - preambleLength - copiedBytes
 	switch {
+	case p.damagedCount > 0, p.flags&flagHasUnreadRange != 0:
+		// The pack may hold the last copy of a file.
+		return false
 	case p.flags&flagHasUntrackedCopy != 0:
 		return true
 	case p.flags&flagHasDeadFile != 0:
@@ -142,16 +149,23 @@ func (t *packTable) extendPack(end location) {
 
 // replaceEntry accounts for the change of an index entry from previous to next.
 func (t *packTable) replaceEntry(previous, next entry) {
+	if next.isDamaged {
+		t.updateState(next.pack, func(state *packState) { state.damagedCount++ })
+	}
+	if previous.isDamaged {
+		t.updateState(previous.pack, func(state *packState) { state.damagedCount-- })
+	}
 	if previous.location == next.location {
 		return
 	}
 	t.updateState(previous.pack, func(state *packState) {
-		state.liveBytes -= headerLength + previous.size
-		if state.flags |= flagHasDeadFile; next.isPresent() {
+		state.liveBytes -= int64(getHeaderLength(previous.form)) + previous.size
+		isNamedAsSuperseded := previous.form.IsDerived() && !next.form.IsDerived()
+		if state.flags |= flagHasDeadFile; next.isPresent() && !isNamedAsSuperseded {
 			state.flags |= flagHasUntrackedCopy
 		}
 	})
-	t.updateState(next.pack, func(state *packState) { state.liveBytes += headerLength + next.size })
+	t.updateState(next.pack, func(state *packState) { state.liveBytes += int64(getHeaderLength(next.form)) + next.size })
 }
 
 func (t *packTable) markUntrackedCopy(id packID) {
@@ -192,6 +206,12 @@ func (t *packTable) listPacks(after packID) (packs []packID) {
 	t.mutex.Unlock()
 	slices.SortFunc(packs, comparePacks)
 	return packs
+}
+
+func (t *packTable) getDueCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.due)
 }
 
 // selectDuePack returns the oldest pack with an untracked copy, else the oldest due pack, else the zero id.
@@ -239,7 +259,10 @@ func writePackStates(table *sstable.Writer, states map[packID]*packState) (err e
 			value := binary.LittleEndian.AppendUint64(nil, uint64(state.length))
 			value = binary.LittleEndian.AppendUint64(value, uint64(state.liveBytes))
 			value = binary.LittleEndian.AppendUint64(value, uint64(state.retainedBytes))
-			err = table.Set(encodePackKey(id), append(value, byte(state.flags)))
+			if value = append(value, byte(state.flags)); state.damagedCount > 0 {
+				value = binary.AppendVarint(value, state.damagedCount)
+			}
+			err = table.Set(encodePackKey(id), value)
 		}
 		if err != nil {
 			return err
@@ -253,12 +276,13 @@ func (x *indexDB) visitPackStates(start, end []byte, visit func(packID, *packSta
 	return x.useIterator(&pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 			key, value := iterator.Key(), iterator.Value()
-			if len(key) != packKeyLength || len(value) != packStateLength {
+			if len(key) != packKeyLength || len(value) < packStateLength {
 				return fmt.Errorf("pack row has a key of %d and a value of %d bytes, expected %d and %d", len(key), len(value), packKeyLength, packStateLength)
 			}
+			damagedCount, _ := binary.Varint(value[packStateLength:]) // 0 if absent
 			visit(packID{number: binary.BigEndian.Uint32(key[1:]), marker: binary.BigEndian.Uint64(key[5:])}, &packState{
 				length: int64(binary.LittleEndian.Uint64(value)), liveBytes: int64(binary.LittleEndian.Uint64(value[8:])),
-				retainedBytes: int64(binary.LittleEndian.Uint64(value[16:])), flags: packFlags(value[24]),
+				retainedBytes: int64(binary.LittleEndian.Uint64(value[16:])), flags: packFlags(value[24]), damagedCount: damagedCount,
 			})
 		}
 		return nil

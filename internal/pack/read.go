@@ -3,16 +3,11 @@ package pack
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"log/slog"
-	"slices"
 	"strconv"
-	"sync"
-	"syscall"
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
 // A complete check of a file of several chunks is reused for recentCheckAge, if its pack's
@@ -28,10 +23,8 @@ type recentCheck struct {
 
 var errChecksum = errors.New("checksum mismatch")
 
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // Verify reads and checks the file's bytes. A file of several chunks may rely on a recent check.
-// A damaged or missing copy gives ErrCorrupt and leaves the index.
+// A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
 func (s *Store) Verify(key ids.FileKey) (Info, error) {
 	e, err := s.verifyFile(key)
 	if err != nil {
@@ -40,25 +33,27 @@ func (s *Store) Verify(key ids.FileKey) (Info, error) {
 	return e.getInfo(), nil
 }
 
-// ReadChunk appends the checked bytes of one chunk to buffer[:0]. An empty file has one empty chunk.
-// A damaged or missing copy gives ErrCorrupt and leaves the index.
-func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int, buffer []byte) ([]byte, Info, error) {
+// ReadChunk returns the checked bytes of one chunk, which the caller may release. An empty file has one empty chunk.
+// Of a derived copy it returns all appended bytes, for any chunk of the file.
+// A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
+func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Info, error) {
+	var result iobuffer.Shared
 	e, err := s.readCopy(key, func(e entry) error {
-		if chunkCount := GetChunkCount(e.size); chunkIndex < 0 || chunkIndex >= chunkCount {
+		if chunkCount := GetChunkCount(e.getInfo().Size); chunkIndex < 0 || chunkIndex >= chunkCount {
 			return fmt.Errorf("chunkIndex %d is out of range for a file of %d chunks", chunkIndex, chunkCount)
 		}
-		return s.readChunkRecord(key, e, chunkIndex, func(chunk []byte) { buffer = append(buffer[:0], chunk...) })
+		return s.readChunkRecord(key, e, chunkIndex, func(chunk iobuffer.Shared) { result = chunk.Retain() })
 	})
 	if err != nil {
-		return nil, Info{}, err
+		return iobuffer.Shared{}, Info{}, err
 	}
-	return buffer, e.getInfo(), nil
+	return result, e.getInfo(), nil
 }
 
 func (s *Store) verifyFile(key ids.FileKey) (entry, error) {
 	return s.readCopy(key, func(e entry) error {
 		if e.size <= ChunkSize {
-			return s.readChunkRecord(key, e, 0, func([]byte) {})
+			return s.readChunkRecord(key, e, 0, func(iobuffer.Shared) {})
 		}
 		_, err, _ := s.runningChecks.Do(strconv.FormatUint(e.pack.marker, 16), func() (any, error) {
 			return nil, s.verifyChunks(key, e)
@@ -77,7 +72,7 @@ func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
 		return nil
 	}
 	for chunkIndex := range GetChunkCount(e.size) {
-		if err := s.readChunkRecord(key, e, chunkIndex, func([]byte) {}); err != nil {
+		if err := s.readChunkRecord(key, e, chunkIndex, func(iobuffer.Shared) {}); err != nil {
 			return err
 		}
 	}
@@ -85,55 +80,23 @@ func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
 	return nil
 }
 
-// readCopy calls read with the file's entry, and discards the copy if read finds it damaged.
-func (s *Store) readCopy(key ids.FileKey, read func(entry) error) (entry, error) {
-	for {
-		e, err := s.getPresentEntry(key)
-		if err != nil {
-			return entry{}, err
-		}
-		readErr := read(e)
-		if !isDamage(readErr) {
-			return e, readErr
-		}
-		isDiscarded, err := s.index.discardCopy(key, e.location)
-		if err != nil {
-			return entry{}, err
-		}
-		if isDiscarded {
-			s.queue.wakeConsumer() // a checkpoint may be due
-			s.removeStreamedPack(key, e.pack)
-			slog.Error("discarded a damaged copy of a file", "path", s.disk.getPackPath(e.pack, key), "offset", e.offset, "error", readErr)
-			return entry{}, fmt.Errorf("%w: file %s: %s", ErrCorrupt, key.GetHash(), readErr.Error())
-		}
-		// The copy was replaced or deleted during the read.
-	}
-}
-
-// isDamage tells errors of the stored copy from errors of the process, such as EMFILE.
-func isDamage(err error) bool {
-	return err != nil && slices.ContainsFunc([]error{errChecksum, errDetached, fs.ErrNotExist, io.EOF, syscall.EIO},
-		func(target error) bool { return errors.Is(err, target) })
-}
-
-// readChunkRecord passes the checked chunk to use, which must not retain it.
-func (s *Store) readChunkRecord(key ids.FileKey, e entry, chunkIndex int, use func(chunk []byte)) error {
-	offset := int64(e.offset)
+// readChunkRecord passes the checked chunk to use.
+func (s *Store) readChunkRecord(key ids.FileKey, e entry, chunkIndex int, use func(chunk iobuffer.Shared)) error {
+	offset, chunkLength := int64(e.offset), int(e.size)
 	if e.pack.isStreamed() {
-		offset = getChunkOffset(chunkIndex)
+		offset, chunkLength = getChunkOffset(chunkIndex), int(min(ChunkSize, e.size-int64(chunkIndex)*ChunkSize))
 	}
-	chunkLength := int(min(ChunkSize, e.size-int64(chunkIndex)*ChunkSize))
-	buffer := recordBuffers.Get().(*[]byte)
-	defer recordBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], headerLength+chunkLength)
-	record := (*buffer)[:headerLength+chunkLength]
-	if err := s.files.readBytes(e.pack, key, record, offset); err != nil {
+	payloadOffset := getHeaderLength(e.form)
+	buffer, err := s.files.readBytes(e.pack, key, offset, payloadOffset+chunkLength)
+	if err != nil {
 		return err
 	}
+	defer buffer.Release()
+	record := buffer.Data
 	h, isValid := parseHeader(record, e.pack.marker, offset)
-	if !isValid || h.key != key || h.getPayloadLength() != chunkLength || !h.matchesPayload(record[headerLength:]) {
+	if !isValid || h.key != key || h.form != e.form || h.getPayloadLength() != chunkLength || !h.matchesPayload(record[payloadOffset:]) {
 		return fmt.Errorf("record at offset %d: %w", offset, errChecksum)
 	}
-	use(record[headerLength:])
+	use(buffer.GetRange(payloadOffset, len(record)))
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -51,6 +52,8 @@ func (s *Store) removeIndex() error {
 // loadIndex opens the index and replays the log from its checkpoint. It returns errIndexDamaged if
 // a rebuild may help.
 func (s *Store) loadIndex() (*checkpointer, error) {
+	_, err := s.disk.fs.Stat(s.disk.getPath(indexDirectory))
+	isRebuild := errors.Is(err, fs.ErrNotExist)
 	var isLoaded, isDamaged atomic.Bool
 	db, err := openIndexDB(s.disk, func(err error) {
 		if !isDamaged.Swap(true) && isLoaded.Load() {
@@ -62,11 +65,14 @@ func (s *Store) loadIndex() (*checkpointer, error) {
 	}
 	s.index = newIndex(db)
 	c := &checkpointer{index: s.index, limits: s.limits}
-	if c.logEnd, err = db.loadCheckpoint(s.index); err != nil {
+	if c.logEnd, err = db.loadCheckpoint(s.index); err == nil {
+		err = s.checkIndexCoversPacks(c.logEnd.pack)
+	}
+	if err != nil {
 		return nil, errors.Join(classifyIndexError(err), db.close())
 	}
-	if err = s.replayLog(c); err == nil {
-		err = s.resolvePendingPacks()
+	if err = s.replayLog(c, isRebuild); err == nil {
+		err = errors.Join(s.resolvePendingPacks(), s.markTruncatedPacks())
 	}
 	s.index.progress.startClock()
 	isLoaded.Store(true)
@@ -77,6 +83,30 @@ func (s *Store) loadIndex() (*checkpointer, error) {
 		return nil, errors.Join(err, c.waitForPending(), db.close())
 	}
 	return c, nil
+}
+
+// checkIndexCoversPacks fails if the index or one of its tables is that of another store, whose replay would skip this store's packs.
+// It examines only the directory of lastIndexed.
+func (s *Store) checkIndexCoversPacks(lastIndexed packID) error {
+	first := packID{number: lastIndexed.number / packsPerDirectory * packsPerDirectory}
+	isIndexed := map[packID]bool{}
+	err := s.index.db.visitPackStates(encodePackKey(first), []byte{packPrefix + 1}, func(id packID, _ *packState) { isIndexed[id] = true })
+	if err != nil {
+		return err
+	}
+	packs, _ := s.disk.listLogPacks(first.number) // The replay reports the error.
+	for _, id := range packs {
+		if id.number <= lastIndexed.number && !isIndexed[id] {
+			return fmt.Errorf("the index ends in pack %d, but has no row for %s", lastIndexed.number, s.disk.getPackPath(id, ids.FileKey{}))
+		}
+		delete(isIndexed, id)
+	}
+	for missing := range isIndexed {
+		if slices.ContainsFunc(packs, func(id packID) bool { return id.number == missing.number }) {
+			return fmt.Errorf("the index names pack %d with marker %x, but that pack has another marker", missing.number, missing.marker)
+		}
+	}
+	return nil
 }
 
 // classifyIndexError takes every failure to load the index for damage, except those that a rebuild
@@ -96,7 +126,7 @@ func (s *Store) requestRebuild(cause error) {
 	_ = s.disk.reportFatal(errors.Join(fmt.Errorf("%w and will be rebuilt at the next start: %w", errIndexDamaged, cause), err))
 }
 
-func (s *Store) replayLog(c *checkpointer) error {
+func (s *Store) replayLog(c *checkpointer, isRebuild bool) error {
 	indexedEnd := c.logEnd
 	packs, err := s.disk.listLogPacks(indexedEnd.pack.number)
 	if err != nil {
@@ -108,14 +138,14 @@ func (s *Store) replayLog(c *checkpointer) error {
 			startOffset = int64(indexedEnd.offset)
 		}
 		path := s.disk.getPackPath(id, ids.FileKey{})
-		if err := s.replayPack(c, path, id, startOffset); err != nil {
+		if err := s.replayPack(c, path, id, startOffset, isRebuild); err != nil {
 			return fmt.Errorf("replay %s: %w", path, err)
 		}
 	}
 	return nil
 }
 
-func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset int64) (err error) {
+func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset int64, isRebuild bool) (err error) {
 	file, err := s.disk.openFile(path)
 	if err != nil {
 		return err
@@ -134,14 +164,14 @@ func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset 
 	}
 
 	c.advanceLog(location{pack: id, offset: uint32(startOffset)}, 0)
-	result, err := scanRecords(file, id.marker, startOffset, func(h *header, offset int64, _ []byte) error {
-		if err := s.replayRecord(h, location{pack: id, offset: uint32(offset)}); err != nil {
-			return err
-		}
-		length := h.getRecordLength()
-		c.advanceLog(location{pack: id, offset: uint32(offset + length)}, length)
-		return c.startIfDue()
-	})
+	replay := &packReplay{Store: s, checkpointer: c, file: file, id: id, isRebuild: isRebuild}
+	result, err := scanPack(file, id.marker, startOffset, replay.visitRecord, func(skipped skippedRange) { replay.skipped = append(replay.skipped, skipped) })
+	if err == nil {
+		err = replay.keepSkippedRanges(0)
+	}
+	if result.hasUnreadRange {
+		s.index.packs.updateState(id, func(state *packState) { state.flags |= flagHasUnreadRange })
+	}
 	if result.corruptRangeCount > 0 {
 		slog.Error("skipped corrupt records in a pack", "path", path, "range_count", result.corruptRangeCount)
 	}
@@ -156,9 +186,9 @@ func (s *Store) replayRecord(h *header, recordLocation location) error {
 	if h.kind == kindStreamed {
 		// The pack is gone if the commit failed or the file was later deleted or replaced.
 		status, err := s.disk.statPath(s.disk.getPackPath(packID{marker: h.streamedMarker}, h.key))
-		if isDamage(err) || err == nil && status.size != getStreamedLength(h.size) {
+		if errors.Is(err, fs.ErrNotExist) || err == nil && status.size < getStreamedLength(h.size) {
 			h = &header{kind: kindRenewal, key: h.key, uploadUnixMicro: h.uploadUnixMicro}
-		} else if err != nil {
+		} else if err != nil && !isDamage(err) {
 			return err
 		}
 	}

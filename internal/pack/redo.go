@@ -77,6 +77,14 @@ func (r *redoStore) replayRecord(files map[packID]vfs.File, payload []byte) erro
 		}
 		files[id] = file
 	}
-	_, err := files[id].WriteAt(payload[redoHeaderSize:], int64(binary.LittleEndian.Uint32(payload[12:])))
+	offset := int64(binary.LittleEndian.Uint32(payload[12:]))
+	// The bytes before offset were synced or have been replayed, so no crash explains their absence.
+	info, err := files[id].Stat()
+	if err == nil && info.Size() < offset {
+		err = r.disk.recordTruncation(id)
+	}
+	if err == nil {
+		_, err = files[id].WriteAt(payload[redoHeaderSize:], offset)
+	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
 // See journal/scrub.md.
@@ -25,12 +26,14 @@ const (
 	// The lengths of packCheckCount log packs are checked every packCheckInterval.
 	packCheckInterval = 5 * time.Second
 	packCheckCount    = 1024
+	// activePackCheckInterval bounds the time in which a crash loses an active pack that was unlinked.
+	activePackCheckInterval = 500 * time.Millisecond
 	// sweepPageSize entries are listed between two pauses of the search for the files of a damaged pack.
 	sweepPageSize = 16384
 )
 
-// ScrubGuard calls verify, which returns ErrCorrupt after it has removed a damaged copy of key from the
-// index, and returns its error. The guard lets the caller prepare for that removal and repair it.
+// ScrubGuard calls verify, which returns ErrCorrupt after it has marked the copy of key as
+// damaged, and returns its error. The guard lets the caller prepare for that loss and repair it.
 type ScrubGuard func(key ids.FileKey, verify func() error) error
 
 type scrubber struct {
@@ -40,17 +43,36 @@ type scrubber struct {
 	passStartTime  time.Time
 	// uncheckedPacks is the rest of the current cycle through the log packs.
 	uncheckedPacks []packID
+	// streamedCursor is the first key of the next call of checkStreamedPage.
+	streamedCursor ids.FileKey
+	// isFirstCycleDone is set by checkAllPacks.
+	isFirstCycleDone bool
+	// unsweptLengths maps the packs whose files remain to be verified to their lengths.
+	unsweptLengths map[packID]int64
+	// sweptLengths maps the short packs to the length at which their files were verified.
+	sweptLengths map[packID]int64
+	// rescanCounts holds the number of checks that each pack with flagHasUnreadRange has had.
+	rescanCounts map[packID]uint
+}
+
+func newScrubber(store *Store, guard ScrubGuard) *scrubber {
+	return &scrubber{
+		Store: store, guard: guard, passStartTime: time.Now(),
+		unsweptLengths: map[packID]int64{}, sweptLengths: map[packID]int64{}, rescanCounts: map[packID]uint{},
+	}
 }
 
 // RunScrub verifies the SHA-256 of every file in repeated passes, until ctx ends. It resumes from the
 // last index checkpoint, and must return before Close is called.
 func (s *Store) RunScrub(ctx context.Context, guard ScrubGuard) {
-	scrub := &scrubber{Store: s, guard: guard, passStartTime: time.Now()}
+	scrub := newScrubber(s, guard)
+	scrub.checkAllPacks(ctx)
 	checkTime := time.Now().Add(packCheckInterval)
-	for stepTime := checkTime; ctxtime.Sleep(ctx, min(time.Until(checkTime), time.Until(stepTime))) == nil; {
+	for stepTime := checkTime; ctxtime.Sleep(ctx, min(time.Until(checkTime), time.Until(stepTime), activePackCheckInterval)) == nil; {
+		s.RestoreActivePack()
 		var checkErr, stepErr error
 		if !time.Now().Before(checkTime) {
-			checkErr = scrub.checkPacks(ctx)
+			checkErr = errors.Join(scrub.checkPacks(ctx), scrub.checkStreamedPacks(ctx))
 			checkTime = time.Now().Add(packCheckInterval)
 		}
 		if !time.Now().Before(stepTime) {
@@ -80,7 +102,7 @@ func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 		}
 		s.passStartTime, s.bytesPerSecond = startTime, getScrubRate(total)
 	}
-	files, err := s.index.listFiles(cursor, getLastKey(), pageSize)
+	files, err := s.index.listFiles(cursor, getLastKey(), pageSize, entry.hasCopy)
 	if err != nil {
 		return packCheckInterval, err
 	}
@@ -100,84 +122,30 @@ func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 
 // scrubFile returns an error only if the state of the copy remains unknown.
 func (s *scrubber) scrubFile(key ids.FileKey) error {
-	err := s.guard(key, func() error {
-		_, err := s.readCopy(key, func(e entry) error { return s.verifyHash(key, e) })
-		return err
-	})
+	err := s.guard(key, func() error { return s.VerifyHash(key) })
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	return err
 }
 
+// VerifyHash is Verify with a check of the SHA-256, and relies on no recent check. A derived copy has only its checksums.
+func (s *Store) VerifyHash(key ids.FileKey) error {
+	_, err := s.readCopy(key, func(e entry) error { return s.verifyHash(key, e) })
+	return err
+}
+
 func (s *Store) verifyHash(key ids.FileKey, e entry) error {
 	hasher := sha256.New()
 	for chunkIndex := range GetChunkCount(e.size) {
-		if err := s.readChunkRecord(key, e, chunkIndex, func(chunk []byte) { hasher.Write(chunk) }); err != nil {
+		if err := s.readChunkRecord(key, e, chunkIndex, func(chunk iobuffer.Shared) { hasher.Write(chunk.Data) }); err != nil {
 			return err
 		}
 	}
-	if actual := ids.Hash(hasher.Sum(nil)); actual != key.GetHash() {
-		// The record's own checksums are valid, so a rebuild would index it again.
-		s.index.packs.markUntrackedCopy(e.pack)
+	if actual := ids.Hash(hasher.Sum(nil)); actual != key.GetHash() && !e.form.IsDerived() {
 		return fmt.Errorf("content has SHA-256 %s: %w", actual, errChecksum)
 	}
 	return nil
-}
-
-// checkPacks looks for log packs that are missing, truncated or reported by compaction, and verifies
-// their files at once.
-func (s *scrubber) checkPacks(ctx context.Context) error {
-	packs := s.index.packs
-	if err := packs.loadStates(); err != nil {
-		return err
-	}
-	if len(s.uncheckedPacks) == 0 {
-		s.uncheckedPacks = packs.listPacks(packID{})
-	}
-	count := min(len(s.uncheckedPacks), packCheckCount)
-	damaged := map[packID]bool{}
-	for _, id := range s.uncheckedPacks[:count] {
-		state, _ := packs.getState(id)
-		status, err := s.disk.statPath(s.disk.getPackPath(id, ids.FileKey{}))
-		isShort := isDamage(err) || err == nil && status.size < state.length
-		// A pack that compaction has removed meanwhile has no live bytes.
-		if state, _ = packs.getState(id); state.flags&flagIsDamaged != 0 || isShort && state.liveBytes > 0 {
-			damaged[id] = true
-		}
-	}
-	s.uncheckedPacks = s.uncheckedPacks[count:]
-	if len(damaged) == 0 {
-		return nil
-	}
-	if err := s.scrubFilesInPacks(ctx, damaged); err != nil {
-		return err
-	}
-	for id := range damaged {
-		// Compaction saves the intact files and removes the pack.
-		packs.updateState(id, func(state *packState) { state.flags = state.flags&^flagIsDamaged | flagHasUntrackedCopy })
-	}
-	return nil
-}
-
-// scrubFilesInPacks reads the whole index, since the packs themselves no longer tell what they held.
-func (s *scrubber) scrubFilesInPacks(ctx context.Context, packs map[packID]bool) error {
-	for cursor := (ids.FileKey{}); ; {
-		startTime := time.Now()
-		files, err := s.index.listFiles(cursor, getLastKey(), sweepPageSize)
-		for _, file := range files {
-			if packs[file.pack] && err == nil {
-				err = s.scrubFile(file.key)
-			}
-		}
-		if err != nil || len(files) < sweepPageSize {
-			return err
-		}
-		cursor = getNextKey(files[len(files)-1].key)
-		if err := ctxtime.Sleep(ctx, idleFactor*time.Since(startTime)); err != nil {
-			return err
-		}
-	}
 }
 
 func getLastKey() ids.FileKey {

@@ -14,13 +14,13 @@ import (
 
 func newTestScrubber(s *Store) (_ *scrubber, findings *[]ids.FileKey) {
 	findings = new([]ids.FileKey)
-	return &scrubber{Store: s, guard: func(key ids.FileKey, verify func() error) error {
+	return newScrubber(s, func(key ids.FileKey, verify func() error) error {
 		err := verify()
 		if errors.Is(err, ErrCorrupt) {
 			*findings = append(*findings, key)
 		}
 		return err
-	}}, findings
+	}), findings
 }
 
 // runScrubPass omits the pauses.
@@ -48,6 +48,11 @@ func TestScrubFindsBitRotAndWrongContent(t *testing.T) {
 	scrub, findings := newTestScrubber(s)
 	runScrubPass(t, scrub)
 	require.ElementsMatch(t, []ids.FileKey{files[0].key, files[1].key, mislabeled.key}, *findings)
+	requireAbsent(t, s, files[0], files[1], mislabeled)
+	require.Len(t, listPaths(t, s, streamedDirectory), 2)
+	for _, file := range []testFile{files[0], files[1], mislabeled} {
+		requireDelete(t, s, file, 1, afterAllUploads, true)
+	}
 	require.Len(t, listPaths(t, s, streamedDirectory), 1)
 	require.NoError(t, s.Compact(t.Context()))
 	s = reopenWithoutIndex(t, s)
@@ -68,8 +73,13 @@ func TestScrubFindsMissingAndTruncatedPacks(t *testing.T) {
 	require.NoError(t, scrub.checkPacks(t.Context()))
 	require.ElementsMatch(t, []ids.FileKey{files[0].key, files[1].key, files[3].key}, *findings)
 	require.NoError(t, s.Compact(t.Context()))
+	require.FileExists(t, truncatedPath)
+	for _, index := range []int{0, 1, 3} {
+		storeNewFiles(t, s, index, len(files[index].data))
+	}
+	require.NoError(t, s.Compact(t.Context()))
 	require.NoFileExists(t, truncatedPath)
-	requireFiles(t, s, files[2], files[4])
+	requireFiles(t, s, files...)
 	requireLiveBytesMatchIndex(t, s)
 }
 

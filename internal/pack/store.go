@@ -18,9 +18,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"serafin.example/store/internal/admission"
+	"serafin.example/store/internal/connlimit"
 	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/wal"
@@ -32,8 +33,10 @@ const ChunkSize = 1 << 20
 var (
 	// ErrNotFound means that the store holds no durable copy of the file.
 	ErrNotFound = errors.New("file not found")
-	// ErrCorrupt means that the copy was damaged or missing on disk. It has left the index.
+	// ErrCorrupt means that the copy was damaged or missing on disk. It counts as absent from now on.
 	ErrCorrupt = errors.New("file is corrupt")
+	// ErrStillCorrupt is the ErrNotFound of a later read that has tried the damaged copy again.
+	ErrStillCorrupt = fmt.Errorf("%w: its copy is still damaged", ErrNotFound)
 	// ErrDiskFull means that a write was refused for lack of space. Reads continue.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrBusy means that a write was refused because too many are in progress.
@@ -56,7 +59,9 @@ type Options struct {
 
 // Info describes a stored file.
 type Info struct {
+	// Size is that of the whole file.
 	Size int64
+	Form ids.FileForm
 	// UploadTime is the latest upload time, truncated to microseconds.
 	UploadTime time.Time
 }
@@ -78,7 +83,7 @@ var defaultLimits = limits{
 	checkpointBytes:   256 << 20,
 	checkpointChanges: 64 << 10,
 	queueBytes:        256 << 20,
-	writerCount:       512,
+	writerCount:       int64(min(connlimit.ReadDescriptorLimit()/8, 2048)),
 	cachedFileCount:   128,
 }
 
@@ -89,7 +94,7 @@ type Store struct {
 	index          *index
 	files          *fileCache
 	queue          *writeQueue
-	writerSlots    *semaphore.Weighted
+	writerSlots    *admission.Budget
 	writebackSlots chan struct{}
 	recentChecks   *lru.Cache[packID, recentCheck]
 	runningChecks  singleflight.Group
@@ -101,8 +106,11 @@ type Store struct {
 	epochFloor uint64
 	hasFloor   bool
 
-	isClosed  atomic.Bool
-	closeOnce func() error
+	// activePack is the file of the logWriter, or nil.
+	activePack      atomic.Pointer[diskFile]
+	arePacksChecked atomic.Bool
+	isClosed        atomic.Bool
+	closeOnce       func() error
 }
 
 // Open opens or creates the store in options.Directory. It replays the log since the last index
@@ -128,7 +136,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		limits:         limits,
 		disk:           d,
 		queue:          &writeQueue{maxBytes: limits.queueBytes},
-		writerSlots:    semaphore.NewWeighted(limits.writerCount),
+		writerSlots:    admission.NewBudget(limits.writerCount, admission.CauseRequestCount, "streamed files"),
 		writebackSlots: make(chan struct{}, writebackCount),
 	}
 	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {
@@ -137,7 +145,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	if s.recentChecks, err = lru.New[packID, recentCheck](recentCheckCount); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{"", logDirectory, streamedDirectory, pendingDirectory} {
+	for _, name := range []string{"", logDirectory, streamedDirectory, pendingDirectory, truncatedDirectory} {
 		if err := d.makeDirectory(d.getPath(name)); err != nil {
 			return nil, err
 		}
@@ -162,10 +170,13 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 
 func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Log, redo *redoStore, lock io.Closer) {
 	c := &committer{
-		store:         s,
-		log:           logWriter{disk: s.disk, redo: redo, packBytes: s.limits.packBytes, onFailedBatch: s.index.packs.markUntrackedCopy, id: checkpointer.logEnd.pack},
+		store: s,
+		log: logWriter{
+			disk: s.disk, redo: redo, packBytes: s.limits.packBytes, onFailedBatch: s.index.packs.markUntrackedCopy,
+			publishFile: s.activePack.Store, id: checkpointer.logEnd.pack,
+		},
 		checkpointer:  checkpointer,
-		uploadTimes:   make(map[ids.FileKey]int64),
+		batchEntries:  make(map[ids.FileKey]entry),
 		writeAheadLog: writeAheadLog,
 		logResults:    make(chan error, 1),
 		result:        make(chan error, 1),
@@ -185,28 +196,39 @@ func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Lo
 func (s *Store) Close() error { return s.closeOnce() }
 
 // Put stores a file of at most ChunkSize bytes, whose hash the caller has verified. For a file held
-// with an intact copy it only renews the upload time; a corrupt copy is replaced.
+// with an intact copy it only renews the upload time; a corrupt or derived copy is replaced.
 //
 // Put does not block. done runs once the change is durable, or before Put returns if the request is
 // refused, and must not block. data is never modified, and not retained after done.
 func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, done func(isNew bool, err error)) {
-	if len(data) > ChunkSize {
-		done(false, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize))
-		return
+	r, err := newPutRequest(key, data, uploadTime)
+	if err == nil {
+		r.done = done
+		err = s.queue.addRequest(r)
 	}
-	r := &request{done: done}
-	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro()}
-	r.payload = data
-	if err := s.queue.addRequest(r); err != nil {
+	if err != nil {
 		done(false, err)
 	}
 }
 
+func newPutRequest(key ids.FileKey, data []byte, uploadTime time.Time) (*request, error) {
+	if len(data) > ChunkSize {
+		return nil, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize)
+	}
+	r := new(request)
+	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro()}
+	r.payload = data
+	return r, nil
+}
+
 // Stat consults the index only, which holds only durable files.
 func (s *Store) Stat(key ids.FileKey) (Info, error) {
-	e, err := s.getPresentEntry(key)
+	e, err := s.getCopyEntry(key)
 	if err != nil {
 		return Info{}, err
+	}
+	if e.isDamaged {
+		return Info{}, ErrNotFound
 	}
 	return e.getInfo(), nil
 }
@@ -222,27 +244,33 @@ func (s *Store) GetGroupSummary(group ids.FileGroup) (summary Summary) {
 	return summary
 }
 
-// GetBucketSummaries returns the BucketCount summaries of group, in key order.
-func (s *Store) GetBucketSummaries(group ids.FileGroup) []Summary {
+// GetBucketSummaries returns the BucketCount summaries of group, in key order, without the distinct keys of excluded.
+func (s *Store) GetBucketSummaries(group ids.FileGroup, excluded ...ids.FileKey) []Summary {
 	buckets := s.index.getBucketSummaries(group)
+	for _, key := range excluded {
+		if e, err := s.getCopyEntry(key); err == nil && key.GetGroup() == group {
+			buckets.replaceEntry(key, e, entry{})
+		}
+	}
 	return buckets[:]
 }
 
 // List returns the first limit files with start <= key <= end, in ascending order.
 func (s *Store) List(start, end ids.FileKey, limit int) (files []ids.FileInfo, err error) {
-	indexed, err := s.index.listFiles(start, end, limit)
+	indexed, err := s.index.listFiles(start, end, limit, entry.isPresent)
 	for _, file := range indexed {
-		files = append(files, ids.FileInfo{Key: file.key, Size: file.size})
+		files = append(files, ids.FileInfo{Key: file.key, Size: file.getInfo().Size})
 	}
 	return files, err
 }
 
-func (s *Store) getPresentEntry(key ids.FileKey) (entry, error) {
+// getCopyEntry also returns the entry of a damaged copy.
+func (s *Store) getCopyEntry(key ids.FileKey) (entry, error) {
 	if s.isClosed.Load() {
 		return entry{}, ErrClosed
 	}
 	e, err := s.index.getEntry(key)
-	if err == nil && !e.isPresent() {
+	if err == nil && !e.hasCopy() {
 		err = ErrNotFound
 	}
 	return e, err

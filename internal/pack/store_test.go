@@ -20,7 +20,7 @@ func TestFilesSurviveRestartAndRebuild(t *testing.T) {
 	s := openTestStore(t, vfs.Default, t.TempDir()+"/a/b", defaultLimits)
 	files := storeNewFiles(t, s, 0, 0, 1, 4096, 400_000, ChunkSize, ChunkSize+1, 3*ChunkSize)
 	requireFiles(t, s, files...)
-	_, _, err := s.ReadChunk(files[2].key, 1, nil)
+	_, _, err := s.ReadChunk(files[2].key, 1)
 	require.ErrorContains(t, err, "out of range")
 	_, err = Open(Options{Directory: s.disk.directory})
 	require.ErrorContains(t, err, "lock")
@@ -98,11 +98,15 @@ func TestWriterRules(t *testing.T) {
 	require.ErrorContains(t, s.NewWriter(file.key).Write(file.data), "every chunk")
 
 	var writers []*Writer
-	for range smallLimits.writerCount {
+	for range smallLimits.writerCount - 1 {
 		writers = append(writers, s.NewWriter(file.key))
 		require.NoError(t, writers[len(writers)-1].Write(file.data[:10]))
 	}
 	require.ErrorIs(t, s.NewWriter(file.key).Write(file.data[:10]), ErrBusy)
+	otherKey := ids.NewFileKey(ids.Tenant{0xff}, file.key.GetHash())
+	writers = append(writers, s.NewWriter(otherKey))
+	require.NoError(t, writers[len(writers)-1].Write(file.data[:10]), "the last slot is left for another tenant")
+	require.ErrorIs(t, s.NewWriter(otherKey).Write(file.data[:10]), ErrBusy)
 	require.ErrorContains(t, writers[0].Write(file.data[:10]), "every chunk")
 	for _, writer := range writers {
 		writer.Abort()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/ids"
 )
 
@@ -76,16 +77,12 @@ func (w *Writer) writeChunk(chunk []byte) error {
 		if err := w.createPack(); err != nil {
 			return err
 		}
-		prefix = appendPreamble(prefix, w.id)
+		prefix = appendPreamble(prefix, w.id, formatVersion)
 	}
 	offset := getChunkOffset(w.chunkCount)
 	prefix = appendHeader(prefix, w.id.marker, offset, &header{kind: kindChunk, key: w.key, size: int64(len(chunk))}, chunk)
 	chunkOffset := offset + headerLength
 	prefixOffset := chunkOffset - int64(len(prefix))
-	// A write after a truncation would leave a hole that the check in Commit cannot see.
-	if err := w.file.checkAttached(prefixOffset); err != nil {
-		return err
-	}
 	if err := w.file.writeBytes(prefix, prefixOffset); err != nil {
 		return err
 	}
@@ -109,17 +106,21 @@ func (w *Writer) writeSlice(slice []byte, offset int64) error {
 	return w.file.completeWriteback(offset + int64(len(slice)))
 }
 
+func (w *Writer) getAccount() admission.Account {
+	return admission.Account{Tenant: w.key.GetTenant(), Class: admission.ClassReplica}
+}
+
 // createPack first creates the pending file, by which the next start finds an uncommitted pack.
 func (w *Writer) createPack() (err error) {
 	s := w.store
-	if !s.writerSlots.TryAcquire(1) {
+	if s.writerSlots.ReserveAmount(w.getAccount(), 1) != nil {
 		return fmt.Errorf("%w: %d files are being streamed", ErrBusy, s.limits.writerCount)
 	}
 	if err = s.disk.createEmptyFile(s.disk.getPath(pendingDirectory, getStreamedName(w.key, w.id.marker))); err == nil {
 		w.file, err = s.disk.createFile(s.disk.getPackPath(w.id, w.key))
 	}
 	if err != nil {
-		s.writerSlots.Release(1)
+		s.writerSlots.ReleaseAmount(w.getAccount(), 1)
 		s.resolvePendingPack(w.key, w.id, false)
 	}
 	return err
@@ -155,7 +156,7 @@ func (w *Writer) finishWriting(err error, isCommitted bool) {
 	}
 	_ = w.file.Close() // the data is either synced or about to be removed
 	w.file = nil
-	w.store.writerSlots.Release(1)
+	w.store.writerSlots.ReleaseAmount(w.getAccount(), 1)
 	// After a fatal error the index may refer to the pack, so the next start decides.
 	if w.store.disk.getFatalError() == nil {
 		w.store.resolvePendingPack(w.key, w.id, isCommitted)

@@ -52,6 +52,14 @@ const (
 	ReasonFenced Reason = "fenced"
 	// ReasonDraining means that an operator is moving work away from the site. Only readiness checks report it.
 	ReasonDraining Reason = "draining"
+	// ReasonDegraded means that the node is slow or has lost a route, so that another node serves better.
+	ReasonDegraded Reason = "degraded"
+	// ReasonForked means that the envelope has conflicting histories, and awaits the operator's choice.
+	ReasonForked Reason = "forked"
+	// ReasonEnvelopeMissing means that the store issued the envelope's id, but no disk in use holds the envelope.
+	ReasonEnvelopeMissing Reason = "envelope_missing"
+	// ReasonUpgradePending means that the request needs a higher cluster version.
+	ReasonUpgradePending Reason = "upgrade_pending"
 	// ReasonInternal means an unclassified error.
 	ReasonInternal Reason = "internal"
 )

@@ -12,6 +12,9 @@ import (
 // ErrStalled is the cause of a context that expired.
 var ErrStalled = errors.New("operation made no progress within its timeout")
 
+// pauseCheckInterval is the period at which a due timer checks whether a Pause has ended.
+const pauseCheckInterval = 50 * time.Millisecond
+
 type contextKey struct{}
 
 // operation is the context of one watched operation.
@@ -22,7 +25,10 @@ type operation struct {
 	startTime time.Time
 	// progressOffset is the time.Duration from startTime to the latest Report.
 	progressOffset atomic.Int64
-	isSuspended    atomic.Bool
+	// queueTime is the sum of the arguments of AddQueueTime.
+	queueTime   atomic.Int64
+	isSuspended atomic.Bool
+	isPaused    atomic.Bool
 }
 
 func (o *operation) Value(key any) any {
@@ -35,6 +41,9 @@ func (o *operation) Value(key any) any {
 func (o *operation) getRemainingTime() time.Duration {
 	if o.isSuspended.Load() {
 		return o.timeout
+	}
+	if o.isPaused.Load() {
+		return pauseCheckInterval
 	}
 	return time.Duration(o.progressOffset.Load()) + o.timeout - time.Since(o.startTime)
 }
@@ -106,7 +115,19 @@ func WithTimeout(parent context.Context, timeout time.Duration) (context.Context
 // Report restarts the timeout of the nearest enclosing operation, if there is one.
 func Report(ctx context.Context) {
 	if found, ok := ctx.Value(contextKey{}).(*operation); ok {
-		found.progressOffset.Store(int64(time.Since(found.startTime)))
+		elapsed := time.Since(found.startTime)
+		if elapsed < found.timeout {
+			elapsed -= time.Duration(found.queueTime.Load())
+		}
+		found.progressOffset.Store(max(int64(elapsed), found.progressOffset.Load()))
+	}
+}
+
+// AddQueueTime backdates the reports within the first timeout by the time for which the operation was queued.
+// Otherwise reading input that arrived meanwhile would add a whole timeout to that time.
+func AddQueueTime(ctx context.Context, queueTime time.Duration) {
+	if found, ok := ctx.Value(contextKey{}).(*operation); ok {
+		found.queueTime.Add(int64(queueTime))
 	}
 }
 
@@ -118,6 +139,30 @@ const maxInstantFileSize = 1 << 20
 func ReportFile(ctx context.Context, size int64) {
 	if size > maxInstantFileSize {
 		Report(ctx)
+	}
+}
+
+// Pause is a wait that does not count towards a timeout. Unlike Suspend and Resume, it keeps the time already used.
+type Pause struct {
+	operation *operation
+	startTime time.Time
+}
+
+// StartPause stops the clock of the nearest enclosing operation, if there is one. Pauses must not overlap.
+func StartPause(ctx context.Context) Pause {
+	found, ok := ctx.Value(contextKey{}).(*operation)
+	if !ok {
+		return Pause{}
+	}
+	found.isPaused.Store(true)
+	return Pause{found, time.Now()}
+}
+
+// EndPause starts the clock again.
+func (p Pause) EndPause() {
+	if o := p.operation; o != nil {
+		o.progressOffset.Store(min(o.progressOffset.Load()+int64(time.Since(p.startTime)), int64(time.Since(o.startTime))))
+		o.isPaused.Store(false)
 	}
 }
 

@@ -77,6 +77,11 @@ func CreateCluster(outputDirectory string, options Options) (*Layout, error) {
 				return err
 			}
 		}
+		for _, node := range layout.Cluster.Nodes {
+			if err := os.WriteFile(filepath.Join(root, node.ID.String(), config.BootstrapMarkerFileName), nil, 0o600); err != nil {
+				return err
+			}
+		}
 		return keys.writeOperatorDirectory(filepath.Join(root, OperatorDirectoryName), &layout.Cluster, clientFile)
 	})
 }

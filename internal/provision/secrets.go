@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/auth"
 	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/pki"
 )
@@ -73,7 +74,8 @@ func (s *secrets) writeProcessDirectory(directory string, cluster *config.Cluste
 	if err := os.Mkdir(directory, directoryMode); err != nil {
 		return err
 	}
-	err := errors.Join(s.writeIdentity(directory, cluster, settings), writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)))
+	err := errors.Join(s.writeIdentity(directory, cluster, settings), writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)),
+		clusterversion.WriteFile(directory, cluster.ID, clusterversion.Current))
 	if _, isNode := cluster.FindNode(settings.Self); err != nil || !isNode {
 		return err
 	}

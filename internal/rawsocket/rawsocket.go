@@ -89,6 +89,7 @@ type connection struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer transfer
+	ahead          readAhead
 }
 
 // Wrap returns a connection that behaves like tcp, deadlines included. tcp must be a *net.TCPConn to gain anything.
@@ -113,6 +114,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	c.reader.mutex.Lock()
 	defer c.reader.mutex.Unlock()
+	if len(c.ahead.unread) > 0 {
+		return c.ahead.copyUnread(buffer), nil
+	}
 	count, err := c.reader.runOnce("read", c.raw.Read, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF

@@ -32,7 +32,11 @@ func TestTransfersMoreThanTheSocketBuffersHold(t *testing.T) {
 		_, _ = client.Write(sent)
 		_ = client.(*connection).CloseWrite()
 	}()
-	received, err := io.ReadAll(server)
+	head := make([]byte, len(sent)/2)
+	_, err := io.ReadFull(server, head)
+	require.NoError(t, err)
+	EnableReadAhead(server)
+	received, err := io.ReadAll(io.MultiReader(bytes.NewReader(head), server))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(sent, received))
 }

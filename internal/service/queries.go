@@ -69,4 +69,5 @@ type Event struct {
 	PartyID         string   `json:"party_id,omitempty"`
 	PendingPartyIDs []string `json:"pending_party_ids"`
 	ExternalID      string   `json:"external_id,omitempty"`
+	DuplicateOf     string   `json:"duplicate_of,omitempty"`
 }

@@ -3,7 +3,6 @@ package service
 
 import (
 	"context"
-	"io"
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
@@ -20,13 +19,13 @@ const (
 // Store is implemented by every node. An error is a *problem.Error unless it is a context error,
 // an error of a caller's reader, or an internal failure.
 type Store interface {
-	// PutFile stores body durably. expectedHash is nil if the store must compute the hash.
-	PutFile(ctx context.Context, tenant ids.Tenant, expectedHash *ids.Hash, body io.Reader) (FileReceipt, error)
+	// PutFile stores a file durably.
+	PutFile(ctx context.Context, tenant ids.Tenant, content FileContent) (FileReceipt, error)
 	// StageFile stores a part of a multipart request at this site and starts its transfer to the
-	// other site. Only the step that references the file makes it durable at both.
-	StageFile(ctx context.Context, tenant ids.Tenant, target StageTarget, expectedHash ids.Hash, body io.Reader) (StagedFile, error)
+	// other site. Only the step that references the file makes it durable at both. It requires content.ExpectedHash.
+	StageFile(ctx context.Context, tenant ids.Tenant, target StageTarget, content FileContent) (StagedFile, error)
 	// OpenFile returns a reader that verifies bytes before it returns them, and the file's size.
-	OpenFile(ctx context.Context, key ids.FileKey) (io.ReadSeekCloser, int64, error)
+	OpenFile(ctx context.Context, key ids.FileKey) (FileReader, int64, error)
 
 	// CreateEnvelope applies a request of type create. It sets the sizes of the request's files.
 	CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []StagedFile) (Receipt, error)
@@ -88,6 +87,21 @@ type StagedFile struct {
 	IsNew bool
 	// PinEpoch is the cleanup epoch at or after which the file was pinned.
 	PinEpoch uint64
+	// Form says which bytes of the file cross the link.
+	Form ids.FileForm
+	// MissingBase, unless nil, is the unknown base that kept the file from being stored. Only the repeat of a step then succeeds.
+	MissingBase *ids.Hash
+	// Transfer, unless nil, carries the file to the other site.
+	Transfer interface{ Abandon() }
+}
+
+// AbandonFiles frees the link of staged files whose step will certainly not be appended.
+func AbandonFiles(staged []StagedFile) {
+	for _, file := range staged {
+		if file.Transfer != nil {
+			file.Transfer.Abandon()
+		}
+	}
 }
 
 // Receipt is the result of a create or an action.
@@ -120,7 +134,9 @@ type RowResult struct {
 type Record struct {
 	HomeSite ids.Site
 	Steps    []*envelope.Step
-	// EncodedSize is the size of Steps as stored, in bytes.
+	// LoadSteps replaces Steps in a large record, so that the caller can reserve memory first.
+	LoadSteps func() ([]*envelope.Step, error)
+	// EncodedSize is the size of the steps as stored, in bytes.
 	EncodedSize int64
 }
 
@@ -171,6 +187,9 @@ type Status struct {
 	ShardsTakenOver int `json:"shards_taken_over"`
 	// FilesLost counts the files that this site has found at neither site.
 	FilesLost int `json:"files_lost"`
+	// NodesDegraded counts the nodes that run, but are slow or have lost a route. DegradedNodes names them.
+	NodesDegraded int          `json:"nodes_degraded"`
+	DegradedNodes []ids.NodeID `json:"degraded_nodes,omitzero"`
 }
 
 // LostStep is a single_site step that was removed because the only copies of its file, or of the

@@ -93,7 +93,7 @@ const lifecycleLength = 5
 // newLifecycleAppend returns a step of an envelope that two signers view and sign in turn.
 func newLifecycleAppend(envelopeNumber, stepIndex int) *Append {
 	tenant, name := ids.NewTenant("demo"), strconv.Itoa(envelopeNumber)
-	key, digest := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, name, 0)), sha256.Sum256(fmt.Append(nil, envelopeNumber, stepIndex))
+	key, digest := ids.Issuer{}.IssueKey(ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, name, 0)), 0), sha256.Sum256(fmt.Append(nil, envelopeNumber, stepIndex))
 	request := &envelope.Request{
 		Type: envelope.StepType_STEP_TYPE_SIGN, PartyId: "p" + strconv.Itoa((stepIndex+1)/2), IdempotencyKey: name, RequestId: digest[:16], Fingerprint: digest[16:],
 		Files: []*envelope.File{{Name: "lease.pdf", Sha256: digest[:], Size: 400 << 10}},

@@ -38,18 +38,21 @@ const (
 	OperationKind_OPERATION_KIND_PURGE OperationKind = 5
 	// Reads a page of list_query. It is never forwarded.
 	OperationKind_OPERATION_KIND_LIST OperationKind = 6
+	// Performs merge_request.
+	OperationKind_OPERATION_KIND_MERGE OperationKind = 60
 )
 
 // Enum value maps for OperationKind.
 var (
 	OperationKind_name = map[int32]string{
-		0: "OPERATION_KIND_UNSPECIFIED",
-		1: "OPERATION_KIND_READ",
-		2: "OPERATION_KIND_WRITE",
-		3: "OPERATION_KIND_FIND_CREATE",
-		4: "OPERATION_KIND_RECORD_UPLOAD",
-		5: "OPERATION_KIND_PURGE",
-		6: "OPERATION_KIND_LIST",
+		0:  "OPERATION_KIND_UNSPECIFIED",
+		1:  "OPERATION_KIND_READ",
+		2:  "OPERATION_KIND_WRITE",
+		3:  "OPERATION_KIND_FIND_CREATE",
+		4:  "OPERATION_KIND_RECORD_UPLOAD",
+		5:  "OPERATION_KIND_PURGE",
+		6:  "OPERATION_KIND_LIST",
+		60: "OPERATION_KIND_MERGE",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":   0,
@@ -59,6 +62,7 @@ var (
 		"OPERATION_KIND_RECORD_UPLOAD": 4,
 		"OPERATION_KIND_PURGE":         5,
 		"OPERATION_KIND_LIST":          6,
+		"OPERATION_KIND_MERGE":         60,
 	}
 )
 
@@ -156,8 +160,14 @@ type Call struct {
 	// Only from the shard's own site.
 	CleanupRequest *CleanupRequest `protobuf:"bytes,8,opt,name=cleanup_request,json=cleanupRequest,proto3" json:"cleanup_request,omitempty"`
 	FeedRequest    *FeedRequest    `protobuf:"bytes,20,opt,name=feed_request,json=feedRequest,proto3" json:"feed_request,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller's header, with its leader's confirmed position. The reply has the receiver's.
+	Comparison *Header `protobuf:"bytes,70,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	// With comparison: `serafin site recover` runs for the caller's site, which also ends a halt of the receiver.
+	IsRecoveryRequested bool `protobuf:"varint,71,opt,name=is_recovery_requested,json=isRecoveryRequested,proto3" json:"is_recovery_requested,omitempty"`
+	// Only from the shard's own site.
+	FileRequest   *FileRequest `protobuf:"bytes,50,opt,name=file_request,json=fileRequest,proto3" json:"file_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -253,6 +263,27 @@ func (x *Call) GetFeedRequest() *FeedRequest {
 	return nil
 }
 
+func (x *Call) GetComparison() *Header {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
+func (x *Call) GetIsRecoveryRequested() bool {
+	if x != nil {
+		return x.IsRecoveryRequested
+	}
+	return false
+}
+
+func (x *Call) GetFileRequest() *FileRequest {
+	if x != nil {
+		return x.FileRequest
+	}
+	return nil
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set for the peer if the group is seeded.
@@ -267,13 +298,28 @@ type Reply struct {
 	AcceptedPosition uint64 `protobuf:"varint,5,opt,name=accepted_position,json=acceptedPosition,proto3" json:"accepted_position,omitempty"`
 	// For a shipment: the time from its arrival to this reply.
 	HoldMicroseconds uint32 `protobuf:"varint,15,opt,name=hold_microseconds,json=holdMicroseconds,proto3" json:"hold_microseconds,omitempty"`
+	// For a shipment or for operations: the wait for files at the gate.
+	GateMicroseconds uint32 `protobuf:"varint,130,opt,name=gate_microseconds,json=gateMicroseconds,proto3" json:"gate_microseconds,omitempty"`
+	// For operations: the leader's other waits, without its own commits.
+	ConfirmationMicroseconds uint32 `protobuf:"varint,131,opt,name=confirmation_microseconds,json=confirmationMicroseconds,proto3" json:"confirmation_microseconds,omitempty"`
+	// For operations: the ids.NodeID of the probable leader at the other site, or 0.
+	PeerLeader uint32 `protobuf:"varint,132,opt,name=peer_leader,json=peerLeader,proto3" json:"peer_leader,omitempty"`
+	// For operations: the recent steps of both sites were all rows of bulk sends.
+	HasOnlyBulkSteps bool `protobuf:"varint,133,opt,name=has_only_bulk_steps,json=hasOnlyBulkSteps,proto3" json:"has_only_bulk_steps,omitempty"`
 	// For a probe: a lease was issued under report.detach_number.
 	HasLease bool `protobuf:"varint,6,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
 	// For a seed request: the state in which the caller starts.
-	SeedHeader    *Header       `protobuf:"bytes,7,opt,name=seed_header,json=seedHeader,proto3" json:"seed_header,omitempty"`
-	SeedPage      *SeedPage     `protobuf:"bytes,8,opt,name=seed_page,json=seedPage,proto3" json:"seed_page,omitempty"`
-	CleanupReply  *CleanupReply `protobuf:"bytes,9,opt,name=cleanup_reply,json=cleanupReply,proto3" json:"cleanup_reply,omitempty"`
-	FeedPage      *FeedPage     `protobuf:"bytes,20,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
+	SeedHeader   *Header       `protobuf:"bytes,7,opt,name=seed_header,json=seedHeader,proto3" json:"seed_header,omitempty"`
+	SeedPage     *SeedPage     `protobuf:"bytes,8,opt,name=seed_page,json=seedPage,proto3" json:"seed_page,omitempty"`
+	CleanupReply *CleanupReply `protobuf:"bytes,9,opt,name=cleanup_reply,json=cleanupReply,proto3" json:"cleanup_reply,omitempty"`
+	FeedPage     *FeedPage     `protobuf:"bytes,20,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
+	Comparison   *Header       `protobuf:"bytes,70,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	IsHalted     bool          `protobuf:"varint,71,opt,name=is_halted,json=isHalted,proto3" json:"is_halted,omitempty"`
+	// With has_lease: the issuer may have forgotten envelopes that the caller never received.
+	IsLeasePartial bool `protobuf:"varint,72,opt,name=is_lease_partial,json=isLeasePartial,proto3" json:"is_lease_partial,omitempty"`
+	// With is_empty, for a seed request.
+	Sources       *crosssite.Sources `protobuf:"bytes,73,opt,name=sources,proto3" json:"sources,omitempty"`
+	FileReply     *FileReply         `protobuf:"bytes,50,opt,name=file_reply,json=fileReply,proto3" json:"file_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +396,34 @@ func (x *Reply) GetHoldMicroseconds() uint32 {
 	return 0
 }
 
+func (x *Reply) GetGateMicroseconds() uint32 {
+	if x != nil {
+		return x.GateMicroseconds
+	}
+	return 0
+}
+
+func (x *Reply) GetConfirmationMicroseconds() uint32 {
+	if x != nil {
+		return x.ConfirmationMicroseconds
+	}
+	return 0
+}
+
+func (x *Reply) GetPeerLeader() uint32 {
+	if x != nil {
+		return x.PeerLeader
+	}
+	return 0
+}
+
+func (x *Reply) GetHasOnlyBulkSteps() bool {
+	if x != nil {
+		return x.HasOnlyBulkSteps
+	}
+	return false
+}
+
 func (x *Reply) GetHasLease() bool {
 	if x != nil {
 		return x.HasLease
@@ -381,6 +455,41 @@ func (x *Reply) GetCleanupReply() *CleanupReply {
 func (x *Reply) GetFeedPage() *FeedPage {
 	if x != nil {
 		return x.FeedPage
+	}
+	return nil
+}
+
+func (x *Reply) GetComparison() *Header {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
+func (x *Reply) GetIsHalted() bool {
+	if x != nil {
+		return x.IsHalted
+	}
+	return false
+}
+
+func (x *Reply) GetIsLeasePartial() bool {
+	if x != nil {
+		return x.IsLeasePartial
+	}
+	return false
+}
+
+func (x *Reply) GetSources() *crosssite.Sources {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Reply) GetFileReply() *FileReply {
+	if x != nil {
+		return x.FileReply
 	}
 	return nil
 }
@@ -566,16 +675,31 @@ func (x *ReleasedFiles) GetFileKeys() [][]byte {
 
 // Report describes the sender's side of the shard.
 type Report struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Confirmation  *crosssite.Confirmation `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	MirrorHash    uint64                  `protobuf:"fixed64,2,opt,name=mirror_hash,json=mirrorHash,proto3" json:"mirror_hash,omitempty"`
-	DetachNumber  uint64                  `protobuf:"varint,3,opt,name=detach_number,json=detachNumber,proto3" json:"detach_number,omitempty"`
-	Closed        uint64                  `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	IsDetached    bool                    `protobuf:"varint,5,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
-	OwesFiles     bool                    `protobuf:"varint,6,opt,name=owes_files,json=owesFiles,proto3" json:"owes_files,omitempty"`
-	IsDraining    bool                    `protobuf:"varint,7,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState  `protogen:"open.v1"`
+	Confirmation *crosssite.Confirmation `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	MirrorHash   uint64                  `protobuf:"fixed64,2,opt,name=mirror_hash,json=mirrorHash,proto3" json:"mirror_hash,omitempty"`
+	DetachNumber uint64                  `protobuf:"varint,3,opt,name=detach_number,json=detachNumber,proto3" json:"detach_number,omitempty"`
+	Closed       uint64                  `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	IsDetached   bool                    `protobuf:"varint,5,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	OwesFiles    bool                    `protobuf:"varint,6,opt,name=owes_files,json=owesFiles,proto3" json:"owes_files,omitempty"`
+	IsDraining   bool                    `protobuf:"varint,7,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// These two are from the sender's Recovery.
+	RunId     uint64 `protobuf:"fixed64,70,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	PeerRunId uint64 `protobuf:"fixed64,71,opt,name=peer_run_id,json=peerRunId,proto3" json:"peer_run_id,omitempty"`
+	// The sender may be an old copy, and exchanges nothing but comparisons.
+	IsSuspended bool `protobuf:"varint,72,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The sender's site has quarantined replicas that may know better about any envelope.
+	IsMerging bool `protobuf:"varint,73,opt,name=is_merging,json=isMerging,proto3" json:"is_merging,omitempty"`
+	// The sender holds envelopes for the receiver's quarantined replicas.
+	HasPeerHold bool `protobuf:"varint,110,opt,name=has_peer_hold,json=hasPeerHold,proto3" json:"has_peer_hold,omitempty"`
+	// The sender's Header.cluster_version. A receiver that has not committed it refuses the call.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Header.missing_files. The confirmation does not cover them.
+	MissingFiles []uint64 `protobuf:"fixed64,50,rep,packed,name=missing_files,json=missingFiles,proto3" json:"missing_files,omitempty"`
+	// The sender's site may have lost files that earlier confirmations covered.
+	HasDoubtfulFiles bool `protobuf:"varint,51,opt,name=has_doubtful_files,json=hasDoubtfulFiles,proto3" json:"has_doubtful_files,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -657,6 +781,62 @@ func (x *Report) GetIsDraining() bool {
 	return false
 }
 
+func (x *Report) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *Report) GetPeerRunId() uint64 {
+	if x != nil {
+		return x.PeerRunId
+	}
+	return 0
+}
+
+func (x *Report) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *Report) GetIsMerging() bool {
+	if x != nil {
+		return x.IsMerging
+	}
+	return false
+}
+
+func (x *Report) GetHasPeerHold() bool {
+	if x != nil {
+		return x.HasPeerHold
+	}
+	return false
+}
+
+func (x *Report) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Report) GetMissingFiles() []uint64 {
+	if x != nil {
+		return x.MissingFiles
+	}
+	return nil
+}
+
+func (x *Report) GetHasDoubtfulFiles() bool {
+	if x != nil {
+		return x.HasDoubtfulFiles
+	}
+	return false
+}
+
 type Operations struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -713,7 +893,7 @@ func (x *Operations) GetTimeoutMilliseconds() uint32 {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  OperationKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=serafin.shard.v1.OperationKind" json:"kind,omitempty"`
-	// An ids.EnvelopeKey. For a create, the origin is the site that received the request.
+	// An ids.EnvelopeKey. For a create it has no id epoch, and its origin is the site that is to append it.
 	EnvelopeKey []byte            `protobuf:"bytes,2,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
 	Request     *envelope.Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// The files that arrived with the request.
@@ -723,8 +903,13 @@ type Operation struct {
 	// An earlier attempt may still take effect.
 	IsAmbiguous bool `protobuf:"varint,6,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
 	// The request's files are at this site, pinned at this cleanup epoch or later. 0 if they may not be.
-	PinEpoch      uint64     `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
-	ListQuery     *ListQuery `protobuf:"bytes,8,opt,name=list_query,json=listQuery,proto3" json:"list_query,omitempty"`
+	PinEpoch  uint64     `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	ListQuery *ListQuery `protobuf:"bytes,8,opt,name=list_query,json=listQuery,proto3" json:"list_query,omitempty"`
+	// Lets a read answer with only some of the steps.
+	RecordRange  *RecordRange  `protobuf:"bytes,140,opt,name=record_range,json=recordRange,proto3" json:"record_range,omitempty"`
+	MergeRequest *MergeRequest `protobuf:"bytes,60,opt,name=merge_request,json=mergeRequest,proto3" json:"merge_request,omitempty"`
+	// The files without which the peer site cannot store the derived ones among staged_files.
+	BaseFiles     []*FileReference `protobuf:"bytes,130,rep,name=base_files,json=baseFiles,proto3" json:"base_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +1000,27 @@ func (x *Operation) GetListQuery() *ListQuery {
 	return nil
 }
 
+func (x *Operation) GetRecordRange() *RecordRange {
+	if x != nil {
+		return x.RecordRange
+	}
+	return nil
+}
+
+func (x *Operation) GetMergeRequest() *MergeRequest {
+	if x != nil {
+		return x.MergeRequest
+	}
+	return nil
+}
+
+func (x *Operation) GetBaseFiles() []*FileReference {
+	if x != nil {
+		return x.BaseFiles
+	}
+	return nil
+}
+
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -823,8 +1029,9 @@ type Result struct {
 	// The caller must submit the operation again.
 	NeedsRetry bool `protobuf:"varint,4,opt,name=needs_retry,json=needsRetry,proto3" json:"needs_retry,omitempty"`
 	// With needs_retry: this attempt may still take effect.
-	IsAmbiguous   bool      `protobuf:"varint,5,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
-	ListPage      *ListPage `protobuf:"bytes,6,opt,name=list_page,json=listPage,proto3" json:"list_page,omitempty"`
+	IsAmbiguous   bool         `protobuf:"varint,5,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	ListPage      *ListPage    `protobuf:"bytes,6,opt,name=list_page,json=listPage,proto3" json:"list_page,omitempty"`
+	MergeResult   *MergeResult `protobuf:"bytes,60,opt,name=merge_result,json=mergeResult,proto3" json:"merge_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,14 +1108,23 @@ func (x *Result) GetListPage() *ListPage {
 	return nil
 }
 
+func (x *Result) GetMergeResult() *MergeResult {
+	if x != nil {
+		return x.MergeResult
+	}
+	return nil
+}
+
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ids.Site in the envelope's id.
-	Origin        uint32          `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	Version       uint32          `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Status        envelope.Status `protobuf:"varint,3,opt,name=status,proto3,enum=serafin.envelope.v1.Status" json:"status,omitempty"`
-	StepHash      []byte          `protobuf:"bytes,4,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
-	IsTwoSite     bool            `protobuf:"varint,5,opt,name=is_two_site,json=isTwoSite,proto3" json:"is_two_site,omitempty"`
+	Origin    uint32          `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Version   uint32          `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Status    envelope.Status `protobuf:"varint,3,opt,name=status,proto3,enum=serafin.envelope.v1.Status" json:"status,omitempty"`
+	StepHash  []byte          `protobuf:"bytes,4,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
+	IsTwoSite bool            `protobuf:"varint,5,opt,name=is_two_site,json=isTwoSite,proto3" json:"is_two_site,omitempty"`
+	// The ids.EpochMask that turns the operation's key into the envelope's.
+	EpochMask     uint32 `protobuf:"fixed32,15,opt,name=epoch_mask,json=epochMask,proto3" json:"epoch_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,11 +1194,20 @@ func (x *Receipt) GetIsTwoSite() bool {
 	return false
 }
 
+func (x *Receipt) GetEpochMask() uint32 {
+	if x != nil {
+		return x.EpochMask
+	}
+	return 0
+}
+
 type Record struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	HomeSite uint32                 `protobuf:"varint,1,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
-	// Encoded StoredStep messages from version 1.
-	Steps         [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Encoded StoredStep messages from version 1, or from the start of the RecordRange.
+	Steps [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Set if steps ends before the range does.
+	Remainder     *RecordRemainder `protobuf:"bytes,130,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1256,128 @@ func (x *Record) GetSteps() [][]byte {
 	return nil
 }
 
+func (x *Record) GetRemainder() *RecordRemainder {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
+}
+
+type RecordRange struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion uint32                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	// 0 for the current version.
+	LastVersion   uint32 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRange) Reset() {
+	*x = RecordRange{}
+	mi := &file_internal_shard_call_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRange) ProtoMessage() {}
+
+func (x *RecordRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRange.ProtoReflect.Descriptor instead.
+func (*RecordRange) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecordRange) GetAfterVersion() uint32 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *RecordRange) GetLastVersion() uint32 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+// RecordRemainder describes the envelope as the read found it.
+type RecordRemainder struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LastVersion uint32                 `protobuf:"varint,1,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	LastHash    []byte                 `protobuf:"bytes,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// Of all the envelope's steps.
+	EncodedSize   int64 `protobuf:"varint,3,opt,name=encoded_size,json=encodedSize,proto3" json:"encoded_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRemainder) Reset() {
+	*x = RecordRemainder{}
+	mi := &file_internal_shard_call_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRemainder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRemainder) ProtoMessage() {}
+
+func (x *RecordRemainder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRemainder.ProtoReflect.Descriptor instead.
+func (*RecordRemainder) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordRemainder) GetLastVersion() uint32 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *RecordRemainder) GetLastHash() []byte {
+	if x != nil {
+		return x.LastHash
+	}
+	return nil
+}
+
+func (x *RecordRemainder) GetEncodedSize() int64 {
+	if x != nil {
+		return x.EncodedSize
+	}
+	return 0
+}
+
 type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -1042,7 +1389,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_shard_call_proto_msgTypes[11]
+	mi := &file_internal_shard_call_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1401,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[11]
+	mi := &file_internal_shard_call_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1414,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Problem) GetCode() string {
@@ -1096,13 +1443,15 @@ type Shipment struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	PreviousPosition uint64                 `protobuf:"varint,1,opt,name=previous_position,json=previousPosition,proto3" json:"previous_position,omitempty"`
 	Records          [][]byte               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// The longest time from the arrival of a forwarded operation in records until it was appended.
+	GateMicroseconds uint32 `protobuf:"varint,130,opt,name=gate_microseconds,json=gateMicroseconds,proto3" json:"gate_microseconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_internal_shard_call_proto_msgTypes[12]
+	mi := &file_internal_shard_call_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1463,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[12]
+	mi := &file_internal_shard_call_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1476,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shipment) GetPreviousPosition() uint64 {
@@ -1144,6 +1493,13 @@ func (x *Shipment) GetRecords() [][]byte {
 	return nil
 }
 
+func (x *Shipment) GetGateMicroseconds() uint32 {
+	if x != nil {
+		return x.GateMicroseconds
+	}
+	return 0
+}
+
 // Express asks the peer to hold files, and then to commit copy if there is one.
 type Express struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1155,7 +1511,7 @@ type Express struct {
 
 func (x *Express) Reset() {
 	*x = Express{}
-	mi := &file_internal_shard_call_proto_msgTypes[13]
+	mi := &file_internal_shard_call_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1523,7 @@ func (x *Express) String() string {
 func (*Express) ProtoMessage() {}
 
 func (x *Express) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[13]
+	mi := &file_internal_shard_call_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1536,7 @@ func (x *Express) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Express.ProtoReflect.Descriptor instead.
 func (*Express) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Express) GetFiles() []*FileReference {
@@ -1201,14 +1557,19 @@ type SeedRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	SeedId uint64                 `protobuf:"fixed64,1,opt,name=seed_id,json=seedId,proto3" json:"seed_id,omitempty"`
 	// The receiver's `closed` from its latest report. Absent if the caller has no report.
-	ExpectedClosed *uint64 `protobuf:"varint,2,opt,name=expected_closed,json=expectedClosed,proto3,oneof" json:"expected_closed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ExpectedClosed *uint64            `protobuf:"varint,2,opt,name=expected_closed,json=expectedClosed,proto3,oneof" json:"expected_closed,omitempty"`
+	Sources        *crosssite.Sources `protobuf:"bytes,70,opt,name=sources,proto3" json:"sources,omitempty"`
+	// Why the lost group may have acknowledged steps that the receiver lacks, or empty.
+	LossCause string `protobuf:"bytes,71,opt,name=loss_cause,json=lossCause,proto3" json:"loss_cause,omitempty"`
+	// As in Call.
+	IsRecoveryRequested bool `protobuf:"varint,72,opt,name=is_recovery_requested,json=isRecoveryRequested,proto3" json:"is_recovery_requested,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SeedRequest) Reset() {
 	*x = SeedRequest{}
-	mi := &file_internal_shard_call_proto_msgTypes[14]
+	mi := &file_internal_shard_call_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1581,7 @@ func (x *SeedRequest) String() string {
 func (*SeedRequest) ProtoMessage() {}
 
 func (x *SeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[14]
+	mi := &file_internal_shard_call_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1594,7 @@ func (x *SeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
 func (*SeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SeedRequest) GetSeedId() uint64 {
@@ -1250,6 +1611,27 @@ func (x *SeedRequest) GetExpectedClosed() uint64 {
 	return 0
 }
 
+func (x *SeedRequest) GetSources() *crosssite.Sources {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *SeedRequest) GetLossCause() string {
+	if x != nil {
+		return x.LossCause
+	}
+	return ""
+}
+
+func (x *SeedRequest) GetIsRecoveryRequested() bool {
+	if x != nil {
+		return x.IsRecoveryRequested
+	}
+	return false
+}
+
 type SeedPageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SeedId        uint64                 `protobuf:"fixed64,1,opt,name=seed_id,json=seedId,proto3" json:"seed_id,omitempty"`
@@ -1260,7 +1642,7 @@ type SeedPageRequest struct {
 
 func (x *SeedPageRequest) Reset() {
 	*x = SeedPageRequest{}
-	mi := &file_internal_shard_call_proto_msgTypes[15]
+	mi := &file_internal_shard_call_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1654,7 @@ func (x *SeedPageRequest) String() string {
 func (*SeedPageRequest) ProtoMessage() {}
 
 func (x *SeedPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[15]
+	mi := &file_internal_shard_call_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1667,7 @@ func (x *SeedPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedPageRequest.ProtoReflect.Descriptor instead.
 func (*SeedPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SeedPageRequest) GetSeedId() uint64 {
@@ -1307,14 +1689,16 @@ type Summary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Absent if the group is empty or halted.
-	Header        *Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	Header *Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// Completes the sentence "The shard ..." if envelopes answer 503 because it is unconfirmed or held.
+	Doubt         string `protobuf:"bytes,70,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_shard_call_proto_msgTypes[16]
+	mi := &file_internal_shard_call_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1710,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[16]
+	mi := &file_internal_shard_call_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1723,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Summary) GetShard() uint32 {
@@ -1354,6 +1738,13 @@ func (x *Summary) GetHeader() *Header {
 		return x.Header
 	}
 	return nil
+}
+
+func (x *Summary) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 // ListQuery selects envelopes by the positions of their rows in a list. See ListPosition.
@@ -1375,7 +1766,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_internal_shard_call_proto_msgTypes[17]
+	mi := &file_internal_shard_call_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1778,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[17]
+	mi := &file_internal_shard_call_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1791,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListQuery) GetTenant() []byte {
@@ -1459,7 +1850,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_internal_shard_call_proto_msgTypes[18]
+	mi := &file_internal_shard_call_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1862,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[18]
+	mi := &file_internal_shard_call_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1875,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPage) GetItems() []*ListItem {
@@ -1518,7 +1909,7 @@ type ListItem struct {
 
 func (x *ListItem) Reset() {
 	*x = ListItem{}
-	mi := &file_internal_shard_call_proto_msgTypes[19]
+	mi := &file_internal_shard_call_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1921,7 @@ func (x *ListItem) String() string {
 func (*ListItem) ProtoMessage() {}
 
 func (x *ListItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[19]
+	mi := &file_internal_shard_call_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1934,7 @@ func (x *ListItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItem.ProtoReflect.Descriptor instead.
 func (*ListItem) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListItem) GetPosition() []byte {
@@ -1568,14 +1959,16 @@ type FeedRequest struct {
 	// A position in the log of each site, indexed by ids.Site.
 	AfterPositions []uint64 `protobuf:"varint,3,rep,packed,name=after_positions,json=afterPositions,proto3" json:"after_positions,omitempty"`
 	// From 1 to MaxPageLength.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// No earlier than the event at each of after_positions, in Unix microseconds. 0 if unknown.
+	AfterTimes    []int64 `protobuf:"varint,80,rep,packed,name=after_times,json=afterTimes,proto3" json:"after_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_shard_call_proto_msgTypes[20]
+	mi := &file_internal_shard_call_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1980,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[20]
+	mi := &file_internal_shard_call_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1993,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FeedRequest) GetMode() FeedMode {
@@ -1631,20 +2024,30 @@ func (x *FeedRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *FeedRequest) GetAfterTimes() []int64 {
+	if x != nil {
+		return x.AfterTimes
+	}
+	return nil
+}
+
 type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every prefix contains, or follows, all earlier steps of its envelopes.
 	Events  []*FeedEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	HasMore bool         `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// For FEED_MODE_FIND_END, indexed by ids.Site.
-	EndPositions  []uint64 `protobuf:"varint,3,rep,packed,name=end_positions,json=endPositions,proto3" json:"end_positions,omitempty"`
+	// The cursor before the first of events, in the form of a FeedRequest.
+	EndPositions []uint64 `protobuf:"varint,3,rep,packed,name=end_positions,json=endPositions,proto3" json:"end_positions,omitempty"`
+	EndTimes     []int64  `protobuf:"varint,80,rep,packed,name=end_times,json=endTimes,proto3" json:"end_times,omitempty"`
+	// The cursor follows events that the logs do not hold, so it may skip others.
+	IsCursorLost  bool `protobuf:"varint,81,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_shard_call_proto_msgTypes[21]
+	mi := &file_internal_shard_call_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +2059,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[21]
+	mi := &file_internal_shard_call_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +2072,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FeedPage) GetEvents() []*FeedEvent {
@@ -1693,6 +2096,20 @@ func (x *FeedPage) GetEndPositions() []uint64 {
 	return nil
 }
 
+func (x *FeedPage) GetEndTimes() []int64 {
+	if x != nil {
+		return x.EndTimes
+	}
+	return nil
+}
+
+func (x *FeedPage) GetIsCursorLost() bool {
+	if x != nil {
+		return x.IsCursorLost
+	}
+	return false
+}
+
 type FeedEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   *FeedRow               `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
@@ -1703,13 +2120,15 @@ type FeedEvent struct {
 	PartyId         string   `protobuf:"bytes,4,opt,name=party_id,json=partyId,proto3" json:"party_id,omitempty"`
 	PendingPartyIds []string `protobuf:"bytes,5,rep,name=pending_party_ids,json=pendingPartyIds,proto3" json:"pending_party_ids,omitempty"`
 	ExternalId      string   `protobuf:"bytes,6,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a create: the id of another envelope with its idempotency key. It outlives a purge.
+	DuplicateOf   string `protobuf:"bytes,100,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedEvent) Reset() {
 	*x = FeedEvent{}
-	mi := &file_internal_shard_call_proto_msgTypes[22]
+	mi := &file_internal_shard_call_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2140,7 @@ func (x *FeedEvent) String() string {
 func (*FeedEvent) ProtoMessage() {}
 
 func (x *FeedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[22]
+	mi := &file_internal_shard_call_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2153,7 @@ func (x *FeedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
 func (*FeedEvent) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FeedEvent) GetRow() *FeedRow {
@@ -1779,11 +2198,151 @@ func (x *FeedEvent) GetExternalId() string {
 	return ""
 }
 
+func (x *FeedEvent) GetDuplicateOf() string {
+	if x != nil {
+		return x.DuplicateOf
+	}
+	return ""
+}
+
+// FileRequest asks whether envelopes list files, or with is_difference puts the files on the owed list.
+type FileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most MaxCleanupKeys.
+	Files        []*FileReference `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	IsDifference bool             `protobuf:"varint,2,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
+	// If set, the request asks which files of this envelope are probably a prefix of new_file. The answer may be stale.
+	EnvelopeKey   []byte         `protobuf:"bytes,3,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
+	NewFile       *envelope.File `protobuf:"bytes,4,opt,name=new_file,json=newFile,proto3" json:"new_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRequest) Reset() {
+	*x = FileRequest{}
+	mi := &file_internal_shard_call_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRequest) ProtoMessage() {}
+
+func (x *FileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRequest.ProtoReflect.Descriptor instead.
+func (*FileRequest) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FileRequest) GetFiles() []*FileReference {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *FileRequest) GetIsDifference() bool {
+	if x != nil {
+		return x.IsDifference
+	}
+	return false
+}
+
+func (x *FileRequest) GetEnvelopeKey() []byte {
+	if x != nil {
+		return x.EnvelopeKey
+	}
+	return nil
+}
+
+func (x *FileRequest) GetNewFile() *envelope.File {
+	if x != nil {
+		return x.NewFile
+	}
+	return nil
+}
+
+type FileReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per file.
+	IsReferenced []bool   `protobuf:"varint,1,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
+	BaseHashes   [][]byte `protobuf:"bytes,2,rep,name=base_hashes,json=baseHashes,proto3" json:"base_hashes,omitempty"`
+	// In the reply of a whole site: the files of which an unreachable node may hold a stray copy.
+	UncertainIndexes []uint32 `protobuf:"varint,3,rep,packed,name=uncertain_indexes,json=uncertainIndexes,proto3" json:"uncertain_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FileReply) Reset() {
+	*x = FileReply{}
+	mi := &file_internal_shard_call_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileReply) ProtoMessage() {}
+
+func (x *FileReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileReply.ProtoReflect.Descriptor instead.
+func (*FileReply) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FileReply) GetIsReferenced() []bool {
+	if x != nil {
+		return x.IsReferenced
+	}
+	return nil
+}
+
+func (x *FileReply) GetBaseHashes() [][]byte {
+	if x != nil {
+		return x.BaseHashes
+	}
+	return nil
+}
+
+func (x *FileReply) GetUncertainIndexes() []uint32 {
+	if x != nil {
+		return x.UncertainIndexes
+	}
+	return nil
+}
+
 var File_internal_shard_call_proto protoreflect.FileDescriptor
 
 const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/shard/call.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/state.proto\"\x9c\x04\n" +
+	"\x19internal/shard/call.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/merge.proto\x1a\x1ainternal/shard/state.proto\"\xcc\x05\n" +
 	"\x04Call\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12<\n" +
 	"\n" +
@@ -1795,7 +2354,12 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\fseed_request\x18\x06 \x01(\v2\x1d.serafin.shard.v1.SeedRequestR\vseedRequest\x12M\n" +
 	"\x11seed_page_request\x18\a \x01(\v2!.serafin.shard.v1.SeedPageRequestR\x0fseedPageRequest\x12I\n" +
 	"\x0fcleanup_request\x18\b \x01(\v2 .serafin.shard.v1.CleanupRequestR\x0ecleanupRequest\x12@\n" +
-	"\ffeed_request\x18\x14 \x01(\v2\x1d.serafin.shard.v1.FeedRequestR\vfeedRequest\"\x90\x04\n" +
+	"\ffeed_request\x18\x14 \x01(\v2\x1d.serafin.shard.v1.FeedRequestR\vfeedRequest\x128\n" +
+	"\n" +
+	"comparison\x18F \x01(\v2\x18.serafin.shard.v1.HeaderR\n" +
+	"comparison\x122\n" +
+	"\x15is_recovery_requested\x18G \x01(\bR\x13isRecoveryRequested\x12@\n" +
+	"\ffile_request\x182 \x01(\v2\x1d.serafin.shard.v1.FileRequestR\vfileRequest\"\xc4\a\n" +
 	"\x05Reply\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.serafin.shard.v1.ReportR\x06report\x12\x19\n" +
 	"\bis_empty\x18\x02 \x01(\bR\aisEmpty\x12\x1d\n" +
@@ -1803,13 +2367,26 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x122\n" +
 	"\aresults\x18\x04 \x03(\v2\x18.serafin.shard.v1.ResultR\aresults\x12+\n" +
 	"\x11accepted_position\x18\x05 \x01(\x04R\x10acceptedPosition\x12+\n" +
-	"\x11hold_microseconds\x18\x0f \x01(\rR\x10holdMicroseconds\x12\x1b\n" +
+	"\x11hold_microseconds\x18\x0f \x01(\rR\x10holdMicroseconds\x12,\n" +
+	"\x11gate_microseconds\x18\x82\x01 \x01(\rR\x10gateMicroseconds\x12<\n" +
+	"\x19confirmation_microseconds\x18\x83\x01 \x01(\rR\x18confirmationMicroseconds\x12 \n" +
+	"\vpeer_leader\x18\x84\x01 \x01(\rR\n" +
+	"peerLeader\x12.\n" +
+	"\x13has_only_bulk_steps\x18\x85\x01 \x01(\bR\x10hasOnlyBulkSteps\x12\x1b\n" +
 	"\thas_lease\x18\x06 \x01(\bR\bhasLease\x129\n" +
 	"\vseed_header\x18\a \x01(\v2\x18.serafin.shard.v1.HeaderR\n" +
 	"seedHeader\x127\n" +
 	"\tseed_page\x18\b \x01(\v2\x1a.serafin.shard.v1.SeedPageR\bseedPage\x12C\n" +
 	"\rcleanup_reply\x18\t \x01(\v2\x1e.serafin.shard.v1.CleanupReplyR\fcleanupReply\x127\n" +
-	"\tfeed_page\x18\x14 \x01(\v2\x1a.serafin.shard.v1.FeedPageR\bfeedPage\"\xc0\x01\n" +
+	"\tfeed_page\x18\x14 \x01(\v2\x1a.serafin.shard.v1.FeedPageR\bfeedPage\x128\n" +
+	"\n" +
+	"comparison\x18F \x01(\v2\x18.serafin.shard.v1.HeaderR\n" +
+	"comparison\x12\x1b\n" +
+	"\tis_halted\x18G \x01(\bR\bisHalted\x12(\n" +
+	"\x10is_lease_partial\x18H \x01(\bR\x0eisLeasePartial\x127\n" +
+	"\asources\x18I \x01(\v2\x1d.serafin.crosssite.v1.SourcesR\asources\x12:\n" +
+	"\n" +
+	"file_reply\x182 \x01(\v2\x1b.serafin.shard.v1.FileReplyR\tfileReply\"\xc0\x01\n" +
 	"\x0eCleanupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\x12<\n" +
@@ -1821,7 +2398,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\breleased\x18\x02 \x03(\v2\x1f.serafin.shard.v1.ReleasedFilesR\breleased\"H\n" +
 	"\rReleasedFiles\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
-	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\"\x8f\x02\n" +
+	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\"\xa8\x04\n" +
 	"\x06Report\x12F\n" +
 	"\fconfirmation\x18\x01 \x01(\v2\".serafin.crosssite.v1.ConfirmationR\fconfirmation\x12\x1f\n" +
 	"\vmirror_hash\x18\x02 \x01(\x06R\n" +
@@ -1833,13 +2410,22 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"owes_files\x18\x06 \x01(\bR\towesFiles\x12\x1f\n" +
 	"\vis_draining\x18\a \x01(\bR\n" +
-	"isDraining\"|\n" +
+	"isDraining\x12\x15\n" +
+	"\x06run_id\x18F \x01(\x06R\x05runId\x12\x1e\n" +
+	"\vpeer_run_id\x18G \x01(\x06R\tpeerRunId\x12!\n" +
+	"\fis_suspended\x18H \x01(\bR\visSuspended\x12\x1d\n" +
+	"\n" +
+	"is_merging\x18I \x01(\bR\tisMerging\x12\"\n" +
+	"\rhas_peer_hold\x18n \x01(\bR\vhasPeerHold\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rmissing_files\x182 \x03(\x06R\fmissingFiles\x12,\n" +
+	"\x12has_doubtful_files\x183 \x01(\bR\x10hasDoubtfulFiles\"|\n" +
 	"\n" +
 	"Operations\x12;\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1b.serafin.shard.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\x87\x03\n" +
+	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\xd0\x04\n" +
 	"\tOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.OperationKindR\x04kind\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x126\n" +
@@ -1849,7 +2435,11 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\fis_ambiguous\x18\x06 \x01(\bR\visAmbiguous\x12\x1b\n" +
 	"\tpin_epoch\x18\a \x01(\x04R\bpinEpoch\x12:\n" +
 	"\n" +
-	"list_query\x18\b \x01(\v2\x1b.serafin.shard.v1.ListQueryR\tlistQuery\"\xa1\x02\n" +
+	"list_query\x18\b \x01(\v2\x1b.serafin.shard.v1.ListQueryR\tlistQuery\x12A\n" +
+	"\frecord_range\x18\x8c\x01 \x01(\v2\x1d.serafin.shard.v1.RecordRangeR\vrecordRange\x12C\n" +
+	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\x12?\n" +
+	"\n" +
+	"base_files\x18\x82\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\tbaseFiles\"\xe3\x02\n" +
 	"\x06Result\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x19.serafin.shard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.serafin.shard.v1.RecordR\x06record\x123\n" +
@@ -1857,36 +2447,53 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\vneeds_retry\x18\x04 \x01(\bR\n" +
 	"needsRetry\x12!\n" +
 	"\fis_ambiguous\x18\x05 \x01(\bR\visAmbiguous\x127\n" +
-	"\tlist_page\x18\x06 \x01(\v2\x1a.serafin.shard.v1.ListPageR\blistPage\"\xad\x01\n" +
+	"\tlist_page\x18\x06 \x01(\v2\x1a.serafin.shard.v1.ListPageR\blistPage\x12@\n" +
+	"\fmerge_result\x18< \x01(\v2\x1d.serafin.shard.v1.MergeResultR\vmergeResult\"\xcc\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x123\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x12\x1b\n" +
 	"\tstep_hash\x18\x04 \x01(\fR\bstepHash\x12\x1e\n" +
-	"\vis_two_site\x18\x05 \x01(\bR\tisTwoSite\";\n" +
+	"\vis_two_site\x18\x05 \x01(\bR\tisTwoSite\x12\x1d\n" +
+	"\n" +
+	"epoch_mask\x18\x0f \x01(\aR\tepochMask\"}\n" +
 	"\x06Record\x12\x1b\n" +
 	"\thome_site\x18\x01 \x01(\rR\bhomeSite\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\fR\x05steps\"M\n" +
+	"\x05steps\x18\x02 \x03(\fR\x05steps\x12@\n" +
+	"\tremainder\x18\x82\x01 \x01(\v2!.serafin.shard.v1.RecordRemainderR\tremainder\"U\n" +
+	"\vRecordRange\x12#\n" +
+	"\rafter_version\x18\x01 \x01(\rR\fafterVersion\x12!\n" +
+	"\flast_version\x18\x02 \x01(\rR\vlastVersion\"t\n" +
+	"\x0fRecordRemainder\x12!\n" +
+	"\flast_version\x18\x01 \x01(\rR\vlastVersion\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12!\n" +
+	"\fencoded_size\x18\x03 \x01(\x03R\vencodedSize\"M\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"Q\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x7f\n" +
 	"\bShipment\x12+\n" +
 	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\"s\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\x12,\n" +
+	"\x11gate_microseconds\x18\x82\x01 \x01(\rR\x10gateMicroseconds\"s\n" +
 	"\aExpress\x125\n" +
 	"\x05files\x18\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x121\n" +
-	"\x04copy\x18\x02 \x01(\v2\x1d.serafin.shard.v1.ExpressCopyR\x04copy\"h\n" +
+	"\x04copy\x18\x02 \x01(\v2\x1d.serafin.shard.v1.ExpressCopyR\x04copy\"\xf4\x01\n" +
 	"\vSeedRequest\x12\x17\n" +
 	"\aseed_id\x18\x01 \x01(\x06R\x06seedId\x12,\n" +
-	"\x0fexpected_closed\x18\x02 \x01(\x04H\x00R\x0eexpectedClosed\x88\x01\x01B\x12\n" +
+	"\x0fexpected_closed\x18\x02 \x01(\x04H\x00R\x0eexpectedClosed\x88\x01\x01\x127\n" +
+	"\asources\x18F \x01(\v2\x1d.serafin.crosssite.v1.SourcesR\asources\x12\x1d\n" +
+	"\n" +
+	"loss_cause\x18G \x01(\tR\tlossCause\x122\n" +
+	"\x15is_recovery_requested\x18H \x01(\bR\x13isRecoveryRequestedB\x12\n" +
 	"\x10_expected_closed\"B\n" +
 	"\x0fSeedPageRequest\x12\x17\n" +
 	"\aseed_id\x18\x01 \x01(\x06R\x06seedId\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"Q\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"g\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
-	"\x06header\x18\x02 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header\"\xe2\x01\n" +
+	"\x06header\x18\x02 \x01(\v2\x18.serafin.shard.v1.HeaderR\x06header\x12\x14\n" +
+	"\x05doubt\x18F \x01(\tR\x05doubt\"\xe2\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\fR\x04term\x128\n" +
@@ -1901,16 +2508,20 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"^\n" +
 	"\bListItem\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\x126\n" +
-	"\asummary\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.SummaryR\asummary\"\x94\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.SummaryR\asummary\"\xb5\x01\n" +
 	"\vFeedRequest\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.serafin.shard.v1.FeedModeR\x04mode\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x12'\n" +
 	"\x0fafter_positions\x18\x03 \x03(\x04R\x0eafterPositions\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x7f\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vafter_times\x18P \x03(\x03R\n" +
+	"afterTimes\"\xc2\x01\n" +
 	"\bFeedPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.serafin.shard.v1.FeedEventR\x06events\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12#\n" +
-	"\rend_positions\x18\x03 \x03(\x04R\fendPositions\"\xd0\x01\n" +
+	"\rend_positions\x18\x03 \x03(\x04R\fendPositions\x12\x1b\n" +
+	"\tend_times\x18P \x03(\x03R\bendTimes\x12$\n" +
+	"\x0eis_cursor_lost\x18Q \x01(\bR\fisCursorLost\"\xf3\x01\n" +
 	"\tFeedEvent\x12+\n" +
 	"\x03row\x18\x01 \x01(\v2\x19.serafin.shard.v1.FeedRowR\x03row\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -1918,7 +2529,18 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\bparty_id\x18\x04 \x01(\tR\apartyId\x12*\n" +
 	"\x11pending_party_ids\x18\x05 \x03(\tR\x0fpendingPartyIds\x12\x1f\n" +
 	"\vexternal_id\x18\x06 \x01(\tR\n" +
-	"externalId*\xd7\x01\n" +
+	"externalId\x12!\n" +
+	"\fduplicate_of\x18d \x01(\tR\vduplicateOf\"\xc2\x01\n" +
+	"\vFileRequest\x125\n" +
+	"\x05files\x18\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12#\n" +
+	"\ris_difference\x18\x02 \x01(\bR\fisDifference\x12!\n" +
+	"\fenvelope_key\x18\x03 \x01(\fR\venvelopeKey\x124\n" +
+	"\bnew_file\x18\x04 \x01(\v2\x19.serafin.envelope.v1.FileR\anewFile\"~\n" +
+	"\tFileReply\x12#\n" +
+	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12\x1f\n" +
+	"\vbase_hashes\x18\x02 \x03(\fR\n" +
+	"baseHashes\x12+\n" +
+	"\x11uncertain_indexes\x18\x03 \x03(\rR\x10uncertainIndexes*\xf1\x01\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OPERATION_KIND_READ\x10\x01\x12\x18\n" +
@@ -1926,7 +2548,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x1aOPERATION_KIND_FIND_CREATE\x10\x03\x12 \n" +
 	"\x1cOPERATION_KIND_RECORD_UPLOAD\x10\x04\x12\x18\n" +
 	"\x14OPERATION_KIND_PURGE\x10\x05\x12\x17\n" +
-	"\x13OPERATION_KIND_LIST\x10\x06*K\n" +
+	"\x13OPERATION_KIND_LIST\x10\x06\x12\x18\n" +
+	"\x14OPERATION_KIND_MERGE\x10<*K\n" +
 	"\bFeedMode\x12\x12\n" +
 	"\x0eFEED_MODE_READ\x10\x00\x12\x13\n" +
 	"\x0fFEED_MODE_WATCH\x10\x01\x12\x16\n" +
@@ -1945,7 +2568,7 @@ func file_internal_shard_call_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_shard_call_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_shard_call_proto_goTypes = []any{
 	(OperationKind)(0),             // 0: serafin.shard.v1.OperationKind
 	(FeedMode)(0),                  // 1: serafin.shard.v1.FeedMode
@@ -1960,69 +2583,90 @@ var file_internal_shard_call_proto_goTypes = []any{
 	(*Result)(nil),                 // 10: serafin.shard.v1.Result
 	(*Receipt)(nil),                // 11: serafin.shard.v1.Receipt
 	(*Record)(nil),                 // 12: serafin.shard.v1.Record
-	(*Problem)(nil),                // 13: serafin.shard.v1.Problem
-	(*Shipment)(nil),               // 14: serafin.shard.v1.Shipment
-	(*Express)(nil),                // 15: serafin.shard.v1.Express
-	(*SeedRequest)(nil),            // 16: serafin.shard.v1.SeedRequest
-	(*SeedPageRequest)(nil),        // 17: serafin.shard.v1.SeedPageRequest
-	(*Summary)(nil),                // 18: serafin.shard.v1.Summary
-	(*ListQuery)(nil),              // 19: serafin.shard.v1.ListQuery
-	(*ListPage)(nil),               // 20: serafin.shard.v1.ListPage
-	(*ListItem)(nil),               // 21: serafin.shard.v1.ListItem
-	(*FeedRequest)(nil),            // 22: serafin.shard.v1.FeedRequest
-	(*FeedPage)(nil),               // 23: serafin.shard.v1.FeedPage
-	(*FeedEvent)(nil),              // 24: serafin.shard.v1.FeedEvent
-	(*Header)(nil),                 // 25: serafin.shard.v1.Header
-	(*SeedPage)(nil),               // 26: serafin.shard.v1.SeedPage
-	(*crosssite.Confirmation)(nil), // 27: serafin.crosssite.v1.Confirmation
-	(*envelope.Request)(nil),       // 28: serafin.envelope.v1.Request
-	(*FileReference)(nil),          // 29: serafin.shard.v1.FileReference
-	(envelope.Status)(0),           // 30: serafin.envelope.v1.Status
-	(*ExpressCopy)(nil),            // 31: serafin.shard.v1.ExpressCopy
-	(*envelope.Summary)(nil),       // 32: serafin.envelope.v1.Summary
-	(*FeedRow)(nil),                // 33: serafin.shard.v1.FeedRow
+	(*RecordRange)(nil),            // 13: serafin.shard.v1.RecordRange
+	(*RecordRemainder)(nil),        // 14: serafin.shard.v1.RecordRemainder
+	(*Problem)(nil),                // 15: serafin.shard.v1.Problem
+	(*Shipment)(nil),               // 16: serafin.shard.v1.Shipment
+	(*Express)(nil),                // 17: serafin.shard.v1.Express
+	(*SeedRequest)(nil),            // 18: serafin.shard.v1.SeedRequest
+	(*SeedPageRequest)(nil),        // 19: serafin.shard.v1.SeedPageRequest
+	(*Summary)(nil),                // 20: serafin.shard.v1.Summary
+	(*ListQuery)(nil),              // 21: serafin.shard.v1.ListQuery
+	(*ListPage)(nil),               // 22: serafin.shard.v1.ListPage
+	(*ListItem)(nil),               // 23: serafin.shard.v1.ListItem
+	(*FeedRequest)(nil),            // 24: serafin.shard.v1.FeedRequest
+	(*FeedPage)(nil),               // 25: serafin.shard.v1.FeedPage
+	(*FeedEvent)(nil),              // 26: serafin.shard.v1.FeedEvent
+	(*FileRequest)(nil),            // 27: serafin.shard.v1.FileRequest
+	(*FileReply)(nil),              // 28: serafin.shard.v1.FileReply
+	(*Header)(nil),                 // 29: serafin.shard.v1.Header
+	(*SeedPage)(nil),               // 30: serafin.shard.v1.SeedPage
+	(*crosssite.Sources)(nil),      // 31: serafin.crosssite.v1.Sources
+	(*crosssite.Confirmation)(nil), // 32: serafin.crosssite.v1.Confirmation
+	(*envelope.Request)(nil),       // 33: serafin.envelope.v1.Request
+	(*FileReference)(nil),          // 34: serafin.shard.v1.FileReference
+	(*MergeRequest)(nil),           // 35: serafin.shard.v1.MergeRequest
+	(*MergeResult)(nil),            // 36: serafin.shard.v1.MergeResult
+	(envelope.Status)(0),           // 37: serafin.envelope.v1.Status
+	(*ExpressCopy)(nil),            // 38: serafin.shard.v1.ExpressCopy
+	(*envelope.Summary)(nil),       // 39: serafin.envelope.v1.Summary
+	(*FeedRow)(nil),                // 40: serafin.shard.v1.FeedRow
+	(*envelope.File)(nil),          // 41: serafin.envelope.v1.File
 }
 var file_internal_shard_call_proto_depIdxs = []int32{
 	7,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
 	8,  // 1: serafin.shard.v1.Call.operations:type_name -> serafin.shard.v1.Operations
-	14, // 2: serafin.shard.v1.Call.shipment:type_name -> serafin.shard.v1.Shipment
-	15, // 3: serafin.shard.v1.Call.express:type_name -> serafin.shard.v1.Express
-	16, // 4: serafin.shard.v1.Call.seed_request:type_name -> serafin.shard.v1.SeedRequest
-	17, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
+	16, // 2: serafin.shard.v1.Call.shipment:type_name -> serafin.shard.v1.Shipment
+	17, // 3: serafin.shard.v1.Call.express:type_name -> serafin.shard.v1.Express
+	18, // 4: serafin.shard.v1.Call.seed_request:type_name -> serafin.shard.v1.SeedRequest
+	19, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
 	4,  // 6: serafin.shard.v1.Call.cleanup_request:type_name -> serafin.shard.v1.CleanupRequest
-	22, // 7: serafin.shard.v1.Call.feed_request:type_name -> serafin.shard.v1.FeedRequest
-	7,  // 8: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
-	10, // 9: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
-	25, // 10: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
-	26, // 11: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
-	5,  // 12: serafin.shard.v1.Reply.cleanup_reply:type_name -> serafin.shard.v1.CleanupReply
-	23, // 13: serafin.shard.v1.Reply.feed_page:type_name -> serafin.shard.v1.FeedPage
-	6,  // 14: serafin.shard.v1.CleanupReply.released:type_name -> serafin.shard.v1.ReleasedFiles
-	27, // 15: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
-	9,  // 16: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
-	0,  // 17: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
-	28, // 18: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
-	29, // 19: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
-	19, // 20: serafin.shard.v1.Operation.list_query:type_name -> serafin.shard.v1.ListQuery
-	11, // 21: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
-	12, // 22: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
-	13, // 23: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
-	20, // 24: serafin.shard.v1.Result.list_page:type_name -> serafin.shard.v1.ListPage
-	30, // 25: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
-	29, // 26: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
-	31, // 27: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
-	25, // 28: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
-	30, // 29: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
-	21, // 30: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
-	32, // 31: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
-	1,  // 32: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
-	24, // 33: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
-	33, // 34: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 7: serafin.shard.v1.Call.feed_request:type_name -> serafin.shard.v1.FeedRequest
+	29, // 8: serafin.shard.v1.Call.comparison:type_name -> serafin.shard.v1.Header
+	27, // 9: serafin.shard.v1.Call.file_request:type_name -> serafin.shard.v1.FileRequest
+	7,  // 10: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
+	10, // 11: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
+	29, // 12: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
+	30, // 13: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
+	5,  // 14: serafin.shard.v1.Reply.cleanup_reply:type_name -> serafin.shard.v1.CleanupReply
+	25, // 15: serafin.shard.v1.Reply.feed_page:type_name -> serafin.shard.v1.FeedPage
+	29, // 16: serafin.shard.v1.Reply.comparison:type_name -> serafin.shard.v1.Header
+	31, // 17: serafin.shard.v1.Reply.sources:type_name -> serafin.crosssite.v1.Sources
+	28, // 18: serafin.shard.v1.Reply.file_reply:type_name -> serafin.shard.v1.FileReply
+	6,  // 19: serafin.shard.v1.CleanupReply.released:type_name -> serafin.shard.v1.ReleasedFiles
+	32, // 20: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
+	9,  // 21: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
+	0,  // 22: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
+	33, // 23: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
+	34, // 24: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
+	21, // 25: serafin.shard.v1.Operation.list_query:type_name -> serafin.shard.v1.ListQuery
+	13, // 26: serafin.shard.v1.Operation.record_range:type_name -> serafin.shard.v1.RecordRange
+	35, // 27: serafin.shard.v1.Operation.merge_request:type_name -> serafin.shard.v1.MergeRequest
+	34, // 28: serafin.shard.v1.Operation.base_files:type_name -> serafin.shard.v1.FileReference
+	11, // 29: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
+	12, // 30: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
+	15, // 31: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
+	22, // 32: serafin.shard.v1.Result.list_page:type_name -> serafin.shard.v1.ListPage
+	36, // 33: serafin.shard.v1.Result.merge_result:type_name -> serafin.shard.v1.MergeResult
+	37, // 34: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
+	14, // 35: serafin.shard.v1.Record.remainder:type_name -> serafin.shard.v1.RecordRemainder
+	34, // 36: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
+	38, // 37: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
+	31, // 38: serafin.shard.v1.SeedRequest.sources:type_name -> serafin.crosssite.v1.Sources
+	29, // 39: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
+	37, // 40: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
+	23, // 41: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
+	39, // 42: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
+	1,  // 43: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
+	26, // 44: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
+	40, // 45: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
+	34, // 46: serafin.shard.v1.FileRequest.files:type_name -> serafin.shard.v1.FileReference
+	41, // 47: serafin.shard.v1.FileRequest.new_file:type_name -> serafin.envelope.v1.File
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_call_proto_init() }
@@ -2030,17 +2674,18 @@ func file_internal_shard_call_proto_init() {
 	if File_internal_shard_call_proto != nil {
 		return
 	}
+	file_internal_shard_merge_proto_init()
 	file_internal_shard_state_proto_init()
 	file_internal_shard_call_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_shard_call_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_shard_call_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_shard_call_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_shard_call_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_call_proto_rawDesc), len(file_internal_shard_call_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,10 +21,21 @@ func (b *writeBuffers) makeReferenceKey(hash []byte, key ids.EnvelopeKey) []byte
 	return b.key
 }
 
-func (m *machine) isReferenced(file ids.FileKey) (isFound bool) {
-	start := m.buffers.makeReferenceKey(file[:], ids.NewEnvelopeKey(file.GetTenant(), ids.EnvelopeID{}))
+// IsReferenceKey reports whether key is that of a row of the reference index.
+func IsReferenceKey(key []byte) bool { return len(key) > 0 && key[0] == prefixReference }
+
+// GetReferenceIndexRange returns the key range of the reference index.
+func GetReferenceIndexRange() (start, end []byte) { return getPrefixRange(prefixReference) }
+
+// GetReferenceRange returns the key range that is empty unless an envelope lists file.
+func GetReferenceRange(file ids.FileKey) (start, end []byte) {
+	start = new(writeBuffers).makeReferenceKey(file[:], ids.NewEnvelopeKey(file.GetTenant(), ids.EnvelopeID{}))
 	start = start[:1+referenceHashLength+len(ids.Tenant{})]
-	end := slices.Concat(start, slices.Repeat([]byte{0xff}, ids.EnvelopeKeyLength))
+	return start, slices.Concat(start, slices.Repeat([]byte{0xff}, ids.EnvelopeKeyLength))
+}
+
+func (m *machine) isReferenced(file ids.FileKey) (isFound bool) {
+	start, end := GetReferenceRange(file)
 	m.storage.Scan(start, end, func(_, _ []byte) bool {
 		isFound = true
 		return false
@@ -45,6 +56,10 @@ func (m *machine) releaseFiles(target *history, version uint32) {
 			released.FileKeys = append(released.FileKeys, file.Key[:])
 		}
 	}
+	m.addReleasedRecord(released)
+}
+
+func (m *machine) addReleasedRecord(released *ReleasedRecord) {
 	if len(released.FileKeys) > 0 {
 		m.header.ReleasedSequence++
 		m.batch.Set(makeNumberedKey(prefixReleased, m.header.ReleasedSequence), mustEncode(released))
@@ -64,23 +79,19 @@ func (m *machine) readReleasedPage(afterSequence uint64) (page []*ReleasedFiles)
 	keyCount := 0
 	_, end := getPrefixRange(prefixReleased)
 	m.storage.Scan(makeNumberedKey(prefixReleased, afterSequence+1), end, func(key, value []byte) bool {
-		keys := mustDecode[ReleasedRecord](value).FileKeys
+		keys := mustDecodeRow[ReleasedRecord](value).FileKeys
 		page, keyCount = append(page, &ReleasedFiles{Sequence: binary.BigEndian.Uint64(key[1:]), FileKeys: keys}), keyCount+len(keys)
 		return keyCount < MaxCleanupKeys
 	})
 	return page
 }
 
-// isPinEpochStale reports whether this node has yet to learn the shard's cleanup epoch. A round that
-// missed a reference may still be deleting, and a pin at an older epoch would not stop it.
-func (l *leader) isPinEpochStale() bool { return l.environment.GetPinEpoch() < l.cleanupEpoch }
-
 // isInSync reports whether the index holds every reference for which this site must keep a file. Owed
-// files and express copies are not in it, and the peer may still need to fetch what it owes.
+// files and express copies are not in it, and the peer may still fetch what it owes or the files of a withdrawn create.
 func (l *leader) isInSync() bool {
 	report := l.peer.report
-	isSelfInSync := !l.protocol.IsDetached && !l.protocol.IsMirrorOpen && !l.machine.owesFiles() &&
-		l.machine.header.ExpressPosition <= l.protocol.MirrorPosition
+	isSelfInSync := l.confirmer.canServe() && !l.protocol.IsRecovering() && !l.protocol.IsDetached && !l.protocol.IsMirrorOpen && !l.machine.owesFiles() &&
+		l.machine.header.ExpressPosition <= l.protocol.MirrorPosition && len(l.protocol.WithdrawnPositions) == 0
 	return isSelfInSync && !l.peer.isAbsent && report != nil && !report.IsDetached && !report.OwesFiles &&
 		// Until the peer has mirrored the Resync, the backlog may still add to what it owes.
 		report.Closed == l.protocol.DetachNumber

@@ -18,6 +18,25 @@ func (r *Replica) GetCondition() Condition {
 	return Condition{Summary: r.GetSummary(), HaltReason: r.machine.header.HaltReason}
 }
 
+// DescribeRecoveryWait completes the sentence "The shard ...", or returns "" if nothing is left to recover.
+// IsLeader must be true.
+func (r *Replica) DescribeRecoveryWait() string {
+	switch {
+	case r.leader != nil:
+		return r.leader.confirmer.describeWait()
+	case r.seeder != nil:
+		return r.seeder.describeWait()
+	default:
+		return "has halted: " + r.machine.header.HaltReason
+	}
+}
+
+// IsSettled reports whether the shard has state that no comparison or merge is about to change. s may be nil.
+func (s *Summary) IsSettled() bool {
+	protocol := s.GetHeader().GetProtocol()
+	return protocol != nil && (s.Doubt == "" || protocol.IsRecovering() && !protocol.IsUnconfirmed() && !protocol.IsHeld())
+}
+
 // EnvelopeDiagnosis is one replica's state of an envelope and its shard. It may be stale, and has no personal data.
 type EnvelopeDiagnosis struct {
 	IsLeader   bool
@@ -25,6 +44,8 @@ type EnvelopeDiagnosis struct {
 	// Protocol is nil if the group is empty, and then so are all later fields.
 	Protocol *crosssite.State
 	Birth    crosssite.Birth
+	// Doubt is Summary.Doubt if that concerns this envelope.
+	Doubt string
 	// Version counts the steps, including those that are not final. It is 0 for an unknown envelope.
 	Version, TentativeStepCount uint32
 	Status                      envelope.Status
@@ -40,6 +61,9 @@ func (r *Replica) DiagnoseEnvelope(key ids.EnvelopeKey) EnvelopeDiagnosis {
 	}
 	protocol, target := cloneMessage(r.machine.header).Protocol, readHistory(r.machine.storage, key)
 	diagnosis.Protocol, diagnosis.Birth, diagnosis.IsPurged = protocol, target.getBirth(), target.isPurgeOrdered()
+	if r.leader != nil && protocol.IsInDoubt(diagnosis.Birth, target.state.IsTerminal() || target.isPurged) {
+		diagnosis.Doubt = r.leader.confirmer.describeDoubt()
+	}
 	if !target.exists() || diagnosis.IsPurged {
 		return diagnosis
 	}

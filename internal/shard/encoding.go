@@ -17,6 +17,8 @@ const formatVersion = 2
 
 // The first byte of each key.
 const (
+	// prefixCheckpoint, a site and the complement of a position in its log map to a LogPoint.
+	prefixCheckpoint = 'b'
 	// prefixReleased and a sequence number map to a ReleasedRecord.
 	prefixReleased = 'c'
 	// prefixExpiry, expires_at and an envelope key map to the envelope's birth position while its status is sent.
@@ -31,12 +33,28 @@ const (
 	prefixHeader = 'h'
 	// prefixList, a term combined with the tenant, a status and a ListPosition exist while the envelope has both.
 	prefixList = 'i'
+	// prefixFork and an envelope key exist while the envelope awaits the operator's choice of a branch.
+	prefixFork = 'j'
+	// prefixBranch, an envelope key, a version and a step's hash map to a StoredStep.
+	prefixBranch = 'k'
 	// prefixLog and a position map to a record of this site's log that the peer has not confirmed.
 	prefixLog = 'l'
 	// prefixOwed and the complement of a sequence number map to an OwedRecord, so the newest is first.
 	prefixOwed = 'o'
 	// prefixPurge, a position in this site's log and an envelope key exist until that purge is confirmed.
 	prefixPurge = 'p'
+	// prefixRepeatedStep, an envelope key and a version map to a skipped StoredStep whose request has another step
+	// in the chain. A later skipped step may need it in its branch. The rows exist until the skipping ends.
+	prefixRepeatedStep = 'r'
+	// prefixVoidedStep and a position in this site's log map to an Entry that a doubtful Takeover has voided.
+	// The rows exist until the peer's Resync, which follows the entries in which the peer has merged them.
+	prefixVoidedStep = 's'
+	// prefixDifference and a file key exist while an OwedRecord with is_difference lists the file.
+	prefixDifference = 'w'
+	// prefixTakeover is like prefixCheckpoint, for the positions after which a takeover voided a log's entries.
+	prefixTakeover = 't'
+	// prefixVoidedCreate, an envelope key and the time of its create exist once that create is withdrawn or voided.
+	prefixVoidedCreate = 'v'
 	// prefixExpress and a position in the peer's log map to an ExpressCopy.
 	prefixExpress = 'x'
 	// prefixExpressEnvelope and an envelope key exist from its first express copy until the mirror passes one.
@@ -44,7 +62,7 @@ const (
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
-var seededPrefixes = []byte{prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList}
+var seededPrefixes = []byte{prefixCheckpoint, prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixFork, prefixBranch, prefixTakeover, prefixVoidedCreate}
 
 var headerKey = []byte{prefixHeader}
 
@@ -159,10 +177,10 @@ func (e *Entry) decodeRecord(record []byte) error {
 	if err := e.UnmarshalVTUnsafe(record[recordHashSize:]); err != nil {
 		return err
 	}
-	if e.Step != nil && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
+	if (e.Step != nil || e.IsWithdrawable) && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
 		return errors.New("log entry has a key of the wrong length")
 	}
-	return nil
+	return e.validateAmendment()
 }
 
 func areValidReferences(references []*FileReference) bool {

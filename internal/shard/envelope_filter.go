@@ -34,26 +34,25 @@ func newEnvelopeFilter(storage Reader, size int) envelopeFilter {
 	return envelopeFilter{storage: storage, wordCount: max(size/8, 1)}
 }
 
-// locateKey ignores the origin, so both lookups of a create read one word. The first 4 bytes of the
-// digest select the shard; the others are uniform.
-func (f *envelopeFilter) locateKey(key ids.EnvelopeKey) (word *uint64, mask uint64) {
+// locateKey ignores the first 4 bytes of the digest, which select the shard. The others are uniform.
+func (f *envelopeFilter) locateKey(key ids.CreateKey) (word *uint64, mask uint64) {
 	if f.words == nil {
 		f.words = make([]uint64, f.wordCount)
 	}
-	digest := key.GetID().Digest
+	digest := key[len(ids.Tenant{}):]
 	for _, value := range digest[4:8] {
 		mask |= 1 << (value % 64)
 	}
-	return &f.words[binary.LittleEndian.Uint64(digest[8:])%uint64(f.wordCount)], mask
+	return &f.words[binary.LittleEndian.Uint32(digest[8:])%uint32(f.wordCount)], mask
 }
 
 func (f *envelopeFilter) addKey(key ids.EnvelopeKey) {
-	word, mask := f.locateKey(key)
+	word, mask := f.locateKey(key.GetCreateKey())
 	*word |= mask
 }
 
-// mayContainKey returns false only if the envelope is neither stored nor was passed to addKey.
-func (f *envelopeFilter) mayContainKey(key ids.EnvelopeKey) bool {
+// mayContainKey returns false only if no envelope with the key is stored or was passed to addKey.
+func (f *envelopeFilter) mayContainKey(key ids.CreateKey) bool {
 	if !f.coversKey(key) {
 		if f.lookupCount%lookupsPerScan == 0 && f.loadedCount < maxEnvelopesPerWord*f.wordCount {
 			f.loadKeys()
@@ -64,8 +63,8 @@ func (f *envelopeFilter) mayContainKey(key ids.EnvelopeKey) bool {
 	return !f.coversKey(key) || *word&mask == mask
 }
 
-func (f *envelopeFilter) coversKey(key ids.EnvelopeKey) bool {
-	return f.isComplete || bytes.Compare(key[:], f.cursor[:]) < 0
+func (f *envelopeFilter) coversKey(key ids.CreateKey) bool {
+	return f.isComplete || bytes.Compare(key[:], f.cursor[:len(key)]) < 0
 }
 
 // loadKeys advances cursor by at least one envelope.

@@ -7,9 +7,11 @@ package shard
 import (
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pacing"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/witness"
 )
 
@@ -59,11 +61,20 @@ type Files interface {
 	// GetPinEpoch returns the cleanup epoch, from 1, at or after which later calls pin files.
 	GetPinEpoch() uint64
 	// EnsureFiles makes files durable and pinned at this site. isExpected means that they are probably in flight.
+	// A *service.LostFilesError means that it has done so for all other files.
 	EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error))
+	// PrefetchPins lets an EnsureFiles that follows soon find files without a lookup.
+	PrefetchPins(files []ids.FileInfo)
+	// VerifyFiles succeeds once this site has read or fetched intact bytes of files. It reports losses as EnsureFiles does.
+	VerifyFiles(files []ids.FileInfo, done func(error))
+	// IsFileDoubtful reports whether there is a reason to suspect that a file which was at this site is lost.
+	IsFileDoubtful(ids.FileInfo) bool
+	// HasDoubtfulFiles is false if IsFileDoubtful is false for every file.
+	HasDoubtfulFiles() bool
 	// PushFiles makes files of this site durable at the peer.
 	PushFiles(files []ids.FileInfo, done func(error))
 	// DrainFiles is EnsureFiles at backlog priority.
-	DrainFiles(files []ids.FileInfo, done func(failed []ids.FileInfo))
+	DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure))
 	// FindAbsentFiles returns the files that are certainly not at this site.
 	FindAbsentFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error))
 	// ListFiles pages through this shard's share of the site's files. An empty cursor is the start and the end.
@@ -77,7 +88,8 @@ type Environment interface {
 	Storage
 	Consensus
 	Files
-	// GetTime must have a monotonic reading. Only the timestamps of steps use the wall clock.
+	Recovery
+	// GetTime must have a monotonic reading. See also Options.Clocks.
 	GetTime() time.Time
 	GetRandom() uint64
 	// ScheduleFlush requests a call of Flush after delay. It replaces the previous request.
@@ -106,16 +118,25 @@ type Options struct {
 	Site   ids.Site
 	Shard  ids.Shard
 	Sealer SealKeys
+	Clocks Clocks
+	// ClusterID is part of the check value of new envelope ids.
+	ClusterID string
+	// GetClusterVersion returns the node's version, which a leader commits at its next Flush. nil means clusterversion.Current.
+	GetClusterVersion func() clusterversion.Version
 	// CacheSize is the approximate limit for cached envelopes, in bytes. The filter of stored envelopes takes
 	// half as much again.
 	CacheSize int
 	// Throttle limits the CPU time that the peer's backlog takes on this node. It may be nil.
 	Throttle *pacing.Throttle
-	// HasManyShards says that this shard's shipments are a small part of the link's queue.
-	HasManyShards bool
+	// ShipmentPacer is shared by the shards of a node. nil gives the shard its own.
+	ShipmentPacer *pacing.SharedPacer
+	// RequestFlush is required with ShipmentPacer. Other shards call it from their threads.
+	RequestFlush func()
 	// LeadersPerNode is the usual number of shards that a node leads. They share its CPU budget for the owed lists.
 	LeadersPerNode int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
 	// peer. The first read after that costs one round trip. 0 means no limit.
 	LeaseIdleTimeout time.Duration
+	// IsNodeActive may be nil. While it returns true, the leader also renews an unused lease.
+	IsNodeActive func() bool
 }

@@ -21,9 +21,13 @@ const (
 	expiryRetryDelay = time.Second
 )
 
-// expiryState drives the expire steps of envelopes that no action touches. An action that comes late
+// expiryScanner drives the expire steps of envelopes that no action touches. An action that comes late
 // causes the step itself, in applyAppend.
-type expiryState struct {
+type expiryScanner struct {
+	*leadership
+	operations *operationScheduler
+	evaluator  *operationEvaluator
+
 	// cursor is the first expiry row that has not been examined, or nil for the start.
 	cursor []byte
 	// nextScanTime is in Unix microseconds.
@@ -41,12 +45,12 @@ type homeInputs struct {
 	isDetached, hasSoloGrant                    bool
 }
 
-func (s *expiryState) restartScan() {
+func (s *expiryScanner) restartScan() {
 	s.cursor, s.nextScanTime, s.hasFailure, s.retryTime = nil, 0, false, time.Time{}
 }
 
 // observeOutcome moves the scan back to the rows that a command has added.
-func (s *expiryState) observeOutcome(result *outcome) {
+func (s *expiryScanner) observeOutcome(result *outcome) {
 	expiryTime := result.earliestExpiryTime
 	if expiryTime == 0 {
 		return
@@ -57,42 +61,46 @@ func (s *expiryState) observeOutcome(result *outcome) {
 	s.nextScanTime = min(s.nextScanTime, expiryTime)
 }
 
-func (l *leader) expireEnvelopes() {
-	s, p := &l.expiry, l.protocol
+func (s *expiryScanner) expireEnvelopes() {
+	p := s.protocol
 	inputs := homeInputs{p.OwnWatermark, p.PeerWatermark, p.DetachPosition, p.IsDetached, p.HasSoloGrant}
-	if inputs != s.inputs || !s.retryTime.IsZero() && l.isDue(s.retryTime) {
+	if inputs != s.inputs || !s.retryTime.IsZero() && s.isDue(s.retryTime) {
 		s.inputs = inputs
 		s.restartScan()
 	}
-	if s.isRunning || !l.isExpiryScanDue() {
+	if s.isRunning {
 		return
 	}
-	operations := l.scanExpiryRows()
+	now, isDue := s.planExpiryScan()
+	if !isDue {
+		return
+	}
+	operations := s.scanExpiryRows(now)
 	if len(operations) == 0 {
-		l.isExpiryScanDue()
+		s.planExpiryScan()
 		return
 	}
 	s.isRunning = true
 	// Marked as forwarded, an operation is never sent to the peer, which expires its own envelopes.
-	l.startOperations(&Operations{Operations: operations, TimeoutMilliseconds: uint32(expiryTimeout.Milliseconds())}, true, func(reply *Reply) {
+	s.operations.startOperations(&Operations{Operations: operations, TimeoutMilliseconds: uint32(expiryTimeout.Milliseconds())}, true, func(reply *Reply) {
 		for _, result := range reply.Results {
 			err := result.GetError()
 			s.hasFailure = s.hasFailure || result.NeedsRetry || problem.HasCode(err, problem.Unavailable) || problem.HasCode(err, problem.Overloaded)
 		}
 		s.isRunning, s.nextScanTime = false, 0
-		l.isDue(l.now.Add(expiryBatchDelay))
+		s.isDue(s.now.Add(expiryBatchDelay))
 	})
 }
 
-// isExpiryScanDue arranges a Flush for the next scan, unless it is due.
-func (l *leader) isExpiryScanDue() bool {
-	delay := min(max(l.expiry.nextScanTime-l.now.UnixMicro(), 0), expiryHorizon.Microseconds())
-	return l.isDue(l.now.Add(time.Duration(delay) * time.Microsecond))
+// planExpiryScan returns the agreed time if a scan is due, and otherwise arranges a Flush for it.
+func (s *expiryScanner) planExpiryScan() (now int64, isDue bool) {
+	now, isCertain := s.evaluator.readStepTime()
+	delay := min(max(s.nextScanTime-now, 0), expiryHorizon.Microseconds())
+	return now, isCertain && s.isDue(s.now.Add(time.Duration(delay)*time.Microsecond))
 }
 
 // scanExpiryRows advances the cursor, and returns an operation for each due envelope that this site can order.
-func (l *leader) scanExpiryRows() (operations []*Operation) {
-	s, now := &l.expiry, l.now.UnixMicro()
+func (s *expiryScanner) scanExpiryRows(now int64) (operations []*Operation) {
 	if s.cursor == nil {
 		s.cursor = []byte{prefixExpiry}
 	}
@@ -103,7 +111,7 @@ func (l *leader) scanExpiryRows() (operations []*Operation) {
 		start = appendExpiryPrefix(nil, now)
 	}
 	s.cursor = appendExpiryPrefix(nil, now+1)
-	l.machine.storage.Scan(start, end, func(key, value []byte) bool {
+	s.machine.storage.Scan(start, end, func(key, value []byte) bool {
 		if expiryTime := int64(binary.BigEndian.Uint64(key[1:])); expiryTime > now {
 			s.nextScanTime = expiryTime
 			return false
@@ -113,15 +121,15 @@ func (l *leader) scanExpiryRows() (operations []*Operation) {
 			return false
 		}
 		due := ids.EnvelopeKey(key[len(key)-ids.EnvelopeKeyLength:])
-		if l.protocol.CanAppendStep(crosssite.Birth{Origin: due.GetOrigin(), Position: binary.BigEndian.Uint64(value)}) {
+		if s.protocol.CanAppendStep(crosssite.Birth{Origin: due.GetOrigin(), Position: binary.BigEndian.Uint64(value)}) {
 			operations = append(operations, &Operation{Kind: OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: due[:], Request: envelope.NewExpireRequest()})
 		}
 		return true
 	})
 	// The retry waits for the end of the pass, so that rows that keep failing hold up no others.
 	if s.hasFailure && s.retryTime.IsZero() && rowCount <= expiryBatchLength {
-		s.retryTime = l.now.Add(expiryRetryDelay)
-		l.isDue(s.retryTime)
+		s.retryTime = s.now.Add(expiryRetryDelay)
+		s.isDue(s.retryTime)
 	}
 	return operations
 }

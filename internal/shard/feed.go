@@ -16,9 +16,13 @@ const (
 	maxFeedWatches = 1 << 16
 )
 
-// feedState holds the watches of the change feed. They are apart from operations, so they use up no
+// feedServer holds the watches of the change feed. They are apart from operations, so they use up no
 // capacity of signers and need no periodic sweep.
-type feedState struct {
+type feedServer struct {
+	*leadership
+	peer  *peerView
+	lease *peerLease
+
 	// replies holds the watches of each tenant.
 	replies    map[ids.Tenant][]func(*Reply)
 	replyCount int
@@ -30,43 +34,48 @@ type feedState struct {
 
 // handleFeedRequest needs no lease and no confirmation of leadership: a final step stays final, and a
 // reader that lags only delivers it later.
-func (l *leader) handleFeedRequest(request *FeedRequest, reply func(*Reply)) {
+func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply)) {
 	if len(request.Tenant) != len(ids.Tenant{}) || len(request.AfterPositions) != 2 || request.Limit < 1 || request.Limit > MaxPageLength {
 		reply(&Reply{IsRefused: true})
 		return
 	}
 	switch request.Mode {
 	case FeedMode_FEED_MODE_READ:
-		page, _ := l.readFeed(request)
+		if f.mayBeBeyondLogs(request.AfterPositions) {
+			f.refuseCursor(request, reply)
+			return
+		}
+		page, _ := f.readFeed(request)
+		f.locateCursor(request, request.AfterPositions, page)
 		reply(&Reply{FeedPage: page})
 	case FeedMode_FEED_MODE_WATCH:
-		l.startFeedWatch(request, reply)
+		f.startFeedWatch(request, reply)
 	default:
-		ends := make([]uint64, 2)
-		ends[l.machine.options.Site], ends[l.machine.getPeerSite()] = l.protocol.LogPosition, l.protocol.MirrorPosition
-		if l.protocol.TakeoverPosition > l.peer.confirmedPosition {
-			ends[l.machine.getPeerSite()] = l.protocol.PeerWatermark
+		page, ends := &FeedPage{}, f.getLogEnds()
+		if f.protocol.TakeoverPosition > f.peer.confirmedPosition {
+			ends[f.machine.getPeerSite()] = f.protocol.PeerWatermark
 		}
-		reply(&Reply{FeedPage: &FeedPage{EndPositions: ends}})
+		f.locateCursor(request, ends, page)
+		reply(&Reply{FeedPage: page})
 	}
 }
 
 // readFeed merges the tenant's rows of both logs by logical time. The whole merge stops at the first
 // step that is not final, which it returns: a later step of either log may follow from that one.
-func (l *leader) readFeed(request *FeedRequest) (page *FeedPage, tentative *writtenStep) {
+func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *writtenStep) {
 	tenant, limit := ids.Tenant(request.Tenant), int(request.Limit)
 	var logs [2][]*FeedEvent
 	for site := range logs {
 		// One row more than the limit, so that the merge never passes the end of a truncated log.
-		logs[site] = scanFeedRows(l.machine.storage, tenant, ids.Site(site), request.AfterPositions[site], limit+1)
+		logs[site] = scanFeedRows(f.machine.storage, tenant, ids.Site(site), request.AfterPositions[site], limit+1)
 	}
-	if l.protocol.TakeoverPosition > l.peer.confirmedPosition {
+	if f.protocol.TakeoverPosition > f.peer.confirmedPosition {
 		// If this group is lost before the peer ingests the Takeover, the skipped steps become final, so no
 		// cursor may pass them yet. No step of this site follows from the peer's steps after them.
-		peer := l.machine.getPeerSite()
-		logs[peer] = slices.DeleteFunc(logs[peer], func(event *FeedEvent) bool { return event.Position > l.protocol.PeerWatermark })
+		peer := f.machine.getPeerSite()
+		logs[peer] = slices.DeleteFunc(logs[peer], func(event *FeedEvent) bool { return event.Position > f.protocol.PeerWatermark })
 	}
-	page, reader, evidence := &FeedPage{}, pageReader{histories: l.machine.histories}, l.getEvidence()
+	page, reader, evidence := &FeedPage{}, pageReader{histories: f.machine.histories}, f.peer.getEvidence()
 	for len(logs[0])+len(logs[1]) > 0 {
 		site := ids.SiteA
 		if len(logs[0]) == 0 || len(logs[1]) > 0 && logs[1][0].Row.LogicalTime < logs[0][0].Row.LogicalTime {
@@ -76,7 +85,7 @@ func (l *leader) readFeed(request *FeedRequest) (page *FeedPage, tentative *writ
 			break
 		}
 		event := logs[site][0]
-		source := reader.getHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix))
+		source := reader.getCompactHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix))
 		step := writtenStep{tenant: tenant, birth: source.getBirth()}
 		step.location.Site, step.location.Position = site, event.Position
 		if source.purge != nil {
@@ -85,11 +94,14 @@ func (l *leader) readFeed(request *FeedRequest) (page *FeedPage, tentative *writ
 		}
 		// This holds for a purge too. Under a grant it can no longer be voided, and waiting for the peer's
 		// confirmation would stop the tenant's feed for the whole outage.
-		if !l.protocol.IsFinal(step.birth, step.location, evidence) {
+		if !f.protocol.IsFinal(step.birth, step.location, evidence) {
 			return page, &step
 		}
 		if !source.isPurgeOrdered() {
 			event.resolveIDs(source)
+		}
+		if event.Row.Version == 1 {
+			event.DuplicateOf = f.machine.findDuplicateID(source.key, evidence)
 		}
 		page.Events, logs[site] = append(page.Events, event), logs[site][1:]
 	}
@@ -101,7 +113,7 @@ func scanFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPositio
 		return nil
 	}
 	storage.Scan(appendFeedKey(nil, tenant, site, afterPosition+1), appendFeedKey(nil, tenant, site, math.MaxUint64), func(key, value []byte) bool {
-		events = append(events, &FeedEvent{Row: mustDecode[FeedRow](value), Site: uint32(site), Position: binary.BigEndian.Uint64(key[len(key)-8:])})
+		events = append(events, &FeedEvent{Row: mustDecodeRow[FeedRow](value), Site: uint32(site), Position: binary.BigEndian.Uint64(key[len(key)-8:])})
 		return len(events) < limit
 	})
 	return events
@@ -123,74 +135,74 @@ func (e *FeedEvent) GetEnvelopeID() ids.EnvelopeID {
 	return joinEnvelopeKey(ids.Tenant{}, e.Row.GetEnvelopeSuffix()).GetID()
 }
 
-func (l *leader) startFeedWatch(request *FeedRequest, reply func(*Reply)) {
-	s, tenant := &l.feed, ids.Tenant(request.Tenant)
-	page, tentative := l.readFeed(request)
-	if len(page.Events) > 0 || s.replyCount >= maxFeedWatches {
+func (f *feedServer) startFeedWatch(request *FeedRequest, reply func(*Reply)) {
+	tenant := ids.Tenant(request.Tenant)
+	page, tentative := f.readFeed(request)
+	if len(page.Events) > 0 || f.replyCount >= maxFeedWatches {
 		reply(&Reply{FeedPage: &FeedPage{}, IsRefused: len(page.Events) == 0})
 		return
 	}
-	if s.replyCount == 0 {
-		*s = feedState{replies: map[ids.Tenant][]func(*Reply){}, awaited: map[ids.Tenant]writtenStep{}, deadline: l.now.Add(FeedWatchTimeout)}
+	if f.replyCount == 0 {
+		f.replies, f.awaited = map[ids.Tenant][]func(*Reply){}, map[ids.Tenant]writtenStep{}
+		f.deadline = f.now.Add(FeedWatchTimeout)
 	}
-	s.replies[tenant], s.replyCount = append(s.replies[tenant], reply), s.replyCount+1
+	f.replies[tenant], f.replyCount = append(f.replies[tenant], reply), f.replyCount+1
 	if tentative != nil {
-		s.awaitStep(*tentative)
+		f.awaitStep(*tentative)
 	}
 }
 
 // awaitStep keeps the earlier of two steps of one log, which becomes final first.
-func (s *feedState) awaitStep(step writtenStep) {
-	known, isKnown := s.awaited[step.tenant]
+func (f *feedServer) awaitStep(step writtenStep) {
+	known, isKnown := f.awaited[step.tenant]
 	if !isKnown || known.location.Site == step.location.Site && step.location.Position < known.location.Position {
-		s.awaited[step.tenant] = step
+		f.awaited[step.tenant] = step
 	}
 }
 
-func (s *feedState) observeOutcome(result *outcome) {
-	if s.replyCount == 0 {
+func (f *feedServer) observeOutcome(result *outcome) {
+	if f.replyCount == 0 {
 		return
 	}
 	if result.hasRemovedSteps {
-		s.deadline = time.Time{}
+		f.deadline = time.Time{}
 	}
 	for _, step := range result.writtenSteps {
-		if s.replies[step.tenant] != nil {
-			s.awaitStep(step)
+		if f.replies[step.tenant] != nil {
+			f.awaitStep(step)
 		}
 	}
 }
 
-func (l *leader) advanceFeedWatches() {
-	s := &l.feed
-	if s.replyCount == 0 {
+func (f *feedServer) advanceFeedWatches() {
+	if f.replyCount == 0 {
 		return
 	}
-	if l.isDue(s.deadline) {
-		s.endAllWatches()
+	if f.isDue(f.deadline) {
+		f.endAllWatches()
 		return
 	}
-	if len(s.awaited) > 0 && l.protocol.IsDetached {
-		l.isDue(l.lease.issuedExpiry)
+	if len(f.awaited) > 0 && f.protocol.IsDetached {
+		f.isDue(f.lease.issuedExpiry)
 	}
-	for tenant, step := range s.awaited {
-		if l.protocol.IsFinal(step.birth, step.location, l.getEvidence()) {
-			s.endWatches(tenant)
+	for tenant, step := range f.awaited {
+		if f.protocol.IsFinal(step.birth, step.location, f.peer.getEvidence()) {
+			f.endWatches(tenant)
 		}
 	}
 }
 
-func (s *feedState) endWatches(tenant ids.Tenant) {
-	for _, reply := range s.replies[tenant] {
+func (f *feedServer) endWatches(tenant ids.Tenant) {
+	for _, reply := range f.replies[tenant] {
 		reply(&Reply{FeedPage: &FeedPage{}})
 	}
-	s.replyCount -= len(s.replies[tenant])
-	delete(s.replies, tenant)
-	delete(s.awaited, tenant)
+	f.replyCount -= len(f.replies[tenant])
+	delete(f.replies, tenant)
+	delete(f.awaited, tenant)
 }
 
-func (s *feedState) endAllWatches() {
-	for tenant := range s.replies {
-		s.endWatches(tenant)
+func (f *feedServer) endAllWatches() {
+	for tenant := range f.replies {
+		f.endWatches(tenant)
 	}
 }

@@ -17,9 +17,25 @@ type watchKey struct {
 	requestID requestDigest
 }
 
-func (o *operation) getWatchKey() watchKey {
-	return watchKey{o.key, newRequestDigest(o.Request.GetRequestId())}
+// forwarder sends operations to their home at the peer site, and watches the mirror for their steps.
+type forwarder struct {
+	*leadership
+	peer       *peerView
+	operations *operationScheduler
+
+	forwardQueue   []suspension
+	mirrorWatchers map[watchKey]*operation
 }
+
+// newWatchKey uses only the CreateKey of a create, because the peer's id epoch is unknown.
+func newWatchKey(key ids.EnvelopeKey, request *envelope.Request) watchKey {
+	if isCreate(request) {
+		clear(key[len(ids.CreateKey{}):])
+	}
+	return watchKey{key, newRequestDigest(request.GetRequestId())}
+}
+
+func (o *operation) getWatchKey() watchKey { return newWatchKey(o.key, o.Request) }
 
 // mayWriteAtPeer is false for a create of this site's origin, which is forwarded only to look up its key.
 func (o *operation) mayWriteAtPeer() bool {
@@ -28,85 +44,65 @@ func (o *operation) mayWriteAtPeer() bool {
 
 // forwardCreate lets the peer order a create that it may have in progress already. It returns false, and
 // makes the create this site's own, if the peer is unreachable or this site knows the key.
-func (l *leader) forwardCreate(o *operation) bool {
-	if l.peer.isAbsent || l.peer.isGone() || l.peer.isEmpty() || l.machine.decideWrite(o.key, o.Request, 0).verdict != verdictAppend {
-		l.adoptCreate(o)
+func (f *forwarder) forwardCreate(o *operation) bool {
+	if f.peer.isAbsent || f.peer.isOutOfService() || f.machine.decideWrite(o.key, o.Request, 0).verdict != verdictAppend {
+		f.adoptCreate(o)
 		return false
 	}
-	l.forwardOperation(o)
+	f.forwardOperation(o)
 	return true
 }
 
-func (l *leader) adoptCreate(o *operation) {
-	l.stopWatchingMirror(o) // The watch has the old key.
-	key := o.key.WithOrigin(l.machine.options.Site)
+func (f *forwarder) adoptCreate(o *operation) {
+	f.stopWatchingMirror(o) // The watch has the old key.
+	key := o.key.WithOrigin(f.machine.options.Site)
 	o.Operation = o.NewAttempt(false) // The caller may still read the original.
 	o.key, o.EnvelopeKey, o.isCreateForPeer = key, key[:], false
 }
 
 // forwardOperation sends an operation to the peer, unless it came from there.
-func (l *leader) forwardOperation(o *operation) {
-	table := &l.operations
+func (f *forwarder) forwardOperation(o *operation) {
 	switch {
 	case o.isForwarded:
-		l.finishOperation(o, &Result{NeedsRetry: true})
-	case l.peer.isGone() || l.peer.isEmpty():
-		l.awaitHandoff(o)
+		f.operations.finishOperation(o, &Result{NeedsRetry: true})
+	case f.peer.isOutOfService():
+		f.operations.awaitHandoff(o)
 	default:
-		table.forwardQueue = append(table.forwardQueue, o.suspend())
+		f.forwardQueue = append(f.forwardQueue, o.suspend())
 		if o.mayWriteAtPeer() {
 			// The step reaches the mirror one round trip before the home's reply.
-			if table.mirrorWatchers == nil {
-				table.mirrorWatchers, table.forwardedFiles = map[watchKey]*operation{}, map[ids.FileKey]*operation{}
+			if f.mirrorWatchers == nil {
+				f.mirrorWatchers = map[watchKey]*operation{}
 			}
-			table.mirrorWatchers[o.getWatchKey()], o.isMirrorWatching = o, true
-			for _, file := range o.Request.GetFiles() {
-				table.forwardedFiles[o.getFileKey(file)] = o
-			}
+			f.mirrorWatchers[o.getWatchKey()], o.isMirrorWatching = o, true
+			f.environment.PrefetchPins(o.Request.GetFileInfos(o.key.GetTenant()))
 		}
 	}
 }
 
-func (l *leader) stopWatchingMirror(o *operation) {
+func (f *forwarder) stopWatchingMirror(o *operation) {
 	if o.isMirrorWatching {
 		o.isMirrorWatching = false
-		if key := o.getWatchKey(); l.operations.mirrorWatchers[key] == o {
-			delete(l.operations.mirrorWatchers, key)
-		}
-		for _, file := range o.Request.GetFiles() {
-			if key := o.getFileKey(file); l.operations.forwardedFiles[key] == o {
-				delete(l.operations.forwardedFiles, key)
-			}
+		if key := o.getWatchKey(); f.mirrorWatchers[key] == o {
+			delete(f.mirrorWatchers, key)
 		}
 	}
-}
-
-func (o *operation) getFileKey(file *envelope.File) ids.FileKey {
-	return ids.NewFileKey(o.key.GetTenant(), ids.Hash(file.Sha256))
-}
-
-// findUnpinnedFiles returns files without those that a forwarded action has pinned at epoch or later.
-func (l *leader) findUnpinnedFiles(files []ids.FileInfo, epoch uint64) []ids.FileInfo {
-	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool {
-		o := l.operations.forwardedFiles[file.Key]
-		return o != nil && o.pinEpoch >= epoch
-	})
 }
 
 // wakeMirrorWatchers resumes the forwarded actions whose steps were just mirrored.
-func (l *leader) wakeMirrorWatchers(mirrored []watchKey) {
+func (f *forwarder) wakeMirrorWatchers(mirrored []watchKey) {
 	for _, key := range mirrored {
-		if o := l.operations.mirrorWatchers[key]; o != nil {
-			l.evaluateOperation(o)
+		if o := f.mirrorWatchers[key]; o != nil {
+			f.operations.evaluateOperation(o)
 		}
 	}
 }
 
 // sendForwards batches the queued operations. Reads go apart from writes, because a call is answered
 // only when all its operations are, and a write takes the home a round trip.
-func (l *leader) sendForwards() {
+func (f *forwarder) sendForwards() {
 	var writes, reads []suspension
-	for _, waiter := range l.operations.forwardQueue {
+	for _, waiter := range f.forwardQueue {
 		switch {
 		case !waiter.isCurrent():
 		case waiter.operation.mayWriteAtPeer():
@@ -115,19 +111,19 @@ func (l *leader) sendForwards() {
 			reads = append(reads, waiter)
 		}
 	}
-	l.operations.forwardQueue = nil
+	f.forwardQueue = nil
 	for _, waiters := range [...][]suspension{writes, reads} {
 		for batch := range slices.Chunk(waiters, maxForwardBatch) {
-			l.sendForwardBatch(batch)
+			f.sendForwardBatch(batch)
 		}
 	}
 }
 
-func (l *leader) sendForwardBatch(waiters []suspension) {
+func (f *forwarder) sendForwardBatch(waiters []suspension) {
 	request, timeout := &Operations{}, time.Duration(0)
 	for _, waiter := range waiters {
 		o := waiter.operation
-		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(l.now))
+		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
 		forwarded.PinEpoch = 0
 		if isCreate(o.Request) && !o.isCreateForPeer {
@@ -137,13 +133,13 @@ func (l *leader) sendForwardBatch(waiters []suspension) {
 	}
 	request.TimeoutMilliseconds = uint32(timeout.Milliseconds())
 	call := &Call{Operations: request}
-	acceptReply := l.preparePeerCall(call)
-	l.environment.CallPeer(call, timeout+sweepInterval, func(reply *Reply, err error) {
+	acceptReply := f.peer.preparePeerCall(call)
+	f.environment.CallPeer(call, timeout+sweepInterval, func(reply *Reply, err error) {
 		results := reply.GetResults()
 		if len(results) != len(waiters) {
 			results = make([]*Result, len(waiters))
 		}
-		isAccepted := !l.isStopped && acceptReply(reply, err) == nil
+		isAccepted := !f.isStopped && acceptReply(reply, err) == nil
 		for index, waiter := range waiters {
 			if !waiter.isCurrent() {
 				continue
@@ -151,12 +147,12 @@ func (l *leader) sendForwardBatch(waiters []suspension) {
 			o, result := waiter.operation, results[index]
 			o.endForwarding(result)
 			switch {
-			case l.isStopped:
-				l.abortOperation(o)
+			case f.isStopped:
+				f.operations.abortOperation(o)
 			case isAccepted && result != nil:
-				l.handleForwardResult(o, result)
+				f.handleForwardResult(o, result)
 			default:
-				l.parkOperation(o)
+				f.operations.parkOperation(o)
 			}
 		}
 	})
@@ -167,18 +163,18 @@ func (o *operation) endForwarding(result *Result) {
 	o.isAtPeer, o.isAmbiguous = false, o.isAmbiguous || o.mayWriteAtPeer() && !result.isNotApplied()
 }
 
-func (l *leader) handleForwardResult(o *operation, result *Result) {
+func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 	switch {
 	case result.NeedsRetry && !result.IsAmbiguous && o.isCreateForPeer:
 		// The peer cannot create without asking this site, as during a catch-up.
-		l.adoptCreate(o)
-		l.evaluateOperation(o)
+		f.adoptCreate(o)
+		f.operations.evaluateOperation(o)
 	case result.NeedsRetry:
-		l.parkOperation(o)
-	case result.Receipt == nil && result.Record == nil && result.Problem == nil:
+		f.operations.parkOperation(o)
+	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil:
 		o.isKeyFreeAtPeer = true
-		l.evaluateOperation(o)
+		f.operations.evaluateOperation(o)
 	default:
-		l.finishOperation(o, result)
+		f.operations.finishOperation(o, result)
 	}
 }

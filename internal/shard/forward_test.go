@@ -13,9 +13,9 @@ import (
 func TestAdoptedCreateStopsWatchingTheMirror(t *testing.T) {
 	l := newSitePair(t).groups[ids.SiteB].replicas[0].leader
 	l.handleCall(mustDecode[Call](encodeWriteCall(newLifecycleAppend(0, 0))), false, func(*Reply) {})
-	require.Len(t, l.operations.mirrorWatchers, 1)
-	l.handleForwardResult(l.operations.all[0], &Result{NeedsRetry: true})
-	require.Empty(t, l.operations.mirrorWatchers)
+	require.Len(t, l.forwarder.mirrorWatchers, 1)
+	l.forwarder.handleForwardResult(l.operations.all[0], &Result{NeedsRetry: true})
+	require.Empty(t, l.forwarder.mirrorWatchers)
 }
 
 // The peer may have created the row under its own origin, before another request took the key at this site.

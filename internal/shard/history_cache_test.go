@@ -25,7 +25,7 @@ func TestRestartedReplicaFindsEveryCreateWhileItsFilterLoads(t *testing.T) {
 	}
 	filter, positiveCount := &p.machine.histories.filter, 0
 	for number := range envelopeCount {
-		if filter.mayContainKey(ids.EnvelopeKey(newLifecycleAppend(envelopeCount+number, 0).EnvelopeKey)) {
+		if filter.mayContainKey(ids.EnvelopeKey(newLifecycleAppend(envelopeCount+number, 0).EnvelopeKey).GetCreateKey()) {
 			positiveCount++
 		}
 	}

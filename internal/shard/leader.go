@@ -4,9 +4,6 @@ import (
 	"container/list"
 	"slices"
 	"time"
-
-	"serafin.example/store/internal/crosssite"
-	"serafin.example/store/internal/pacing"
 )
 
 const (
@@ -25,19 +22,9 @@ const (
 // leader is the volatile state of the leader of a seeded group. A new leader starts from the replicated
 // state alone. Callbacks only record their results; flushWork acts on them.
 type leader struct {
-	environment Environment
-	machine     *machine
-	proposer    *proposer
-	protocol    *crosssite.State
-	isStopped   bool
+	*leadership
 
-	// now is the time of the latest event. wakeTime is the earliest time that needs a Flush, and
-	// scheduledTime the one that the environment was given.
-	now, wakeTime, scheduledTime time.Time
-	lastTrimTime                 time.Time
-	// cleanupEpoch is the highest epoch committed or proposed. No later command may add a reference to a
-	// file that was pinned at an earlier one.
-	cleanupEpoch uint64
+	lastTrimTime time.Time
 	// nextCommand has no parts yet. Most flushes leave it so.
 	nextCommand *Command
 
@@ -45,86 +32,143 @@ type leader struct {
 	// leadership ends, so that the peer repeats them at once instead of after their timeout.
 	peerCalls list.List
 
-	peer       peerView
-	lease      leaseState
-	handoff    handoffState
-	operations operationTable
-	shipper    shipper
-	receiver   receiver
-	express    expressState
-	drain      drainState
-	source     seedSource
-	expiry     expiryState
-	feed       feedState
-	readPacer  readPacer
+	confirmer     *confirmer
+	peer          *peerView
+	lease         *peerLease
+	failover      *failoverController
+	operations    *operationScheduler
+	evaluator     *operationEvaluator
+	forwarder     *forwarder
+	sender        *logSender
+	receiver      *logReceiver
+	express       *expressReplicator
+	owedFiles     *owedFileFetcher
+	source        *seedSource
+	expiryScanner *expiryScanner
+	feed          *feedServer
 }
 
 func newLeader(environment Environment, state *machine, proposer *proposer) *leader {
 	now := environment.GetTime()
-	l := &leader{environment: environment, machine: state, proposer: proposer, protocol: state.header.Protocol, now: now}
+	l := connectComponents(&leadership{environment: environment, machine: state, proposer: proposer, protocol: state.header.Protocol, now: now})
 	l.cleanupEpoch = max(state.header.CleanupEpoch, 1)
-	l.peer = peerView{confirmedPosition: l.protocol.ConfirmedPosition, firstReportDeadline: now.Add(firstReportTimeout)}
+	l.peer.confirmedPosition, l.peer.firstReportDeadline = l.protocol.ConfirmedPosition, now.Add(firstReportTimeout)
 	// An earlier leader may have issued a lease until now.
 	l.lease.recordIssue(now)
 	l.lease.lastUseTime = now // The probe that this causes tells the peer where the leader is.
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
-	l.shipper.pacer, l.shipper.pacerOrigin = newShipmentPacer(state.options.HasManyShards), pacing.GetOrigin(now)
+	l.sender.backlog = newBacklogLimiter(&state.options, now)
+	l.confirmer.startLeading(l)
+	return l
+}
+
+// connectComponents allocates all components before it fills them, because they refer to each other.
+func connectComponents(shared *leadership) *leader {
+	l := &leader{
+		leadership: shared,
+		confirmer:  new(confirmer), peer: new(peerView), lease: new(peerLease), failover: new(failoverController),
+		operations: new(operationScheduler), evaluator: new(operationEvaluator), forwarder: new(forwarder), sender: new(logSender),
+		receiver: new(logReceiver), express: new(expressReplicator), owedFiles: new(owedFileFetcher), source: new(seedSource),
+		expiryScanner: new(expiryScanner), feed: new(feedServer),
+	}
+	*l.peer = peerView{
+		leadership: shared, confirmer: l.confirmer, lease: l.lease, failover: l.failover, operations: l.operations, sender: l.sender,
+		receiver: l.receiver, express: l.express, source: l.source, feed: l.feed,
+	}
+	*l.lease = peerLease{leadership: shared, confirmer: l.confirmer, peer: l.peer, operations: l.operations, sender: l.sender}
+	*l.failover = failoverController{leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, operations: l.operations, sender: l.sender}
+	*l.operations = operationScheduler{
+		leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, failover: l.failover, evaluator: l.evaluator,
+		forwarder: l.forwarder,
+	}
+	*l.evaluator = operationEvaluator{
+		leadership: shared, peer: l.peer, lease: l.lease, failover: l.failover, operations: l.operations, forwarder: l.forwarder,
+		express: l.express,
+	}
+	*l.forwarder = forwarder{leadership: shared, peer: l.peer, operations: l.operations}
+	*l.sender = logSender{leadership: shared, peer: l.peer}
+	*l.receiver = logReceiver{leadership: shared, peer: l.peer, forwarder: l.forwarder}
+	*l.express = expressReplicator{leadership: shared, confirmer: l.confirmer, peer: l.peer, operations: l.operations, evaluator: l.evaluator}
+	*l.owedFiles = owedFileFetcher{leadership: shared, peer: l.peer, source: l.source}
+	*l.source = seedSource{
+		leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, failover: l.failover, receiver: l.receiver,
+	}
+	*l.expiryScanner = expiryScanner{leadership: shared, operations: l.operations, evaluator: l.evaluator}
+	*l.feed = feedServer{leadership: shared, peer: l.peer, lease: l.lease}
 	return l
 }
 
 func (l *leader) stopLeading() {
 	l.isStopped = true
-	l.abortOperations()
+	l.operations.abortOperations()
 	for l.peerCalls.Len() > 0 {
 		l.peerCalls.Front().Value.(func(*Reply))(&Reply{IsRefused: true})
 	}
+	l.sender.backlog.flow.Close()
 	l.source.closeSnapshot()
 	l.feed.endAllWatches()
 }
 
 // observeOutcome runs inside Apply, where the command's writes are not readable yet.
 func (l *leader) observeOutcome(result *outcome) {
-	l.shipper.addRecords(l.protocol.LogPosition, result.records)
+	l.sender.addRecords(l.protocol.LogPosition, result.records)
 	l.peer.addRecords(result.records)
 	l.operations.needsRestart = l.operations.needsRestart || result.hasRemovedSteps
+	l.operations.withdrawnCreates = append(l.operations.withdrawnCreates, result.withdrawnCreates...)
+	if result.hasRemovedSteps {
+		l.express.confirmedVersions = nil
+	}
+	if result.hasIndividualStep {
+		l.individualStepTime = l.now
+	}
 	l.feed.observeOutcome(result)
-	l.expiry.observeOutcome(result)
+	l.expiryScanner.observeOutcome(result)
 	if result.seedHeader != nil {
-		l.forgetPeerGroup()
+		l.peer.forgetPeerGroup()
 		l.source.awaitSnapshot()
 	}
 }
 
 func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	l.now = l.environment.GetTime()
+	if !isFromPeer && call.FileRequest != nil {
+		handleFileRequest(l, call.FileRequest, reply)
+		return
+	}
 	if !isFromPeer && call.CleanupRequest != nil {
 		l.handleCleanup(call.CleanupRequest, reply)
 		return
 	}
+	if !isFromPeer && call.FeedRequest != nil && !l.confirmer.canServe() {
+		reply(&Reply{IsRefused: true})
+		return
+	}
 	if !isFromPeer && call.FeedRequest != nil {
-		l.handleFeedRequest(call.FeedRequest, reply)
+		l.feed.handleFeedRequest(call.FeedRequest, reply)
 		return
 	}
 	if !isFromPeer {
-		l.startOperations(call.Operations, false, reply)
+		l.operations.startOperations(call.Operations, false, reply)
 		return
 	}
 	replyWithReport := l.trackPeerCall(reply)
 	switch {
 	case call.SeedRequest != nil:
-		l.handleSeedRequest(call.SeedRequest, replyWithReport)
+		l.source.handleSeedRequest(call.SeedRequest, replyWithReport)
 	case call.SeedPageRequest != nil:
-		l.handleSeedPageRequest(call.SeedPageRequest, replyWithReport)
-	case !l.observeReport(call.Report):
+		l.source.handleSeedPageRequest(call.SeedPageRequest, replyWithReport)
+	case call.Comparison != nil:
+		l.confirmer.handleComparison(call.Comparison, replyWithReport)
+	case !l.peer.observeReport(call.Report):
 		replyWithReport(&Reply{IsRefused: true})
 	case call.Shipment != nil:
-		l.handleShipment(call.Shipment, replyWithReport)
+		l.receiver.handleShipment(call.Shipment, replyWithReport)
 	case call.Express != nil:
-		l.handleExpress(call.Express, replyWithReport)
+		l.express.handleExpress(call.Express, replyWithReport)
 	case call.IsProbe:
-		l.handleProbe(replyWithReport)
+		l.lease.handleProbe(replyWithReport)
 	default:
-		l.startOperations(call.Operations, true, replyWithReport)
+		l.operations.startOperations(call.Operations, true, replyWithReport)
 	}
 }
 
@@ -138,7 +182,7 @@ func (l *leader) trackPeerCall(reply func(*Reply)) func(*Reply) {
 		l.peerCalls.Remove(element)
 		element = nil
 		if !l.isStopped {
-			answer.Report = l.newReport()
+			answer.Report = l.peer.newReport()
 		}
 		reply(answer)
 	}
@@ -151,41 +195,23 @@ func (l *leader) trackPeerCall(reply func(*Reply)) func(*Reply) {
 func (l *leader) flushWork() {
 	l.now, l.wakeTime = l.environment.GetTime(), time.Time{}
 	l.source.captureSnapshot(l.environment)
-	l.machine.histories.active.evictOldEntries()
-	l.updatePeerView()
-	l.restartOperationsIfNeeded()
+	l.machine.histories.evictActiveEntries()
+	l.peer.updatePeerView()
+	l.operations.restartOperationsIfNeeded()
 	l.proposer.runCallbacks()
-	l.shipRecords()
-	l.answerShipments()
-	l.expireEnvelopes()
-	l.advanceOperations()
-	l.advanceFeedWatches()
-	l.sendForwards()
-	l.sendProbe()
-	l.advanceHandoff()
-	l.drainOwedFiles()
+	l.confirmer.flushWork()
+	l.sender.shipRecords(l.confirmer.canExchange())
+	l.receiver.answerShipments()
+	l.expiryScanner.expireEnvelopes()
+	l.operations.advanceOperations()
+	l.feed.advanceFeedWatches()
+	l.forwarder.sendForwards()
+	l.lease.sendProbe()
+	l.failover.advanceHandoff()
+	l.owedFiles.drainOwedFiles()
 	l.proposeWork()
-	l.expireSeedSource()
+	l.source.expireSeedSource()
 	l.scheduleWake()
-}
-
-// isDue reports whether deadline has passed, and otherwise arranges a Flush for it.
-func (l *leader) isDue(deadline time.Time) bool {
-	if !l.now.Before(deadline) {
-		return true
-	}
-	if l.wakeTime.IsZero() || deadline.Before(l.wakeTime) {
-		l.wakeTime = deadline
-	}
-	return false
-}
-
-// scheduleWake keeps a pending earlier request, so that a busy leader rarely resets its timer.
-func (l *leader) scheduleWake() {
-	if !l.wakeTime.IsZero() && (!l.now.Before(l.scheduledTime) || l.wakeTime.Before(l.scheduledTime)) {
-		l.scheduledTime = l.wakeTime
-		l.environment.ScheduleFlush(l.wakeTime.Sub(l.now))
-	}
 }
 
 // proposeWork merges everything that is ready into as few commands as possible.
@@ -195,8 +221,7 @@ func (l *leader) proposeWork() {
 			l.nextCommand = &Command{}
 		}
 		command := l.nextCommand
-		command.TimeUnixMicro = l.now.UnixMicro()
-		callbacks := [...]func(*outcome){l.addIngest(command), l.addAppends(command), l.addExpressCopies(command), l.addSettledRecords(command)}
+		callbacks := [...]func(*outcome){l.receiver.addIngest(command), l.evaluator.addAppends(command), l.express.addExpressCopies(command), l.owedFiles.addSettledRecords(command)}
 		hasWork := slices.ContainsFunc(callbacks[:], func(callback func(*outcome)) bool { return callback != nil })
 		if l.peer.confirmedPosition > l.protocol.ConfirmedPosition && (hasWork || l.isDue(l.lastTrimTime.Add(trimInterval))) {
 			command.ConfirmedPosition, l.lastTrimTime = l.peer.confirmedPosition, l.now

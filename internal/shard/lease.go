@@ -1,6 +1,10 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"serafin.example/store/internal/monotime"
+)
 
 const (
 	// leaseDuration is shorter than the detection of a silent site, so waiting for leases to expire
@@ -9,82 +13,131 @@ const (
 	// leaseSafetyMargin lets the two sites' clock rates differ by 5%.
 	leaseSafetyMargin = leaseDuration / 20
 	probeInterval     = 250 * time.Millisecond
+	// unusedProbeInterval keeps the lease of an unused shard without a gap up to a round trip of 200 ms.
+	unusedProbeInterval = 500 * time.Millisecond
 )
 
-// leaseState holds the lease from the peer, under which reads stay inside the site, and the expiry of
+// peerLease holds the lease from the peer, under which reads stay inside the site, and the expiry of
 // the leases issued to the peer.
-type leaseState struct {
-	expiry       time.Time
-	detachNumber uint64
+type peerLease struct {
+	*leadership
+	confirmer  *confirmer
+	peer       *peerView
+	operations *operationScheduler
+	sender     *logSender
+
+	expiry time.Time
+	// requestClocks is from the start of the lease, and ends it even if the monotonic clock stops.
+	requestClocks monotime.Reading
+	detachNumber  uint64
+	// requiredMirrorPosition is the end of the peer's log at this leader's first lease, if the group has had a cold
+	// start. A restored copy may have shown entries up to there, although the peer never got their confirmation.
+	requiredMirrorPosition uint64
+	// isPartial means that the peer may have forgotten envelopes that this site never received.
+	isPartial    bool
 	lastUseTime  time.Time
 	issuedExpiry time.Time
 
-	isProbing bool
-	// The leader sends no probe before earliestProbeTime, and a periodic one at periodicProbeTime.
-	earliestProbeTime, periodicProbeTime time.Time
+	isProbing, isProbeRequested bool
+	// The leader sends no probe before earliestProbeTime.
+	earliestProbeTime, lastProbeTime time.Time
 	// waiters need the result of a probe that is sent after they arrived.
 	waiters []suspension
 }
 
-func (s *leaseState) recordIssue(now time.Time) {
+func (s *peerLease) recordIssue(now time.Time) {
 	s.issuedExpiry = now.Add(leaseDuration + leaseSafetyMargin)
 }
 
-// hasLease reads the clock itself, because the process may have been paused since the event began.
-func (l *leader) hasLease() bool {
-	return l.protocol.CanUseLease(l.lease.detachNumber) && l.environment.GetTime().Before(l.lease.expiry)
+// requestProbe makes the leader tell the peer at once that its state has changed.
+func (s *peerLease) requestProbe() { s.isProbeRequested, s.earliestProbeTime = true, time.Time{} }
+
+// hasCompleteLease reports whether this site knows every envelope of either origin.
+func (s *peerLease) hasCompleteLease() bool {
+	return !s.isPartial && !s.protocol.IsRecovering() && s.hasLease()
 }
 
-func (l *leader) handleProbe(reply func(*Reply)) {
-	l.proposer.runAsLeader(func() {
-		isIssued := !l.isStopped && !l.protocol.IsDetached
+// hasLease reads the clocks itself, because the process may have been paused since the event began.
+func (s *peerLease) hasLease() bool {
+	return s.protocol.CanUseLease(s.detachNumber) && s.protocol.MirrorPosition >= s.requiredMirrorPosition &&
+		s.environment.GetTime().Before(s.expiry) &&
+		s.machine.options.Clocks.readAll().GetMaxElapsed(s.requestClocks) < leaseDuration
+}
+
+func (s *peerLease) handleProbe(reply func(*Reply)) {
+	s.proposer.runAsLeader(func() {
+		isIssued := !s.isStopped && !s.protocol.IsDetached && s.confirmer.canServe()
 		if isIssued {
-			l.lease.recordIssue(l.environment.GetTime())
+			s.recordIssue(s.environment.GetTime())
 		}
-		reply(&Reply{HasLease: isIssued})
+		reply(&Reply{HasLease: isIssued, IsLeasePartial: s.protocol.MayLackOwnSteps()})
 	})
 }
 
-// needsPeriodicProbe reports whether the lease is in use, or a transition depends on the peer's report.
-func (l *leader) needsPeriodicProbe() bool {
-	idleTimeout := l.machine.options.LeaseIdleTimeout
-	return idleTimeout == 0 || l.now.Sub(l.lease.lastUseTime) < idleTimeout || l.peer.isAbsent ||
-		l.protocol.IsDetached || l.protocol.PeerWatermark != 0 || l.machine.owesFiles() ||
-		l.environment.IsDraining() && l.protocol.OwnWatermark == 0
+// isProbeUseful is false if a probe would only show that the peer's log must be ingested first.
+func (s *peerLease) isProbeUseful() bool {
+	report := s.peer.report
+	return !s.protocol.IsMirrorOpen && (report == nil || s.protocol.CanUseLease(report.DetachNumber))
 }
 
-func (l *leader) sendProbe() {
-	state := &l.lease
-	if state.isProbing || l.peer.isGone() {
+// getProbeInterval returns 0 if no request is to be expected, and no transition depends on the peer's report.
+func (s *peerLease) getProbeInterval() time.Duration {
+	options := &s.machine.options
+	switch {
+	case options.LeaseIdleTimeout == 0 || s.now.Sub(s.lastUseTime) < options.LeaseIdleTimeout || s.peer.isAbsent,
+		s.protocol.IsDetached || s.protocol.PeerWatermark != 0 || s.machine.owesFiles(),
+		s.environment.IsDraining() && s.protocol.OwnWatermark == 0:
+		return probeInterval
+	case options.IsNodeActive != nil && options.IsNodeActive():
+		return unusedProbeInterval
+	default:
+		return 0
+	}
+}
+
+func (s *peerLease) sendProbe() {
+	if s.isProbing || s.peer.isGone() || !s.confirmer.canExchange() {
 		return
 	}
-	isUrgent := len(state.waiters) > 0 || l.peer.isAbsent && !l.peer.isEmpty()
-	isNeeded := isUrgent || l.needsPeriodicProbe() && l.isDue(state.periodicProbeTime)
-	if !isNeeded || !l.isDue(state.earliestProbeTime) {
+	isUrgent := len(s.waiters) > 0 || s.isProbeRequested || s.peer.isAbsent && !s.peer.isOutOfService()
+	// Probes are due at multiples of the interval, so that the shards of a node share their wake-ups and writes.
+	interval := s.getProbeInterval()
+	isNeeded := isUrgent || interval > 0 && s.isDue(s.lastProbeTime.Add(interval-time.Duration(s.lastProbeTime.Nanosecond())%interval))
+	if !isNeeded || !s.isDue(s.earliestProbeTime) {
 		return
 	}
-	sendTime, waiters := l.now, state.waiters
-	state.isProbing, state.waiters, state.periodicProbeTime = true, nil, sendTime.Add(probeInterval)
-	l.callPeer(&Call{IsProbe: true}, peerCallTimeout, func(reply *Reply, err error) {
-		state.isProbing = false
+	clocks := &s.machine.options.Clocks
+	sendTime, sendClocks, waiters := s.now, clocks.readAll(), s.waiters
+	s.isProbing, s.waiters, s.lastProbeTime = true, nil, sendTime
+	s.isProbeRequested = false
+	s.peer.callPeer(&Call{IsProbe: true}, func(reply *Reply, err error) {
+		s.isProbing = false
 		if err == nil {
-			l.shipper.pacer.UpdateBaseDelay(l.now.Sub(l.shipper.pacerOrigin), max(l.now.Sub(sendTime), 1))
+			s.sender.backlog.flow.RecordRoundTrip(s.now, s.now.Sub(sendTime))
 		}
 		switch {
 		case err != nil:
-			state.earliestProbeTime = l.now.Add(retryDelay)
+			s.earliestProbeTime = s.now.Add(retryDelay)
 		case reply.HasLease:
-			state.expiry, state.detachNumber = sendTime.Add(leaseDuration), reply.Report.DetachNumber
+			if s.requiredMirrorPosition == 0 && s.environment.GetRestartEpoch() != 0 {
+				s.requiredMirrorPosition = reply.Report.Confirmation.LogPosition
+			}
+			s.requestClocks = sendClocks
+			s.isPartial = reply.IsLeasePartial
+			s.expiry, s.detachNumber = sendTime.Add(leaseDuration), reply.Report.DetachNumber
 		}
 		for _, waiter := range waiters {
 			if err == nil && waiter.isCurrent() {
 				waiter.operation.probeResult = reply.Report.Confirmation
 			}
-			l.resumeOperation(waiter)
+			s.operations.resumeOperation(waiter)
 		}
-		if l.hasLease() {
-			waiters, state.waiters = state.waiters, nil
-			l.resumeOperations(waiters)
+		if clocks.MayAllStop {
+			s.expiry = time.Time{}
+		}
+		if s.hasLease() {
+			waiters, s.waiters = s.waiters, nil
+			s.operations.resumeOperations(waiters)
 		}
 	})
 }

@@ -53,41 +53,43 @@ func (q *ListQuery) isValid() bool {
 
 // evaluateList answers with a complete page under the peer's lease. Without one, the peer may have
 // acknowledged steps that this site lacks, so the page is marked and has only envelopes that are fresh.
-func (l *leader) evaluateList(o *operation) {
+func (e *operationEvaluator) evaluateList(o *operation) {
 	switch {
-	case !l.ensureLeadership(o):
-	case l.hasLease():
-		page, _ := l.readListPage(o.ListQuery, func(*history) bool { return true })
+	case !e.ensureLeadership(o):
+	case e.lease.hasCompleteLease():
+		page, _ := e.readListPage(o.ListQuery, func(*history) bool { return true })
 		// An envelope may have entered or left the page through a tentative step.
-		location := crosssite.StepLocation{Site: l.machine.options.Site, Position: l.findLastTentativeStep(o.ListQuery, page)}
-		l.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, onFinal: func() { l.finishOperation(o, &Result{ListPage: page}) }})
-	case o.probeResult == nil && !l.peer.isAbsent:
-		l.lease.waiters = append(l.lease.waiters, o.suspend())
+		location := crosssite.StepLocation{Site: e.machine.options.Site, Position: e.findLastTentativeStep(o.ListQuery, page)}
+		e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, page: page, onFinal: func() { e.operations.finishOperation(o, &Result{ListPage: page}) }})
+	case o.probeResult == nil && !e.peer.isAbsent && !e.lease.hasLease():
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	default:
-		page, hasOmission := l.readListPage(o.ListQuery, func(source *history) bool { return l.isFreshWithoutLease(o, source) })
-		if hasOmission && l.peer.isGone() && !l.isHandoffOverdue() {
-			l.parkOperation(o)
+		page, hasOmission := e.readListPage(o.ListQuery, func(source *history) bool { return e.isFreshWithoutLease(o, source) })
+		if hasOmission && e.peer.isGone() && !e.failover.isHandoffOverdue() {
+			e.operations.parkOperation(o)
 			return
 		}
 		page.IsIncomplete = true
-		l.finishOperation(o, &Result{ListPage: page})
+		e.operations.finishOperation(o, &Result{ListPage: page})
 	}
 }
 
-func (l *leader) isFreshWithoutLease(o *operation, source *history) bool {
-	return (source.state.IsTerminal() || l.isAuthoritative(o, source.getBirth())) &&
-		l.protocol.IsFinal(source.getBirth(), source.getLastStep().location, l.getEvidence())
+func (e *operationEvaluator) isFreshWithoutLease(o *operation, source *history) bool {
+	return (source.state.IsTerminal() || e.isAuthoritative(o, source.getBirth()) || e.lease.hasLease() && !e.protocol.IsInDoubt(source.getBirth(), false)) &&
+		e.protocol.IsFinal(source.getBirth(), source.getLastStep().location, e.peer.getEvidence())
 }
 
 // readListPage leaves out the envelopes that isShown refuses, and reports whether there were any.
-func (l *leader) readListPage(query *ListQuery, isShown func(*history) bool) (page *ListPage, hasOmission bool) {
-	positions, isTruncated := scanListRows(l.machine.storage, query)
-	page, reader := &ListPage{}, pageReader{histories: l.machine.histories}
+func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*history) bool) (page *ListPage, hasOmission bool) {
+	positions, isTruncated := scanListRows(e.machine.storage, query)
+	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain.
+	page, reader := &ListPage{IsIncomplete: e.machine.hasForkWithPrefix(query.Tenant)}, pageReader{histories: e.machine.histories}
 	for index := range positions {
-		source := reader.getHistory(positions[index].getEnvelopeKey(ids.Tenant(query.Tenant)))
+		source := reader.getCompactHistory(positions[index].getEnvelopeKey(ids.Tenant(query.Tenant)))
 		switch {
 		case !source.exists() || source.isPurgeOrdered():
 			// Only a collision between the terms of two tenants leads here.
+		case e.machine.isForked(source.key):
 		case isShown(source):
 			page.Items = append(page.Items, &ListItem{Position: positions[index][:], Summary: source.buildSummary()})
 		default:
@@ -128,25 +130,25 @@ func scanListRows(storage Reader, query *ListQuery) (positions []ListPosition, i
 
 // findLastTentativeStep returns the log position of the last tentative step on which page may depend,
 // or 0. Most lists then wait for no confirmation, although their tenant is busy.
-func (l *leader) findLastTentativeStep(query *ListQuery, page *ListPage) (position uint64) {
-	tenant, lastPosition := ids.Tenant(query.Tenant), l.protocol.LogPosition
-	if l.protocol.IsDetached && l.getEvidence().HaveIssuedLeasesExpired {
+func (e *operationEvaluator) findLastTentativeStep(query *ListQuery, page *ListPage) (position uint64) {
+	tenant, lastPosition := ids.Tenant(query.Tenant), e.protocol.LogPosition
+	if e.protocol.IsDetached && e.peer.getEvidence().HaveIssuedLeasesExpired {
 		// Later steps are private or granted.
-		lastPosition = l.protocol.DetachPosition
+		lastPosition = e.protocol.DetachPosition
 	}
-	if l.protocol.HasSoloGrant || lastPosition <= l.peer.confirmedPosition {
+	if e.protocol.HasSoloGrant || lastPosition <= e.peer.confirmedPosition {
 		return 0
 	}
 	end := query.BeforePosition
 	if page.LastPosition != nil {
 		end = page.LastPosition
 	}
-	events := scanFeedRows(l.machine.storage, tenant, l.machine.options.Site, l.peer.confirmedPosition, maxTentativeScanLength)
+	events := scanFeedRows(e.machine.storage, tenant, e.machine.options.Site, e.peer.confirmedPosition, maxTentativeScanLength)
 	for _, event := range events {
 		if event.Position > lastPosition {
 			return position
 		}
-		state := &l.machine.histories.getHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix)).state
+		state := &e.machine.histories.getCompactHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix)).state
 		listed := newListPosition(state.GetCreateTime(), event.Row.EnvelopeSuffix)
 		if bytes.Compare(listed[:], query.AfterPosition) > 0 && bytes.Compare(listed[:], end) <= 0 && state.MayHaveMatched(envelope.Term(query.Term)) {
 			position = event.Position
@@ -161,7 +163,7 @@ func (l *leader) findLastTentativeStep(query *ListQuery, page *ListPage) (positi
 func (h *history) buildSummary() *envelope.Summary {
 	var reassignments []*envelope.Request
 	for index := range h.steps {
-		if h.steps[index].stepType == envelope.StepType_STEP_TYPE_REASSIGN {
+		if h.steps[index].stepDetails != nil && h.steps[index].stepType == envelope.StepType_STEP_TYPE_REASSIGN {
 			reassignments = append(reassignments, h.steps[index].decodeRequest())
 		}
 	}

@@ -15,10 +15,13 @@ import (
 // machine is the replicated state. Every replica applies the same commands to it with the same result.
 type machine struct {
 	options   Options
-	storage   Storage
+	storage   rowReader
 	header    *Header
 	histories *historyCache
 	buffers   writeBuffers
+	effects   effectsBatch
+	// digest is the hash of the stored header, or 0 until it is needed.
+	digest uint64
 
 	// batch, outcome and sealer belong to the command that is being applied.
 	sealer  *envelope.Sealer
@@ -42,17 +45,23 @@ type outcome struct {
 	writtenSteps []writtenStep
 	// earliestExpiryTime is the earliest time of an expiry row that the command added, or 0.
 	earliestExpiryTime int64
+	// hasIndividualStep is set if the command wrote a step that is not a row of a bulk send.
+	hasIndividualStep bool
 	// hasRemovedSteps is set if steps were voided, replaced or cut back.
 	hasRemovedSteps bool
+	// withdrawnCreates do not set hasRemovedSteps.
+	withdrawnCreates []withdrawnCreate
+	// isIngestDeferred is set if the mirror stopped at an undecided create.
+	isIngestDeferred bool
 	// seedHeader is set if the command replaced the peer's group.
 	seedHeader *Header
 	lostSteps  []service.LostStep
 }
 
-func loadMachine(options Options, storage Storage) (*machine, error) {
+func loadMachine(options Options, storage rowReader) (*machine, error) {
 	header := &Header{FormatVersion: formatVersion}
 	if encoded := storage.Get(headerKey); encoded != nil {
-		header = mustDecode[Header](encoded)
+		header = mustDecodeRow[Header](encoded)
 	}
 	if header.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("shard %d has format version %d; this program reads version %d", options.Shard, header.FormatVersion, formatVersion)
@@ -83,18 +92,22 @@ func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
 }
 
 func (m *machine) runCommand(batch Batch, command *Command, result *outcome) {
-	m.histories.active.evictOldEntries()
-	// Only a command evicts bulk rows, so the leader still finds those of maxProposalsInFlight commands when it answers them.
-	m.histories.bulk.evictOldEntries()
-	m.batch, m.outcome = batch, result
+	m.histories.startCommand()
+	m.effects = effectsBatch{target: batch}
+	m.batch, m.outcome = &m.effects, result
+	m.raiseVersion(command.ClusterVersion, command.Limits)
+	clusterVersion, limits := m.header.ClusterVersion, m.header.Limits
 	switch {
+	case m.isHalted() && command.EndsHalt:
+		m.endHalt()
 	case m.isHalted():
 	case m.isEmpty():
 		m.applySeed(command.Seed)
 	default:
 		m.applyParts(command)
 	}
-	batch.Set(headerKey, m.buffers.encodeValue(m.header))
+	m.raiseVersion(clusterVersion, limits) // Seeding replaces the header.
+	m.writeHeader()
 	m.buffers.releaseMemory()
 }
 
@@ -120,6 +133,7 @@ func (m *machine) applyParts(command *Command) {
 	for _, sequence := range command.SettledOwedSequences {
 		m.removeOwedRecord(sequence)
 	}
+	m.addMissingFiles(command.Ingest.GetLostFiles())
 	switch {
 	case command.Transition != nil:
 		m.applyTransition(command.Transition)
@@ -131,6 +145,12 @@ func (m *machine) applyParts(command *Command) {
 		m.applyReseed(command.Reseed)
 	case command.CutBack != nil:
 		m.applyCutBack(command.CutBack)
+	case command.Recover != nil:
+		m.applyRecover(command.Recover)
+	case command.FileDifferences != nil:
+		m.addDifferences(command.FileDifferences)
+	case command.Merge != nil:
+		m.applyMerge(command.Merge)
 	case command.Cleanup != nil:
 		m.applyCleanup(command.Cleanup)
 	}
@@ -150,7 +170,7 @@ func (m *machine) selectSealer(keyID string) {
 func (m *machine) applyConfirmation(position uint64) {
 	if protocol := m.header.Protocol; position > protocol.ConfirmedPosition {
 		m.deleteLogEntries(protocol.ConfirmedPosition+1, position+1)
-		protocol.ConfirmedPosition = position
+		protocol.CommitConfirmation(position)
 		m.completeConfirmedPurges()
 	}
 }
@@ -178,6 +198,9 @@ func (m *machine) applyTransition(transition *Transition) {
 	}
 	if protocol.CanAppendMarker(transition.MarkerKind) {
 		m.writeMarker(protocol.AppendMarker(transition.MarkerKind))
+		if transition.MarkerKind == crosssite.MarkerKind_MARKER_KIND_TAKEOVER {
+			m.recordOwnTakeover()
+		}
 	}
 }
 
@@ -189,6 +212,7 @@ func (m *machine) writeEntry(entry *Entry) {
 	m.buffers.value = record
 	m.header.LogHash, m.header.LogTotals = getRecordHash(record), m.header.LogTotals.addEntry(entry)
 	m.batch.Insert(m.buffers.makeLogKey(m.header.Protocol.LogPosition), record)
+	m.recordLogHash(m.options.Site, m.header.Protocol.LogPosition, m.header.LogHash)
 	if m.outcome.isObserved {
 		m.outcome.records = append(m.outcome.records, bytes.Clone(record))
 	}
@@ -217,9 +241,10 @@ func (m *machine) writeStep(target *history, stored *StoredStep, encoded []byte)
 	if err := target.appendStep(stored, encoded); err != nil {
 		return err
 	}
+	m.outcome.hasIndividualStep = m.outcome.hasIndividualStep || !stored.Step.Request.GetIsBulk()
 	m.histories.recordGrowth(target, target.size-previousSize)
 	if stored.Step.Version == 1 {
-		m.histories.filter.addKey(target.key)
+		m.histories.recordCreate(target.key)
 	}
 	m.batch.Set(m.buffers.makeStepKey(target.key, stored.Step.Version), encoded)
 	for _, file := range stored.Step.Request.GetFiles() {

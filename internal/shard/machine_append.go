@@ -43,32 +43,21 @@ func isCreate(request *envelope.Request) bool {
 // every replica calls it again when the command applies.
 func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, checkedVersion uint32) writeDecision {
 	if isCreate(request) {
-		for _, origin := range [...]ids.Site{m.options.Site, m.getPeerSite()} {
-			if found := m.histories.findHistory(key.WithOrigin(origin)); found != nil && found.isPurgeOrdered() {
-				return writeDecision{verdict: verdictPurged, history: found}
-			} else if found != nil {
-				return writeDecision{verdict: verdictRepeat, history: found, repeatedVersion: 1}
-			}
-		}
-		if m.hasExpressCopy(key.WithOrigin(m.getPeerSite())) {
-			// The peer has acknowledged this key as two_site, ahead of its log.
-			return writeDecision{verdict: verdictNotHome}
-		}
-		return writeDecision{verdict: verdictAppend}
+		return m.decideCreate(key)
 	}
-	protocol, target := m.header.Protocol, m.histories.getHistory(key)
-	decision := writeDecision{history: target, repeatedVersion: target.findRequest(request.RequestId)}
+	protocol, target := m.header.Protocol, m.histories.getCompactHistory(key)
+	decision := writeDecision{history: target, repeatedVersion: target.findRequest(m.storage, request.RequestId)}
 	switch {
 	case target.isPurgeOrdered():
 		decision.verdict = verdictPurged
 	case decision.repeatedVersion != 0:
 		decision.verdict = verdictRepeat
 	case !target.exists():
-		decision.verdict, decision.rejection = verdictReject, newNotFoundError(key)
+		decision.verdict, decision.rejection = verdictReject, m.newUnknownEnvelopeError(key)
 	case !target.state.IsTerminal() && protocol.GetHome(target.getBirth()) != m.options.Site:
 		decision.verdict = verdictNotHome
 	default:
-		decision.rejection = target.state.CheckRequest(request)
+		decision.rejection = target.state.CheckRequest(request, m.header.Limits)
 		switch {
 		case decision.rejection != nil:
 			decision.verdict = verdictReject
@@ -79,10 +68,6 @@ func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, ch
 		}
 	}
 	return decision
-}
-
-func newNotFoundError(key ids.EnvelopeKey) *problem.Error {
-	return problem.Errorf(problem.NotFound, "envelope %q does not exist", key.GetID())
 }
 
 // mayOweFiles reports whether this site may lack a file of the envelope up to step. A site holds all
@@ -104,6 +89,9 @@ func (m *machine) findUngatedSteps(steps []historyStep) []historyStep {
 
 func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppended bool) {
 	protocol := m.header.Protocol
+	if m.isForkedFor(requested.EnvelopeKey, requested.Request) {
+		return false
+	}
 	if requested.IsPurge {
 		return m.appendPurge(ids.EnvelopeKey(requested.EnvelopeKey), timeUnixMicro)
 	}
@@ -117,12 +105,12 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 	}
 	key := ids.EnvelopeKey(requested.EnvelopeKey)
 	decision := m.decideWrite(key, requested.Request, requested.CheckedVersion)
-	if decision.verdict != verdictAppend {
+	if decision.verdict != verdictAppend || requested.MustNotSeal && decision.history.state.IsCompletedBy(requested.Request) {
 		return false
 	}
 	target := decision.history
 	if target == nil {
-		target = m.histories.addEmptyHistory(key, requested.Request.IsBulk)
+		target = m.histories.addEmptyHistory(m.newEnvelopeKey(key), requested.Request.IsBulk)
 	}
 	if target.state.IsExpiryDue(timeUnixMicro) && requested.Request.Type != envelope.StepType_STEP_TYPE_EXPIRE {
 		// The action is too late. The leader rejects it once this step is final.
@@ -135,7 +123,7 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 
 func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro int64) {
 	protocol, entry, stored := m.header.Protocol, &m.buffers.entry, &m.buffers.built
-	*entry = Entry{EnvelopeKey: requested.EnvelopeKey, Files: m.appendEntryFiles(entry.Files[:0], target, requested), IsBacklog: protocol.IsDetached}
+	*entry = Entry{EnvelopeKey: target.key[:], Files: m.appendEntryFiles(entry.Files[:0], target, requested), IsBacklog: protocol.IsDetached}
 	*stored = StoredStep{
 		Step:        m.buildStep(target, requested, timeUnixMicro),
 		Position:    protocol.AppendEntry(),
@@ -143,13 +131,16 @@ func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro i
 		LogicalTime: m.header.LogicalTime + 1,
 	}
 	entry.Step = mustEncode(stored)
+	if !target.exists() {
+		m.markWithdrawable(entry)
+	}
 	m.mustWriteStep(target, stored, entry.Step)
 	m.writeEntry(entry)
 }
 
 // buildStep takes the leader's seal if it is for this step, because a signature costs more than the rest of an envelope.
 func (m *machine) buildStep(target *history, requested *Append, timeUnixMicro int64) *envelope.Step {
-	step := target.state.BuildUnsealedStep(target.key.GetID(), requested.Request, m.options.Site, timeUnixMicro)
+	step := target.state.BuildUnsealedStep(target.key.GetID(), m.completeRequest(target, requested.Request), m.options.Site, timeUnixMicro)
 	if bytes.Equal(step.Hash, requested.SealedHash) {
 		step.Seal = requested.Seal
 	} else {

@@ -52,6 +52,8 @@ type writeBuffers struct {
 	decoded       decodedStep
 	built         StoredStep
 	entry         Entry
+	// forkRows is nil unless the command has written a fork or a branch step.
+	forkRows *overlay
 }
 
 // maxRetainedValueSize keeps one large step from occupying memory in every replica for good.
@@ -59,7 +61,7 @@ const maxRetainedValueSize = 16 << 10
 
 // releaseMemory runs after each command.
 func (b *writeBuffers) releaseMemory() {
-	b.built.Step = nil
+	b.built.Step, b.forkRows = nil, nil
 	b.entry.EnvelopeKey = nil
 	if cap(b.value) > maxRetainedValueSize {
 		b.value = nil
@@ -156,10 +158,17 @@ func (m *machine) writeFeedRow(target *history, stored *StoredStep) {
 		location = *target.purge
 	}
 	row.EnvelopeSuffix, row.Version, row.Type, row.Status = getEnvelopeSuffix(&target.key), step.Version, step.Request.GetType(), state.GetStatus()
-	row.TimeUnixMicro, row.LogicalTime = step.TimeUnixMicro, stored.LogicalTime
+	row.TimeUnixMicro, row.PreviousTimeUnixMicro, row.LogicalTime = step.TimeUnixMicro, stored.PreviousTimeUnixMicro, stored.LogicalTime
 	row.PartyNumber, row.PendingPartyIndexes = uint32(state.FindParty(step.Request.GetPartyId())+1), state.AppendPendingIndexes(row.PendingPartyIndexes[:0])
+	if row.OriginalSite, row.OriginalPosition = 0, stored.Restoration.GetOriginalPosition(); row.OriginalPosition != 0 {
+		row.OriginalSite = step.Site
+	}
 	m.batch.Set(b.makeFeedKey(target.key, location), b.encodeValue(row))
-	m.header.LogicalTime = max(m.header.LogicalTime, stored.LogicalTime)
+	m.recordFeedRow(target, location, stored.LogicalTime)
+}
+
+func (m *machine) recordFeedRow(target *history, location crosssite.StepLocation, logicalTime uint64) {
+	m.header.LogicalTime = max(m.header.LogicalTime, logicalTime)
 	if m.outcome.isObserved {
 		m.outcome.writtenSteps = append(m.outcome.writtenSteps, writtenStep{target.key.GetTenant(), target.getBirth(), location})
 	}

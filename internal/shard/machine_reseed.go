@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 )
@@ -15,26 +17,44 @@ func (m *machine) applyReseed(reseed *Reseed) {
 	if m.header.Protocol.Closed != reseed.ExpectedClosed {
 		return
 	}
-	var err error
-	start, end := getPrefixRange(prefixExpress)
-	m.storage.Scan(start, end, func(_, value []byte) bool {
-		err = m.adoptExpressCopy(mustDecode[ExpressCopy](value))
-		return err == nil
-	})
-	if err != nil {
+	if position, isFound := m.header.Protocol.FindMissedTakeover(reseed.PeerSources); isFound && m.isVersionActive(clusterversion.Recovery) {
+		m.voidSteps(&crosssite.Marker{Argument: position})
+		m.advanceIDEpoch()
+	}
+	if err := m.adoptExpressCopies(); err != nil {
 		m.haltShard(fmt.Sprintf("an express copy does not fit this site's state: %v", err))
 		return
 	}
-	m.batch.DeleteRange(start, end)
+	m.batch.DeleteRange(getPrefixRange(prefixExpress))
 	m.batch.DeleteRange(getPrefixRange(prefixExpressEnvelope))
+	m.mergeVoidedSteps()
 	m.header.MirrorHash, m.header.ExpressPosition = 0, 0
+	if m.isVersionActive(clusterversion.Recovery) {
+		m.header.MirrorHash = reseed.InitialHash
+	}
+	peerProtocol := m.replacePeer(reseed)
 	m.outcome.seedHeader = cloneMessage(&Header{
-		FormatVersion: formatVersion, Protocol: m.header.Protocol.Reseed(), MirrorHash: m.header.LogHash,
+		FormatVersion: formatVersion, Protocol: peerProtocol, LogHash: m.header.MirrorHash, MirrorHash: m.header.LogHash,
 		LogTotals: m.header.MirrorTotals, MirrorTotals: m.header.LogTotals, LogicalTime: m.header.LogicalTime,
+		Forks: m.header.Forks, Loss: m.header.Loss, IdGeneration: m.header.PeerIdGeneration, PeerIdGeneration: m.header.IdGeneration,
 	})
 }
 
-func (m *machine) adoptExpressCopy(expressCopy *ExpressCopy) error {
+func (m *machine) adoptExpressCopies() (err error) {
+	start, end := getPrefixRange(prefixExpress)
+	m.storage.Scan(start, end, func(_, value []byte) bool {
+		if expressCopy := mustDecodeRow[ExpressCopy](value); m.isVersionActive(clusterversion.Recovery) {
+			m.mergeExpressCopy(expressCopy)
+		} else {
+			err = m.replaceByExpressCopy(expressCopy)
+		}
+		return err == nil
+	})
+	return err
+}
+
+// replaceByExpressCopy is the rule of the initial cluster version, which also replaces final steps.
+func (m *machine) replaceByExpressCopy(expressCopy *ExpressCopy) error {
 	target := m.histories.getHistory(ids.EnvelopeKey(expressCopy.EnvelopeKey))
 	for index, encoded := range expressCopy.Steps {
 		stored := &StoredStep{}
@@ -70,21 +90,24 @@ func (m *machine) applyCutBack(cutBack *CutBack) {
 			return slices.ContainsFunc(files, func(file ids.FileInfo) bool { return isLost[file.Key] })
 		})
 		if firstLost >= 0 {
-			m.reportLostSteps(target, firstLost)
+			m.reportLostSteps(target.key, getEncodedSteps(target.steps[firstLost:]))
 			m.removeSteps(target, uint32(firstLost))
 		}
 	}
 }
 
 // reportLostSteps also logs each step, so that the list survives the loss of the operator's request.
-func (m *machine) reportLostSteps(target *history, firstIndex int) {
-	tenant := target.key.GetTenant()
-	for index := firstIndex; index < len(target.steps); index++ {
+func (m *machine) reportLostSteps(key ids.EnvelopeKey, steps [][]byte) {
+	tenant := key.GetTenant()
+	for _, encoded := range steps {
+		step := mustDecode[StoredStep](encoded).Step
 		lost := service.LostStep{
-			Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: target.key.GetID().String(), Version: uint32(index + 1),
-			IdempotencyKey: target.steps[index].decodeRequest().IdempotencyKey,
+			Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: key.GetID().String(), Version: step.GetVersion(), IdempotencyKey: step.GetRequest().GetIdempotencyKey(),
 		}
-		slog.Warn("step lost with the destroyed site", "tenant", lost.Tenant, "envelope_id", lost.EnvelopeID, "version", lost.Version)
+		if m.isVersionActive(clusterversion.Recovery) {
+			m.header.renewLossReport("").LostStepCount++
+		}
+		slog.Warn("step lost", "tenant", lost.Tenant, "envelope_id", lost.EnvelopeID, "version", lost.Version)
 		m.outcome.lostSteps = append(m.outcome.lostSteps, lost)
 	}
 }
@@ -103,7 +126,7 @@ func (m *machine) applySeed(seed *Seed) {
 	}
 	for _, row := range seed.Page.GetRows() {
 		m.batch.Set(row.Key, row.Value)
-		if row.Key[0] == prefixStep {
+		if row.Key[0] == prefixStep || row.Key[0] == prefixBranch {
 			m.noteSeededStep(ids.EnvelopeKey(row.Key[1:]), mustDecode[StoredStep](row.Value))
 		}
 	}

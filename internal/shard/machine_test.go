@@ -10,7 +10,7 @@ import (
 	"serafin.example/store/internal/ids"
 )
 
-func newKeyedMachine(t *testing.T, current jose.JSONWebKey, others ...jose.JSONWebKey) *pebbleMachine {
+func newKeyedMachine(t testing.TB, current jose.JSONWebKey, others ...jose.JSONWebKey) *pebbleMachine {
 	sealer, err := envelope.NewSealer(current, others...)
 	require.NoError(t, err)
 	return newPebbleMachine(t, sealer)

@@ -4,14 +4,16 @@ import (
 	"fmt"
 
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 )
 
 // NewAttempt returns a copy of the operation. isAmbiguous says that the last attempt may still take effect.
 func (o *Operation) NewAttempt(isAmbiguous bool) *Operation {
 	return &Operation{
-		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, MissingFileHash: o.MissingFileHash,
-		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.changesEnvelope(), PinEpoch: o.PinEpoch, ListQuery: o.ListQuery,
+		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, BaseFiles: o.BaseFiles, MissingFileHash: o.MissingFileHash,
+		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.changesEnvelope(), PinEpoch: o.PinEpoch, ListQuery: o.ListQuery, MergeRequest: o.MergeRequest,
+		RecordRange: o.RecordRange,
 	}
 }
 
@@ -33,6 +35,11 @@ func (r *Result) GetError() error {
 		return nil
 	}
 	return &problem.Error{Code: problem.Code(r.Problem.Code), Reason: problem.Reason(r.Problem.Reason), Detail: r.Problem.Detail}
+}
+
+// GetEnvelopeKey returns the envelope of the receipt. requested is the key of the operation.
+func (r *Receipt) GetEnvelopeKey(requested ids.EnvelopeKey) ids.EnvelopeKey {
+	return requested.WithOrigin(ids.Site(r.Origin)).WithMask(ids.EpochMask(r.EpochMask))
 }
 
 // DecodeSteps returns the steps of a Record. They share its memory.

@@ -12,6 +12,8 @@ import (
 const (
 	// maxActiveOperations bounds the requests that one leader holds.
 	maxActiveOperations = 16384
+	// individualStepTimeout is the age up to which a step counts for Reply.HasOnlyBulkSteps.
+	individualStepTimeout = time.Second
 	// sweepInterval is the granularity of deadlines.
 	sweepInterval = 100 * time.Millisecond
 )
@@ -45,6 +47,7 @@ type operation struct {
 	isKeyFreeAtPeer  bool
 	pinEpoch         uint64
 	hasSealedFiles   bool
+	fileChecks       fileChecks
 	hasPushedFiles   bool
 	checkedVersion   uint32
 	isMirrorWatching bool
@@ -55,6 +58,7 @@ type operationCall struct {
 	results         []*Result
 	unfinishedCount int
 	reply           func(*Reply)
+	times           callTimes
 }
 
 // suspension is one wait of an operation.
@@ -73,7 +77,9 @@ type finalityWaiter struct {
 	birth    crosssite.Birth
 	location crosssite.StepLocation
 	isPurge  bool
-	onFinal  func()
+	// page is the answer of a list.
+	page    *ListPage
+	onFinal func()
 }
 
 // isFinal needs both sites for a purge: otherwise the peer could still serve the terminal envelope.
@@ -86,53 +92,60 @@ func (w *finalityWaiter) isFinal(protocol *crosssite.State, evidence crosssite.E
 
 // finalityInputs holds everything on which the finality of an existing step depends.
 type finalityInputs struct {
-	evidence     crosssite.Evidence
-	hasSoloGrant bool
+	evidence       crosssite.Evidence
+	hasSoloGrant   bool
+	detachPosition uint64
 }
 
-type operationTable struct {
+type operationScheduler struct {
+	*leadership
+	confirmer *confirmer
+	peer      *peerView
+	lease     *peerLease
+	failover  *failoverController
+	evaluator *operationEvaluator
+	forwarder *forwarder
+
 	// all holds the operations in arrival order. Finished ones are removed by the sweep.
 	all           []*operation
 	activeCount   int
 	nextSweepTime time.Time
 	// needsRestart means that every wait may refer to a removed step or to an absent peer.
 	needsRestart bool
+	// withdrawnCreates holds the removed creates to which waits may still refer.
+	withdrawnCreates []withdrawnCreate
 
-	appendQueue    []*operation
-	forwardQueue   []suspension
-	mirrorWatchers map[watchKey]*operation
-	// forwardedFiles maps the files of mirrorWatchers to an operation that has pinned them at this site.
-	forwardedFiles  map[ids.FileKey]*operation
+	appendQueue     []*operation
 	finalityWaiters []finalityWaiter
 	finalityInputs  finalityInputs
 	parked          []suspension
 	unparkTime      time.Time
 }
 
-func (l *leader) startOperations(requested *Operations, isForwarded bool, reply func(*Reply)) {
+func (s *operationScheduler) startOperations(requested *Operations, isForwarded bool, reply func(*Reply)) {
 	count := len(requested.GetOperations())
 	if count == 0 || slices.ContainsFunc(requested.Operations, isMalformed) {
 		reply(&Reply{IsRefused: true})
 		return
 	}
-	table, call := &l.operations, &operationCall{results: make([]*Result, count), unfinishedCount: count, reply: reply}
-	deadline := l.now.Add(time.Duration(requested.TimeoutMilliseconds) * time.Millisecond)
-	isOverloaded := table.activeCount+count > maxActiveOperations
-	l.lease.lastUseTime = l.now
+	call := &operationCall{results: make([]*Result, count), unfinishedCount: count, reply: reply, times: callTimes{arrivalTime: s.now}}
+	deadline := s.now.Add(time.Duration(requested.TimeoutMilliseconds) * time.Millisecond)
+	isOverloaded := s.activeCount+count > maxActiveOperations
+	s.lease.lastUseTime = s.now
 	for index, message := range requested.Operations {
 		started := &operation{
 			Operation: message, isForwarded: isForwarded, deadline: deadline, call: call, index: index,
 			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch,
 		}
 		copy(started.key[:], message.EnvelopeKey)
-		started.isCreateForPeer = message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != l.machine.options.Site
-		table.activeCount++
+		started.isCreateForPeer = message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != s.machine.options.Site
+		s.activeCount++
 		if isOverloaded {
-			l.failOperation(started, problem.Errorf(problem.Overloaded, "shard %d has %d requests in progress", l.machine.options.Shard, maxActiveOperations))
+			s.failOperation(started, problem.Errorf(problem.Overloaded, "shard %d has %d requests in progress", s.machine.options.Shard, maxActiveOperations))
 			continue
 		}
-		table.all = append(table.all, started)
-		l.evaluateOperation(started)
+		s.all = append(s.all, started)
+		s.evaluateOperation(started)
 	}
 }
 
@@ -142,186 +155,200 @@ func isMalformed(message *Operation) bool {
 	case OperationKind_OPERATION_KIND_READ, OperationKind_OPERATION_KIND_PURGE:
 		return !hasEnvelope
 	case OperationKind_OPERATION_KIND_WRITE, OperationKind_OPERATION_KIND_FIND_CREATE:
-		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles)
+		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles) || !areValidReferences(message.BaseFiles)
 	case OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 		return !areValidReferences(message.StagedFiles)
 	case OperationKind_OPERATION_KIND_LIST:
 		return !message.ListQuery.isValid()
+	case OperationKind_OPERATION_KIND_MERGE:
+		return !hasEnvelope || !message.MergeRequest.isValid() || !areValidReferences(message.StagedFiles)
 	default:
 		return true
 	}
 }
 
-func (l *leader) evaluateOperation(o *operation) {
+func (s *operationScheduler) evaluateOperation(o *operation) {
 	o.generation++
-	l.stopWatchingMirror(o)
+	s.forwarder.stopWatchingMirror(o)
 	if o.isAtPeer {
 		o.endForwarding(nil)
 	}
+	if !s.confirmer.admitOperation(o) {
+		return
+	}
+	if o.Kind != OperationKind_OPERATION_KIND_MERGE && s.machine.isForkedFor(o.EnvelopeKey, o.Request) {
+		s.failOperation(o, problem.Unavailablef(problem.ReasonForked, "the envelope has conflicting histories after a recovery, and awaits the operator's choice"))
+		return
+	}
 	switch o.Kind {
+	case OperationKind_OPERATION_KIND_MERGE:
+		mergeOperation{s.evaluator, o}.evaluateRequest()
 	case OperationKind_OPERATION_KIND_READ:
-		l.evaluateRead(o)
+		s.evaluator.evaluateRead(o)
 	case OperationKind_OPERATION_KIND_RECORD_UPLOAD:
-		l.evaluateUpload(o)
+		s.evaluator.evaluateUpload(o)
 	case OperationKind_OPERATION_KIND_PURGE:
-		l.evaluatePurge(o)
+		s.evaluator.evaluatePurge(o)
 	case OperationKind_OPERATION_KIND_LIST:
-		l.evaluateList(o)
+		s.evaluator.evaluateList(o)
 	default:
-		l.evaluateWrite(o)
+		s.evaluator.evaluateWrite(o)
 	}
 }
 
-func (l *leader) resumeOperation(waiter suspension) {
+func (s *operationScheduler) resumeOperation(waiter suspension) {
 	if waiter.isCurrent() {
-		l.evaluateOperation(waiter.operation)
+		s.evaluateOperation(waiter.operation)
 	}
 }
 
-func (l *leader) resumeOperations(waiters []suspension) {
+func (s *operationScheduler) resumeOperations(waiters []suspension) {
 	for _, waiter := range waiters {
-		l.resumeOperation(waiter)
+		s.resumeOperation(waiter)
 	}
 }
 
 // awaitSuccess returns a callback that runs onSuccess and resumes the operation, or on an error parks it.
-func (l *leader) awaitSuccess(o *operation, onSuccess func()) func(error) {
+// A file that neither site has fails the operation.
+func (s *operationScheduler) awaitSuccess(o *operation, onSuccess func()) func(error) {
 	waiter := o.suspend()
 	return func(err error) {
 		if !waiter.isCurrent() {
 			return
 		}
-		l.now = l.environment.GetTime()
-		if err != nil {
-			l.parkOperation(o)
-			return
+		s.now = s.environment.GetTime()
+		switch lost := findLostFilesError(err); {
+		case lost != nil && !o.isExpiry():
+			s.failOperation(o, lost.GetProblem())
+		case lost == nil && err != nil:
+			s.parkOperation(o)
+		default:
+			onSuccess()
+			s.resumeOperation(waiter)
 		}
-		onSuccess()
-		l.resumeOperation(waiter)
 	}
 }
 
 // parkOperation evaluates the operation again after retryDelay, or after the next transition.
-func (l *leader) parkOperation(o *operation) {
-	if len(l.operations.parked) == 0 {
-		l.operations.unparkTime = l.now.Add(retryDelay)
+func (s *operationScheduler) parkOperation(o *operation) {
+	if len(s.parked) == 0 {
+		s.unparkTime = s.now.Add(retryDelay)
 	}
-	l.operations.parked = append(l.operations.parked, o.suspend())
+	s.parked = append(s.parked, o.suspend())
 }
 
 // awaitHandoff parks an operation that needs the peer or the witness, unless neither is to be expected.
-func (l *leader) awaitHandoff(o *operation) {
-	if l.isHandoffOverdue() {
-		l.failOperation(o, problem.Unavailablef(problem.ReasonHomeUnreachable,
-			"site %s is unreachable, and the witness has not allowed site %s to order envelope %s", l.machine.getPeerSite(), l.machine.options.Site, o.key.GetID()))
+func (s *operationScheduler) awaitHandoff(o *operation) {
+	if s.failover.isHandoffOverdue() {
+		s.failOperation(o, problem.Unavailablef(problem.ReasonHomeUnreachable,
+			"site %s is unreachable, and the witness has not allowed site %s to order envelope %s", s.machine.getPeerSite(), s.machine.options.Site, o.key.GetID()))
 		return
 	}
-	l.parkOperation(o)
+	s.parkOperation(o)
 }
 
-func (l *leader) resumeParkedOperations() {
-	parked := l.operations.parked
-	l.operations.parked = nil
-	l.resumeOperations(parked)
+func (s *operationScheduler) resumeParkedOperations() {
+	parked := s.parked
+	s.parked = nil
+	s.resumeOperations(parked)
 }
 
 // awaitFinality runs onFinal as soon as the step of target with the given version is final.
-func (l *leader) awaitFinality(o *operation, target *history, version uint32, onFinal func()) {
+func (s *operationScheduler) awaitFinality(o *operation, target *history, version uint32, onFinal func()) {
 	if version == 0 {
 		onFinal()
 		return
 	}
-	l.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), birth: target.getBirth(), location: target.steps[version-1].location, onFinal: onFinal})
+	s.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), birth: target.getBirth(), location: target.steps[version-1].location, onFinal: onFinal})
 }
 
-func (l *leader) addFinalityWaiter(waiter finalityWaiter) {
-	if waiter.isFinal(l.protocol, l.getEvidence()) {
+func (s *operationScheduler) addFinalityWaiter(waiter finalityWaiter) {
+	if waiter.isFinal(s.protocol, s.peer.getEvidence()) {
 		waiter.onFinal()
 	} else {
-		l.operations.finalityWaiters = append(l.operations.finalityWaiters, waiter)
+		s.finalityWaiters = append(s.finalityWaiters, waiter)
 	}
 }
 
-func (l *leader) finishOperation(o *operation, result *Result) {
+func (s *operationScheduler) finishOperation(o *operation, result *Result) {
 	o.generation++
 	o.isFinished = true
-	l.stopWatchingMirror(o)
-	l.operations.activeCount--
+	s.forwarder.stopWatchingMirror(o)
+	s.activeCount--
 	call := o.call
 	o.Operation, o.call = nil, nil
 	call.results[o.index] = result
 	if call.unfinishedCount--; call.unfinishedCount == 0 {
-		call.reply(&Reply{Results: call.results})
+		reply := &Reply{Results: call.results, HasOnlyBulkSteps: s.now.Sub(s.individualStepTime) > individualStepTimeout}
+		call.reply(call.times.describeWaits(reply, s.now, &s.gateWaits))
 	}
 }
 
 // failOperation does not claim "not applied" while an earlier attempt could still be applied.
-func (l *leader) failOperation(o *operation, failure *problem.Error) {
+func (s *operationScheduler) failOperation(o *operation, failure *problem.Error) {
 	if o.isAmbiguous && !failure.IsPermanent && failure.Code != problem.Unavailable {
 		failure = problem.Unavailablef(problem.ReasonOutcomeUnknown, "an earlier attempt of this request was interrupted and may still take effect")
 	}
-	l.finishOperation(o, &Result{Problem: &Problem{Code: string(failure.Code), Reason: string(failure.Reason), Detail: failure.Detail}})
+	s.finishOperation(o, &Result{Problem: &Problem{Code: string(failure.Code), Reason: string(failure.Reason), Detail: failure.Detail}})
 }
 
 // abortOperations hands the operations back to their callers, which retry at the next leader. A write
 // that is at the peer first waits for the peer's reply, since an ambiguous retry cannot be rejected.
-func (l *leader) abortOperations() {
-	for _, o := range l.operations.all {
+func (s *operationScheduler) abortOperations() {
+	for _, o := range s.all {
 		if !o.isFinished && (!o.isAtPeer || !o.mayWriteAtPeer() || o.isAmbiguous) {
-			l.abortOperation(o)
+			s.abortOperation(o)
 		}
 	}
 }
 
-func (l *leader) abortOperation(o *operation) {
-	l.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous || o.hasBeenProposed})
+func (s *operationScheduler) abortOperation(o *operation) {
+	s.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous || o.hasBeenProposed})
 }
 
-func (l *leader) restartOperationsIfNeeded() {
-	table := &l.operations
-	if !table.needsRestart {
+func (s *operationScheduler) restartOperationsIfNeeded() {
+	s.restartWithdrawnOperations()
+	if !s.needsRestart {
 		return
 	}
-	table.needsRestart = false
-	for _, o := range table.all {
+	s.needsRestart = false
+	for _, o := range s.all {
 		if !o.isFinished && !o.isProposed {
 			o.checkedVersion = 0
-			l.evaluateOperation(o)
+			s.evaluateOperation(o)
 		}
 	}
 }
 
-func (l *leader) advanceOperations() {
-	table := &l.operations
-	if len(table.parked) > 0 && l.isDue(table.unparkTime) {
-		l.resumeParkedOperations()
+func (s *operationScheduler) advanceOperations() {
+	if len(s.parked) > 0 && s.isDue(s.unparkTime) {
+		s.resumeParkedOperations()
 	}
-	l.releaseFinalWaiters()
-	if len(table.all) > 0 && l.isDue(table.nextSweepTime) {
-		l.sweepOperations()
+	s.releaseFinalWaiters()
+	if len(s.all) > 0 && s.isDue(s.nextSweepTime) {
+		s.sweepOperations()
 	}
 	// The calls above may have started waits that need a wake-up.
-	if len(table.parked) > 0 {
-		l.isDue(table.unparkTime)
+	if len(s.parked) > 0 {
+		s.isDue(s.unparkTime)
 	}
-	if len(table.all) > 0 {
-		l.isDue(table.nextSweepTime)
+	if len(s.all) > 0 {
+		s.isDue(s.nextSweepTime)
 	}
 }
 
-func (l *leader) releaseFinalWaiters() {
-	table := &l.operations
-	if len(table.finalityWaiters) > 0 && l.protocol.IsDetached {
-		l.isDue(l.lease.issuedExpiry)
+func (s *operationScheduler) releaseFinalWaiters() {
+	if len(s.finalityWaiters) > 0 && s.protocol.IsDetached {
+		s.isDue(s.lease.issuedExpiry)
 	}
-	inputs := finalityInputs{l.getEvidence(), l.protocol.HasSoloGrant}
-	if inputs == table.finalityInputs {
+	inputs := finalityInputs{s.peer.getEvidence(), s.protocol.HasSoloGrant, s.protocol.DetachPosition}
+	if inputs == s.finalityInputs {
 		return
 	}
-	table.finalityInputs = inputs
+	s.finalityInputs = inputs
 	var released []finalityWaiter
-	table.finalityWaiters = slices.DeleteFunc(table.finalityWaiters, func(waiter finalityWaiter) bool {
-		isFinal := waiter.isFinal(l.protocol, inputs.evidence)
+	s.finalityWaiters = slices.DeleteFunc(s.finalityWaiters, func(waiter finalityWaiter) bool {
+		isFinal := waiter.isFinal(s.protocol, inputs.evidence)
 		if isFinal {
 			released = append(released, waiter)
 		}
@@ -334,22 +361,21 @@ func (l *leader) releaseFinalWaiters() {
 	}
 }
 
-func (l *leader) sweepOperations() {
-	table := &l.operations
-	table.nextSweepTime = l.now.Add(sweepInterval)
-	for _, o := range table.all {
-		if !o.isFinished && !l.now.Before(o.deadline) {
-			l.failOperation(o, l.describeTimeout())
+func (s *operationScheduler) sweepOperations() {
+	s.nextSweepTime = s.now.Add(sweepInterval)
+	for _, o := range s.all {
+		if !o.isFinished && !s.now.Before(o.deadline) {
+			s.failOperation(o, s.describeTimeout())
 		}
 	}
-	table.all = slices.DeleteFunc(table.all, func(o *operation) bool { return o.isFinished })
-	table.finalityWaiters = slices.DeleteFunc(table.finalityWaiters, func(waiter finalityWaiter) bool { return !waiter.isCurrent() })
-	l.lease.waiters = slices.DeleteFunc(l.lease.waiters, func(waiter suspension) bool { return !waiter.isCurrent() })
+	s.all = slices.DeleteFunc(s.all, func(o *operation) bool { return o.isFinished })
+	s.finalityWaiters = slices.DeleteFunc(s.finalityWaiters, func(waiter finalityWaiter) bool { return !waiter.isCurrent() })
+	s.lease.waiters = slices.DeleteFunc(s.lease.waiters, func(waiter suspension) bool { return !waiter.isCurrent() })
 }
 
-func (l *leader) describeTimeout() *problem.Error {
-	if l.peer.isAbsent {
-		return problem.Unavailablef(problem.ReasonPeerUnreachable, "the answer requires site %s or the witness", l.machine.getPeerSite())
+func (s *operationScheduler) describeTimeout() *problem.Error {
+	if s.peer.isAbsent {
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "the answer requires site %s or the witness", s.machine.getPeerSite())
 	}
-	return problem.Unavailablef(problem.ReasonTimeout, "shard %d did not complete the request in time", l.machine.options.Shard)
+	return problem.Unavailablef(problem.ReasonTimeout, "shard %d did not complete the request in time", s.machine.options.Shard)
 }

@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/witness"
 )
 
 const (
@@ -26,9 +27,13 @@ const (
 	owedRetryInterval = time.Second
 )
 
-// drainState walks the owed list, newest first, in alternating passes: one over the files of open
+// owedFileFetcher walks the owed list, newest first, in alternating passes: one over the files of open
 // envelopes, then one over all that remain. The list is replicated, so a new leader starts a new pass.
-type drainState struct {
+type owedFileFetcher struct {
+	*leadership
+	peer   *peerView
+	source *seedSource
+
 	// cursor is the next key of the pass, or nil before its start.
 	cursor         []byte
 	isPassFinished bool
@@ -58,7 +63,7 @@ func (m *machine) readOwedPage(cursor []byte, maxByteCount int64) (items []owedI
 			nextCursor = bytes.Clone(key)
 			return false
 		}
-		item := owedItem{getOwedSequence(key), mustDecode[OwedRecord](value)}
+		item := owedItem{getOwedSequence(key), mustDecodeRow[OwedRecord](value)}
 		items, byteCount = append(items, item), byteCount+countOwedBytes(item)
 		return true
 	})
@@ -83,45 +88,44 @@ func getOwedFiles(items []owedItem) []ids.FileInfo {
 }
 
 // drainOwedFiles waits for the peer's Resync, because records come before files.
-func (l *leader) drainOwedFiles() {
-	state := &l.drain
-	if !l.machine.owesFiles() || l.peer.isGone() || l.protocol.IsMirrorOpen && !l.peer.isEmpty() {
+func (d *owedFileFetcher) drainOwedFiles() {
+	if !d.machine.owesFiles() || d.peer.isGone() || d.protocol.IsMirrorOpen && !d.peer.isEmpty() {
 		return
 	}
-	if l.isPinEpochStale() {
-		l.isDue(l.now.Add(retryDelay))
+	if d.isPinEpochStale() {
+		d.isDue(d.now.Add(retryDelay))
 		return
 	}
-	if state.isPassFinished && state.batchCount == 0 {
-		if state.includesClosed {
-			state.nextPageTime = l.now.Add(owedRetryInterval)
+	if d.isPassFinished && d.batchCount == 0 {
+		if d.includesClosed {
+			d.nextPageTime = d.now.Add(owedRetryInterval)
 		}
-		state.isPassFinished, state.includesClosed = false, !state.includesClosed
+		d.isPassFinished, d.includesClosed = false, !d.includesClosed
 	}
-	for !state.isPassFinished && state.batchCount < maxOwedBatches && l.isDue(state.nextPageTime) {
-		startTime := l.environment.GetTime()
-		if batch, isComplete := state.extendBatch(l.machine); isComplete {
-			l.drainBatch(batch)
+	for !d.isPassFinished && d.batchCount < maxOwedBatches && d.isDue(d.nextPageTime) {
+		startTime := d.environment.GetTime()
+		if batch, isComplete := d.extendBatch(d.machine); isComplete {
+			d.drainBatch(batch)
 		}
-		rest := l.environment.GetTime().Sub(startTime) * owedRestFactor * time.Duration(l.machine.options.LeadersPerNode)
-		state.nextPageTime = l.now.Add(min(max(rest, minOwedRest), owedRetryInterval))
+		rest := d.environment.GetTime().Sub(startTime) * owedRestFactor * time.Duration(d.machine.options.LeadersPerNode)
+		d.nextPageTime = d.now.Add(min(max(rest, minOwedRest), owedRetryInterval))
 	}
 }
 
 // extendBatch reads one page. The last batch of a pass may be empty.
-func (s *drainState) extendBatch(source *machine) (batch []owedItem, isComplete bool) {
+func (d *owedFileFetcher) extendBatch(source *machine) (batch []owedItem, isComplete bool) {
 	var items []owedItem
-	items, s.cursor = source.readOwedPage(s.cursor, owedBatchBytes-countOwedBytes(s.nextBatch...))
-	s.isPassFinished = s.cursor == nil
+	items, d.cursor = source.readOwedPage(d.cursor, owedBatchBytes-countOwedBytes(d.nextBatch...))
+	d.isPassFinished = d.cursor == nil
 	for _, item := range items {
-		if s.includesClosed || source.isOpenEnvelope(item.record.EnvelopeKey) {
-			s.nextBatch = append(s.nextBatch, item)
+		if d.includesClosed || source.isOpenEnvelope(item.record.EnvelopeKey) {
+			d.nextBatch = append(d.nextBatch, item)
 		}
 	}
-	if !s.isPassFinished && len(s.nextBatch) < owedBatchSize && countOwedBytes(s.nextBatch...) < owedBatchBytes {
+	if !d.isPassFinished && len(d.nextBatch) < owedBatchSize && countOwedBytes(d.nextBatch...) < owedBatchBytes {
 		return nil, false
 	}
-	batch, s.nextBatch = s.nextBatch, nil
+	batch, d.nextBatch = d.nextBatch, nil
 	return batch, true
 }
 
@@ -139,78 +143,109 @@ func (m *machine) isOpenEnvelope(key []byte) bool {
 	return !stored.IsPurge && !stored.GetStep().GetStatus().IsTerminal()
 }
 
-func (l *leader) drainBatch(items []owedItem) {
-	state := &l.drain
-	state.batchCount++
-	l.environment.DrainFiles(getOwedFiles(items), func(failed []ids.FileInfo) {
-		isFailed := map[ids.FileKey]bool{}
-		for _, file := range failed {
-			isFailed[file.Key] = true
-		}
-		var settled []uint64
-		for _, item := range items {
-			if !slices.ContainsFunc(item.record.Files, func(file *FileReference) bool { return isFailed[ids.FileKey(file.Key)] }) {
-				settled = append(settled, item.sequence)
-			}
-		}
-		if len(settled) == 0 {
-			state.batchCount--
-		} else {
-			state.settledBatches = append(state.settledBatches, settled)
-		}
+func (d *owedFileFetcher) drainBatch(items []owedItem) {
+	d.batchCount++
+	d.environment.DrainFiles(getOwedFiles(items), func(failures []service.DrainFailure) {
+		d.settleBatch(selectSettledItems(items, failures))
 	})
 }
 
+// selectSettledItems also settles a difference whose file the peer site no longer has, as after its cleanup.
+func selectSettledItems(items []owedItem, failures []service.DrainFailure) (settled []owedItem) {
+	failuresByKey := map[ids.FileKey]service.DrainFailure{}
+	for _, failure := range failures {
+		failuresByKey[failure.Key] = failure
+	}
+	for _, item := range items {
+		isStillOwed := func(file *FileReference) bool {
+			failure, isFailed := failuresByKey[ids.FileKey(file.Key)]
+			return isFailed && (!item.record.IsDifference || !failure.IsAbsentAtPeer)
+		}
+		if !slices.ContainsFunc(item.record.Files, isStillOwed) {
+			settled = append(settled, item)
+		}
+	}
+	return settled
+}
+
+func (d *owedFileFetcher) settleBatch(items []owedItem) {
+	if len(items) == 0 {
+		d.batchCount--
+		return
+	}
+	sequences := make([]uint64, len(items))
+	for index, item := range items {
+		sequences[index] = item.sequence
+	}
+	d.settledBatches = append(d.settledBatches, sequences)
+}
+
 // addSettledRecords moves the fetched batches into command. It returns nil if there are none.
-func (l *leader) addSettledRecords(command *Command) func(*outcome) {
-	batchCount := len(l.drain.settledBatches)
+func (d *owedFileFetcher) addSettledRecords(command *Command) func(*outcome) {
+	batchCount := len(d.settledBatches)
 	if batchCount == 0 {
 		return nil
 	}
-	command.SettledOwedSequences, l.drain.settledBatches = slices.Concat(l.drain.settledBatches...), nil
-	return func(*outcome) { l.drain.batchCount -= batchCount }
+	command.SettledOwedSequences, d.settledBatches = slices.Concat(d.settledBatches...), nil
+	return func(*outcome) { d.batchCount -= batchCount }
 }
 
-func (l *leader) declarePeerDestroyed(done func([]service.LostStep, error)) {
-	if !l.peer.isGone() && !l.peer.isEmpty() {
-		done(nil, problem.Errorf(problem.InvalidTransition, "site %s still answers, so it cannot be declared destroyed", l.machine.getPeerSite()))
+func (d *owedFileFetcher) declarePeerDestroyed(done func([]service.LostStep, error)) {
+	if !d.peer.isGone() && !d.peer.isEmpty() {
+		done(nil, problem.Errorf(problem.InvalidTransition, "site %s still answers, so it cannot be declared destroyed", d.machine.getPeerSite()))
 		return
 	}
-	if !l.peer.isGone() && !l.machine.owesFiles() {
+	if !d.peer.isGone() && !d.machine.owesFiles() {
 		// The empty group seeds itself, and may have finished. A Reseed would make it obsolete.
-		l.proposer.runAsLeader(func() { done(nil, nil) })
+		d.proposer.runAsLeader(func() { done(nil, nil) })
 		return
 	}
-	l.proposer.proposeCommand(&Command{Reseed: &Reseed{ExpectedClosed: l.protocol.Closed}}, func(result *outcome) {
+	reseed := &Reseed{ExpectedClosed: d.protocol.Closed}
+	if !d.machine.canRecover() {
+		d.abandonPeerGroup(reseed, done)
+		return
+	}
+	d.environment.QueryGrants(func(grants witness.GrantState, _ error) {
+		if grants.Granted[d.machine.getPeerSite()] > reseed.ExpectedClosed {
+			reseed.LossCause = "the destroyed site had the witness's grant"
+		} else if grants.Trust == witness.TrustNone && !d.protocol.HasTakeoverGrant && !d.protocol.Recovery.GetIsPeerDestroyed() {
+			reseed.LossCause = "the witness cannot tell whether the destroyed site had a grant"
+		}
+		d.abandonPeerGroup(reseed, done)
+	})
+}
+
+func (d *owedFileFetcher) abandonPeerGroup(reseed *Reseed, done func([]service.LostStep, error)) {
+	d.proposer.proposeCommand(&Command{Reseed: reseed}, func(result *outcome) {
 		if result.seedHeader == nil {
-			done(nil, problem.Unavailablef(problem.ReasonStarting, "site %s is being rebuilt", l.machine.getPeerSite()))
+			done(nil, problem.Unavailablef(problem.ReasonStarting, "site %s is being rebuilt", d.machine.getPeerSite()))
 			return
 		}
-		l.source.closeSnapshot()
-		l.cutBackPage(nil, nil, done)
+		d.source.closeSnapshot()
+		d.cutBackPage(nil, nil, done)
 	})
 }
 
 // findLostFiles returns the files that this site lacks, and makes the others durable and pinned. Without
 // the pin, a late delete of an earlier cleanup round could remove a file that is no longer owed.
-func (l *leader) findLostFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error)) {
-	l.environment.FindAbsentFiles(files, func(absent []ids.FileInfo, err error) {
-		if err == nil && l.isPinEpochStale() {
-			err = problem.Unavailablef(problem.ReasonStarting, "the leader's node has not learned cleanup epoch %d", l.cleanupEpoch)
+func (d *owedFileFetcher) findLostFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error)) {
+	d.environment.FindAbsentFiles(files, func(absent []ids.FileInfo, err error) {
+		if err == nil && d.isPinEpochStale() {
+			err = problem.Unavailablef(problem.ReasonStarting, "the leader's node has not learned cleanup epoch %d", d.cleanupEpoch)
 		}
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		present := slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return slices.Contains(absent, file) })
-		l.environment.EnsureFiles(present, false, func(err error) { done(absent, err) })
+		d.environment.EnsureFiles(present, false, func(err error) { done(absent, err) })
 	})
 }
 
 // cutBackPage settles the owed list from cursor on, and removes the steps whose files are lost.
-func (l *leader) cutBackPage(cursor []byte, lostSteps []service.LostStep, done func([]service.LostStep, error)) {
-	items, nextCursor := l.machine.readOwedPage(cursor, math.MaxInt64)
-	l.findLostFiles(getOwedFiles(items), func(absent []ids.FileInfo, err error) {
+func (d *owedFileFetcher) cutBackPage(cursor []byte, lostSteps []service.LostStep, done func([]service.LostStep, error)) {
+	items, nextCursor := d.machine.readOwedPage(cursor, math.MaxInt64)
+	d.findLostFiles(getOwedFiles(items), func(absent []ids.FileInfo, err error) {
 		if err != nil {
 			done(lostSteps, err)
 			return
@@ -222,12 +257,12 @@ func (l *leader) cutBackPage(cursor []byte, lostSteps []service.LostStep, done f
 		for _, file := range absent {
 			cutBack.LostFileKeys = append(cutBack.LostFileKeys, file.Key[:])
 		}
-		l.proposer.proposeCommand(&Command{CutBack: cutBack}, func(result *outcome) {
+		d.proposer.proposeCommand(&Command{CutBack: cutBack}, func(result *outcome) {
 			lostSteps = append(lostSteps, result.lostSteps...)
 			if nextCursor == nil {
 				done(lostSteps, nil)
 			} else {
-				l.cutBackPage(nextCursor, lostSteps, done)
+				d.cutBackPage(nextCursor, lostSteps, done)
 			}
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/service"
 )
 
 func TestOwedBatchEndsAtItsRecordOrByteLimit(t *testing.T) {
@@ -18,7 +19,7 @@ func TestOwedBatchEndsAtItsRecordOrByteLimit(t *testing.T) {
 		}
 		require.NoError(t, p.batch.Commit(nil))
 		expectedSequence := uint64(2 * owedBatchSize)
-		for state := (drainState{includesClosed: true}); !state.isPassFinished; {
+		for state := (owedFileFetcher{includesClosed: true}); !state.isPassFinished; {
 			if batch, isComplete := state.extendBatch(p.machine); isComplete {
 				require.Len(t, batch, expectedCount)
 				require.Equal(t, expectedSequence, batch[0].sequence)
@@ -37,4 +38,13 @@ func TestEnvelopeIsOpenUntilItsLastStep(t *testing.T) {
 		require.Equal(t, stepIndex < lifecycleLength-1, p.machine.isOpenEnvelope(step.EnvelopeKey), "step index %d", stepIndex)
 	}
 	require.False(t, p.machine.isOpenEnvelope(nil), "an upload belongs to no envelope")
+}
+
+func TestAbsenceAtPeerSettlesOnlyADifference(t *testing.T) {
+	fetched, absent, unreachable := ids.FileKey{1}, ids.FileKey{2}, ids.FileKey{3}
+	newItem := func(key ids.FileKey, isDifference bool) owedItem {
+		return owedItem{record: &OwedRecord{Files: []*FileReference{{Key: key[:]}}, IsDifference: isDifference}}
+	}
+	items := []owedItem{newItem(fetched, false), newItem(absent, true), newItem(unreachable, true), newItem(absent, false)}
+	require.Equal(t, items[:2], selectSettledItems(items, []service.DrainFailure{{Key: absent, IsAbsentAtPeer: true}, {Key: unreachable}}))
 }

@@ -6,11 +6,11 @@ import "serafin.example/store/internal/ids"
 const (
 	// MaxPageLength is the highest limit of a ListQuery or a FeedRequest.
 	MaxPageLength = 128
-	// maxPageLoadSize bounds the size of the histories that one page reads.
+	// maxPageLoadSize bounds the size of the stored histories, and of the cached creates, that one page reads.
 	maxPageLoadSize = 512 << 10
 )
 
-// pageReader reads the histories for one page. It adds none to the cache, so that a scan of old
+// pageReader reads the histories for one page. It adds none to the active cache, so that a scan of old
 // envelopes does not evict those that are being signed.
 type pageReader struct {
 	histories  *historyCache
@@ -20,17 +20,20 @@ type pageReader struct {
 
 func (r *pageReader) isExhausted() bool { return r.loadedSize > maxPageLoadSize }
 
-func (r *pageReader) getHistory(key ids.EnvelopeKey) *history {
+func (r *pageReader) getCompactHistory(key ids.EnvelopeKey) *history {
 	found := r.loaded[key]
 	if found != nil {
 		return found
 	}
 	if found = r.histories.findCached(key); found == nil {
-		found = readHistory(r.histories.storage, key)
+		found = r.histories.loadForPage(key)
+		r.loadedSize += found.size
+	} else if found.exists() {
+		r.loadedSize += found.steps[0].estimateSize() + len(found.steps)
 	}
 	if r.loaded == nil {
 		r.loaded = map[ids.EnvelopeKey]*history{}
 	}
-	r.loaded[key], r.loadedSize = found, r.loadedSize+found.size
+	r.loaded[key] = found
 	return found
 }

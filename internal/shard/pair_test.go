@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/witness"
 )
 
 // sitePair is one shard with three replicas at each site, without delays or faults.
@@ -135,10 +136,24 @@ func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, e
 	})
 }
 
+func (*instantGroup) PrefetchPins([]ids.FileInfo) {}
+
 func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, _ bool, done func(error)) {
 	g.postEvent(func() { done(nil) })
 }
 
+func (*instantGroup) QueryGrants(func(witness.GrantState, error)) {}
+
+func (*instantGroup) GetRestartEpoch() uint64       { return 0 }
+func (*instantGroup) IsRecoveryRequested() bool     { return false }
+func (*instantGroup) IsPeerDeclaredDestroyed() bool { return false }
+func (g *instantGroup) VerifyFiles(files []ids.FileInfo, done func(error)) {
+	g.EnsureFiles(files, false, done)
+}
+
+func (*instantGroup) IsFileDoubtful(ids.FileInfo) bool { return false }
+
+func (*instantGroup) HasDoubtfulFiles() bool      { return false }
 func (*instantGroup) HasLeaderLease() bool        { return true }
 func (*instantGroup) GetPinEpoch() uint64         { return 1 }
 func (*instantGroup) GetTime() time.Time          { return time.Now() }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"serafin.example/store/internal/crosssite"
@@ -15,16 +14,29 @@ var errPeerRefused = errors.New("the peer's group is empty or refused the call")
 
 // peerView is what the leader knows about the peer's group.
 type peerView struct {
+	*leadership
+	confirmer  *confirmer
+	lease      *peerLease
+	failover   *failoverController
+	operations *operationScheduler
+	sender     *logSender
+	receiver   *logReceiver
+	express    *expressReplicator
+	source     *seedSource
+	feed       *feedServer
+
 	// report is the newest report, or nil.
 	report *Report
 	// confirmedPosition is the highest position of any accepted confirmation.
 	confirmedPosition uint64
-	// isAbsent is set from when the peer's site is gone, or its group empty, until the group reports.
+	// isAbsent is set from when the peer's site is gone, or its group empty or suspended, until the group reports.
 	// Only then may an answer be single_site.
 	isAbsent bool
 	// goneTime is when this leader saw the site's verdict begin, and emptyTime when it first found the
 	// peer's group empty. Each is zero unless the condition still holds.
 	goneTime, emptyTime time.Time
+	// suspensionTime is when this leader first found the peer's group unconfirmed or halted, or zero.
+	suspensionTime      time.Time
 	firstReportDeadline time.Time
 	isHaltProposed      bool
 	// unconfirmedHashes holds the running hashes of the last records of the log, which spares each confirmation a read.
@@ -41,34 +53,48 @@ func (p *peerView) addRecords(records [][]byte) {
 	}
 }
 
-// takeLogHash returns the running hash at an unconfirmed position, and forgets those before it.
-func (l *leader) takeLogHash(position uint64) uint64 {
-	hashes, laterCount := l.peer.unconfirmedHashes, l.protocol.LogPosition-position
+// checkLogHash compares the running hash at an unconfirmed position, and forgets those before it.
+func (p *peerView) checkLogHash(position, hash uint64) bool {
+	hashes, laterCount := p.unconfirmedHashes, p.protocol.LogPosition-position
 	if laterCount >= uint64(len(hashes)) {
-		return getRecordHash(l.machine.storage.Get(makeLogKey(position)))
+		return p.machine.hasLogHash(position, hash)
 	}
-	l.peer.unconfirmedHashes = hashes[len(hashes)-1-int(laterCount):]
-	return l.peer.unconfirmedHashes[0]
+	p.unconfirmedHashes = hashes[len(hashes)-1-int(laterCount):]
+	return p.unconfirmedHashes[0] == hash
 }
 
 func (p *peerView) isGone() bool { return !p.goneTime.IsZero() }
 
 func (p *peerView) isEmpty() bool { return !p.emptyTime.IsZero() }
 
-func (l *leader) newReport() *Report {
+func (p *peerView) isSuspended() bool { return !p.suspensionTime.IsZero() }
+
+// isOutOfService reports whether the peer's group is known not to serve calls.
+func (p *peerView) isOutOfService() bool { return p.isGone() || p.isEmpty() || p.isSuspended() }
+
+func (p *peerView) observeSuspension(startTime time.Time) {
+	if !p.isSuspended() || startTime.Before(p.suspensionTime) {
+		p.suspensionTime, p.emptyTime = startTime, time.Time{}
+	}
+}
+
+func (p *peerView) newReport() *Report {
 	return &Report{
-		Confirmation: l.protocol.NewConfirmation(), MirrorHash: l.machine.header.MirrorHash,
-		DetachNumber: l.protocol.DetachNumber, Closed: l.protocol.Closed, IsDetached: l.protocol.IsDetached,
-		OwesFiles: l.machine.owesFiles(), IsDraining: l.environment.IsDraining(),
+		Confirmation: p.protocol.NewConfirmation(), MirrorHash: p.machine.header.MirrorHash,
+		DetachNumber: p.protocol.DetachNumber, Closed: p.protocol.Closed, IsDetached: p.protocol.IsDetached,
+		OwesFiles: p.machine.owesFiles(), MissingFiles: p.machine.header.MissingFiles, HasDoubtfulFiles: p.environment.HasDoubtfulFiles(),
+		IsDraining: p.environment.IsDraining(), ClusterVersion: p.machine.header.ClusterVersion,
+		RunId: p.protocol.Recovery.GetRunId(), PeerRunId: p.protocol.Recovery.GetPeerRunId(),
+		IsSuspended: !p.confirmer.canExchange(), IsMerging: p.protocol.IsMerging(), HasPeerHold: p.protocol.Recovery.GetPeerHold() != crosssite.Hold_HOLD_NONE,
 	}
 }
 
 // callPeer calls done with a reply from the peer's current, seeded group, or with an error. It does
 // not call done once leadership has ended.
-func (l *leader) callPeer(call *Call, timeout time.Duration, done func(*Reply, error)) {
-	acceptReply := l.preparePeerCall(call)
-	l.environment.CallPeer(call, timeout, func(reply *Reply, err error) {
-		if !l.isStopped {
+func (p *peerView) callPeer(call *Call, done func(*Reply, error)) {
+	acceptReply := p.preparePeerCall(call)
+	p.environment.CallPeer(call, peerCallTimeout, func(reply *Reply, err error) {
+		if !p.isStopped {
 			done(reply, acceptReply(reply, err))
 		}
 	})
@@ -76,103 +102,123 @@ func (l *leader) callPeer(call *Call, timeout time.Duration, done func(*Reply, e
 
 // preparePeerCall adds this site's report to call. The function that it returns observes the outcome,
 // and returns an error unless the peer's current, seeded group has served the call.
-func (l *leader) preparePeerCall(call *Call) func(*Reply, error) error {
-	call.Report = l.newReport()
-	mirrorFloor := l.protocol.MirrorFloor
+func (p *peerView) preparePeerCall(call *Call) func(*Reply, error) error {
+	call.Report = p.newReport()
+	mirrorFloor := p.protocol.MirrorFloor
 	return func(reply *Reply, err error) error {
-		l.now = l.environment.GetTime()
-		if err == nil && reply.IsEmpty && mirrorFloor == l.protocol.MirrorFloor {
-			l.observeEmptyPeer()
+		p.now = p.environment.GetTime()
+		if err == nil && mirrorFloor == p.protocol.MirrorFloor {
+			p.observePeerRole(reply)
 		}
-		if err == nil && (!l.observeReport(reply.Report) || reply.IsRefused) {
+		if err == nil && (!p.observeReport(reply.Report) || reply.IsRefused) {
 			return errPeerRefused
 		}
 		return err
 	}
 }
 
-func (l *leader) observeEmptyPeer() {
-	if !l.peer.isEmpty() {
-		l.peer.emptyTime = l.now
-		l.markPeerAbsent()
+// observePeerRole takes a reply, which may be nil.
+func (p *peerView) observePeerRole(reply *Reply) {
+	if reply.GetIsEmpty() {
+		p.observeEmptyPeer()
+	} else if reply.GetIsHalted() {
+		p.observeSuspension(p.now)
 	}
 }
 
-func (l *leader) markPeerAbsent() {
-	l.peer.isAbsent, l.operations.needsRestart = true, true
-	l.shipper.resetStream()
+func (p *peerView) observeEmptyPeer() {
+	if !p.isEmpty() {
+		p.emptyTime, p.suspensionTime = p.now, time.Time{}
+		p.markPeerAbsent()
+	}
+}
+
+func (p *peerView) markPeerAbsent() {
+	p.isAbsent, p.operations.needsRestart = true, true
+	p.sender.resetStream()
 }
 
 // observeReport reports whether the sender is the peer's current group and agrees with this one.
-func (l *leader) observeReport(report *Report) bool {
+func (p *peerView) observeReport(report *Report) bool {
 	confirmation := report.GetConfirmation()
-	if confirmation == nil || l.protocol.IsObsolete(confirmation) {
+	if confirmation == nil || report.ClusterVersion > p.machine.header.ClusterVersion {
 		return false
 	}
-	if confirmation.MirrorPosition > l.protocol.LogPosition {
-		// A deposed leader can see this too, but its proposal fails.
-		l.proposeHalt(&Halt{
-			Reason:            fmt.Sprintf("the peer confirms position %d, beyond this log: this group was replaced, so its nodes must be wiped", confirmation.MirrorPosition),
-			ConfirmedPosition: confirmation.MirrorPosition,
-		})
+	if p.protocol.IsObsolete(confirmation) {
+		// Each site may have replaced the other.
+		p.confirmer.rounds.isRequested = true
 		return false
 	}
-	known := l.peer.report.GetConfirmation()
+	if confirmation.MirrorPosition > p.protocol.LogPosition {
+		p.confirmer.reportOutdated(describeShortLog(confirmation.MirrorPosition, p.protocol.LogPosition))
+		return false
+	}
+	if !p.confirmer.admitReport(report) {
+		return false
+	}
+	known := p.report.GetConfirmation()
 	if confirmation.MirrorPosition >= known.GetMirrorPosition() && confirmation.LogPosition >= known.GetLogPosition() {
-		l.peer.report = report
+		p.report = report
 	}
-	l.peer.emptyTime, l.peer.isAbsent = time.Time{}, l.peer.isGone()
+	p.emptyTime, p.suspensionTime, p.isAbsent = time.Time{}, time.Time{}, p.isGone()
+	p.failover.isDetachRequested, p.source.grantDeadline = false, time.Time{}
 	return true
 }
 
-func (l *leader) proposeHalt(halt *Halt) {
-	if !l.peer.isHaltProposed {
-		l.peer.isHaltProposed = true
-		l.proposer.proposeCommand(&Command{Halt: halt}, func(*outcome) { l.peer.isHaltProposed = false })
+func (p *peerView) proposeHalt(halt *Halt) {
+	if !p.isHaltProposed {
+		p.isHaltProposed = true
+		p.proposer.proposeCommand(&Command{Halt: halt}, func(*outcome) { p.isHaltProposed = false })
 	}
 }
 
-func (l *leader) updatePeerView() {
-	switch isGone := l.environment.IsPeerSiteGone(); {
-	case isGone && !l.peer.isGone():
-		l.peer.goneTime = l.now
-		l.markPeerAbsent()
+func (p *peerView) updatePeerView() {
+	switch isGone := p.environment.IsPeerSiteGone(); {
+	case isGone && !p.isGone():
+		p.goneTime = p.now
+		p.markPeerAbsent()
 	case !isGone:
-		l.peer.goneTime = time.Time{}
+		p.goneTime = time.Time{}
 	}
-	if l.peer.report == nil && l.protocol.IsDetached && !l.peer.isAbsent && l.isDue(l.peer.firstReportDeadline) {
-		l.markPeerAbsent()
+	if p.report == nil && p.protocol.IsDetached && !p.confirmer.isUnconfirmed() && !p.isAbsent && p.isDue(p.firstReportDeadline) {
+		p.markPeerAbsent()
 	}
-	l.acceptConfirmation()
+	if p.isSuspended() && !p.isAbsent && (p.protocol.IsDetached || p.isDue(p.suspensionTime.Add(emptyPeerTimeout))) {
+		p.markPeerAbsent()
+	}
+	p.acceptConfirmation()
 }
 
 // acceptConfirmation takes the newest report's confirmation as soon as the protocol allows it.
-func (l *leader) acceptConfirmation() {
-	confirmation := l.peer.report.GetConfirmation()
+func (p *peerView) acceptConfirmation() {
+	confirmation := p.report.GetConfirmation()
 	position := confirmation.GetMirrorPosition()
-	if position <= l.peer.confirmedPosition || !l.protocol.CanAccept(confirmation) {
+	if position <= p.confirmedPosition || !p.protocol.CanAccept(confirmation) {
 		return
 	}
-	if l.takeLogHash(position) != l.peer.report.MirrorHash {
-		l.proposeHalt(&Halt{Reason: fmt.Sprintf("the running hash of the peer's mirror differs at position %d", position)})
+	if !p.checkLogHash(position, p.report.MirrorHash) {
+		p.report = nil
+		p.confirmer.reportOutdated(describeHashMismatch(position))
 		return
 	}
-	if takeover := l.protocol.TakeoverPosition; l.peer.confirmedPosition < takeover && takeover <= position {
+	if takeover := p.protocol.TakeoverPosition; p.confirmedPosition < takeover && takeover <= position {
 		// The feed has withheld the peer's later steps.
-		l.feed.deadline = time.Time{}
+		p.feed.deadline = time.Time{}
 	}
-	l.peer.confirmedPosition = position
+	p.confirmedPosition = position
 }
 
 // forgetPeerGroup drops everything that the leader learned from a group that was just replaced.
-func (l *leader) forgetPeerGroup() {
-	l.peer.report = nil
-	l.observeEmptyPeer()
-	l.markPeerAbsent()
-	l.receiver.resetQueue(l.protocol.MirrorPosition)
-	l.express.confirmedVersions = nil
+func (p *peerView) forgetPeerGroup() {
+	// The log position may have been raised.
+	p.report, p.unconfirmedHashes, p.sender.tail = nil, nil, nil
+	p.observeEmptyPeer()
+	p.markPeerAbsent()
+	p.receiver.resetQueue(p.protocol.MirrorPosition)
+	p.express.confirmedVersions = nil
+	p.confirmer.forgetPeerGroup()
 }
 
-func (l *leader) getEvidence() crosssite.Evidence {
-	return crosssite.Evidence{ConfirmedPosition: l.peer.confirmedPosition, HaveIssuedLeasesExpired: !l.now.Before(l.lease.issuedExpiry)}
+func (p *peerView) getEvidence() crosssite.Evidence {
+	return crosssite.Evidence{ConfirmedPosition: p.confirmedPosition, HaveIssuedLeasesExpired: !p.now.Before(p.lease.issuedExpiry)}
 }

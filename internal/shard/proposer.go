@@ -14,6 +14,7 @@ type proposal struct {
 // proposer matches applied commands with their proposals during one period of leadership.
 type proposer struct {
 	consensus Consensus
+	version   versionStamper
 	isStopped bool
 	inFlight  []proposal
 	// The callbacks of applied run at the next Flush, when the writes of their commands are readable.
@@ -23,6 +24,7 @@ type proposer struct {
 // proposeCommand runs callbacks after the command has applied, or never if leadership ends first.
 func (p *proposer) proposeCommand(command *Command, callbacks ...func(*outcome)) {
 	if !p.isStopped {
+		p.version.stampCommand(command)
 		added := proposal{command: command}
 		copy(added.callbacks[:len(callbacks)], callbacks)
 		p.inFlight = append(p.inFlight, added)

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -24,11 +25,22 @@ func (m *machine) appendPurge(key ids.EnvelopeKey, timeUnixMicro int64) (isAppen
 		Step:     &envelope.Step{Version: target.getVersion() + 1, Site: uint32(m.options.Site), TimeUnixMicro: timeUnixMicro},
 		Position: m.header.Protocol.AppendEntry(), IsPurge: true, LogicalTime: m.header.LogicalTime + 1,
 	}
+	if m.isVersionActive(clusterversion.Recovery) {
+		stored.PreviousTimeUnixMicro = target.state.GetLastTime()
+	}
 	entry := &Entry{EnvelopeKey: key[:], Step: mustEncode(stored)}
 	m.mustWriteStep(target, stored, entry.Step)
 	m.writeEntry(entry)
 	m.addPendingPurge(key, stored.Position)
 	return true
+}
+
+// newPurgeEvent returns the feed row with which a merge restores purge.
+func newPurgeEvent(purge *StoredStep, status envelope.Status) *FeedRow {
+	return &FeedRow{
+		Version: purge.Step.Version, Status: status, TimeUnixMicro: purge.Step.TimeUnixMicro, PreviousTimeUnixMicro: purge.PreviousTimeUnixMicro,
+		OriginalSite: purge.Step.Site, OriginalPosition: purge.Position,
+	}
 }
 
 func (m *machine) addPendingPurge(key ids.EnvelopeKey, position uint64) {
@@ -59,45 +71,59 @@ func (m *machine) completeConfirmedPurges() {
 
 // completePurge replaces an envelope whose purge is final by a tombstone, which holds no personal data.
 func (m *machine) completePurge(target *history) {
-	create := target.steps[0]
-	m.deleteSteps(target, 0)
-	tombstone := &StoredStep{
-		Step:     &envelope.Step{Version: 1, Site: uint32(create.location.Site), Request: &envelope.Request{Fingerprint: create.fingerprint[:]}},
-		Position: create.location.Position, IsPurge: true,
+	if m.isForked(target.key) {
+		// The fork opened while the purge awaited its confirmation.
+		m.reportLostSteps(target.key, m.readBranchSteps(target.key))
 	}
+	create := target.steps[0]
+	tombstone := newTombstone(create.fingerprint[:], create.location.Site, target.birthPosition)
+	m.deleteSteps(target, 0)
+	m.writeTombstone(target, tombstone)
+}
+
+func newTombstone(createFingerprint []byte, site ids.Site, birthPosition uint64) *StoredStep {
+	return &StoredStep{
+		Step:     &envelope.Step{Version: 1, Site: uint32(site), Request: &envelope.Request{Fingerprint: createFingerprint}},
+		Position: birthPosition, IsPurge: true,
+	}
+}
+
+// writeTombstone takes an envelope whose chain is deleted.
+func (m *machine) writeTombstone(target *history, tombstone *StoredStep) {
+	m.deleteBranchSteps(target.key)
 	m.mustWriteStep(target, tombstone, mustEncode(tombstone))
 }
 
-func (l *leader) evaluatePurge(o *operation) {
-	target := l.machine.histories.getHistory(o.key)
+func (e *operationEvaluator) evaluatePurge(o *operation) {
+	target := e.machine.histories.getHistory(o.key)
 	switch {
 	case target.isPurgeOrdered():
-		l.answerPurged(o, target)
+		e.answerPurged(o, target)
 	case !target.exists():
-		l.rejectOperation(o, target, newNotFoundError(o.key))
+		e.rejectOperation(o, target, e.machine.newUnknownEnvelopeError(o.key))
 	case !target.state.IsTerminal():
-		l.rejectOperation(o, target, problem.Errorf(problem.InvalidTransition,
+		e.rejectOperation(o, target, problem.Errorf(problem.InvalidTransition,
 			"envelope %s has status %q; only a completed, declined, voided or expired envelope can be purged", o.key.GetID(), target.state.GetStatus().GetName()))
-	case l.peer.isAbsent:
-		l.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the purge", l.machine.getPeerSite()))
-	case l.protocol.GetHome(target.getBirth()) != l.machine.options.Site:
-		l.forwardOperation(o)
-	case l.machine.canAppendPurge(target):
-		l.queueAppend(o)
+	case e.peer.isAbsent:
+		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the purge", e.machine.getPeerSite()))
+	case e.protocol.GetHome(target.getBirth()) != e.machine.options.Site:
+		e.forwarder.forwardOperation(o)
+	case e.machine.canAppendPurge(target):
+		e.queueAppend(o)
 	default:
-		l.parkOperation(o)
+		e.operations.parkOperation(o)
 	}
 }
 
 // answerPurged answers any operation on an envelope that has a purge, once the purge is final.
-func (l *leader) answerPurged(o *operation, target *history) {
+func (e *operationEvaluator) answerPurged(o *operation, target *history) {
 	failure := problem.Permanentf(problem.Purged, "envelope %s was purged", target.key.GetID())
 	if isCreate(o.Request) && target.steps[0].fingerprint != newRequestDigest(o.Request.Fingerprint) {
 		failure = newKeyReusedError(o)
 	}
 	if target.isPurged {
-		l.failOperation(o, failure)
+		e.operations.failOperation(o, failure)
 		return
 	}
-	l.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: *target.purge, isPurge: true, onFinal: func() { l.failOperation(o, failure) }})
+	e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: *target.purge, isPurge: true, onFinal: func() { e.operations.failOperation(o, failure) }})
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"serafin.example/store/internal/crosssite"
@@ -15,6 +17,9 @@ const (
 	// largeReadBurstDuration is how far reads may be ahead of that rate: 16 MiB, half of a connection's queue.
 	largeReadBurstDuration = time.Second / 16
 )
+
+// RecordPageSize is the size after which the answer to a read with a RecordRange ends. It takes a leader about 1 ms.
+const RecordPageSize = 512 << 10
 
 // readPacer is a token bucket for the reads of large records.
 type readPacer struct {
@@ -34,76 +39,105 @@ func (p *readPacer) admitRead(now time.Time, size int) bool {
 	return true
 }
 
-func (l *leader) evaluateRead(o *operation) {
-	target := l.machine.histories.getHistory(o.key)
+func (e *operationEvaluator) evaluateRead(o *operation) {
+	target := e.machine.histories.getCompactHistory(o.key)
 	if target.isPurgeOrdered() {
-		l.answerPurged(o, target)
+		e.answerPurged(o, target)
 		return
 	}
 	if !target.exists() {
-		l.rejectOperation(o, target, newNotFoundError(o.key))
+		e.rejectOperation(o, target, e.machine.newUnknownEnvelopeError(o.key))
 		return
 	}
+	afterVersion, lastVersion := o.RecordRange.GetAfterVersion(), cmp.Or(o.RecordRange.GetLastVersion(), target.getVersion())
+	maxSize := math.MaxInt
+	if o.RecordRange != nil {
+		maxSize = RecordPageSize
+	}
 	switch {
-	case !l.ensureFreshness(o, target):
-	case !l.readPacer.admitRead(l.now, target.size):
-		l.parkOperation(o)
+	case !e.ensureFreshness(o, target):
+	case afterVersion >= lastVersion || lastVersion > target.getVersion():
+		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonVersionUnavailable,
+			"envelope %s has no versions from %d to %d", o.key.GetID(), afterVersion+1, lastVersion))
+	case !e.readPacer.admitRead(e.now, min(target.size, maxSize)):
+		e.operations.parkOperation(o)
 	default:
+		steps := target.mustLoadSteps(e.machine.storage, int(afterVersion), int(lastVersion), maxSize)
+		record := &Record{HomeSite: uint32(e.protocol.GetHome(target.getBirth())), Steps: getEncodedSteps(steps)}
+		if afterVersion+uint32(len(steps)) < lastVersion {
+			record.Remainder = &RecordRemainder{LastVersion: target.getVersion(), LastHash: target.getLastHash(), EncodedSize: int64(target.encodedSize)}
+		}
 		// The read waits for the steps that it found, not for later ones.
-		record := &Record{HomeSite: uint32(l.protocol.GetHome(target.getBirth())), Steps: getEncodedSteps(target.steps)}
-		l.awaitFinality(o, target, target.getVersion(), func() { l.finishOperation(o, &Result{Record: record}) })
+		e.operations.awaitFinality(o, target, lastVersion, func() { e.operations.finishOperation(o, &Result{Record: record}) })
+	}
+}
+
+// awaitLease suspends an operation that only the peer's lease or a takeover lets this site answer.
+func (e *operationEvaluator) awaitLease(o *operation) {
+	switch {
+	case e.peer.isGone():
+		e.operations.awaitHandoff(o)
+	case o.probeResult == nil:
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
+	default:
+		e.operations.parkOperation(o)
 	}
 }
 
 // rejectOperation treats a rejection as a read of the state against which it was judged.
-func (l *leader) rejectOperation(o *operation, target *history, rejection *problem.Error) {
-	if l.ensureFreshness(o, target) {
-		l.awaitFinality(o, target, target.getVersion(), func() { l.failOperation(o, rejection) })
+func (e *operationEvaluator) rejectOperation(o *operation, target *history, rejection *problem.Error) {
+	if !target.exists() && e.protocol.MayPeerRestore(target.key.GetOrigin()) && !e.lease.hasLease() {
+		e.awaitLease(o)
+	} else if e.ensureFreshness(o, target) {
+		e.operations.awaitFinality(o, target, target.getVersion(), func() { e.operations.failOperation(o, rejection) })
 	}
 }
 
 // ensureLeadership reports whether this replica's state includes everything that this site had shown
 // when the operation arrived. If not, it resumes the operation once that is certain.
-func (l *leader) ensureLeadership(o *operation) bool {
-	if o.isLeadershipConfirmed || l.environment.HasLeaderLease() {
+func (e *operationEvaluator) ensureLeadership(o *operation) bool {
+	if o.isLeadershipConfirmed || e.environment.HasLeaderLease() {
 		return true
 	}
-	resume := l.awaitSuccess(o, func() { o.isLeadershipConfirmed = true })
-	l.environment.ConfirmLeadership(func() { resume(nil) })
+	resume := e.operations.awaitSuccess(o, func() { o.isLeadershipConfirmed = true })
+	e.environment.ConfirmLeadership(func() { resume(nil) })
 	return false
 }
 
 // isAuthoritative reports whether, even with no lease, this site has every step of the envelope that was
 // final when the operation arrived.
-func (l *leader) isAuthoritative(o *operation, birth crosssite.Birth) bool {
-	return l.protocol.CanReadWithoutPeer(birth) ||
-		l.protocol.GetHome(birth) == l.machine.options.Site && o.probeResult != nil && l.protocol.CanAccept(o.probeResult)
+func (e *operationEvaluator) isAuthoritative(o *operation, birth crosssite.Birth) bool {
+	if e.protocol.IsInDoubt(birth, false) {
+		return false
+	}
+	return e.protocol.CanReadWithoutPeer(birth) ||
+		e.protocol.GetHome(birth) == e.machine.options.Site && o.probeResult != nil && e.protocol.CanAccept(o.probeResult)
 }
 
 // ensureFreshness reports whether target includes every step that was final at either site when the
 // operation arrived. If not, it has suspended, forwarded or finished the operation.
-func (l *leader) ensureFreshness(o *operation, target *history) bool {
-	if !l.ensureLeadership(o) {
+func (e *operationEvaluator) ensureFreshness(o *operation, target *history) bool {
+	if !e.ensureLeadership(o) {
 		return false
 	}
 	if target.state.IsTerminal() {
 		return true
 	}
 	birth := target.getBirth()
-	isHome := l.protocol.GetHome(birth) == l.machine.options.Site
-	if l.isAuthoritative(o, birth) || l.hasLease() {
+	isHome := e.protocol.GetHome(birth) == e.machine.options.Site
+	if e.isAuthoritative(o, birth) || (birth.IsCoveredByPartialLease() || !e.lease.isPartial) && e.lease.hasLease() {
 		return true
 	}
 	switch {
-	case l.peer.isGone():
-		l.awaitHandoff(o)
-	case o.probeResult == nil && (isHome || !l.protocol.IsMirrorOpen && !o.isForwarded):
-		l.lease.waiters = append(l.lease.waiters, o.suspend())
+	case e.peer.isGone():
+		e.operations.awaitHandoff(o)
+	case o.probeResult == nil && (isHome || e.lease.isProbeUseful() && !o.isForwarded):
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	case isHome:
 		// The peer has appended a Takeover that this site has yet to ingest.
-		l.parkOperation(o)
+		e.operations.parkOperation(o)
 	default:
-		l.forwardOperation(o)
+		e.forwarder.forwardOperation(o)
 	}
 	return false
 }

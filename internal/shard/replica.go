@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"time"
 
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/witness"
@@ -53,7 +54,7 @@ func (r *Replica) SetLeader(isLeader bool) {
 	r.stopRoles()
 	r.proposer = nil
 	if isLeader {
-		r.proposer = &proposer{consensus: r.environment}
+		r.proposer = &proposer{consensus: r.environment, version: newVersionStamper(r.machine)}
 		r.updateRoles()
 	}
 }
@@ -63,6 +64,24 @@ func (r *Replica) IsLeader() bool { return r.proposer != nil }
 
 // IsSeeded reports whether this replica has state that it can serve from.
 func (r *Replica) IsSeeded() bool { return !r.machine.isEmpty() && !r.machine.isHalted() }
+
+// IsConfirmed reports whether no known envelope can be an old copy. An empty group is confirmed.
+func (r *Replica) IsConfirmed() bool {
+	return r.machine.isEmpty() || !r.machine.hasUnrecordedRestart(r.environment.GetRestartEpoch()) && !r.machine.header.Protocol.NeedsStartDisks()
+}
+
+// CanServe reports whether the group's leader would answer for old envelopes from this replica's state.
+func (r *Replica) CanServe() bool {
+	protocol := r.machine.header.Protocol
+	return r.IsSeeded() && !r.machine.hasUnrecordedRestart(r.environment.GetRestartEpoch()) && !protocol.IsUnconfirmed() && !protocol.IsFullyHeld()
+}
+
+// endHalt acts on an operator's order.
+func (r *Replica) endHalt() {
+	if r.machine.canRecover() && len(r.proposer.inFlight) == 0 {
+		r.proposer.proposeCommand(&Command{EndsHalt: true})
+	}
+}
 
 func (r *Replica) stopRoles() {
 	if r.leader != nil {
@@ -78,6 +97,8 @@ func (r *Replica) updateRoles() {
 	switch {
 	case r.machine.isHalted():
 		r.stopRoles()
+		// The callbacks belong to the leader that has stopped.
+		r.proposer.applied = nil
 	case r.machine.isEmpty() && r.seeder == nil:
 		r.seeder = &seeder{environment: r.environment, machine: r.machine, proposer: r.proposer}
 	case !r.machine.isEmpty() && r.leader == nil:
@@ -99,7 +120,10 @@ func (r *Replica) Flush() {
 	case r.seeder != nil:
 		r.proposer.runCallbacks()
 		r.seeder.flushWork()
+	case r.environment.IsRecoveryRequested():
+		r.endHalt()
 	}
+	r.proposer.proposeNewVersion()
 }
 
 // HandleCall serves a call from a node of this site, or from the peer's leader. IsLeader must be true.
@@ -111,7 +135,10 @@ func (r *Replica) HandleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	case r.seeder != nil:
 		r.seeder.handleCall(call, reply)
 	default:
-		reply(&Reply{IsRefused: true})
+		if call.IsRecoveryRequested || call.SeedRequest.GetIsRecoveryRequested() {
+			r.endHalt()
+		}
+		reply(&Reply{IsRefused: true, IsHalted: true})
 	}
 }
 
@@ -119,14 +146,15 @@ func (r *Replica) HandleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 func (r *Replica) GetSummary() *Summary {
 	summary := &Summary{Shard: uint32(r.machine.options.Shard)}
 	if r.leader != nil {
-		summary.Header = r.machine.header
+		summary.Header, summary.Doubt = r.machine.header, r.leader.confirmer.describeDoubt()
 	}
 	return cloneMessage(summary)
 }
 
-// GetWitnessReport answers the query of a recovering witness. It calls done only if this replica leads a seeded group.
+// GetWitnessReport answers the query of a recovering witness. It calls done only if this replica leads a seeded, confirmed group.
 func (r *Replica) GetWitnessReport(done func(witness.Report)) {
-	if r.leader != nil {
+	if r.leader != nil && !r.leader.confirmer.isUnconfirmed() {
+		r.leader.confirmer.nextGrantCheckTime = time.Time{} // The witness is reachable again.
 		r.leader.proposer.runAsLeader(func() {
 			done(witness.Report{DetachNumber: r.machine.header.Protocol.DetachNumber, WitnessCounter: r.machine.header.WitnessCounter})
 		})
@@ -136,9 +164,13 @@ func (r *Replica) GetWitnessReport(done func(witness.Report)) {
 // DeclarePeerDestroyed gives up on the peer's group and on the files that only the peer site held.
 // done is called at most once, with the steps that were removed so far. Repeating it is safe.
 func (r *Replica) DeclarePeerDestroyed(done func([]service.LostStep, error)) {
-	if r.leader == nil {
+	switch {
+	case r.leader != nil:
+		r.leader.owedFiles.declarePeerDestroyed(done)
+	case r.IsLeader() && r.machine.canRecover() && r.environment.IsPeerSiteGone():
+		// An empty or halted group acts on IsPeerDeclaredDestroyed.
+		done(nil, nil)
+	default:
 		done(nil, ErrNotLeader)
-		return
 	}
-	r.leader.declarePeerDestroyed(done)
 }

@@ -2,9 +2,11 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"time"
 
+	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 )
 
@@ -18,12 +20,21 @@ const (
 
 // seedSource serves this group's state to the empty group that replaces the peer's.
 type seedSource struct {
+	*leadership
+	confirmer *confirmer
+	peer      *peerView
+	lease     *peerLease
+	failover  *failoverController
+	receiver  *logReceiver
+
 	seedID uint64
 	// needsSnapshot is set from the Reseed command until the next command or Flush.
 	needsSnapshot bool
 	snapshot      Snapshot
 	expiry        time.Time
 	nextWarning   time.Time
+	// grantDeadline ends the wait for a grant before a re-seeding with a hold. It is zero before that wait.
+	grantDeadline time.Time
 }
 
 func (s *seedSource) awaitSnapshot() {
@@ -44,59 +55,75 @@ func (s *seedSource) closeSnapshot() {
 	s.snapshot, s.seedID = nil, 0
 }
 
-func (l *leader) expireSeedSource() {
-	if l.source.snapshot != nil && (l.peer.report != nil || l.isDue(l.source.expiry)) {
-		l.source.closeSnapshot()
+func (s *seedSource) expireSeedSource() {
+	if s.snapshot != nil && (s.peer.report != nil || s.isDue(s.expiry)) {
+		s.closeSnapshot()
 	}
 }
 
-func (l *leader) handleSeedRequest(request *SeedRequest, reply func(*Reply)) {
-	if l.machine.owesFiles() && !l.now.Before(l.source.nextWarning) {
-		l.source.nextWarning = l.now.Add(seedIdleTimeout)
+// awaitGrant reports whether the re-seeding should wait. Under a grant the hold spares this site's own envelopes.
+func (s *seedSource) awaitGrant() bool {
+	if s.protocol.HasSoloGrant || s.protocol.IsRecovering() {
+		return false
+	}
+	if s.grantDeadline.IsZero() {
+		s.grantDeadline, s.failover.isDetachRequested = s.now.Add(handoffTimeout), true
+		s.lease.requestProbe()
+	}
+	return s.now.Before(s.grantDeadline)
+}
+
+func (s *seedSource) handleSeedRequest(request *SeedRequest, reply func(*Reply)) {
+	s.confirmer.isPeerRecovering = request.IsRecoveryRequested
+	if s.machine.owesFiles() && !s.now.Before(s.nextWarning) {
+		s.nextWarning = s.now.Add(seedIdleTimeout)
 		slog.Warn("the peer's group is empty, but this site still owes files of it; if they are lost, run `serafin site declare-destroyed`",
-			"shard", l.machine.options.Shard, "owed_records", l.machine.header.Owed.RecordCount)
+			"shard", s.machine.options.Shard, "owed_records", s.machine.header.Owed.RecordCount)
 	}
 	// Records that apply before the Reseed may add owed files.
-	mayOweFiles := l.machine.owesFiles() || l.receiver.proposedPosition > l.protocol.MirrorPosition
-	if request.ExpectedClosed == nil || *request.ExpectedClosed != l.protocol.Closed || mayOweFiles {
+	mayOweFiles := s.machine.owesFiles() || s.receiver.proposedPosition > s.protocol.MirrorPosition
+	mayBeOld := s.confirmer.isRestarting || s.protocol.Recovery.GetTrust() == crosssite.Trust_TRUST_UNCONFIRMED
+	if request.ExpectedClosed == nil || *request.ExpectedClosed != s.protocol.Closed || mayOweFiles || mayBeOld ||
+		request.Sources.GetIsPending() && s.awaitGrant() {
 		reply(&Reply{IsRefused: true})
 		return
 	}
-	l.proposer.proposeCommand(&Command{Reseed: &Reseed{ExpectedClosed: *request.ExpectedClosed}}, func(result *outcome) {
+	reseed := &Reseed{ExpectedClosed: *request.ExpectedClosed, PeerSources: cmp.Or(request.Sources, &crosssite.Sources{}), LossCause: request.LossCause, InitialHash: request.SeedId}
+	s.proposer.proposeCommand(&Command{Reseed: reseed}, func(result *outcome) {
 		// The snapshot belongs to the latest Reseed.
-		if result.seedHeader.GetProtocol().GetDetachNumber() != l.protocol.Closed || result.seedHeader == nil {
+		if result.seedHeader.GetProtocol().GetDetachNumber() != s.protocol.Closed || result.seedHeader == nil {
 			reply(&Reply{IsRefused: true})
 			return
 		}
-		l.source.seedID, l.source.expiry = request.SeedId, l.now.Add(seedIdleTimeout)
+		s.seedID, s.expiry = request.SeedId, s.now.Add(seedIdleTimeout)
 		reply(&Reply{SeedHeader: result.seedHeader})
 	})
 }
 
 // handleSeedPageRequest serves the rows of the snapshot, and then this shard's share of the site's
 // files, which includes uploads that no step references.
-func (l *leader) handleSeedPageRequest(request *SeedPageRequest, reply func(*Reply)) {
-	if l.source.snapshot == nil || request.SeedId != l.source.seedID {
+func (s *seedSource) handleSeedPageRequest(request *SeedPageRequest, reply func(*Reply)) {
+	if s.snapshot == nil || request.SeedId != s.seedID {
 		reply(&Reply{IsRefused: true})
 		return
 	}
-	l.source.expiry = l.now.Add(seedIdleTimeout)
+	s.expiry = s.now.Add(seedIdleTimeout)
 	if fileCursor, isFilePage := bytes.CutPrefix(request.Cursor, []byte{cursorFiles}); isFilePage {
-		l.environment.ListFiles(fileCursor, func(files []ids.FileInfo, nextCursor []byte, err error) {
+		s.environment.ListFiles(fileCursor, func(files []ids.FileInfo, nextCursor []byte, err error) {
 			page := &SeedPage{Files: newFileReferences(files, true)}
 			if len(nextCursor) != 0 {
 				page.NextCursor = append([]byte{cursorFiles}, nextCursor...)
 			}
-			if err != nil || l.isPinEpochStale() {
+			if err != nil || s.isPinEpochStale() {
 				reply(&Reply{IsRefused: true})
 				return
 			}
 			// The pin stops the late deletes of an earlier cleanup round. The peer would owe such a file forever.
-			l.environment.EnsureFiles(files, false, func(err error) { reply(&Reply{SeedPage: page, IsRefused: err != nil}) })
+			s.environment.EnsureFiles(files, false, func(err error) { reply(&Reply{SeedPage: page, IsRefused: err != nil}) })
 		})
 		return
 	}
-	reply(&Reply{SeedPage: readSeedPage(l.source.snapshot, request.Cursor)})
+	reply(&Reply{SeedPage: readSeedPage(s.snapshot, request.Cursor)})
 }
 
 func readSeedPage(snapshot Reader, cursor []byte) *SeedPage {

@@ -1,17 +1,23 @@
 package shard
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/witness"
 )
 
 const (
 	seedRetryDelay = 100 * time.Millisecond
 	// maxPageFailures is the number of consecutive failures after which an attempt starts over.
 	maxPageFailures = 5
+	// sourcesLifetime spares most attempts a query of the whole site.
+	sourcesLifetime = 2 * time.Second
 )
 
 // seeder is the role of the leader of an empty group. It fills the group from the peer's, or at site a
@@ -26,6 +32,21 @@ type seeder struct {
 	// nextStage runs at nextStageTime.
 	nextStage     func()
 	nextStageTime time.Time
+	pageCount     int
+
+	// sources is nil until this site's quarantine has been inspected.
+	sources          *crosssite.Sources
+	isVoterDown      bool
+	downNodes        []ids.NodeID
+	sourcesExpiry    time.Time
+	lostDetachNumber uint64
+	// lossCause is empty unless the lost group may have acknowledged steps that the peer lacks.
+	lossCause          string
+	isLostGrantChecked bool
+	// hasLostTakeover means that the lost group's grant allowed a Takeover, and awaitsTakeover that only a node that is down can have it.
+	hasLostTakeover, awaitsTakeover bool
+	// hasPeerHold shows an earlier leader's request with sources, which has closed the lost grant.
+	hasPeerHold bool
 }
 
 type seedAttempt struct {
@@ -64,38 +85,182 @@ func (s *seeder) flushWork() {
 // request must stay true until then: site b gives up an attempt that could still complete.
 func (s *seeder) handleCall(call *Call, reply func(*Reply)) {
 	s.proposer.runAsLeader(func() {
-		if !s.machine.isEmpty() || s.attempt != nil && s.attempt.isCompleting {
+		lacksSources := call.SeedRequest != nil && s.sources == nil && s.machine.canRecover()
+		if !s.machine.isEmpty() || s.attempt != nil && s.attempt.isCompleting || lacksSources {
 			reply(&Reply{IsRefused: true})
 			return
 		}
 		if call.SeedRequest != nil && s.machine.options.Site == ids.SiteB {
 			s.abandonAttempt()
 		}
-		reply(&Reply{IsEmpty: true})
+		reply(&Reply{IsEmpty: true, Sources: s.listPossibleSources()})
 	})
 }
 
-// startAttempt learns the peer's `closed` before it commits the request id. The commit then shows that
-// the group was still empty, so no delayed request and no deposed leader can replace a seeded group.
 func (s *seeder) startAttempt() {
-	s.attempt = &seedAttempt{id: max(s.environment.GetRandom(), 1)}
-	s.callPeer(&Call{SeedRequest: &SeedRequest{}}, func(reply *Reply) {
+	attempt := &seedAttempt{id: max(s.environment.GetRandom(), 1)}
+	if s.attempt = attempt; s.environment.GetTime().Before(s.sourcesExpiry) || !s.machine.canRecover() {
+		s.askPeer()
+		return
+	}
+	s.environment.InspectGroup(func(inspection GroupInspection, err error) {
+		if err == nil {
+			s.sources, s.isVoterDown, s.sourcesExpiry = inspection.Sources, inspection.Voters.Down > 0, s.environment.GetTime().Add(sourcesLifetime)
+			s.downNodes, s.lostDetachNumber = inspection.DownNodes, inspection.LostDetachNumber
+		}
+		switch {
+		case s.attempt != attempt:
+		case err != nil:
+			s.abandonAttempt()
+		default:
+			s.askPeer()
+		}
+	})
+}
+
+// isPeerDestroyed takes a quarantined replica's word for it only during `serafin site recover`.
+func (s *seeder) isPeerDestroyed() bool {
+	return s.machine.canRecover() && s.environment.IsPeerSiteGone() &&
+		(s.environment.IsPeerDeclaredDestroyed() || s.sources.GetIsPeerDestroyed() && s.environment.IsRecoveryRequested())
+}
+
+// askPeer learns the peer's `closed` before it commits the request id. The commit then shows that
+// the group was still empty, so no delayed request and no deposed leader can replace a seeded group.
+func (s *seeder) askPeer() {
+	if s.isPeerDestroyed() {
+		s.startShard(nil)
+		return
+	}
+	s.callPeer(&Call{SeedRequest: &SeedRequest{IsRecoveryRequested: s.environment.IsRecoveryRequested()}}, func(reply *Reply) {
 		switch {
 		case reply.GetReport() != nil:
-			s.commitSeed(&Seed{IsStart: true}, func() { s.requestSeed(reply.Report.Closed) })
+			s.hasPeerHold = reply.Report.HasPeerHold
+			s.checkLostGrant(reply.Report, func() { s.startSeeding(reply.Report) })
 		case reply.GetIsEmpty() && s.machine.options.Site == ids.SiteA:
-			header := &Header{FormatVersion: formatVersion, Protocol: &crosssite.State{Site: uint32(ids.SiteA)}}
-			s.commitSeed(&Seed{IsStart: true}, func() { s.commitSeed(&Seed{Header: header}, func() {}) })
+			s.startShard(cmp.Or(reply.Sources, &crosssite.Sources{}))
 		default:
 			s.abandonAttempt()
 		}
 	})
 }
 
+// startSeeding waits for a replica with the lost group's Takeover. Without it, the re-seeding makes the voided steps final at the peer.
+func (s *seeder) startSeeding(report *Report) {
+	isTakeoverMissing := s.hasLostTakeover && s.sources.GetTakeoverPosition() <= report.Confirmation.GetMirrorPosition()
+	if s.awaitsTakeover = isTakeoverMissing && len(s.downNodes) > 0 && !s.environment.IsRecoveryRequested(); s.awaitsTakeover {
+		s.abandonAttempt()
+		return
+	}
+	s.commitSeed(&Seed{IsStart: true}, func() { s.requestSeed(report.Closed) })
+}
+
+// startShard starts without envelopes. peerSources is nil if the peer is declared destroyed.
+func (s *seeder) startShard(peerSources *crosssite.Sources) {
+	header := &Header{FormatVersion: formatVersion, Protocol: &crosssite.State{Site: uint32(ids.SiteA)}}
+	if peerSources == nil || peerSources.IsPending || s.listPossibleSources().GetIsPending() || len(peerSources.Nodes) > 0 && s.environment.IsRecoveryRequested() {
+		if len(peerSources.GetNodes()) > 0 {
+			peerSources.IsPending = true
+		}
+		s.lossCause = "neither site had a live copy of the shard"
+		header.Protocol = crosssite.NewRebuiltState(s.machine.options.Site, s.getAwaitedSources(), peerSources)
+		s.completeHeader(header)
+	}
+	if s.machine.canRecover() {
+		header.LogHash = s.attempt.id
+	}
+	s.commitSeed(&Seed{IsStart: true}, func() { s.commitSeed(&Seed{Header: header}, func() {}) })
+}
+
+// listPossibleSources names the nodes that are down too. They alone make the result pending only during
+// `serafin site recover`, because a new cluster must start without them.
+func (s *seeder) listPossibleSources() *crosssite.Sources {
+	sources := s.includeDownNodes()
+	if len(s.downNodes) > 0 {
+		sources.IsPending = s.sources.GetIsPending() || s.environment.IsRecoveryRequested()
+	}
+	return sources
+}
+
+// getAwaitedSources includes the nodes that are down if the peer may lack steps, since one may have just quarantined the last copy.
+func (s *seeder) getAwaitedSources() *crosssite.Sources {
+	if s.lossCause == "" && !s.hasPeerHold {
+		return s.sources
+	}
+	return s.includeDownNodes()
+}
+
+// includeDownNodes returns a copy of s.sources if any node is down.
+func (s *seeder) includeDownNodes() *crosssite.Sources {
+	if len(s.downNodes) == 0 {
+		return s.sources
+	}
+	sources := cloneMessage(s.sources)
+	for _, node := range s.downNodes {
+		sources.AddNode(node)
+	}
+	return sources
+}
+
+// completeHeader adds what only this site knows.
+func (s *seeder) completeHeader(header *Header) {
+	header.CleanupEpoch = s.environment.GetPinEpoch()
+	if !s.machine.canRecover() || header.Protocol.IsFirstGroup() {
+		return
+	}
+	// The lost group may have created envelopes that no other copy knows.
+	header.IdEpoch = s.attempt.id
+	if s.isVoterDown {
+		header.Protocol.ApplyRecoveryChange(&crosssite.RecoveryChange{MirrorFloor: header.Protocol.MirrorFloor, Trust: new(crosssite.Trust_TRUST_PARTIAL)})
+	}
+	// The peer has added the cause of a seed request, with its scope.
+	if s.lossCause != "" && !slices.Contains(header.Loss.GetPossibleLossCauses(), s.lossCause) {
+		header.addPossibleLoss(s.lossCause)
+	}
+}
+
+// checkLostGrant asks the witness once whether the lost group may have acknowledged steps that the peer
+// lacks, and then runs next. The answer depends on `closed`, which a re-seeding raises.
+func (s *seeder) checkLostGrant(report *Report, next func()) {
+	attempt := s.attempt
+	if s.isLostGrantChecked || !s.machine.canRecover() {
+		next()
+		return
+	}
+	s.environment.QueryGrants(func(state witness.GrantState, err error) {
+		s.isLostGrantChecked, s.hasLostTakeover = true, state.Takeover[s.machine.options.Site] > report.Closed
+		switch {
+		case state.Granted[s.machine.options.Site] > report.Closed:
+			s.lossCause = "a lost group had the witness's grant"
+		case s.lostDetachNumber > report.Closed && s.environment.IsRecoveryRequested():
+			s.lossCause = "a lost disk had entries that were appended in isolation"
+		case state.Trust == witness.TrustNone && (err == nil && report.Confirmation.HasMirroredEntries() || s.environment.IsRecoveryRequested()):
+			s.lossCause = "the witness cannot tell whether a lost group had a grant"
+		}
+		if s.attempt == attempt {
+			next()
+		}
+	})
+}
+
+// describeWait completes the sentence "The shard ...".
+func (s *seeder) describeWait() string {
+	if s.environment.IsPeerSiteGone() {
+		return fmt.Sprintf("is empty, and waits for site %s or `serafin site declare-destroyed %[1]s`", s.machine.getPeerSite())
+	}
+	if s.awaitsTakeover {
+		return fmt.Sprintf("is empty, and waits for the nodes %v, which are down, or for `serafin site recover`", s.downNodes)
+	}
+	return fmt.Sprintf("is empty, and has received %d pages of the copy from site %s", s.pageCount, s.machine.getPeerSite())
+}
+
 // commitSeed runs next after the stage has applied, unless the attempt was abandoned.
 func (s *seeder) commitSeed(seed *Seed, next func()) {
 	attempt := s.attempt
 	seed.SeedId, attempt.isCompleting = attempt.id, seed.Header != nil
+	if protocol := seed.Header.GetProtocol(); protocol != nil && s.machine.canRecover() {
+		// A fresh copy is confirmed.
+		protocol.ApplyRecoveryChange(&crosssite.RecoveryChange{MirrorFloor: protocol.MirrorFloor, RestartEpoch: new(s.environment.GetRestartEpoch())})
+	}
 	s.proposer.proposeCommand(&Command{Seed: seed}, func(*outcome) {
 		if s.attempt == attempt {
 			next()
@@ -117,14 +282,17 @@ func (s *seeder) callPeer(call *Call, done func(*Reply)) {
 }
 
 func (s *seeder) requestSeed(expectedClosed uint64) {
-	s.callPeer(&Call{SeedRequest: &SeedRequest{SeedId: s.attempt.id, ExpectedClosed: &expectedClosed}}, func(reply *Reply) {
-		if reply.GetSeedHeader().GetFormatVersion() != formatVersion {
+	request := &SeedRequest{SeedId: s.attempt.id, ExpectedClosed: &expectedClosed, Sources: s.getAwaitedSources(), IsRecoveryRequested: s.environment.IsRecoveryRequested()}
+	// The peer keeps the cause for its merges, and for a later leader here, who finds the grant closed.
+	request.LossCause = s.lossCause
+	s.callPeer(&Call{SeedRequest: request}, func(reply *Reply) {
+		if reply.GetSeedHeader().GetFormatVersion() != formatVersion || reply.SeedHeader.Protocol == nil {
 			s.abandonAttempt()
 			return
 		}
 		slog.Info("seeding the shard from the peer site", "shard", s.machine.options.Shard)
 		s.attempt.header = cloneMessage(reply.SeedHeader)
-		s.attempt.header.CleanupEpoch = s.environment.GetPinEpoch()
+		s.completeHeader(s.attempt.header)
 		s.requestPage(nil)
 	})
 }
@@ -147,6 +315,7 @@ func (s *seeder) requestPage(cursor []byte) {
 }
 
 func (s *seeder) installPage(page *SeedPage) {
+	s.pageCount++
 	if len(page.NextCursor) == 0 {
 		s.commitSeed(&Seed{Page: page, Header: s.attempt.header}, func() {})
 		return

@@ -51,7 +51,25 @@ type Header struct {
 	// The number of purges that await the peer's confirmation.
 	PendingPurgeCount int64 `protobuf:"varint,14,opt,name=pending_purge_count,json=pendingPurgeCount,proto3" json:"pending_purge_count,omitempty"`
 	// The highest logical time of any step that this site has appended or ingested.
-	LogicalTime   uint64 `protobuf:"varint,15,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
+	LogicalTime uint64 `protobuf:"varint,15,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
+	// While it is not 0, new envelopes of this origin get ids that differ from those of any other value.
+	IdEpoch uint64 `protobuf:"fixed64,100,opt,name=id_epoch,json=idEpoch,proto3" json:"id_epoch,omitempty"`
+	// The ids.Issuer generations of this origin and the peer's, and the position of the entry that last raised the first.
+	IdGeneration         uint32 `protobuf:"varint,120,opt,name=id_generation,json=idGeneration,proto3" json:"id_generation,omitempty"`
+	PeerIdGeneration     uint32 `protobuf:"varint,121,opt,name=peer_id_generation,json=peerIdGeneration,proto3" json:"peer_id_generation,omitempty"`
+	IdGenerationPosition uint64 `protobuf:"varint,122,opt,name=id_generation_position,json=idGenerationPosition,proto3" json:"id_generation_position,omitempty"`
+	// The nodes of this site whose quarantined replica has a step that is not merged yet.
+	UnmergedNodes []uint32 `protobuf:"varint,123,rep,packed,name=unmerged_nodes,json=unmergedNodes,proto3" json:"unmerged_nodes,omitempty"`
+	// The clusterversion.Version whose rules apply. 0 means the initial version.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// All replicas apply these, whatever the limits of their programs. Absent at the initial version.
+	Limits *envelope.Limits `protobuf:"bytes,91,opt,name=limits,proto3" json:"limits,omitempty"`
+	// A running hash of the writes of all commands, except those of the header. 0 at the initial version.
+	EffectsHash uint64      `protobuf:"fixed64,92,opt,name=effects_hash,json=effectsHash,proto3" json:"effects_hash,omitempty"`
+	Loss        *LossReport `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	Forks       *ForkTotals `protobuf:"bytes,61,opt,name=forks,proto3" json:"forks,omitempty"`
+	// The files without which gated records were ingested, until nothing is owed. See missingFileSet.
+	MissingFiles  []uint64 `protobuf:"fixed64,50,rep,packed,name=missing_files,json=missingFiles,proto3" json:"missing_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +207,83 @@ func (x *Header) GetLogicalTime() uint64 {
 		return x.LogicalTime
 	}
 	return 0
+}
+
+func (x *Header) GetIdEpoch() uint64 {
+	if x != nil {
+		return x.IdEpoch
+	}
+	return 0
+}
+
+func (x *Header) GetIdGeneration() uint32 {
+	if x != nil {
+		return x.IdGeneration
+	}
+	return 0
+}
+
+func (x *Header) GetPeerIdGeneration() uint32 {
+	if x != nil {
+		return x.PeerIdGeneration
+	}
+	return 0
+}
+
+func (x *Header) GetIdGenerationPosition() uint64 {
+	if x != nil {
+		return x.IdGenerationPosition
+	}
+	return 0
+}
+
+func (x *Header) GetUnmergedNodes() []uint32 {
+	if x != nil {
+		return x.UnmergedNodes
+	}
+	return nil
+}
+
+func (x *Header) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Header) GetLimits() *envelope.Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Header) GetEffectsHash() uint64 {
+	if x != nil {
+		return x.EffectsHash
+	}
+	return 0
+}
+
+func (x *Header) GetLoss() *LossReport {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *Header) GetForks() *ForkTotals {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *Header) GetMissingFiles() []uint64 {
+	if x != nil {
+		return x.MissingFiles
+	}
+	return nil
 }
 
 type LogTotals struct {
@@ -393,9 +488,12 @@ type StoredStep struct {
 	// version 1, with the position and the fingerprint of the create.
 	IsPurge bool `protobuf:"varint,4,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
 	// A Lamport clock per shard. It rises along each log, and along each envelope across both logs.
-	LogicalTime   uint64 `protobuf:"varint,5,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogicalTime uint64 `protobuf:"varint,5,opt,name=logical_time,json=logicalTime,proto3" json:"logical_time,omitempty"`
+	// For a purge since cluster version 2: the time of the last step, which identifies the purged branch.
+	PreviousTimeUnixMicro int64        `protobuf:"varint,61,opt,name=previous_time_unix_micro,json=previousTimeUnixMicro,proto3" json:"previous_time_unix_micro,omitempty"`
+	Restoration           *Restoration `protobuf:"bytes,60,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoredStep) Reset() {
@@ -463,6 +561,20 @@ func (x *StoredStep) GetLogicalTime() uint64 {
 	return 0
 }
 
+func (x *StoredStep) GetPreviousTimeUnixMicro() int64 {
+	if x != nil {
+		return x.PreviousTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *StoredStep) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
 // FeedRow describes a step or a purge for the change feed. It holds no personal data and no file
 // references, so it outlives a purge.
 type FeedRow struct {
@@ -479,8 +591,13 @@ type FeedRow struct {
 	PartyNumber uint32 `protobuf:"varint,7,opt,name=party_number,json=partyNumber,proto3" json:"party_number,omitempty"`
 	// One byte for each party that is pending after the step.
 	PendingPartyIndexes []byte `protobuf:"bytes,8,opt,name=pending_party_indexes,json=pendingPartyIndexes,proto3" json:"pending_party_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// See StoredStep.previous_time_unix_micro.
+	PreviousTimeUnixMicro int64 `protobuf:"varint,62,opt,name=previous_time_unix_micro,json=previousTimeUnixMicro,proto3" json:"previous_time_unix_micro,omitempty"`
+	// For a restored step: the site that ordered it, and its position in that site's log.
+	OriginalSite     uint32 `protobuf:"varint,60,opt,name=original_site,json=originalSite,proto3" json:"original_site,omitempty"`
+	OriginalPosition uint64 `protobuf:"varint,61,opt,name=original_position,json=originalPosition,proto3" json:"original_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedRow) Reset() {
@@ -569,6 +686,27 @@ func (x *FeedRow) GetPendingPartyIndexes() []byte {
 	return nil
 }
 
+func (x *FeedRow) GetPreviousTimeUnixMicro() int64 {
+	if x != nil {
+		return x.PreviousTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *FeedRow) GetOriginalSite() uint32 {
+	if x != nil {
+		return x.OriginalSite
+	}
+	return 0
+}
+
+func (x *FeedRow) GetOriginalPosition() uint64 {
+	if x != nil {
+		return x.OriginalPosition
+	}
+	return 0
+}
+
 // Entry is an entry of a site's log: a marker, a step, or with neither a single_site upload.
 // On disk and on the record channel, a log record is the 8-byte running hash followed by the Entry.
 type Entry struct {
@@ -579,8 +717,14 @@ type Entry struct {
 	// An encoded StoredStep.
 	Step []byte `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
 	// The peer must hold these files before it ingests the entry, or owe them if is_backlog is set.
-	Files         []*FileReference `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
-	IsBacklog     bool             `protobuf:"varint,5,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
+	Files     []*FileReference `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	IsBacklog bool             `protobuf:"varint,5,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
+	// The step is a create that applies at the peer unless this site voids it. See crosssite.State.JudgeCreate.
+	IsWithdrawable bool `protobuf:"varint,15,opt,name=is_withdrawable,json=isWithdrawable,proto3" json:"is_withdrawable,omitempty"`
+	// Set instead of marker and step.
+	Amendment *Amendment `protobuf:"bytes,60,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	// The new Header.id_generation of the site that appends the entry.
+	IdGeneration  uint32 `protobuf:"varint,120,opt,name=id_generation,json=idGeneration,proto3" json:"id_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,12 +794,35 @@ func (x *Entry) GetIsBacklog() bool {
 	return false
 }
 
+func (x *Entry) GetIsWithdrawable() bool {
+	if x != nil {
+		return x.IsWithdrawable
+	}
+	return false
+}
+
+func (x *Entry) GetAmendment() *Amendment {
+	if x != nil {
+		return x.Amendment
+	}
+	return nil
+}
+
+func (x *Entry) GetIdGeneration() uint32 {
+	if x != nil {
+		return x.IdGeneration
+	}
+	return 0
+}
+
 // OwedRecord lists files that this site references and may lack.
 type OwedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for files that no step references.
-	EnvelopeKey   []byte           `protobuf:"bytes,1,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
-	Files         []*FileReference `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	EnvelopeKey []byte           `protobuf:"bytes,1,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
+	Files       []*FileReference `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// A comparison with the peer site found the files missing.
+	IsDifference  bool `protobuf:"varint,50,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +869,13 @@ func (x *OwedRecord) GetFiles() []*FileReference {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *OwedRecord) GetIsDifference() bool {
+	if x != nil {
+		return x.IsDifference
+	}
+	return false
 }
 
 // ReleasedRecord lists files that an envelope has stopped referencing. They are candidates for cleanup.
@@ -757,7 +931,9 @@ type ExpressCopy struct {
 	// Encoded StoredStep messages. The receiver has all earlier steps in its state or in earlier copies.
 	Steps [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The position of the last step in the sender's log.
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The sender's State.takeover_doubt.
+	TakeoverDoubt crosssite.TakeoverDoubt `protobuf:"varint,140,opt,name=takeover_doubt,json=takeoverDoubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"takeover_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +989,13 @@ func (x *ExpressCopy) GetPosition() uint64 {
 	return 0
 }
 
+func (x *ExpressCopy) GetTakeoverDoubt() crosssite.TakeoverDoubt {
+	if x != nil {
+		return x.TakeoverDoubt
+	}
+	return crosssite.TakeoverDoubt(0)
+}
+
 // Command is one Raft entry. Its parts apply in the order of their field numbers.
 type Command struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -826,14 +1009,25 @@ type Command struct {
 	// The kid of the key that seals the steps of appends. Empty means each replica's current key.
 	SealKeyId string `protobuf:"bytes,13,opt,name=seal_key_id,json=sealKeyId,proto3" json:"seal_key_id,omitempty"`
 	// Each of the following parts has a command to itself, apart from confirmed_position.
-	Transition    *Transition `protobuf:"bytes,7,opt,name=transition,proto3" json:"transition,omitempty"`
-	Halt          *Halt       `protobuf:"bytes,8,opt,name=halt,proto3" json:"halt,omitempty"`
-	Reseed        *Reseed     `protobuf:"bytes,9,opt,name=reseed,proto3" json:"reseed,omitempty"`
-	CutBack       *CutBack    `protobuf:"bytes,10,opt,name=cut_back,json=cutBack,proto3" json:"cut_back,omitempty"`
-	Seed          *Seed       `protobuf:"bytes,11,opt,name=seed,proto3" json:"seed,omitempty"`
-	Cleanup       *Cleanup    `protobuf:"bytes,12,opt,name=cleanup,proto3" json:"cleanup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transition *Transition `protobuf:"bytes,7,opt,name=transition,proto3" json:"transition,omitempty"`
+	Halt       *Halt       `protobuf:"bytes,8,opt,name=halt,proto3" json:"halt,omitempty"`
+	Reseed     *Reseed     `protobuf:"bytes,9,opt,name=reseed,proto3" json:"reseed,omitempty"`
+	CutBack    *CutBack    `protobuf:"bytes,10,opt,name=cut_back,json=cutBack,proto3" json:"cut_back,omitempty"`
+	Seed       *Seed       `protobuf:"bytes,11,opt,name=seed,proto3" json:"seed,omitempty"`
+	Cleanup    *Cleanup    `protobuf:"bytes,12,opt,name=cleanup,proto3" json:"cleanup,omitempty"`
+	Recover    *Recover    `protobuf:"bytes,70,opt,name=recover,proto3" json:"recover,omitempty"`
+	// The only part that a halted group applies.
+	EndsHalt bool `protobuf:"varint,71,opt,name=ends_halt,json=endsHalt,proto3" json:"ends_halt,omitempty"`
+	// Raises Header.cluster_version before any part applies, also in an empty or halted group.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The limits of cluster_version.
+	Limits *envelope.Limits `protobuf:"bytes,91,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Has a command to itself.
+	Merge *Merge `protobuf:"bytes,60,opt,name=merge,proto3" json:"merge,omitempty"`
+	// Distinct files that the peer site holds and this site lacks.
+	FileDifferences []*FileReference `protobuf:"bytes,50,rep,name=file_differences,json=fileDifferences,proto3" json:"file_differences,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -957,6 +1151,170 @@ func (x *Command) GetCleanup() *Cleanup {
 	return nil
 }
 
+func (x *Command) GetRecover() *Recover {
+	if x != nil {
+		return x.Recover
+	}
+	return nil
+}
+
+func (x *Command) GetEndsHalt() bool {
+	if x != nil {
+		return x.EndsHalt
+	}
+	return false
+}
+
+func (x *Command) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Command) GetLimits() *envelope.Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Command) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *Command) GetFileDifferences() []*FileReference {
+	if x != nil {
+		return x.FileDifferences
+	}
+	return nil
+}
+
+type Merge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *MergeRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	EnvelopeKey   []byte                 `protobuf:"bytes,2,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
+	Uploads       []*FileReference       `protobuf:"bytes,3,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_shard_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Merge) GetRequest() *MergeRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Merge) GetEnvelopeKey() []byte {
+	if x != nil {
+		return x.EnvelopeKey
+	}
+	return nil
+}
+
+func (x *Merge) GetUploads() []*FileReference {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+type Recover struct {
+	state  protoimpl.MessageState    `protogen:"open.v1"`
+	Change *crosssite.RecoveryChange `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// If not empty, it is added to the loss report.
+	LossCause string `protobuf:"bytes,2,opt,name=loss_cause,json=lossCause,proto3" json:"loss_cause,omitempty"`
+	// The change ends the wait for a node that is down.
+	AbandonsSource bool `protobuf:"varint,150,opt,name=abandons_source,json=abandonsSource,proto3" json:"abandons_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Recover) Reset() {
+	*x = Recover{}
+	mi := &file_internal_shard_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recover) ProtoMessage() {}
+
+func (x *Recover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recover.ProtoReflect.Descriptor instead.
+func (*Recover) Descriptor() ([]byte, []int) {
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Recover) GetChange() *crosssite.RecoveryChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Recover) GetLossCause() string {
+	if x != nil {
+		return x.LossCause
+	}
+	return ""
+}
+
+func (x *Recover) GetAbandonsSource() bool {
+	if x != nil {
+		return x.AbandonsSource
+	}
+	return false
+}
+
 type Cleanup struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch                    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -967,7 +1325,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_internal_shard_state_proto_msgTypes[11]
+	mi := &file_internal_shard_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1337,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[11]
+	mi := &file_internal_shard_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1350,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cleanup) GetEpoch() uint64 {
@@ -1014,14 +1372,18 @@ type Ingest struct {
 	PreviousPosition uint64                 `protobuf:"varint,1,opt,name=previous_position,json=previousPosition,proto3" json:"previous_position,omitempty"`
 	Records          [][]byte               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// This site holds the files of all records that are not backlog.
-	IsGated       bool `protobuf:"varint,3,opt,name=is_gated,json=isGated,proto3" json:"is_gated,omitempty"`
+	IsGated bool `protobuf:"varint,3,opt,name=is_gated,json=isGated,proto3" json:"is_gated,omitempty"`
+	// The peer's latest confirmation, which decides on the withdrawable creates among the records.
+	PeerConfirmation *crosssite.Confirmation `protobuf:"bytes,15,opt,name=peer_confirmation,json=peerConfirmation,proto3" json:"peer_confirmation,omitempty"`
+	// The exceptions to is_gated: neither site has these files.
+	LostFiles     []*FileReference `protobuf:"bytes,50,rep,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_shard_state_proto_msgTypes[12]
+	mi := &file_internal_shard_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1395,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[12]
+	mi := &file_internal_shard_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1408,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ingest) GetPreviousPosition() uint64 {
@@ -1070,6 +1432,20 @@ func (x *Ingest) GetIsGated() bool {
 	return false
 }
 
+func (x *Ingest) GetPeerConfirmation() *crosssite.Confirmation {
+	if x != nil {
+		return x.PeerConfirmation
+	}
+	return nil
+}
+
+func (x *Ingest) GetLostFiles() []*FileReference {
+	if x != nil {
+		return x.LostFiles
+	}
+	return nil
+}
+
 // Append asks for a step, for a purge, or with neither for an upload entry.
 type Append struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1081,15 +1457,17 @@ type Append struct {
 	CheckedVersion uint32 `protobuf:"varint,4,opt,name=checked_version,json=checkedVersion,proto3" json:"checked_version,omitempty"`
 	IsPurge        bool   `protobuf:"varint,5,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
 	// The leader's seal for the step that it expected. A replica whose step has another hash signs by itself.
-	Seal          string `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
-	SealedHash    []byte `protobuf:"bytes,7,opt,name=sealed_hash,json=sealedHash,proto3" json:"sealed_hash,omitempty"`
+	Seal       string `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	SealedHash []byte `protobuf:"bytes,7,opt,name=sealed_hash,json=sealedHash,proto3" json:"sealed_hash,omitempty"`
+	// The leader has not verified the files, so the request is not appended if it would seal.
+	MustNotSeal   bool `protobuf:"varint,50,opt,name=must_not_seal,json=mustNotSeal,proto3" json:"must_not_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_shard_state_proto_msgTypes[13]
+	mi := &file_internal_shard_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1479,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[13]
+	mi := &file_internal_shard_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1492,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Append) GetEnvelopeKey() []byte {
@@ -1166,6 +1544,13 @@ func (x *Append) GetSealedHash() []byte {
 	return nil
 }
 
+func (x *Append) GetMustNotSeal() bool {
+	if x != nil {
+		return x.MustNotSeal
+	}
+	return false
+}
+
 // Transition commits a grant, if grant_detach_number is not 0, and then appends a marker, if it can.
 type Transition struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1564,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_shard_state_proto_msgTypes[14]
+	mi := &file_internal_shard_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1576,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[14]
+	mi := &file_internal_shard_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1589,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transition) GetGrantDetachNumber() uint64 {
@@ -1246,7 +1631,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_internal_shard_state_proto_msgTypes[15]
+	mi := &file_internal_shard_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1643,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[15]
+	mi := &file_internal_shard_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1656,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Halt) GetReason() string {
@@ -1292,13 +1677,19 @@ func (x *Halt) GetConfirmedPosition() uint64 {
 type Reseed struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedClosed uint64                 `protobuf:"varint,1,opt,name=expected_closed,json=expectedClosed,proto3" json:"expected_closed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent if the peer is declared destroyed.
+	PeerSources *crosssite.Sources `protobuf:"bytes,70,opt,name=peer_sources,json=peerSources,proto3" json:"peer_sources,omitempty"`
+	// If not empty, it is added to the loss report.
+	LossCause string `protobuf:"bytes,71,opt,name=loss_cause,json=lossCause,proto3" json:"loss_cause,omitempty"`
+	// The running hash with which the new group's log starts. It identifies that log even in an empty mirror.
+	InitialHash   uint64 `protobuf:"fixed64,72,opt,name=initial_hash,json=initialHash,proto3" json:"initial_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reseed) Reset() {
 	*x = Reseed{}
-	mi := &file_internal_shard_state_proto_msgTypes[16]
+	mi := &file_internal_shard_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1701,7 @@ func (x *Reseed) String() string {
 func (*Reseed) ProtoMessage() {}
 
 func (x *Reseed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[16]
+	mi := &file_internal_shard_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,12 +1714,33 @@ func (x *Reseed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseed.ProtoReflect.Descriptor instead.
 func (*Reseed) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reseed) GetExpectedClosed() uint64 {
 	if x != nil {
 		return x.ExpectedClosed
+	}
+	return 0
+}
+
+func (x *Reseed) GetPeerSources() *crosssite.Sources {
+	if x != nil {
+		return x.PeerSources
+	}
+	return nil
+}
+
+func (x *Reseed) GetLossCause() string {
+	if x != nil {
+		return x.LossCause
+	}
+	return ""
+}
+
+func (x *Reseed) GetInitialHash() uint64 {
+	if x != nil {
+		return x.InitialHash
 	}
 	return 0
 }
@@ -1344,7 +1756,7 @@ type CutBack struct {
 
 func (x *CutBack) Reset() {
 	*x = CutBack{}
-	mi := &file_internal_shard_state_proto_msgTypes[17]
+	mi := &file_internal_shard_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1768,7 @@ func (x *CutBack) String() string {
 func (*CutBack) ProtoMessage() {}
 
 func (x *CutBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[17]
+	mi := &file_internal_shard_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1781,7 @@ func (x *CutBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBack.ProtoReflect.Descriptor instead.
 func (*CutBack) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CutBack) GetOwedSequences() []uint64 {
@@ -1401,7 +1813,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_shard_state_proto_msgTypes[18]
+	mi := &file_internal_shard_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1825,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[18]
+	mi := &file_internal_shard_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1838,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seed) GetSeedId() uint64 {
@@ -1469,7 +1881,7 @@ type SeedPage struct {
 
 func (x *SeedPage) Reset() {
 	*x = SeedPage{}
-	mi := &file_internal_shard_state_proto_msgTypes[19]
+	mi := &file_internal_shard_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1893,7 @@ func (x *SeedPage) String() string {
 func (*SeedPage) ProtoMessage() {}
 
 func (x *SeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[19]
+	mi := &file_internal_shard_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1906,7 @@ func (x *SeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedPage.ProtoReflect.Descriptor instead.
 func (*SeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SeedPage) GetRows() []*KeyValue {
@@ -1528,7 +1940,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_internal_shard_state_proto_msgTypes[20]
+	mi := &file_internal_shard_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1952,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_state_proto_msgTypes[20]
+	mi := &file_internal_shard_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1965,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_internal_shard_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1574,7 +1986,7 @@ var File_internal_shard_state_proto protoreflect.FileDescriptor
 
 const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\"\x87\x05\n" +
+	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/merge.proto\"\xde\b\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bprotocol\x18\x02 \x01(\v2\x1b.serafin.crosssite.v1.StateR\bprotocol\x12\x19\n" +
@@ -1594,7 +2006,18 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\rcleanup_epoch\x18\f \x01(\x04R\fcleanupEpoch\x12+\n" +
 	"\x11released_sequence\x18\r \x01(\x04R\x10releasedSequence\x12.\n" +
 	"\x13pending_purge_count\x18\x0e \x01(\x03R\x11pendingPurgeCount\x12!\n" +
-	"\flogical_time\x18\x0f \x01(\x04R\vlogicalTime\"h\n" +
+	"\flogical_time\x18\x0f \x01(\x04R\vlogicalTime\x12\x19\n" +
+	"\bid_epoch\x18d \x01(\x06R\aidEpoch\x12#\n" +
+	"\rid_generation\x18x \x01(\rR\fidGeneration\x12,\n" +
+	"\x12peer_id_generation\x18y \x01(\rR\x10peerIdGeneration\x124\n" +
+	"\x16id_generation_position\x18z \x01(\x04R\x14idGenerationPosition\x12%\n" +
+	"\x0eunmerged_nodes\x18{ \x03(\rR\runmergedNodes\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x123\n" +
+	"\x06limits\x18[ \x01(\v2\x1b.serafin.envelope.v1.LimitsR\x06limits\x12!\n" +
+	"\feffects_hash\x18\\ \x01(\x06R\veffectsHash\x120\n" +
+	"\x04loss\x18< \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x122\n" +
+	"\x05forks\x18= \x01(\v2\x1c.serafin.shard.v1.ForkTotalsR\x05forks\x12#\n" +
+	"\rmissing_files\x182 \x03(\x06R\fmissingFiles\"h\n" +
 	"\tLogTotals\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x03R\tstepCount\x12\x1d\n" +
@@ -1613,7 +2036,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\rFileReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x15\n" +
-	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\xb4\x01\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\xae\x02\n" +
 	"\n" +
 	"StoredStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.serafin.envelope.v1.StepR\x04step\x12\x1a\n" +
@@ -1621,7 +2044,9 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
 	"is_backlog\x18\x03 \x01(\bR\tisBacklog\x12\x19\n" +
 	"\bis_purge\x18\x04 \x01(\bR\aisPurge\x12!\n" +
-	"\flogical_time\x18\x05 \x01(\x04R\vlogicalTime\"\xd6\x02\n" +
+	"\flogical_time\x18\x05 \x01(\x04R\vlogicalTime\x127\n" +
+	"\x18previous_time_unix_micro\x18= \x01(\x03R\x15previousTimeUnixMicro\x12?\n" +
+	"\vrestoration\x18< \x01(\v2\x1d.serafin.shard.v1.RestorationR\vrestoration\"\xe1\x03\n" +
 	"\aFeedRow\x12'\n" +
 	"\x0fenvelope_suffix\x18\x01 \x01(\fR\x0eenvelopeSuffix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x121\n" +
@@ -1630,24 +2055,32 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x0ftime_unix_micro\x18\x05 \x01(\x03R\rtimeUnixMicro\x12!\n" +
 	"\flogical_time\x18\x06 \x01(\x04R\vlogicalTime\x12!\n" +
 	"\fparty_number\x18\a \x01(\rR\vpartyNumber\x122\n" +
-	"\x15pending_party_indexes\x18\b \x01(\fR\x13pendingPartyIndexes\"\xca\x01\n" +
+	"\x15pending_party_indexes\x18\b \x01(\fR\x13pendingPartyIndexes\x127\n" +
+	"\x18previous_time_unix_micro\x18> \x01(\x03R\x15previousTimeUnixMicro\x12#\n" +
+	"\roriginal_site\x18< \x01(\rR\foriginalSite\x12+\n" +
+	"\x11original_position\x18= \x01(\x04R\x10originalPosition\"\xd3\x02\n" +
 	"\x05Entry\x124\n" +
 	"\x06marker\x18\x01 \x01(\v2\x1c.serafin.crosssite.v1.MarkerR\x06marker\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\fR\x04step\x125\n" +
 	"\x05files\x18\x04 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12\x1d\n" +
 	"\n" +
-	"is_backlog\x18\x05 \x01(\bR\tisBacklog\"f\n" +
+	"is_backlog\x18\x05 \x01(\bR\tisBacklog\x12'\n" +
+	"\x0fis_withdrawable\x18\x0f \x01(\bR\x0eisWithdrawable\x129\n" +
+	"\tamendment\x18< \x01(\v2\x1b.serafin.shard.v1.AmendmentR\tamendment\x12#\n" +
+	"\rid_generation\x18x \x01(\rR\fidGeneration\"\x8b\x01\n" +
 	"\n" +
 	"OwedRecord\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x125\n" +
-	"\x05files\x18\x02 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\"-\n" +
+	"\x05files\x18\x02 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12#\n" +
+	"\ris_difference\x182 \x01(\bR\fisDifference\"-\n" +
 	"\x0eReleasedRecord\x12\x1b\n" +
-	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"b\n" +
+	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"\xaf\x01\n" +
 	"\vExpressCopy\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x95\x05\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12K\n" +
+	"\x0etakeover_doubt\x18\x8c\x01 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\rtakeoverDoubt\"\xc0\a\n" +
 	"\aCommand\x12-\n" +
 	"\x12confirmed_position\x18\x01 \x01(\x04R\x11confirmedPosition\x120\n" +
 	"\x06ingest\x18\x02 \x01(\v2\x18.serafin.shard.v1.IngestR\x06ingest\x122\n" +
@@ -1664,14 +2097,32 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\bcut_back\x18\n" +
 	" \x01(\v2\x19.serafin.shard.v1.CutBackR\acutBack\x12*\n" +
 	"\x04seed\x18\v \x01(\v2\x16.serafin.shard.v1.SeedR\x04seed\x123\n" +
-	"\acleanup\x18\f \x01(\v2\x19.serafin.shard.v1.CleanupR\acleanup\"]\n" +
+	"\acleanup\x18\f \x01(\v2\x19.serafin.shard.v1.CleanupR\acleanup\x123\n" +
+	"\arecover\x18F \x01(\v2\x19.serafin.shard.v1.RecoverR\arecover\x12\x1b\n" +
+	"\tends_halt\x18G \x01(\bR\bendsHalt\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x123\n" +
+	"\x06limits\x18[ \x01(\v2\x1b.serafin.envelope.v1.LimitsR\x06limits\x12-\n" +
+	"\x05merge\x18< \x01(\v2\x17.serafin.shard.v1.MergeR\x05merge\x12J\n" +
+	"\x10file_differences\x182 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x0ffileDifferences\"\x9f\x01\n" +
+	"\x05Merge\x128\n" +
+	"\arequest\x18\x01 \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\arequest\x12!\n" +
+	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x129\n" +
+	"\auploads\x18\x03 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\auploads\"\x90\x01\n" +
+	"\aRecover\x12<\n" +
+	"\x06change\x18\x01 \x01(\v2$.serafin.crosssite.v1.RecoveryChangeR\x06change\x12\x1d\n" +
+	"\n" +
+	"loss_cause\x18\x02 \x01(\tR\tlossCause\x12(\n" +
+	"\x0fabandons_source\x18\x96\x01 \x01(\bR\x0eabandonsSource\"]\n" +
 	"\aCleanup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12<\n" +
-	"\x1asettled_released_sequences\x18\x02 \x03(\x04R\x18settledReleasedSequences\"j\n" +
+	"\x1asettled_released_sequences\x18\x02 \x03(\x04R\x18settledReleasedSequences\"\xfb\x01\n" +
 	"\x06Ingest\x12+\n" +
 	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x19\n" +
-	"\bis_gated\x18\x03 \x01(\bR\aisGated\"\xa0\x02\n" +
+	"\bis_gated\x18\x03 \x01(\bR\aisGated\x12O\n" +
+	"\x11peer_confirmation\x18\x0f \x01(\v2\".serafin.crosssite.v1.ConfirmationR\x10peerConfirmation\x12>\n" +
+	"\n" +
+	"lost_files\x182 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\tlostFiles\"\xc4\x02\n" +
 	"\x06Append\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12B\n" +
@@ -1680,7 +2131,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\bis_purge\x18\x05 \x01(\bR\aisPurge\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\tR\x04seal\x12\x1f\n" +
 	"\vsealed_hash\x18\a \x01(\fR\n" +
-	"sealedHash\"\xdc\x01\n" +
+	"sealedHash\x12\"\n" +
+	"\rmust_not_seal\x182 \x01(\bR\vmustNotSeal\"\xdc\x01\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
@@ -1690,9 +2142,13 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"markerKind\"M\n" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12-\n" +
-	"\x12confirmed_position\x18\x02 \x01(\x04R\x11confirmedPosition\"1\n" +
+	"\x12confirmed_position\x18\x02 \x01(\x04R\x11confirmedPosition\"\xb5\x01\n" +
 	"\x06Reseed\x12'\n" +
-	"\x0fexpected_closed\x18\x01 \x01(\x04R\x0eexpectedClosed\"V\n" +
+	"\x0fexpected_closed\x18\x01 \x01(\x04R\x0eexpectedClosed\x12@\n" +
+	"\fpeer_sources\x18F \x01(\v2\x1d.serafin.crosssite.v1.SourcesR\vpeerSources\x12\x1d\n" +
+	"\n" +
+	"loss_cause\x18G \x01(\tR\tlossCause\x12!\n" +
+	"\finitial_hash\x18H \x01(\x06R\vinitialHash\"V\n" +
 	"\aCutBack\x12%\n" +
 	"\x0eowed_sequences\x18\x01 \x03(\x04R\rowedSequences\x12$\n" +
 	"\x0elost_file_keys\x18\x02 \x03(\fR\flostFileKeys\"\x9c\x01\n" +
@@ -1722,69 +2178,97 @@ func file_internal_shard_state_proto_rawDescGZIP() []byte {
 	return file_internal_shard_state_proto_rawDescData
 }
 
-var file_internal_shard_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_shard_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_shard_state_proto_goTypes = []any{
-	(*Header)(nil),            // 0: serafin.shard.v1.Header
-	(*LogTotals)(nil),         // 1: serafin.shard.v1.LogTotals
-	(*OwedTotals)(nil),        // 2: serafin.shard.v1.OwedTotals
-	(*FileReference)(nil),     // 3: serafin.shard.v1.FileReference
-	(*StoredStep)(nil),        // 4: serafin.shard.v1.StoredStep
-	(*FeedRow)(nil),           // 5: serafin.shard.v1.FeedRow
-	(*Entry)(nil),             // 6: serafin.shard.v1.Entry
-	(*OwedRecord)(nil),        // 7: serafin.shard.v1.OwedRecord
-	(*ReleasedRecord)(nil),    // 8: serafin.shard.v1.ReleasedRecord
-	(*ExpressCopy)(nil),       // 9: serafin.shard.v1.ExpressCopy
-	(*Command)(nil),           // 10: serafin.shard.v1.Command
-	(*Cleanup)(nil),           // 11: serafin.shard.v1.Cleanup
-	(*Ingest)(nil),            // 12: serafin.shard.v1.Ingest
-	(*Append)(nil),            // 13: serafin.shard.v1.Append
-	(*Transition)(nil),        // 14: serafin.shard.v1.Transition
-	(*Halt)(nil),              // 15: serafin.shard.v1.Halt
-	(*Reseed)(nil),            // 16: serafin.shard.v1.Reseed
-	(*CutBack)(nil),           // 17: serafin.shard.v1.CutBack
-	(*Seed)(nil),              // 18: serafin.shard.v1.Seed
-	(*SeedPage)(nil),          // 19: serafin.shard.v1.SeedPage
-	(*KeyValue)(nil),          // 20: serafin.shard.v1.KeyValue
-	(*crosssite.State)(nil),   // 21: serafin.crosssite.v1.State
-	(*envelope.Step)(nil),     // 22: serafin.envelope.v1.Step
-	(envelope.StepType)(0),    // 23: serafin.envelope.v1.StepType
-	(envelope.Status)(0),      // 24: serafin.envelope.v1.Status
-	(*crosssite.Marker)(nil),  // 25: serafin.crosssite.v1.Marker
-	(*envelope.Request)(nil),  // 26: serafin.envelope.v1.Request
-	(crosssite.MarkerKind)(0), // 27: serafin.crosssite.v1.MarkerKind
+	(*Header)(nil),                   // 0: serafin.shard.v1.Header
+	(*LogTotals)(nil),                // 1: serafin.shard.v1.LogTotals
+	(*OwedTotals)(nil),               // 2: serafin.shard.v1.OwedTotals
+	(*FileReference)(nil),            // 3: serafin.shard.v1.FileReference
+	(*StoredStep)(nil),               // 4: serafin.shard.v1.StoredStep
+	(*FeedRow)(nil),                  // 5: serafin.shard.v1.FeedRow
+	(*Entry)(nil),                    // 6: serafin.shard.v1.Entry
+	(*OwedRecord)(nil),               // 7: serafin.shard.v1.OwedRecord
+	(*ReleasedRecord)(nil),           // 8: serafin.shard.v1.ReleasedRecord
+	(*ExpressCopy)(nil),              // 9: serafin.shard.v1.ExpressCopy
+	(*Command)(nil),                  // 10: serafin.shard.v1.Command
+	(*Merge)(nil),                    // 11: serafin.shard.v1.Merge
+	(*Recover)(nil),                  // 12: serafin.shard.v1.Recover
+	(*Cleanup)(nil),                  // 13: serafin.shard.v1.Cleanup
+	(*Ingest)(nil),                   // 14: serafin.shard.v1.Ingest
+	(*Append)(nil),                   // 15: serafin.shard.v1.Append
+	(*Transition)(nil),               // 16: serafin.shard.v1.Transition
+	(*Halt)(nil),                     // 17: serafin.shard.v1.Halt
+	(*Reseed)(nil),                   // 18: serafin.shard.v1.Reseed
+	(*CutBack)(nil),                  // 19: serafin.shard.v1.CutBack
+	(*Seed)(nil),                     // 20: serafin.shard.v1.Seed
+	(*SeedPage)(nil),                 // 21: serafin.shard.v1.SeedPage
+	(*KeyValue)(nil),                 // 22: serafin.shard.v1.KeyValue
+	(*crosssite.State)(nil),          // 23: serafin.crosssite.v1.State
+	(*envelope.Limits)(nil),          // 24: serafin.envelope.v1.Limits
+	(*LossReport)(nil),               // 25: serafin.shard.v1.LossReport
+	(*ForkTotals)(nil),               // 26: serafin.shard.v1.ForkTotals
+	(*envelope.Step)(nil),            // 27: serafin.envelope.v1.Step
+	(*Restoration)(nil),              // 28: serafin.shard.v1.Restoration
+	(envelope.StepType)(0),           // 29: serafin.envelope.v1.StepType
+	(envelope.Status)(0),             // 30: serafin.envelope.v1.Status
+	(*crosssite.Marker)(nil),         // 31: serafin.crosssite.v1.Marker
+	(*Amendment)(nil),                // 32: serafin.shard.v1.Amendment
+	(crosssite.TakeoverDoubt)(0),     // 33: serafin.crosssite.v1.TakeoverDoubt
+	(*MergeRequest)(nil),             // 34: serafin.shard.v1.MergeRequest
+	(*crosssite.RecoveryChange)(nil), // 35: serafin.crosssite.v1.RecoveryChange
+	(*crosssite.Confirmation)(nil),   // 36: serafin.crosssite.v1.Confirmation
+	(*envelope.Request)(nil),         // 37: serafin.envelope.v1.Request
+	(crosssite.MarkerKind)(0),        // 38: serafin.crosssite.v1.MarkerKind
+	(*crosssite.Sources)(nil),        // 39: serafin.crosssite.v1.Sources
 }
 var file_internal_shard_state_proto_depIdxs = []int32{
-	21, // 0: serafin.shard.v1.Header.protocol:type_name -> serafin.crosssite.v1.State
+	23, // 0: serafin.shard.v1.Header.protocol:type_name -> serafin.crosssite.v1.State
 	2,  // 1: serafin.shard.v1.Header.owed:type_name -> serafin.shard.v1.OwedTotals
 	1,  // 2: serafin.shard.v1.Header.log_totals:type_name -> serafin.shard.v1.LogTotals
 	1,  // 3: serafin.shard.v1.Header.mirror_totals:type_name -> serafin.shard.v1.LogTotals
-	22, // 4: serafin.shard.v1.StoredStep.step:type_name -> serafin.envelope.v1.Step
-	23, // 5: serafin.shard.v1.FeedRow.type:type_name -> serafin.envelope.v1.StepType
-	24, // 6: serafin.shard.v1.FeedRow.status:type_name -> serafin.envelope.v1.Status
-	25, // 7: serafin.shard.v1.Entry.marker:type_name -> serafin.crosssite.v1.Marker
-	3,  // 8: serafin.shard.v1.Entry.files:type_name -> serafin.shard.v1.FileReference
-	3,  // 9: serafin.shard.v1.OwedRecord.files:type_name -> serafin.shard.v1.FileReference
-	12, // 10: serafin.shard.v1.Command.ingest:type_name -> serafin.shard.v1.Ingest
-	13, // 11: serafin.shard.v1.Command.appends:type_name -> serafin.shard.v1.Append
-	9,  // 12: serafin.shard.v1.Command.express_copies:type_name -> serafin.shard.v1.ExpressCopy
-	14, // 13: serafin.shard.v1.Command.transition:type_name -> serafin.shard.v1.Transition
-	15, // 14: serafin.shard.v1.Command.halt:type_name -> serafin.shard.v1.Halt
-	16, // 15: serafin.shard.v1.Command.reseed:type_name -> serafin.shard.v1.Reseed
-	17, // 16: serafin.shard.v1.Command.cut_back:type_name -> serafin.shard.v1.CutBack
-	18, // 17: serafin.shard.v1.Command.seed:type_name -> serafin.shard.v1.Seed
-	11, // 18: serafin.shard.v1.Command.cleanup:type_name -> serafin.shard.v1.Cleanup
-	26, // 19: serafin.shard.v1.Append.request:type_name -> serafin.envelope.v1.Request
-	3,  // 20: serafin.shard.v1.Append.staged_files:type_name -> serafin.shard.v1.FileReference
-	27, // 21: serafin.shard.v1.Transition.marker_kind:type_name -> serafin.crosssite.v1.MarkerKind
-	19, // 22: serafin.shard.v1.Seed.page:type_name -> serafin.shard.v1.SeedPage
-	0,  // 23: serafin.shard.v1.Seed.header:type_name -> serafin.shard.v1.Header
-	20, // 24: serafin.shard.v1.SeedPage.rows:type_name -> serafin.shard.v1.KeyValue
-	3,  // 25: serafin.shard.v1.SeedPage.files:type_name -> serafin.shard.v1.FileReference
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	24, // 4: serafin.shard.v1.Header.limits:type_name -> serafin.envelope.v1.Limits
+	25, // 5: serafin.shard.v1.Header.loss:type_name -> serafin.shard.v1.LossReport
+	26, // 6: serafin.shard.v1.Header.forks:type_name -> serafin.shard.v1.ForkTotals
+	27, // 7: serafin.shard.v1.StoredStep.step:type_name -> serafin.envelope.v1.Step
+	28, // 8: serafin.shard.v1.StoredStep.restoration:type_name -> serafin.shard.v1.Restoration
+	29, // 9: serafin.shard.v1.FeedRow.type:type_name -> serafin.envelope.v1.StepType
+	30, // 10: serafin.shard.v1.FeedRow.status:type_name -> serafin.envelope.v1.Status
+	31, // 11: serafin.shard.v1.Entry.marker:type_name -> serafin.crosssite.v1.Marker
+	3,  // 12: serafin.shard.v1.Entry.files:type_name -> serafin.shard.v1.FileReference
+	32, // 13: serafin.shard.v1.Entry.amendment:type_name -> serafin.shard.v1.Amendment
+	3,  // 14: serafin.shard.v1.OwedRecord.files:type_name -> serafin.shard.v1.FileReference
+	33, // 15: serafin.shard.v1.ExpressCopy.takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
+	14, // 16: serafin.shard.v1.Command.ingest:type_name -> serafin.shard.v1.Ingest
+	15, // 17: serafin.shard.v1.Command.appends:type_name -> serafin.shard.v1.Append
+	9,  // 18: serafin.shard.v1.Command.express_copies:type_name -> serafin.shard.v1.ExpressCopy
+	16, // 19: serafin.shard.v1.Command.transition:type_name -> serafin.shard.v1.Transition
+	17, // 20: serafin.shard.v1.Command.halt:type_name -> serafin.shard.v1.Halt
+	18, // 21: serafin.shard.v1.Command.reseed:type_name -> serafin.shard.v1.Reseed
+	19, // 22: serafin.shard.v1.Command.cut_back:type_name -> serafin.shard.v1.CutBack
+	20, // 23: serafin.shard.v1.Command.seed:type_name -> serafin.shard.v1.Seed
+	13, // 24: serafin.shard.v1.Command.cleanup:type_name -> serafin.shard.v1.Cleanup
+	12, // 25: serafin.shard.v1.Command.recover:type_name -> serafin.shard.v1.Recover
+	24, // 26: serafin.shard.v1.Command.limits:type_name -> serafin.envelope.v1.Limits
+	11, // 27: serafin.shard.v1.Command.merge:type_name -> serafin.shard.v1.Merge
+	3,  // 28: serafin.shard.v1.Command.file_differences:type_name -> serafin.shard.v1.FileReference
+	34, // 29: serafin.shard.v1.Merge.request:type_name -> serafin.shard.v1.MergeRequest
+	3,  // 30: serafin.shard.v1.Merge.uploads:type_name -> serafin.shard.v1.FileReference
+	35, // 31: serafin.shard.v1.Recover.change:type_name -> serafin.crosssite.v1.RecoveryChange
+	36, // 32: serafin.shard.v1.Ingest.peer_confirmation:type_name -> serafin.crosssite.v1.Confirmation
+	3,  // 33: serafin.shard.v1.Ingest.lost_files:type_name -> serafin.shard.v1.FileReference
+	37, // 34: serafin.shard.v1.Append.request:type_name -> serafin.envelope.v1.Request
+	3,  // 35: serafin.shard.v1.Append.staged_files:type_name -> serafin.shard.v1.FileReference
+	38, // 36: serafin.shard.v1.Transition.marker_kind:type_name -> serafin.crosssite.v1.MarkerKind
+	39, // 37: serafin.shard.v1.Reseed.peer_sources:type_name -> serafin.crosssite.v1.Sources
+	21, // 38: serafin.shard.v1.Seed.page:type_name -> serafin.shard.v1.SeedPage
+	0,  // 39: serafin.shard.v1.Seed.header:type_name -> serafin.shard.v1.Header
+	22, // 40: serafin.shard.v1.SeedPage.rows:type_name -> serafin.shard.v1.KeyValue
+	3,  // 41: serafin.shard.v1.SeedPage.files:type_name -> serafin.shard.v1.FileReference
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_state_proto_init() }
@@ -1792,13 +2276,14 @@ func file_internal_shard_state_proto_init() {
 	if File_internal_shard_state_proto != nil {
 		return
 	}
+	file_internal_shard_merge_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_state_proto_rawDesc), len(file_internal_shard_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

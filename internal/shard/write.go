@@ -4,61 +4,63 @@ import (
 	"bytes"
 	"slices"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 )
 
 const (
 	// MaxGatedSize is the size up to which files may still be in flight when their step is appended.
-	// Larger ones cross first, so that they never hold up the shard's log at the peer's gate.
+	// Larger ones would block the shard's log at the peer's gate, and cross first unless blob.Upload.CanOverlapStep.
 	MaxGatedSize = 1 << 20
 	// maxTentativeEntries bounds the log that an attached shard builds up behind a blocked gate.
 	maxTentativeEntries = 1 << 16
 )
 
-func (l *leader) evaluateWrite(o *operation) {
-	if o.isCreateForPeer && l.forwardCreate(o) {
+func (e *operationEvaluator) evaluateWrite(o *operation) {
+	if o.isCreateForPeer && e.forwarder.forwardCreate(o) {
 		return
 	}
 	isNewCreate := isCreate(o.Request) && o.Kind == OperationKind_OPERATION_KIND_WRITE && !o.hasBeenProposed
-	if isNewCreate && o.MissingFileHash == nil && l.hasLease() {
+	if isNewCreate && o.MissingFileHash == nil && e.lease.hasLease() {
 		// The key is almost always new, and it is looked up when the command applies.
-		l.appendRequest(o, nil)
+		e.appendRequest(o, nil)
 		return
 	}
-	decision := l.machine.decideWrite(o.key, o.Request, o.checkedVersion)
+	decision := e.machine.decideWrite(o.key, o.Request, o.checkedVersion)
 	switch decision.verdict {
 	case verdictRepeat:
-		l.answerFromStep(o, decision.history, decision.repeatedVersion)
+		e.answerFromStep(o, decision.history, decision.repeatedVersion)
 	case verdictReject:
-		l.rejectOperation(o, decision.history, decision.rejection)
+		e.rejectOperation(o, decision.history, decision.rejection)
 	case verdictPurged:
-		l.answerPurged(o, decision.history)
+		e.answerPurged(o, decision.history)
 	case verdictNotHome:
-		l.forwardOperation(o)
+		e.forwarder.forwardOperation(o)
 	case verdictNeedsGrant:
-		l.awaitHandoff(o)
+		e.operations.awaitHandoff(o)
 	case verdictNeedsFiles:
-		l.ensureStepFiles(o, decision.history.key, decision.history.steps)
+		e.ensureStepFiles(o, decision.history.key, decision.history.steps)
 	case verdictAppend:
-		l.evaluateNewStep(o, decision.history)
+		e.evaluateNewStep(o, decision.history)
 	}
 }
 
 // evaluateNewStep handles a request that no step repeats and that the envelope allows. target is nil for a create.
-func (l *leader) evaluateNewStep(o *operation, target *history) {
+func (e *operationEvaluator) evaluateNewStep(o *operation, target *history) {
 	switch {
 	case o.Kind == OperationKind_OPERATION_KIND_FIND_CREATE:
-		if l.ensureLeadership(o) {
-			l.finishOperation(o, &Result{})
+		if e.ensureLeadership(o) {
+			e.operations.finishOperation(o, &Result{})
 		}
-	case target == nil && !l.ensureKeyIsFreeAtPeer(o):
+	case target == nil && !e.ensureKeyIsFreeAtPeer(o):
+	case target != nil && e.operations.awaitCreate(o, target):
 	case o.MissingFileHash == nil:
-		l.appendRequest(o, target)
+		e.appendRequest(o, target)
 	case target != nil:
-		l.rejectOperation(o, target, newMissingFileError(o))
-	case l.ensureLeadership(o):
-		l.failOperation(o, newMissingFileError(o))
+		e.rejectOperation(o, target, newMissingFileError(o))
+	case e.ensureLeadership(o):
+		e.operations.failOperation(o, newMissingFileError(o))
 	}
 }
 
@@ -68,77 +70,95 @@ func newMissingFileError(o *operation) *problem.Error {
 
 // ensureKeyIsFreeAtPeer reports whether a create may go ahead. Under a lease this site holds every create
 // that the peer has acknowledged. Without one it asks the peer, unless the peer cannot answer.
-func (l *leader) ensureKeyIsFreeAtPeer(o *operation) bool {
+func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 	switch {
-	case o.isKeyFreeAtPeer || l.peer.isAbsent || l.hasLease():
+	case o.isKeyFreeAtPeer || e.peer.isAbsent || e.lease.hasLease():
 		return true
 	case o.Request.IdempotencyKey == "" && !o.Request.IsBulk:
 		// The key derives from a random request id, which only this site has received.
 		return true
-	case o.probeResult == nil && !l.protocol.IsMirrorOpen:
-		l.lease.waiters = append(l.lease.waiters, o.suspend())
+	case o.probeResult == nil && e.lease.isProbeUseful():
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	default:
-		l.forwardOperation(o)
+		e.forwarder.forwardOperation(o)
 	}
 	return false
 }
 
 // appendRequest queues the request for a command once its files are where the seam requires them.
-func (l *leader) appendRequest(o *operation, target *history) {
-	isBlocked := !l.protocol.IsDetached && l.protocol.LogPosition-l.peer.confirmedPosition > maxTentativeEntries
+func (e *operationEvaluator) appendRequest(o *operation, target *history) {
+	isBlocked := !e.protocol.IsDetached && e.protocol.LogPosition-e.peer.confirmedPosition > maxTentativeEntries
 	switch {
 	case isBlocked:
-		l.parkOperation(o)
-	case l.needsPin(o):
-		l.pinOperationFiles(o, o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded)
-	case target != nil && !o.hasSealedFiles && target.state.IsCompletedBy(o.Request):
-		// Earlier gates say nothing about later losses, and a seal must not cover a file that is gone.
-		l.environment.EnsureFiles(getStepFiles(o.key, target.steps), false, l.awaitSuccess(o, func() { o.hasSealedFiles = true }))
-	case l.pushOwedFiles(o, target):
-		l.queueAppend(o)
+		e.operations.parkOperation(o)
+	case e.needsPin(o):
+		e.pinOperationFiles(o, o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded)
+	case target != nil && !o.fileChecks.checkBeforeAppend(e, o, target):
+	case e.pushOwedFiles(o, target):
+		e.queueAppend(o)
 	}
 }
 
-func (l *leader) needsPin(o *operation) bool {
-	return len(o.Request.GetFiles()) > 0 && o.pinEpoch < l.cleanupEpoch
+func (e *operationEvaluator) needsPin(o *operation) bool {
+	return len(o.Request.GetFiles()) > 0 && o.pinEpoch < e.cleanupEpoch
 }
 
 // pinOperationFiles resumes the operation once files are pinned at the current cleanup epoch.
-func (l *leader) pinOperationFiles(o *operation, files []ids.FileInfo, isExpected bool) {
-	if l.isPinEpochStale() {
-		l.parkOperation(o)
+func (e *operationEvaluator) pinOperationFiles(o *operation, files []ids.FileInfo, isExpected bool) {
+	if e.isPinEpochStale() {
+		e.operations.parkOperation(o)
 		return
 	}
-	epoch := l.environment.GetPinEpoch()
-	l.environment.EnsureFiles(files, isExpected, l.awaitSuccess(o, func() { o.pinEpoch = epoch }))
+	epoch := e.environment.GetPinEpoch()
+	e.environment.EnsureFiles(files, isExpected, e.operations.awaitSuccess(o, func() { o.pinEpoch = epoch }))
 }
 
 // pushOwedFiles sends the files that the peer's gate will need and that the peer may still owe. It
 // reports whether the step can be appended now.
-func (l *leader) pushOwedFiles(o *operation, target *history) bool {
-	if o.hasPushedFiles || l.protocol.IsDetached || !l.peer.report.GetOwesFiles() {
+func (e *operationEvaluator) pushOwedFiles(o *operation, target *history) bool {
+	if o.hasPushedFiles || o.isExpiry() || e.protocol.IsDetached || !e.peer.mayOweFiles() {
 		return true
 	}
 	// A small referenced file is probably at the peer already, and cheap to fetch if it is not.
-	files := slices.DeleteFunc(o.Request.GetFileInfos(o.key.GetTenant()), func(file ids.FileInfo) bool {
+	files := slices.DeleteFunc(append(o.Request.GetFileInfos(o.key.GetTenant()), getDistinctFiles(o.BaseFiles)...), func(file ids.FileInfo) bool {
 		return file.Size <= MaxGatedSize || o.isStaged(file.Key)
 	})
 	if target != nil {
-		files = append(files, getStepFiles(o.key, l.machine.findUngatedSteps(target.steps))...)
+		files = append(files, getStepFiles(o.key, e.machine.findStepsToPush(target.steps))...)
 	}
-	if getTotalSize(files) > MaxGatedSize {
-		l.environment.PushFiles(files, l.awaitSuccess(o, func() { o.hasPushedFiles = true }))
+	if size := getTotalSize(files); size > 0 && size+e.overlappedPushBytes > MaxGatedSize {
+		resume := e.operations.awaitSuccess(o, func() { o.hasPushedFiles = true })
+		e.environment.PushFiles(files, func(err error) {
+			if size <= MaxGatedSize {
+				err = nil // The peer's gate fetches the files.
+			}
+			resume(err)
+		})
 		return false
 	}
-	l.startPush(files)
+	e.startPush(files)
 	o.hasPushedFiles = true
 	return true
 }
 
+// findStepsToPush omits the steps of the peer's own backlog, whose files the peer held when it appended them.
+func (m *machine) findStepsToPush(steps []historyStep) []historyStep {
+	return slices.DeleteFunc(slices.Clone(m.findUngatedSteps(steps)), func(step historyStep) bool {
+		return step.location.Site == m.getPeerSite() && !m.header.Protocol.IsSeeded(step.location)
+	})
+}
+
+// mayOweFiles is also true while the end of a backlog is in flight, which the peer's report cannot show yet.
+func (p *peerView) mayOweFiles() bool {
+	return p.report != nil && (p.report.OwesFiles || p.report.Closed < p.protocol.DetachNumber)
+}
+
 // startPush saves the peer's gate a round trip. If the push fails, the gate fetches the files.
-func (l *leader) startPush(files []ids.FileInfo) {
+func (e *operationEvaluator) startPush(files []ids.FileInfo) {
 	if len(files) > 0 {
-		l.environment.PushFiles(files, func(error) {})
+		size := getTotalSize(files)
+		e.overlappedPushBytes += size
+		e.environment.PushFiles(files, func(error) { e.overlappedPushBytes -= size })
 	}
 }
 
@@ -147,53 +167,64 @@ func (o *operation) isStaged(key ids.FileKey) bool {
 }
 
 // ensureStepFiles fetches the files of steps that this site may still owe, ahead of the backlog.
-func (l *leader) ensureStepFiles(o *operation, key ids.EnvelopeKey, steps []historyStep) {
-	if l.isPinEpochStale() {
-		l.parkOperation(o)
+func (e *operationEvaluator) ensureStepFiles(o *operation, key ids.EnvelopeKey, steps []historyStep) {
+	if e.isPinEpochStale() {
+		e.operations.parkOperation(o)
 		return
 	}
-	files := getStepFiles(key, l.machine.findUngatedSteps(steps))
-	l.environment.EnsureFiles(files, false, l.awaitSuccess(o, func() { o.checkedVersion = uint32(len(steps)) }))
+	files := getStepFiles(key, e.machine.findUngatedSteps(steps))
+	e.environment.EnsureFiles(files, false, e.operations.awaitSuccess(o, func() { o.checkedVersion = uint32(len(steps)) }))
 }
 
-func (l *leader) evaluateUpload(o *operation) {
+func (e *operationEvaluator) evaluateUpload(o *operation) {
 	switch {
-	case !l.peer.isGone():
-		l.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s answers, but has not stored the file", l.machine.getPeerSite()))
-	case !l.protocol.IsDetached || l.isPinEpochStale():
-		l.parkOperation(o)
-	case o.pinEpoch < l.cleanupEpoch:
+	case !e.peer.isGone():
+		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s answers, but has not stored the file", e.machine.getPeerSite()))
+	case !e.protocol.IsDetached || e.isPinEpochStale():
+		e.operations.parkOperation(o)
+	case o.pinEpoch < e.cleanupEpoch:
 		// The peer would owe a file forever that a running cleanup round has deleted.
-		l.pinOperationFiles(o, getDistinctFiles(o.StagedFiles), false)
+		e.pinOperationFiles(o, getDistinctFiles(o.StagedFiles), false)
 	default:
-		l.queueAppend(o)
+		e.queueAppend(o)
 	}
 }
 
-func (l *leader) queueAppend(o *operation) {
+func (e *operationEvaluator) queueAppend(o *operation) {
 	o.isProposed, o.hasBeenProposed = true, true
-	l.operations.appendQueue = append(l.operations.appendQueue, o)
+	o.call.times.recordQueued(e.now)
+	e.operations.appendQueue = append(e.operations.appendQueue, o)
 }
 
 // addAppends moves queued operations into command. It returns nil if there are none.
-func (l *leader) addAppends(command *Command) func(*outcome) {
-	table := &l.operations
+func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
+	table := e.operations
+	if len(table.appendQueue) == 0 {
+		return nil
+	}
+	stepTime, isCertain := e.readStepTime()
+	if !isCertain {
+		return nil
+	}
+	command.TimeUnixMicro = stepTime
 	var proposed []*operation
 	for size := 0; len(table.appendQueue) > 0 && size < maxCommandSize; table.appendQueue = table.appendQueue[1:] {
 		o := table.appendQueue[0]
 		if o.isFinished {
 			continue
 		}
-		if l.needsPin(o) {
+		if e.needsPin(o) {
 			// A cleanup round began while the operation was queued.
 			o.isProposed = false
-			l.parkOperation(o)
-			l.isDue(table.unparkTime)
+			e.operations.parkOperation(o)
+			e.isDue(table.unparkTime)
 			continue
 		}
 		added := &Append{
 			EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, CheckedVersion: o.checkedVersion,
 			IsPurge: o.Kind == OperationKind_OPERATION_KIND_PURGE,
+			// Another step of the same envelope may apply first, and make this one the last.
+			MustNotSeal: !o.hasSealedFiles && !isCreate(o.Request) && e.machine.isVersionActive(clusterversion.Recovery),
 		}
 		command.Appends, proposed = append(command.Appends, added), append(proposed, o)
 		size += added.SizeVT()
@@ -201,10 +232,10 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 	if len(proposed) == 0 {
 		return nil
 	}
-	command.SealKeyId = l.machine.options.Sealer.GetKeyID()
+	command.SealKeyId = e.machine.options.Sealer.GetKeyID()
 	for index, o := range proposed {
 		if o.hasSealedFiles {
-			l.addSeal(command, command.Appends[index])
+			e.addSeal(command, command.Appends[index])
 		}
 	}
 	return func(result *outcome) {
@@ -214,20 +245,21 @@ func (l *leader) addAppends(command *Command) func(*outcome) {
 			switch {
 			case o.isFinished:
 			case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD && result.isAppended[index]:
-				l.finishOperation(o, &Result{})
+				e.operations.finishOperation(o, &Result{})
 			default:
+				o.call.times.recordApplied(e.now, o.isForwarded, &e.gateWaits)
 				// An appended request now finds its own step, as any repeat would.
-				l.evaluateOperation(o)
+				e.operations.evaluateOperation(o)
 			}
 		}
 	}
 }
 
 // addSeal signs the step that requested becomes unless another step of its envelope applies first.
-func (l *leader) addSeal(command *Command, requested *Append) {
-	target, options := l.machine.histories.getHistory(ids.EnvelopeKey(requested.EnvelopeKey)), &l.machine.options
+func (e *operationEvaluator) addSeal(command *Command, requested *Append) {
+	target, options := e.machine.histories.getCompactHistory(ids.EnvelopeKey(requested.EnvelopeKey)), &e.machine.options
 	sealer := options.Sealer.SelectKey(command.SealKeyId)
-	if sealer != nil && target.state.CheckRequest(requested.Request) == nil {
+	if sealer != nil && target.state.CheckRequest(requested.Request, e.machine.header.Limits) == nil {
 		step := target.state.BuildStep(target.key.GetID(), requested.Request, options.Site, command.TimeUnixMicro, sealer)
 		requested.Seal, requested.SealedHash = step.Seal, step.Hash
 	}

@@ -5,6 +5,7 @@ package shardhost
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,22 +38,33 @@ type Options struct {
 	Files             *blob.Service
 	// RequestGrant is witness.Client.RequestGrant.
 	RequestGrant func(witness.GrantRequest, func(witness.Grant))
+	Recovery     RecoveryOptions
 }
 
 // Host serves the shard replicas of one node.
 type Host struct {
-	options Options
-	router  *router
-	ctx     context.Context
+	Announcer *FileAnnouncer
+
+	options  Options
+	router   *router
+	activity activityTracker
+	ctx      context.Context
 }
 
 // New registers the handler of shard calls. Background work ends with ctx.
 func New(ctx context.Context, options Options) *Host {
 	h := &Host{options: options, ctx: ctx}
 	h.router = newRouter(h)
+	h.Announcer = newFileAnnouncer(h.router)
+	h.activity.onActivation, h.options.Replica.IsNodeActive = h.NotifyChange, h.activity.isActive
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
-	options.Transport.Handle(methodRelay, transport.ScopeSite, h.handleRelay)
+	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)
+	options.Transport.Handle(methodCallForPeer, transport.ScopeSite, h.handleCallForPeer)
+	var wasPeerGone atomic.Bool
 	options.Liveness.Subscribe(func() {
+		if isGone := options.Liveness.IsPeerSiteGone(); wasPeerGone.Swap(isGone) && !isGone {
+			options.Recovery.Declaration.observePeerSite()
+		}
 		h.router.checkCalls()
 		h.NotifyChange()
 	})
@@ -62,9 +74,10 @@ func New(ctx context.Context, options Options) *Host {
 // NewStateMachine returns the state machine of a shard's group.
 func (h *Host) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
 	prefix := group.GetKeyPrefix()
+	references := new(referenceIndexState)
 	return &hostedReplica{
-		prefixedReader: prefixedReader{h.options.DB, prefix, group.PrepareRead}, batch: prefixedBatch{prefix: prefix},
-		host: h, group: group, shard: ids.Shard(group.GetID()), closed: make(chan struct{}),
+		prefixedReader: prefixedReader{h.options.DB, prefix, group.PrepareRead}, batch: prefixedBatch{prefix: prefix, references: references},
+		host: h, group: group, shard: ids.Shard(group.GetID()), closed: make(chan struct{}), references: references,
 	}
 }
 
@@ -94,11 +107,11 @@ func (h *Host) listReplicas() (replicas []*hostedReplica) {
 	return replicas
 }
 
-// AreReplicasSeeded reports whether every replica on this node has state to serve from. A replica
+// AreReplicasSeeded reports whether every replica on this node has confirmed state to serve from. A replica
 // that is moving here does not count: the shard is served by its other replicas meanwhile.
 func (h *Host) AreReplicasSeeded() bool {
 	for _, hosted := range h.listReplicas() {
-		if !hosted.isSeeded.Load() && !h.options.GetMap().IsShardMoving(hosted.shard) {
+		if !hosted.canServe.Load() && !h.options.GetMap().IsShardMoving(hosted.shard) {
 			return false
 		}
 	}
@@ -112,21 +125,6 @@ func (h *Host) StartCall(id ids.Shard, call *shard.Call, timeout time.Duration, 
 	h.router.startCall(h.options.Replica.Site, id, call, timeout, done)
 }
 
-// IsSeededAtPeer reports whether the peer site's leader of a shard has answered with a state before the
-// deadline of ctx. It sends the first call of a seeding attempt, which changes no stored state.
-func (h *Host) IsSeededAtPeer(ctx context.Context, id ids.Shard) bool {
-	deadline, _ := ctx.Deadline()
-	results := make(chan bool, 1)
-	h.router.startCall(h.options.Replica.Site.GetPeer(), id, &shard.Call{SeedRequest: &shard.SeedRequest{}}, time.Until(deadline),
-		func(reply *shard.Reply, _ error) { results <- reply.GetReport() != nil })
-	select {
-	case isSeeded := <-results:
-		return isSeeded
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // GetWitnessReport implements witness.ClientOptions.GetReport.
 func (h *Host) GetWitnessReport(id ids.Shard, done func(witness.Report)) {
 	if hosted := h.findReplica(id); hosted != nil {
@@ -136,11 +134,15 @@ func (h *Host) GetWitnessReport(id ids.Shard, done func(witness.Report)) {
 
 // collectFromLeaders runs start on every replica that leads, and returns what they pass to done.
 func collectFromLeaders[T any](ctx context.Context, h *Host, start func(leader *hostedReplica, done func(T))) ([]T, error) {
+	return collectFromReplicas(ctx, h, (*shard.Replica).IsLeader, start)
+}
+
+func collectFromReplicas[T any](ctx context.Context, h *Host, isSelected func(*shard.Replica) bool, start func(hosted *hostedReplica, done func(T))) ([]T, error) {
 	replicas := h.listReplicas()
 	results := make(chan []T, len(replicas))
 	for _, hosted := range replicas {
 		isQueued := hosted.group.Do(func() {
-			if hosted.replica.IsLeader() {
+			if isSelected(hosted.replica) {
 				start(hosted, func(result T) { results <- []T{result} })
 			} else {
 				results <- nil

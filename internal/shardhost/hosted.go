@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/witness"
 )
 
@@ -23,14 +24,17 @@ const fileTimeout = 10 * time.Second
 // hostedReplica is the multiraft.StateMachine of a shard.Replica, and that replica's shard.Environment.
 type hostedReplica struct {
 	prefixedReader
-	host    *Host
-	group   *multiraft.Group
-	shard   ids.Shard
-	replica *shard.Replica
-	batch   prefixedBatch
-	timer   *time.Timer
-	// isSeeded is read by readiness checks on other goroutines.
-	isSeeded atomic.Bool
+	host       *Host
+	group      *multiraft.Group
+	shard      ids.Shard
+	replica    *shard.Replica
+	batch      prefixedBatch
+	timer      *time.Timer
+	references *referenceIndexState
+	// canServe is read by readiness checks on other goroutines.
+	canServe   atomic.Bool
+	isRetiring bool
+	anchor     shardAnchor
 	// closed is closed by Close.
 	closed chan struct{}
 	// replyMutex serializes the peer's replies, which may arrive after Close.
@@ -42,25 +46,38 @@ func (r *hostedReplica) runTask(task func()) { r.group.Do(task) }
 
 func (r *hostedReplica) Restore() {
 	options := r.host.options.Replica
-	options.Shard = r.shard
+	options.Shard, options.RequestFlush = r.shard, r.requestFlush
 	replica, err := shard.NewReplica(options, r)
 	mustSucceed(err)
 	r.replica = replica
-	r.isSeeded.Store(replica.IsSeeded())
+	r.canServe.Store(replica.CanServe())
 }
 
 func (r *hostedReplica) Apply(batch *pebble.Batch, command []byte) {
+	r.host.activity.recordUse()
 	r.batch.batch = batch
 	r.replica.Apply(&r.batch, command)
-	r.isSeeded.Store(r.replica.IsSeeded())
 }
 
-func (r *hostedReplica) SetLeader(isLeader bool) { r.replica.SetLeader(isLeader) }
+// GetDigest implements multiraft.DigestSource.
+func (r *hostedReplica) GetDigest() uint64 { return r.replica.GetDigest() }
 
-func (r *hostedReplica) Flush() { r.replica.Flush() }
+func (r *hostedReplica) SetLeader(isLeader bool) {
+	r.references.invalidateToken()
+	r.replica.SetLeader(isLeader)
+}
+
+func (r *hostedReplica) Flush() {
+	r.updateAnchor()
+	r.replica.Flush()
+	if !r.replica.HasAllReferences() {
+		r.references.invalidateToken()
+	}
+	r.canServe.Store(r.replica.CanServe())
+}
 
 func (r *hostedReplica) Close() {
-	r.replica.SetLeader(false)
+	r.SetLeader(false)
 	if r.timer != nil {
 		r.timer.Stop()
 	}
@@ -101,7 +118,14 @@ func (r *hostedReplica) requestFlush() { r.runTask(func() {}) }
 
 // CallPeer calls done even after the group has stopped, so that a removed replica still answers its operations.
 func (r *hostedReplica) CallPeer(call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
-	r.host.router.startCall(r.host.options.Replica.Site.GetPeer(), r.shard, call, timeout, func(reply *shard.Reply, err error) {
+	peerSite := r.host.options.Replica.Site.GetPeer()
+	if call.IsProbe {
+		// The first shipment then waits for no handshake.
+		if leader := r.host.router.chooseNode(peerSite, r.shard, 0); leader != 0 {
+			r.host.options.Transport.PrepareConnection(leader, transport.ChannelRecord)
+		}
+	}
+	r.host.router.startCall(peerSite, r.shard, call, timeout, func(reply *shard.Reply, err error) {
 		deliverReply := func() {
 			r.replyMutex.Lock()
 			defer r.replyMutex.Unlock()
@@ -129,7 +153,7 @@ func (r *hostedReplica) IsDraining() bool {
 func (r *hostedReplica) GetPinEpoch() uint64 { return r.host.options.GetMap().GetEpoch() }
 
 func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
-	r.host.options.Files.Ensure(files, isExpected, func(err error) { r.runTask(func() { done(err) }) })
+	r.host.options.Files.Resolver.Ensure(files, isExpected, func(err error) { r.runTask(func() { done(err) }) })
 }
 
 // runInBackground runs a blocking file operation on its own goroutine, and the function that it returns on the group's.
@@ -143,28 +167,28 @@ func (r *hostedReplica) runInBackground(operation func(context.Context) func()) 
 
 func (r *hostedReplica) PushFiles(files []ids.FileInfo, done func(error)) {
 	r.runInBackground(func(ctx context.Context) func() {
-		err := r.host.options.Files.Push(ctx, files)
+		err := r.host.options.Files.Peer.Push(ctx, files)
 		return func() { done(err) }
 	})
 }
 
 // DrainFiles has no timeout, because the pacer may hold the files back for long.
-func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]ids.FileInfo)) {
+func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure)) {
 	go func() {
-		failed := r.host.options.Files.Drain(r.host.ctx, files)
-		r.runTask(func() { done(failed) })
+		failures := r.host.options.Files.Backlog.Drain(r.host.ctx, files)
+		r.runTask(func() { done(failures) })
 	}()
 }
 
 func (r *hostedReplica) FindAbsentFiles(files []ids.FileInfo, done func([]ids.FileInfo, error)) {
 	r.runInBackground(func(ctx context.Context) func() {
-		absent, err := r.host.options.Files.FindAbsent(ctx, files)
+		absent, err := r.host.options.Files.Resolver.FindAbsent(ctx, files)
 		return func() { done(absent, err) }
 	})
 }
 
 func (r *hostedReplica) ListFiles(cursor []byte, done func([]ids.FileInfo, []byte, error)) {
-	lister := fileLister{shard: r.shard, shardCount: r.host.options.ShardCount, listGroup: r.host.options.Files.ListGroup}
+	lister := fileLister{shard: r.shard, shardCount: r.host.options.ShardCount, listGroup: r.host.options.Files.Quorum.ListGroup}
 	r.runInBackground(func(ctx context.Context) func() {
 		files, nextCursor, err := lister.listPage(ctx, cursor)
 		return func() { done(files, nextCursor, err) }

@@ -1,6 +1,8 @@
 package shardhost
 
 import (
+	"context"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -32,7 +34,7 @@ func startTestHost(t *testing.T, nodeTransport *transport.Transport, siteNodes .
 	require.NoError(t, err)
 	return New(t.Context(), Options{
 		Replica: shard.Options{Site: ids.SiteA}, ShardCount: 1, GetMap: func() *sitemap.Map { return nil },
-		Raft: raftHost, Transport: nodeTransport, Liveness: monitor,
+		Raft: raftHost, Transport: nodeTransport, Liveness: monitor, Recovery: RecoveryOptions{Declaration: NewPeerDeclaration(nodeTransport)},
 	})
 }
 
@@ -61,4 +63,31 @@ func TestCallIsRelayedToAnUnreachableLeader(t *testing.T) {
 	caller.StartCall(0, &shard.Call{}, testTimeout, func(_ *shard.Reply, err error) { results <- err })
 	require.NoError(t, <-results)
 	require.Equal(t, relayID, <-senders)
+}
+
+func TestOtherNodesRelayIfMostReplicasAreUnreachable(t *testing.T) {
+	replicas, siteNodes := []ids.NodeID{1, 2, 3}, []ids.NodeID{1, 2, 3, 4}
+	require.Equal(t, replicas, listSiteCandidates(replicas, siteNodes, func(node ids.NodeID) bool { return node > 1 }))
+	require.ElementsMatch(t, siteNodes, listSiteCandidates(replicas, siteNodes, func(node ids.NodeID) bool { return node > 2 }))
+}
+
+func TestRelayWithoutLeaderAnswersBeforeTheTimeout(t *testing.T) {
+	relayID := ids.NewNodeID(ids.SiteA, 1)
+	network := transporttest.NewNetwork(t)
+	startTestHost(t, network.StartTransport(relayID), relayID)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	timeout, shardIndex := binary.BigEndian.AppendUint32(nil, uint32(time.Hour.Milliseconds())), make([]byte, 4)
+	payload, err := network.StartTransport(ids.NewNodeID(ids.SiteB, 1)).Call(ctx, relayID, transport.ChannelRequest, methodRelay, timeout, shardIndex)
+	require.NoError(t, err)
+	result, err := decodeResponse(payload)
+	require.NoError(t, err)
+	require.Zero(t, result)
+}
+
+func TestCycleOfRedirectsAsksEachNodeToRelayOnce(t *testing.T) {
+	caller := &router{self: 1}
+	require.False(t, caller.needsRelay(&routedCall{target: 2, attemptCount: maxDirectAttempts}, false))
+	require.True(t, caller.needsRelay(&routedCall{target: 2, attemptCount: maxDirectAttempts + 1}, false))
+	require.False(t, caller.needsRelay(&routedCall{target: 2, attemptCount: maxDirectAttempts + 1, isTargetRelay: true}, false))
 }

@@ -50,13 +50,16 @@ type routedCall struct {
 	deadline time.Time
 	done     func(*shard.Reply, error)
 	// isRelayed marks a call that this node makes for another node, which is not relayed again.
-	isRelayed bool
+	// isFromPeer is true if that node belongs to the peer site.
+	isRelayed, isFromPeer bool
 
 	// Only the goroutine that has taken the call out of inFlight changes these.
 	encoded      []byte
 	attemptCount int
 	target       ids.NodeID
 	sendTime     time.Time
+	// isTargetRelay is true if target was asked to relay the call.
+	isTargetRelay bool
 }
 
 func newRouter(host *Host) *router {
@@ -90,7 +93,7 @@ func (r *router) chooseNode(site ids.Site, id ids.Shard, attemptCount int) ids.N
 		peerNodes := options.GetPeerNodes()
 		candidates = append(slices.Clone(options.GetPeerShardNodes(id)), peerNodes[(int(id)+attemptCount)%len(peerNodes)])
 	} else if siteMap := options.GetMap(); siteMap != nil {
-		candidates = slices.Clone(siteMap.GetShardNodes(id))
+		candidates = listSiteCandidates(siteMap.GetShardNodes(id), siteMap.GetNodes(), options.Liveness.IsUp)
 	}
 	candidates = slices.DeleteFunc(candidates, func(node ids.NodeID) bool { return !options.Liveness.IsUp(node) })
 	if len(candidates) == 0 {
@@ -132,14 +135,14 @@ func getChannel(call *shard.Call) transport.Channel {
 
 func (r *router) sendCall(routed *routedCall, target ids.NodeID) {
 	routed.attemptCount++
-	routed.target, routed.sendTime = target, time.Now()
+	routed.target, routed.sendTime, routed.isTargetRelay = target, time.Now(), false
 	if target == 0 {
 		r.retryCall(routed)
 		return
 	}
 	if target == r.self {
 		r.trackCall(routed)
-		r.host.serveCall(routed.shard, routed.call, false, func(result response) { r.handleResponse(routed, result, nil) })
+		r.host.serveCall(routed.shard, routed.call, routed.isFromPeer, func(result response) { r.handleResponse(routed, result, nil) })
 		return
 	}
 	if routed.encoded == nil {
@@ -150,7 +153,11 @@ func (r *router) sendCall(routed *routedCall, target ids.NodeID) {
 			return
 		}
 	}
-	r.transmitCall(routed, methodCall, nil)
+	method := methodCall
+	if routed.isFromPeer {
+		method = methodCallForPeer
+	}
+	r.transmitCall(routed, method, nil)
 }
 
 // transmitCall sends header and the encoded call to routed.target.
@@ -183,18 +190,19 @@ func (r *router) handleResponse(routed *routedCall, result response, err error) 
 	switch {
 	case err != nil && !errors.Is(err, transport.ErrNotSent):
 		routed.done(nil, err)
+	case r.needsRelay(routed, result.redirect != 0 && !isUsable):
+		r.relayCall(routed)
 	case isUsable && routed.attemptCount%(maxImmediateRedirects+1) != 0:
 		r.sendCall(routed, result.redirect)
-	case !isUsable && result.redirect != 0 && r.canRelay(routed):
-		r.relayCall(routed)
 	default:
 		r.retryCall(routed)
 	}
 }
 
+// retryCall soon leaves a relayed call to its sender, who may know a better route.
 func (r *router) retryCall(routed *routedCall) {
 	delay := min(time.Duration(routed.attemptCount)*minRetryDelay, maxRetryDelay)
-	if time.Until(routed.deadline) < delay || r.isCutOff(routed) {
+	if time.Until(routed.deadline) < delay || r.isCutOff(routed) || routed.isRelayed && routed.attemptCount >= maxDirectAttempts {
 		routed.done(nil, fmt.Errorf("%w: shard %d has no reachable leader at site %s", transport.ErrNotSent, routed.shard, routed.site))
 		return
 	}
@@ -266,9 +274,4 @@ func (r *router) checkCalls() {
 		r.leaders[routed.site][routed.shard].CompareAndSwap(uint32(routed.target), 0)
 		routed.done(nil, fmt.Errorf("shard %d on node %s: %w", routed.shard, routed.target, err))
 	}
-}
-
-// GetPeerLeader returns the probable leader of a shard at the peer site, or 0.
-func (h *Host) GetPeerLeader(id ids.Shard) ids.NodeID {
-	return h.router.chooseNode(h.router.self.GetSite().GetPeer(), id, 0)
 }

@@ -16,6 +16,8 @@ const (
 	methodCall = transport.MethodBaseShard
 	// The payload of methodRelay is a timeout in milliseconds (4 bytes) and the payload of methodCall.
 	methodRelay = methodCall + 1
+	// methodCallForPeer is methodCall on behalf of a node of the peer site.
+	methodCallForPeer = methodRecordDeclaration + 1
 
 	statusServed     = 0
 	statusRedirected = 1
@@ -61,13 +63,18 @@ func sendResponse(request *transport.Request, result response) {
 }
 
 func (h *Host) handleRequest(request *transport.Request) {
+	h.serveRequest(request, request.From.GetSite() != h.options.Replica.Site)
+}
+
+func (h *Host) handleCallForPeer(request *transport.Request) { h.serveRequest(request, true) }
+
+func (h *Host) serveRequest(request *transport.Request, isFromPeer bool) {
 	id, call, err := h.decodeCall(request.Payload)
 	if err != nil {
 		request.Fail(err)
 		return
 	}
-	isFromPeer := request.From.GetSite() != h.options.Replica.Site
-	if isFromPeer && call.Report != nil {
+	if request.From.GetSite() != h.options.Replica.Site && call.Report != nil {
 		h.router.recordPeerLeader(id, request.From)
 	}
 	h.serveCall(id, call, isFromPeer, func(result response) { sendResponse(request, result) })
@@ -75,10 +82,26 @@ func (h *Host) handleRequest(request *transport.Request) {
 
 // serveCall calls respond at most once, from any goroutine.
 func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respond func(response)) {
+	if isFromPeer {
+		// The transport's fence does not see a relayed call.
+		if h.options.Transport.IsIsolated() {
+			respond(response{})
+			return
+		}
+		h.options.Recovery.Declaration.observePeerSite()
+	}
+	if call.Operations != nil {
+		h.activity.recordUse()
+	}
 	hosted := h.findReplica(id)
 	isQueued := hosted != nil && hosted.group.Do(func() {
 		if hosted.replica.IsLeader() {
-			hosted.replica.HandleCall(call, isFromPeer, func(reply *shard.Reply) { respond(response{reply: reply}) })
+			hosted.replica.HandleCall(call, isFromPeer, func(reply *shard.Reply) {
+				if call.Operations != nil {
+					reply.PeerLeader = uint32(h.GetCachedLeader(h.options.Replica.Site.GetPeer(), id))
+				}
+				respond(response{reply: reply})
+			})
 			return
 		}
 		// The caller may be unable to reach the leader, so the group checks it.

@@ -65,7 +65,8 @@ type prefixedBatch struct {
 	batch  *pebble.Batch
 	prefix []byte
 	// keyBuffer is reused, because the batch copies each key.
-	keyBuffer []byte
+	keyBuffer  []byte
+	references *referenceIndexState
 }
 
 var _ shard.Batch = (*prefixedBatch)(nil)
@@ -76,6 +77,9 @@ func (b *prefixedBatch) addPrefix(key []byte) []byte {
 }
 
 func (b *prefixedBatch) Set(key, value []byte) {
+	if shard.IsReferenceKey(key) {
+		b.references.invalidateToken()
+	}
 	mustSucceed(b.batch.Set(b.addPrefix(key), value, nil))
 }
 
@@ -86,5 +90,6 @@ func (b *prefixedBatch) Insert(key, value []byte) {
 func (b *prefixedBatch) Delete(key []byte) { mustSucceed(b.batch.Delete(b.addPrefix(key), nil)) }
 
 func (b *prefixedBatch) DeleteRange(start, end []byte) {
+	b.references.invalidateToken()
 	mustSucceed(b.batch.DeleteRange(b.addPrefix(start), slices.Concat(b.prefix, end), nil))
 }

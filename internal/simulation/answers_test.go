@@ -13,6 +13,10 @@ import (
 // whether the result is a rejection after which the write must never take effect.
 func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool) {
 	code := problem.Code(result.Problem.GetCode())
+	// The workload's ids have valid check values before they are issued, so this answer must meet the conditions of 404.
+	if problem.Reason(result.Problem.GetReason()) == problem.ReasonEnvelopeMissing {
+		code = problem.NotFound
+	}
 	switch {
 	case result.NeedsRetry || code == problem.Unavailable || code == problem.Overloaded:
 	case r.operation.Kind == shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD:
@@ -65,7 +69,7 @@ func (o *oracle) checkRecord(r *request, record *shard.Record) {
 }
 
 func (o *oracle) checkReceipt(r *request, receipt *shard.Receipt) {
-	key, steps := r.getKey().WithOrigin(ids.Site(receipt.Origin)), o.chains[ids.Hash(receipt.StepHash)]
+	key, steps := receipt.GetEnvelopeKey(r.getKey()), o.chains[ids.Hash(receipt.StepHash)]
 	if len(steps) != int(receipt.Version) || !bytes.Equal(steps[len(steps)-1].Step.Request.Fingerprint, r.operation.Request.Fingerprint) {
 		o.failCheck("receipt matches", "the receipt of %v names version %d, which is not its step", r, receipt.Version)
 	}
@@ -104,10 +108,13 @@ func (o *oracle) checkReceipt(r *request, receipt *shard.Receipt) {
 func (o *oracle) checkPurged(r *request) {
 	keys := []ids.EnvelopeKey{r.getKey()}
 	if isCreate(r.operation.Request) {
-		keys = append(keys, getOtherOriginKey(keys[0]))
+		// A repeat prefers the origin of the site that answers.
+		keys = slices.SortedStableFunc(slices.Values(o.getCreateRecord(keys[0]).keys), func(a, b ids.EnvelopeKey) int {
+			return int(a.GetOrigin()^r.site.id) - int(b.GetOrigin()^r.site.id)
+		})
 	}
 	for _, key := range keys {
-		isServed := func(s *site) bool { return s.getView().isSeeded() && !s.getView().envelopes[key].hasPurge }
+		isServed := func(s *site) bool { return s.getView().mayServe() && !s.getView().envelopes[key].hasPurge }
 		if !slices.ContainsFunc(o.sites[:], isServed) {
 			if shown := o.getEnvelope(key); shown.purgeTime == 0 {
 				shown.purgeTime = o.now
@@ -128,8 +135,10 @@ func (o *oracle) recordRejection(r *request) {
 
 func (o *oracle) checkCreateRejection(r *request, code problem.Code) {
 	key := r.getKey()
-	isJustified := code == problem.FileNotFound && r.operation.MissingFileHash != nil && o.getEnvelope(key).getVersionBefore(r.startTime) == 0
-	for _, candidate := range []ids.EnvelopeKey{key, getOtherOriginKey(key)} {
+	isJustified := code == problem.FileNotFound && r.operation.MissingFileHash != nil && !slices.ContainsFunc(o.getCreateRecord(key).keys, func(created ids.EnvelopeKey) bool {
+		return created.GetOrigin() == key.GetOrigin() && o.getEnvelope(created).getVersionBefore(r.startTime) > 0
+	})
+	for _, candidate := range o.getCreateRecord(key).keys {
 		for _, holder := range o.sites {
 			stored := holder.getView().envelopes[candidate]
 			isReused := len(stored.steps) > 0 && !bytes.Equal(stored.steps[0].Step.Request.Fingerprint, r.operation.Request.Fingerprint)
@@ -183,7 +192,7 @@ func computeRejection(steps chain, operation *shard.Operation) problem.Code {
 		}
 		return problem.IdempotencyKeyReused
 	}
-	if rejection := state.CheckRequest(operation.Request); rejection != nil {
+	if rejection := state.CheckRequest(operation.Request, nil); rejection != nil {
 		return rejection.Code
 	}
 	if operation.MissingFileHash != nil {

@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
+	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/shard"
 )
 
@@ -17,6 +19,8 @@ type peerEvidence struct {
 	isGone bool
 	// Neither of these is set before the first evidence.
 	isAbsent, isPresent bool
+	// comparedRunID is the run of the peer in the last comparison, or nil.
+	comparedRunID *uint64
 	// forwardedResults came from the peer, which is responsible for them.
 	forwardedResults map[*shard.Result]bool
 }
@@ -29,16 +33,37 @@ func (p *process) mayTreatPeerAsAbsent() bool {
 	return p.peer.isAbsent || !p.peer.isPresent && p.now-p.peer.startTime >= firstReportTimeout
 }
 
+// observePeerMessage takes a comparison as evidence of absence only.
+func (p *process) observePeerMessage(report *shard.Report, comparison *shard.Header) {
+	if comparison == nil {
+		p.observePeerReport(report)
+		return
+	}
+	if report.IsSuspended || report.RunId != p.view.header.GetProtocol().GetRecovery().GetPeerRunId() {
+		p.recordPeerAbsence()
+	}
+	p.peer.comparedRunID = &report.RunId
+}
+
 func (p *process) observePeerReport(report *shard.Report) {
 	if p.mayTreatPeerAsAbsent() {
 		p.site.lastPeerAbsenceTime = p.now
 	}
+	if report.GetIsSuspended() {
+		p.recordPeerAbsence()
+		return
+	}
 	if report == nil || p.peer.isPresent || p.peer.isGone || !p.replica.IsSeeded() {
 		return
 	}
-	// A report is no evidence if it comes from a lost group, or confirms entries that a deposed leader lacks.
+	// A report is no evidence if it comes from a lost group or another run, or confirms entries that a deposed leader lacks.
 	protocol := decodeMessage[shard.Header](p.Get([]byte{prefixHeader})).Protocol
-	if report.Confirmation.LogPosition >= protocol.MirrorFloor && report.Confirmation.MirrorPosition <= protocol.LogPosition {
+	isCurrentRun := report.RunId == protocol.Recovery.GetPeerRunId() && report.RunId == *cmp.Or(p.peer.comparedRunID, &report.RunId)
+	isConfirmed := protocol.Recovery.GetRestartEpoch() == p.GetRestartEpoch() && !protocol.IsUnconfirmed()
+	lacksHold := report.IsMerging && protocol.Recovery.GetPeerHold() == crosssite.Hold_HOLD_NONE
+	isAdmitted := isConfirmed && isCurrentRun && report.PeerRunId == protocol.Recovery.GetRunId() &&
+		(protocol.Recovery == nil || protocol.Recovery.UncomparedPosition == nil) && !lacksHold
+	if isAdmitted && report.Confirmation.LogPosition >= protocol.MirrorFloor && report.Confirmation.MirrorPosition <= protocol.LogPosition {
 		p.peer.isAbsent, p.peer.isPresent = false, true
 	}
 }
@@ -47,7 +72,7 @@ func (p *process) observePeerReply(reply *shard.Reply) {
 	if reply.IsEmpty {
 		p.recordPeerAbsence()
 	}
-	p.observePeerReport(reply.Report)
+	p.observePeerMessage(reply.Report, reply.Comparison)
 	for _, result := range reply.Results {
 		if p.peer.forwardedResults == nil {
 			p.peer.forwardedResults = map[*shard.Result]bool{}

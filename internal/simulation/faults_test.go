@@ -74,7 +74,7 @@ var faults = []fault{
 	{"wipe of the witness", func(s *site, duration time.Duration) { s.witness.restartWitness(duration/4, true) }},
 	{"held file transfers", func(s *site, duration time.Duration) { s.files.holdEndTime = s.now + duration }},
 	{"drain", func(s *site, duration time.Duration) { s.drainEndTime = s.now + duration }},
-	newWrongTakeover(), newGroupLoss(), newSiteLoss(),
+	newWrongTakeover(), newGroupLoss(), newSiteLoss(), newSiteRestore(), newPowerLoss(),
 }
 
 // startFaults injects a random subset of the faults. All of them end with the fault phase.
@@ -188,7 +188,7 @@ type lossState struct {
 
 // loseGroup does nothing while the peer has no full copy, because no promise covers the loss of both.
 func (s *site) loseGroup(downtime time.Duration, losesFiles bool) {
-	if peer := s.getPeer(); !peer.getView().isSeeded() || losesFiles && !peer.loss.hasAllFiles {
+	if peer := s.getPeer(); !peer.getView().isSeeded() || losesFiles && !peer.loss.hasAllFiles || peer.group.disks.isRecovering() || s.group.disks.sources != nil {
 		return
 	}
 	s.stopSite()

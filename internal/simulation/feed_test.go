@@ -9,13 +9,16 @@ import (
 	"serafin.example/store/internal/shard"
 )
 
-// logPosition identifies a step or a purge by its entry in the log of the site that ordered it.
+// logPosition identifies a step or a purge by its entry in the log of the site that ordered or restored it.
 type logPosition struct {
 	site     ids.Site
 	position uint64
 }
 
 func getLogPosition(stored *shard.StoredStep) logPosition {
+	if stored.Restoration != nil {
+		return logPosition{ids.Site(stored.Restoration.LogSite), stored.Position}
+	}
 	return logPosition{ids.Site(stored.Step.Site), stored.Position}
 }
 
@@ -81,6 +84,9 @@ func (c *feedConsumer) consumeEvent(delivered *shard.FeedEvent) {
 		c.failCheck("feed order", "version %d of %v arrives before version %d", version, keyDescription(key), version-1)
 	}
 	c.isDelivered[position], c.cursor[position.site] = true, position.position
+	if delivered.Row.OriginalPosition != 0 {
+		c.isDelivered[logPosition{ids.Site(delivered.Row.OriginalSite), delivered.Row.OriginalPosition}] = true
+	}
 }
 
 func (c *feedConsumer) isMissing(stored *shard.StoredStep) bool {

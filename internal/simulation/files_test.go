@@ -170,3 +170,12 @@ func (s *fileStore) deleteFile(file ids.FileInfo, epoch uint64) {
 		s.oracle.recordDelete(s.site, file)
 	}
 }
+
+func (p *process) VerifyFiles(files []ids.FileInfo, done func(error)) {
+	p.site.files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
+}
+
+// HasDoubtfulFiles is false, since a simulated site loses files only together with its group.
+func (*process) HasDoubtfulFiles() bool { return false }
+
+func (*process) IsFileDoubtful(ids.FileInfo) bool { return false }

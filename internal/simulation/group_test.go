@@ -23,6 +23,7 @@ type group struct {
 	site      *site
 	processes [replicaCount]*process
 	view      *view
+	disks     diskState
 
 	log, uncommitted []*logEntry
 	term             int

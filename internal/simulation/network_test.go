@@ -124,7 +124,7 @@ func (c *pendingCall) serveCall(target *process) {
 	isFromPeer, isAnswered, arrivalTime := c.from != c.to, false, c.now
 	c.writeTrace("%s <- %s: %v", target, c.from.id, callDescription{c.call})
 	if isFromPeer {
-		target.observePeerReport(c.call.Report)
+		target.observePeerMessage(c.call.Report, c.call.Comparison)
 	}
 	target.replica.HandleCall(cloneMessage(c.call), isFromPeer, func(reply *shard.Reply) {
 		if isAnswered {

@@ -49,8 +49,9 @@ type oracle struct {
 	isCutBack        map[logPosition]bool
 	// openWriteCounts counts the submissions of a write that were not rejected.
 	openWriteCounts map[writeIdentity]int
-	// firstCreateTimes holds the start of the first request for a create at its site.
-	firstCreateTimes map[ids.EnvelopeKey]time.Duration
+	creates         map[ids.CreateKey]*createRecord
+	// lastDetachedTime is the last time at which a detached site applied a command.
+	lastDetachedTime time.Duration
 	// pinEpochs maps the fingerprint of a write with files to the epoch at which its client's node pinned them.
 	pinEpochs map[string]uint64
 	// lastLossTime is the last time at which single_site steps may have been lost.
@@ -65,7 +66,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, envelopes: map[ids.EnvelopeKey]*shownEnvelope{}, chains: map[ids.Hash]chain{},
 		chainsByPosition: map[logPosition]chain{}, isCutBack: map[logPosition]bool{},
-		openWriteCounts: map[writeIdentity]int{}, firstCreateTimes: map[ids.EnvelopeKey]time.Duration{}, pinEpochs: map[string]uint64{},
+		openWriteCounts: map[writeIdentity]int{}, creates: map[ids.CreateKey]*createRecord{}, pinEpochs: map[string]uint64{},
 		isDeleted: map[ids.FileInfo]bool{},
 	}
 }
@@ -77,10 +78,6 @@ func (o *oracle) getEnvelope(key ids.EnvelopeKey) *shownEnvelope {
 	return o.envelopes[key]
 }
 
-func getOtherOriginKey(key ids.EnvelopeKey) ids.EnvelopeKey {
-	return key.WithOrigin(key.GetOrigin().GetPeer())
-}
-
 func isCreate(request *envelope.Request) bool {
 	return request.GetType() == envelope.StepType_STEP_TYPE_CREATE
 }
@@ -90,6 +87,10 @@ func isExpiry(request *envelope.Request) bool {
 }
 
 func getWriteIdentity(key ids.EnvelopeKey, request *envelope.Request) writeIdentity {
+	if isCreate(request) {
+		// The request does not name the id epoch.
+		key = key.WithMask(key.GetMask(ids.EnvelopeKey{}))
+	}
 	if request.IsBulk {
 		// Either site may create the row.
 		key = key.WithOrigin(ids.SiteA)
@@ -117,7 +118,8 @@ func (o *oracle) recordRepeatedCall(call *shard.Call) {
 // recordAppend takes the last of steps, which the site has just ordered.
 func (o *oracle) recordAppend(home *site, key ids.EnvelopeKey, steps chain) {
 	added := steps[len(steps)-1].Step
-	o.chains[ids.Hash(added.Hash)], o.chainsByPosition[getLogPosition(steps[len(steps)-1])] = steps, steps
+	o.chains[ids.Hash(added.Hash)] = steps
+	o.recordPosition(steps[len(steps)-1], steps)
 	if isExpiry(added.Request) {
 		o.coverage["expiry"]++
 	}
@@ -134,15 +136,7 @@ func (o *oracle) recordAppend(home *site, key ids.EnvelopeKey, steps chain) {
 		}
 		return
 	}
-	otherKey, startTime := getOtherOriginKey(key), o.firstCreateTimes[key]
-	if other := home.getView().envelopes[otherKey]; len(other.steps) > 0 || other.hasPurge {
-		o.failCheck("exactly once", "site %s creates %v although it holds %v", home.id, keyDescription(key), keyDescription(otherKey))
-	}
-	leader := home.group.leader
-	wasPeerPresent := leader != nil && !leader.mayTreatPeerAsAbsent() && max(home.lastPeerAbsenceTime, o.lastLossTime) < startTime
-	if wasPeerPresent && o.getEnvelope(otherKey).getVersionBefore(startTime) > 0 {
-		o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", home.id, keyDescription(key), keyDescription(otherKey))
-	}
+	o.recordCreate(home, key)
 }
 
 // findRequest returns the action among steps that has the request id of request, or nil.
@@ -176,7 +170,7 @@ func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, ke
 	isShown := shown.steps.getCommonLength(steps) > keptCount
 	if !isCutBack {
 		o.coverage["step voided"] += len(removed)
-		if isShown {
+		if isShown && !owner.retainsForgottenStep(removed[0]) && !owner.getPeer().hasRestoredSteps(key, steps[:shown.steps.getCommonLength(steps)]) {
 			o.failCheck("nothing shown is lost", "site %s voids %v of %v, which a client has seen", owner.id, stepDescription{removed[0]}, keyDescription(key))
 		}
 		return
@@ -197,7 +191,7 @@ func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, ke
 func (o *oracle) forgetLostSteps(key ids.EnvelopeKey, keptCount int) {
 	o.getEnvelope(key).truncateSteps(keptCount)
 	for identity := range o.openWriteCounts {
-		if identity.envelope == key || identity.envelope == getOtherOriginKey(key) {
+		if identity.envelope.GetCreateKey() == key.GetCreateKey() {
 			o.openWriteCounts[identity]++
 		}
 	}
@@ -210,7 +204,7 @@ func (o *oracle) recordLoss(lost *site) {
 	for _, key := range o.keys {
 		shown, recoverable := o.envelopes[key], survivor.getRecoverableSteps(key)
 		keptCount := shown.steps.getCommonLength(recoverable)
-		if survivor.envelopes[key].isPurged {
+		if survivor.envelopes[key].isPurged && keptCount == len(recoverable) {
 			continue
 		}
 		if keptCount < shown.twoSiteVersion {
@@ -225,7 +219,7 @@ func (o *oracle) recordLoss(lost *site) {
 
 // checkPurgeAtPeer requires that the peer of a site that treats a purge as final has it too.
 func (o *oracle) checkPurgeAtPeer(owner *site, key ids.EnvelopeKey) {
-	if peer := owner.getPeer().getView(); peer.isSeeded() && !peer.envelopes[key].hasPurge {
+	if peer := owner.getPeer().getView(); peer.mayServe() && !peer.envelopes[key].hasPurge {
 		o.failCheck("purge needs both sites", "site %s purges %v, which its peer still serves", owner.id, keyDescription(key))
 	}
 }
@@ -237,7 +231,7 @@ func (o *oracle) recordDelete(owner *site, file ids.FileInfo) {
 	v := owner.getView()
 	for _, key := range o.keys {
 		steps := v.getRecoverableSteps(key)
-		if v.envelopes[key].isPurged || !slices.Contains(steps.listFiles(), file) {
+		if v.envelopes[key].isPurged || owner.group.disks.isRestored && o.isPurgeOrdered(key) || !slices.Contains(steps.listFiles(), file) {
 			continue
 		}
 		shown := o.envelopes[key]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/witness"
 )
@@ -253,6 +254,8 @@ func (p *process) IsDraining() bool { return p.isDraining }
 
 func (p *process) GetPinEpoch() uint64 { return p.pinEpoch }
 
+func (*process) PrefetchPins([]ids.FileInfo) {}
+
 func (p *process) EnsureFiles(files []ids.FileInfo, _ bool, done func(error)) {
 	p.site.files.fetchFiles(files, p.pinEpoch, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
@@ -261,10 +264,16 @@ func (p *process) PushFiles(files []ids.FileInfo, done func(error)) {
 	p.site.getPeer().files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
 
-func (p *process) DrainFiles(files []ids.FileInfo, done func([]ids.FileInfo)) {
+func (p *process) DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure)) {
 	store, epoch := p.site.files, p.pinEpoch
 	p.schedule(p.drawDuration(time.Millisecond, p.profile.maxDrainDelay), func() {
-		store.fetchFiles(files, epoch, func(failed []ids.FileInfo) { p.postTask(func() { done(failed) }) })
+		store.fetchFiles(files, epoch, func(failed []ids.FileInfo) {
+			var failures []service.DrainFailure
+			for _, file := range failed {
+				failures = append(failures, service.DrainFailure{Key: file.Key})
+			}
+			p.postTask(func() { done(failures) })
+		})
 	})
 }
 

@@ -54,7 +54,7 @@ func (w *world) runScenario() {
 		return describeIf(w.witness.isRecovering(), "the witness has not received both reports")
 	})
 	w.advanceTime(w.drawDuration(time.Millisecond, 3*time.Second))
-	drawElement(w.scheduler, w.checkTakeover, w.checkOneWayCut, w.checkDrain)(w.drawSite())
+	drawElement(w.scheduler, w.checkTakeover, w.checkOneWayCut, w.checkDrain, w.checkCreatesAtCut)(w.drawSite())
 	w.awaitConvergence()
 	w.checkEqualRows()
 	w.awaitFeed(recoveryTimeout)
@@ -108,6 +108,7 @@ func (w *world) findDivergence() string {
 			description string
 		}{
 			{s.group.leader == nil || len(s.group.uncommitted) > 0 || v.appliedCount < len(s.group.log), "has a command in progress"},
+			{protocol.IsRecovering(), "is unconfirmed or held"},
 			{protocol.MirrorPosition != peer.header.Protocol.LogPosition, "has not mirrored the peer's log"},
 			{protocol.IsDetached || protocol.IsMirrorOpen || protocol.IsSkipping, "is not attached"},
 			{owed.GetRecordCount() != 0 || owed.GetFileCount() != 0 || len(v.storage.getPrefix(prefixOwed)) > 0, "owes files"},
@@ -169,12 +170,22 @@ func (w *world) checkService(targets []*site, keys []ids.EnvelopeKey, latencyLim
 				return fmt.Sprintf("%v has no answer", r)
 			}
 			isDegraded := expectsTwoSite && r.result.Receipt != nil && !r.result.Receipt.IsTwoSite
-			if isDegraded || problem.HasCode(r.result.GetError(), problem.Unavailable) {
+			if isDegraded || problem.HasCode(r.result.GetError(), problem.Unavailable) && !w.reportsLostEnvelope(r) {
 				w.failCheck("availability", "%v ends with %v", r, resultDescription{r.result})
 			}
 		}
 		return ""
 	})
+}
+
+// reportsLostEnvelope reports whether the answer is envelope_missing, and the envelope is lost or voided.
+// Unlike a real client, the workload also knows the ids of voided creates.
+func (w *world) reportsLostEnvelope(r *request) bool {
+	hasCopy := slices.ContainsFunc(w.sites[:], func(holder *site) bool {
+		stored := holder.getView().envelopes[r.getKey()]
+		return len(stored.steps) > 0 || stored.isPurged
+	})
+	return problem.Reason(r.result.Problem.GetReason()) == problem.ReasonEnvelopeMissing && !hasCopy && len(w.oracle.getEnvelope(r.getKey()).steps) == 0
 }
 
 // listKeys returns the keys of the envelopes that a site holds and that have one of origins.

@@ -52,7 +52,8 @@ var requiredPaths = []string{
 	"two_site receipt", "single_site receipt", "single_site upload", "record", "rejection", "forwarded operation",
 	"file deleted", "delete refused by a pin", "released files", "re-pin", "expiry", "list page", "feed consumer moved",
 	"proposal lost", "proposal committed after a leader change", "call to a deposed leader", "repeated call", "pause inside an event",
-	"bulk row created at the peer", "bulk row adopted",
+	"group retired", "TRUST_CONFIRMED", "TRUST_PARTIAL", "HOLD_PEER_HOMES", "HOLD_OLD",
+	"bulk row created at the peer", "bulk row adopted", "create withdrawn", "create kept after a takeover",
 }
 
 func TestMain(m *testing.M) {

@@ -64,8 +64,8 @@ func (d resultDescription) String() string {
 
 func describeReport(report *shard.Report) string {
 	confirmation := report.GetConfirmation()
-	return describeIf(report != nil, "{log=%#x mirror=%#x n=%#x detached=%t owes=%t}",
-		confirmation.GetLogPosition(), confirmation.GetMirrorPosition(), report.GetDetachNumber(), report.GetIsDetached(), report.GetOwesFiles())
+	return describeIf(report != nil, "{log=%#x mirror=%#x n=%#x detached=%t owes=%t suspended=%t}",
+		confirmation.GetLogPosition(), confirmation.GetMirrorPosition(), report.GetDetachNumber(), report.GetIsDetached(), report.GetOwesFiles(), report.GetIsSuspended())
 }
 
 type callDescription struct{ call *shard.Call }
@@ -73,7 +73,7 @@ type callDescription struct{ call *shard.Call }
 func (d callDescription) String() string {
 	c := d.call
 	text := joinParts(
-		describeIf(c.IsProbe, "probe"),
+		describeIf(c.IsProbe, "probe"), describeIf(c.Comparison != nil, "comparison"),
 		describeIf(c.Shipment != nil, "shipment %#x+%d", c.Shipment.GetPreviousPosition(), len(c.Shipment.GetRecords())),
 		describeIf(c.Express != nil, "express files=%d position=%#x", len(c.Express.GetFiles()), c.Express.GetCopy().GetPosition()),
 		describeIf(c.SeedRequest != nil, "seed_request id=%x closed=%#x", c.SeedRequest.GetSeedId(), c.SeedRequest.GetExpectedClosed()),
@@ -112,7 +112,7 @@ func (d commandDescription) String() string {
 		describeIf(c.Transition != nil, "transition %s grant=%#x", c.Transition.GetMarkerKind(), c.Transition.GetGrantDetachNumber()),
 		describeIf(c.Halt != nil, "halt"), describeIf(c.Reseed != nil, "reseed"), describeIf(c.CutBack != nil, "cut_back"),
 		describeIf(c.Seed != nil, "seed id=%x start=%t", c.Seed.GetSeedId(), c.Seed.GetIsStart()),
-		describeIf(c.Cleanup != nil, "cleanup epoch=%d", c.Cleanup.GetEpoch()))
+		describeIf(c.Recover != nil, "recover {%v}", c.Recover), describeIf(c.Cleanup != nil, "cleanup epoch=%d", c.Cleanup.GetEpoch()))
 }
 
 type headerDescription struct{ header *shard.Header }
@@ -125,5 +125,6 @@ func (d headerDescription) String() string {
 	return joinParts(
 		fmt.Sprintf("log=%#x confirmed=%#x mirror=%#x n=%#x closed=%#x watermarks=%#x/%#x owed=%d",
 			p.LogPosition, p.ConfirmedPosition, p.MirrorPosition, p.DetachNumber, p.Closed, p.OwnWatermark, p.PeerWatermark, d.header.Owed.GetRecordCount()),
-		describeIf(p.IsDetached, "detached"), describeIf(p.HasSoloGrant, "grant"), describeIf(p.IsMirrorOpen, "open"), describeIf(p.IsSkipping, "skipping"))
+		describeIf(p.IsDetached, "detached"), describeIf(p.HasSoloGrant, "grant"), describeIf(p.IsMirrorOpen, "open"), describeIf(p.IsSkipping, "skipping"),
+		describeIf(p.IsRecovering(), "{%v}", p.Recovery))
 }

@@ -20,6 +20,7 @@ const (
 	prefixHeader    = 'h'
 	prefixLog       = 'l'
 	prefixOwed      = 'o'
+	prefixVoided    = 's'
 	prefixExpress   = 'x'
 )
 
@@ -73,6 +74,8 @@ func newView(owner *site) *view {
 
 func (v *view) isSeeded() bool { return v.header.GetProtocol() != nil }
 
+func (v *view) mayServe() bool { return v.isSeeded() && !v.site.group.disks.isRestored }
+
 func (v *view) listOwedFiles() (files []ids.FileInfo) {
 	for _, owed := range v.storage.getPrefix(prefixOwed) {
 		for _, file := range decodeMessage[shard.OwedRecord](owed.value).Files {
@@ -107,6 +110,8 @@ func (v *view) observeCommand(command *shard.Command, batch memoryBatch) {
 	if v.header.HaltReason != "" {
 		v.failCheck("no halt", "site %s halted: %s", v.site.id, v.header.HaltReason)
 	}
+	v.observeCreateRules()
+	v.observeRecovery(command.Recover.GetChange())
 	var changed []ids.EnvelopeKey
 	for _, key := range changedKeys {
 		if key[0] == prefixStep && !slices.Contains(changed, ids.EnvelopeKey(key[1:])) {
@@ -218,7 +223,14 @@ func (v *view) observeEnvelope(key ids.EnvelopeKey, command *shard.Command) {
 		steps := current.steps[:count]
 		added := steps[count-1]
 		v.writeTrace("site %s stores %v %v", v.site.id, keyDescription(key), stepDescription{added})
+		if count == 1 && key.GetOrigin() != v.site.id {
+			v.checkMirroredCreate(key)
+		}
 		switch {
+		case added.Restoration != nil:
+			v.coverage["skipped step restored"]++
+			v.checkFilesPresent(key, steps[count-1:])
+			v.oracle.recordPosition(added, steps)
 		case ids.Site(added.Step.Site) == v.site.id:
 			v.oracle.recordAppend(v.site, key, steps)
 			v.checkFilesPresent(key, steps)

@@ -45,6 +45,10 @@ func (m *witnessModel) restartWitness(downtime time.Duration, isWiped bool) {
 	}
 	m.runCount++
 	m.ledger, m.upTime = witness.NewLedger(1, m.runCount, saved), m.now+downtime
+	// An operator confirms every other run. The disk is never an old one.
+	if m.runCount%2 == 0 {
+		m.ledger.ConfirmDisk()
+	}
 }
 
 func (m *witnessModel) exchangeMessage(with *site, deliver func()) {
@@ -84,19 +88,26 @@ func (m *witnessModel) isRecovering() bool {
 	return m.now < m.upTime || len(m.ledger.ListQueriedShards(ids.SiteA))+len(m.ledger.ListQueriedShards(ids.SiteB)) > 0
 }
 
-func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, done func(witness.Grant)) {
+// callWitness passes the result of serve to done, or the zero value after a timeout.
+func callWitness[T any](m *witnessModel, from *site, serve func() T, done func(T)) {
 	isFinished := false
-	finish := func(grant witness.Grant) {
+	finish := func(result T) {
 		if !isFinished {
 			isFinished = true
-			done(grant)
+			done(result)
 		}
 	}
-	m.schedule(grantTimeout, func() { finish(witness.Grant{}) })
+	m.schedule(grantTimeout, func() { finish(*new(T)) })
 	m.exchangeMessage(from, func() {
-		if m.now < m.upTime {
-			return
+		if m.now >= m.upTime {
+			result := serve()
+			m.exchangeMessage(from, func() { finish(result) })
 		}
+	})
+}
+
+func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, done func(witness.Grant)) {
+	callWitness(m, from, func() witness.Grant {
 		isPeerGone := m.now < m.wrongVerdictEndTime || m.now-m.lastHeardTime[from.id.GetPeer()] > witnessSilenceTimeout
 		grant := m.ledger.DecideGrant(from.id, request, isPeerGone)
 		if grant.Kind != witness.GrantNone {
@@ -106,8 +117,8 @@ func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, do
 			m.mayTakeOver[from.id] = true
 		}
 		m.writeTrace("witness: site %s requests %+v, receives %+v", from.id, request, grant)
-		m.exchangeMessage(from, func() { finish(grant) })
-	})
+		return grant
+	}, done)
 }
 
 // checkTakeover demands for each Takeover its own answer of the witness, given while the peer was called gone.

@@ -59,7 +59,7 @@ func (l *workload) startClients() {
 func (l *workload) sendRandomRequest(target *site) {
 	switch percent := l.random.IntN(100); {
 	case percent < 10 || len(l.keys) == 0:
-		l.sendWithRetries(target, l.newCreate(true))
+		l.sendCreate(target)
 	case l.drawBool(l.profile.purgeRate):
 		l.voidOrPurgeEnvelope(target, l.drawKey())
 	case percent < 45:
@@ -131,7 +131,7 @@ func (l *workload) newWrite(key ids.EnvelopeKey, request *envelope.Request, file
 }
 
 func (l *workload) newCreate(mayReuseFiles bool) write {
-	key := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, fmt.Sprint("key-", len(l.writes)), 0))
+	key := ids.Issuer{}.IssueKey(ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, fmt.Sprint("key-", len(l.writes)), 0)), 0)
 	request := &envelope.Request{Type: envelope.StepType_STEP_TYPE_CREATE, Title: "contract", Parties: parties}
 	request.IsBulk = l.isFaultPhase() && len(l.writes)%bulkRowInterval == 0
 	if l.isFaultPhase() && l.drawBool(l.profile.expiryRate) {
@@ -198,8 +198,8 @@ func (l *workload) sendWrite(target *site, sent write) *request {
 }
 
 func (l *workload) recordCreate(key ids.EnvelopeKey) {
-	if _, isKnown := l.oracle.firstCreateTimes[key]; !isKnown {
-		l.oracle.firstCreateTimes[key], l.keys = l.now, append(l.keys, key)
+	if record := l.oracle.getCreateRecord(key); record.firstRequestTimes[key.GetOrigin()] == 0 {
+		record.firstRequestTimes[key.GetOrigin()], l.keys = l.now, append(l.keys, key)
 	}
 }
 

@@ -44,8 +44,8 @@ type profile struct {
 	maxClockOffset time.Duration
 }
 
-// drawProfile directs half of the seeds at paths that few would reach otherwise: a voided purge, a
-// large snapshot, or the loss of a site while it sends its backlog.
+// drawProfile directs two thirds of the seeds at paths that few would reach otherwise: a voided purge, a
+// large snapshot, the loss of a site while it sends its backlog, or a restore that the peer cannot see.
 func drawProfile(s *scheduler) profile {
 	drawn := drawGeneralProfile(s)
 	switch percent := s.random.IntN(100); {
@@ -60,6 +60,8 @@ func drawProfile(s *scheduler) profile {
 		drawn.triggerRate, drawn.requestInterval, drawn.maxDrainDelay = 0.3, 30*time.Millisecond, 2*time.Second
 		drawn.faultPhaseDuration, drawn.faultInterval, drawn.maxFaultDuration = 10*time.Second, time.Second, 3*time.Second
 		drawn.faults = []fault{newWrongTakeover()}
+	case percent < 65:
+		drawn.faultInterval, drawn.maxFaultDuration, drawn.faults = 3*time.Second, 6*time.Second, []fault{newSiteRestore(), newRestoreAfterCut()}
 	}
 	return drawn
 }

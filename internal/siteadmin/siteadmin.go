@@ -87,12 +87,16 @@ func (o Operator) setMode(ctx context.Context, site string, mode client.SiteMode
 }
 
 // DeclareSiteDestroyed tells the other site to give up on destroyedSite, and prints each lost step.
-func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string) error {
+func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string, acceptsOldDisks bool) error {
 	survivingSite, err := GetPeerSite(destroyedSite)
 	if err != nil {
 		return err
 	}
-	lostSteps, err := o.Client.DeclarePeerDestroyed(ctx, survivingSite)
+	sendDeclaration := o.Client.DeclarePeerDestroyed
+	if acceptsOldDisks {
+		sendDeclaration = o.Client.DeclarePeerDestroyedOnOldDisks
+	}
+	lostSteps, err := sendDeclaration(ctx, survivingSite)
 	if err != nil {
 		return fmt.Errorf("declare site %s destroyed at site %s: %w", destroyedSite, survivingSite, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	promiseTimeout = 5 * time.Second
 )
 
+const reasonUnregistered = "the site map lists another disk for this node"
+
 var errNotAdmitted = errors.New("not admitted yet")
 
 // admission is the state of a node between its start and its first vote.
@@ -29,16 +32,15 @@ type admission struct {
 	isDiskNew bool
 }
 
-// waitForAdmission returns once the cached map lists this node's disk and the disk is not behind.
-func (m *Manager) waitForAdmission(ctx context.Context) error {
+// waitForAdmission returns once the cached map lists this node's disk.
+func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err error) {
 	attempt := &admission{Manager: m, startTime: time.Now()}
 	// An unregistered disk is empty or obsolete. It gets its new store id before a ballot can record the old one.
-	if !m.cache.getRecord().isRegistered(m.self, m.host.GetDiskState().StoreID) {
-		if groupCount := len(m.host.ListGroups()); groupCount > 0 {
-			m.logger.Warn("the cached site map lists another disk; rejoining as an empty disk", "deleted_group_count", groupCount)
-		}
-		if err := attempt.resetDisk(); err != nil {
-			return err
+	if m.options.Recovery.HasBootstrapMarker() && len(m.host.ListGroups()) == 0 {
+		attempt.isDiskNew = true
+	} else if !m.cache.getRecord().isRegistered(m.self, m.host.GetDiskState().StoreID) {
+		if err := attempt.resetDisk(reasonUnregistered); err != nil {
+			return false, err
 		}
 	}
 	m.registerHandlers()
@@ -46,14 +48,15 @@ func (m *Manager) waitForAdmission(ctx context.Context) error {
 	for {
 		err := attempt.requestAdmission(ctx)
 		if !errors.Is(err, errNotAdmitted) {
-			return err
+			return attempt.isDiskNew, err
 		}
+		m.admissionWait.Store(new(err.Error()))
 		if time.Since(lastLogTime) >= admissionLogInterval {
 			m.logger.Warn("waiting for admission to the site", "reason", err)
 			lastLogTime = time.Now()
 		}
 		if !waitForWake(ctx, wake, m.getSurveyInterval()) {
-			return fmt.Errorf("%w: %w", ctx.Err(), err)
+			return false, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
 }
@@ -62,7 +65,20 @@ func (m *Manager) getSurveyInterval() time.Duration {
 	return time.Duration(len(m.getSurveyedNodes())) * surveyIntervalPerNode
 }
 
-func (a *admission) resetDisk() error {
+// resetDisk moves all replicas of shards to the quarantine, and gives the disk a new store id.
+func (a *admission) resetDisk(reason string) error {
+	groups := a.host.ListGroups()
+	if len(groups) > 0 {
+		a.logger.Warn("quarantining this disk's replicas and rejoining as an empty disk", "reason", reason, "replica_count", len(groups))
+	}
+	for _, id := range groups {
+		if id == GroupID {
+			continue
+		}
+		if err := a.options.Recovery.CopyToQuarantine(id, reason); err != nil {
+			return err
+		}
+	}
 	if err := a.host.ResetDisk(); err != nil {
 		return fmt.Errorf("reset the disk of node %s: %w", a.self, err)
 	}
@@ -78,8 +94,7 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 	ownID := a.cache.getRecord().GetBootstrapId()
 	bootstrapID := replies.chooseBootstrap(ownID)
 	if ownID != 0 && ownID != bootstrapID {
-		a.logger.Warn("the site was bootstrapped again since this disk was in use; rejoining as an empty disk")
-		if err := errors.Join(a.resetDisk(), a.cache.discardMap()); err != nil {
+		if err := errors.Join(a.resetDisk("the other nodes follow another bootstrap of the site"), a.cache.discardMap()); err != nil {
 			return err
 		}
 		return errNotAdmitted
@@ -97,12 +112,14 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 	}
 
 	disk := a.host.GetDiskState()
-	switch decideAdmission(admissionInput{self: a.self, disk: disk, isDiskNew: a.isDiskNew, newest: newest, survey: replies, hasWaitExpired: hasWaitExpired}) {
+	switch decideAdmission(admissionInput{
+		self: a.self, disk: disk, isDiskNew: a.isDiskNew, newest: newest, survey: replies, hasWaitExpired: hasWaitExpired,
+		isOldDiskAllowed: a.options.Recovery.IsVerificationActive(), isRecoveryRequested: a.IsRecoveryRequested(),
+	}) {
 	case admissionAdmit:
 		return nil
 	case admissionResetDisk:
-		a.logger.Warn("the site has seen a newer state of this disk; rejoining as an empty disk", "store_id", disk.StoreID, "counter", disk.Counter)
-		if err := a.resetDisk(); err != nil {
+		if err := a.resetDisk("the site has seen another disk of this node, or a newer state of this one"); err != nil {
 			return err
 		}
 		return errNotAdmitted
@@ -121,12 +138,18 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 // or re-creates the site map's group if that is necessary and this node's turn.
 func (m *Manager) registerOrRecover(ctx context.Context, replies survey) error {
 	newest := m.cache.getRecord()
-	if replies.isComplete() && replies.findBallotLeader() == m.self && m.isBallotRequired(ctx, newest, replies) {
-		return m.runBallot(ctx, replies.getHighestBallot()+1)
+	if replies.allowsBallot(m.IsRecoveryRequested()) && replies.findBallotLeader() == m.self && m.isBallotRequired(ctx, newest, replies) {
+		if err := m.checkDisksAreDispensable(ctx, replies); err != nil {
+			return err
+		}
+		return m.runBallot(ctx, replies.chooseBallot(rand.Uint32()))
 	}
 	storeID := m.host.GetDiskState().StoreID
 	if newest.isRegistered(m.self, storeID) {
 		return nil
+	}
+	if newest == nil && replies.allowsBallot(m.IsRecoveryRequested()) {
+		return fmt.Errorf("node %s has not bootstrapped the site yet, and reports the reason in its log and its answers", replies.findBallotLeader())
 	}
 	if newest == nil {
 		return fmt.Errorf("no node has a site map; a bootstrap requires all %d nodes, and %d replied", replies.nodeCount, len(replies.states))

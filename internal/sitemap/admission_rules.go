@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -66,18 +67,47 @@ func (s survey) hasRegisteredMajority(bootstrapID uint64) bool {
 
 // chooseBootstrap returns the bootstrap id that the sender must follow, given that of its own map,
 // or 0 if there is none. Ids differ only if a disk from before a wipe of the whole site has returned.
+// Any choice is safe, because the replicas of the other bootstraps are quarantined and merged.
 func (s survey) chooseBootstrap(ownID uint64) uint64 {
-	chosen := ownID
+	nodeCounts, mostFrequent := map[uint64]int{}, uint64(0)
 	for _, node := range slices.Sorted(maps.Keys(s.states)) {
-		id := s.states[node].BootstrapId
-		if s.hasRegisteredMajority(id) {
-			return id
-		}
-		if chosen == 0 {
-			chosen = id
+		if id := s.states[node].BootstrapId; id != 0 {
+			if nodeCounts[id]++; nodeCounts[id] > nodeCounts[mostFrequent] {
+				mostFrequent = id
+			}
 		}
 	}
-	return chosen
+	// The sender's own map may have arrived after its reply.
+	if ownID == 0 || s.isComplete() && nodeCounts[ownID] > 0 || s.hasRegisteredMajority(mostFrequent) {
+		return mostFrequent
+	}
+	return ownID
+}
+
+// allowsBallot reports whether enough nodes have replied. Only the operator can tell that a silent node has no newer map.
+func (s survey) allowsBallot(isRecoveryRequested bool) bool {
+	return s.isComplete() || isRecoveryRequested && isMajority(len(s.states), s.nodeCount)
+}
+
+// maxInitialBallot bounds the random first ballot. Generations derive from ballots, so the replicas of two
+// bootstraps of one site ignore each other.
+const maxInitialBallot = 1 << 24
+
+func (s survey) chooseBallot(random uint32) uint32 {
+	return cmp.Or(s.getHighestBallot(), random%maxInitialBallot) + 1
+}
+
+// listUnexplainedDisks returns the nodes that run on an empty disk and may have an intact one elsewhere.
+func (s survey) listUnexplainedDisks() (nodes []ids.NodeID) {
+	holder, _ := s.findNewestMap()
+	for _, node := range slices.Sorted(maps.Keys(s.states)) {
+		state := s.states[node]
+		// With a map, each shard is judged by itself later. Without one, all shards start empty.
+		if !state.IsRegistered && !state.HasBootstrapMarker && (holder == 0 || !state.HasQuarantinedRecords) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // selectBootstrap returns the survey without the nodes that have a map of another bootstrap.
@@ -124,6 +154,9 @@ type admissionInput struct {
 	survey survey
 	// hasWaitExpired is true once the replies of a majority suffice.
 	hasWaitExpired bool
+	// isOldDiskAllowed is true if the replicas verify themselves.
+	isOldDiskAllowed    bool
+	isRecoveryRequested bool
 }
 
 // decideAdmission decides whether a node that has not yet voted or served may start to.
@@ -138,11 +171,11 @@ func decideAdmission(input admissionInput) admissionDecision {
 		return admissionResetDisk
 	}
 	for _, state := range input.survey.states {
-		if state.SeenStoreId == input.disk.StoreID && state.SeenCounter > input.disk.Counter {
+		if !input.isOldDiskAllowed && state.SeenStoreId == input.disk.StoreID && state.SeenCounter > input.disk.Counter {
 			return admissionResetDisk
 		}
 	}
-	if input.survey.isComplete() || input.hasWaitExpired && input.survey.hasRegisteredMajority(input.newest.BootstrapId) {
+	if input.survey.allowsBallot(input.isRecoveryRequested) || input.hasWaitExpired && input.survey.hasRegisteredMajority(input.newest.BootstrapId) {
 		return admissionAdmit
 	}
 	return admissionWait

@@ -3,10 +3,13 @@ package sitemap
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/coverage"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -16,6 +19,7 @@ import (
 // The ballot's first map continues the newest of those. This is safe at any time: a node acts on a map
 // only after it has installed it, so the older group can no longer have an effect, and every version
 // that had one on a surviving node is kept. Only a site in which no node has a map starts from nothing.
+// At the operator's request a majority of the nodes suffices.
 
 // isBallotRequired reports whether the site has no map, an unfinished ballot or a lost site map group.
 func (m *Manager) isBallotRequired(ctx context.Context, newest *MapRecord, replies survey) bool {
@@ -30,18 +34,39 @@ func (m *Manager) isBallotRequired(ctx context.Context, newest *MapRecord, repli
 	return isMajorityLost(group, states[GroupID])
 }
 
+// checkDisksAreDispensable fails unless a ballot may give up the former disks of the empty nodes.
+func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) error {
+	nodes := replies.listUnexplainedDisks()
+	if len(nodes) == 0 || m.IsRecoveryRequested() {
+		return nil
+	}
+	shards := make([]ids.Shard, m.options.ShardCount)
+	for index := range shards {
+		shards[index] = ids.Shard(index)
+	}
+	levels := m.options.Recovery.FindRebuildCoverage(ctx, slices.Collect(maps.Keys(replies.states)), shards)
+	for _, shard := range shards {
+		if level := levels[shard]; level < coverage.LevelPresumed {
+			return fmt.Errorf("nodes %v have no usable disk, and for shard %d %s; put their disks back, or run `serafin site recover %s` if those are lost",
+				nodes, shard, level, m.self.GetSite())
+		}
+	}
+	return nil
+}
+
 func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 	promises, err := m.surveySite(ctx, ballot)
-	if err != nil {
+	isRecoveryRequested := m.IsRecoveryRequested()
+	if !promises.allowsBallot(isRecoveryRequested) {
 		return fmt.Errorf("ballot %d: %w", ballot, err)
 	}
-	if !promises.selectBootstrap(promises.chooseBootstrap(0)).isComplete() {
+	if len(promises.selectBootstrap(promises.chooseBootstrap(0)).states) < len(promises.states) {
 		return fmt.Errorf("ballot %d: the nodes have site maps of different bootstraps", ballot)
 	}
 	var record *MapRecord
 	if holder, _ := promises.findNewestMap(); holder == 0 {
 		roster := m.getRoster()
-		if !promises.hasAllNodes(roster.GetNodeIDs()) || promises.getHighestMembersVersion() > roster.Version {
+		if !isRecoveryRequested && !promises.hasAllNodes(roster.GetNodeIDs()) || promises.getHighestMembersVersion() > roster.Version {
 			return fmt.Errorf("ballot %d: a node has a newer roster than the one that was surveyed", ballot)
 		}
 		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
@@ -54,7 +79,7 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		if getBallot(newest.Version) >= ballot {
 			return fmt.Errorf("ballot %d was preempted by ballot %d", ballot, getBallot(newest.Version))
 		}
-		if roster := newest.getRoster(); !promises.hasAllNodes(roster.GetNodeIDs()) {
+		if roster := newest.getRoster(); !isRecoveryRequested && !promises.hasAllNodes(roster.GetNodeIDs()) {
 			m.options.Members.InstallRoster(m.self.GetSite(), roster)
 			return fmt.Errorf("ballot %d: the newest map has members that have not promised", ballot)
 		}
@@ -90,4 +115,16 @@ func (m *Manager) finishBallot(ctx context.Context) time.Duration {
 		m.logger.Warn("ballot is unfinished", "error", err)
 	}
 	return max(m.getSurveyInterval(), m.getRetryDelay())
+}
+
+// checkBootstrap is the step of a loop. It finds out whether the site has returned to the disks of another bootstrap.
+func (m *Manager) checkBootstrap(ctx context.Context) time.Duration {
+	if !m.hasForeignMap.Swap(false) {
+		return noTimeout
+	}
+	replies, _ := m.surveySite(ctx, 0) // chooseBootstrap checks which nodes replied.
+	if ownID := m.cache.getRecord().BootstrapId; replies.chooseBootstrap(ownID) != ownID {
+		m.options.Recovery.RestartNode()
+	}
+	return noTimeout
 }

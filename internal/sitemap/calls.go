@@ -50,8 +50,11 @@ func (m *Manager) callNodes(ctx context.Context, nodes []ids.NodeID, method tran
 
 // surveySite queries all nodes, and asks them to promise ballot unless it is 0. It returns the
 // replies, and the first error if the survey is incomplete.
-func (m *Manager) surveySite(ctx context.Context, ballot uint32) (result survey, firstErr error) {
-	nodes := m.getSurveyedNodes()
+func (m *Manager) surveySite(ctx context.Context, ballot uint32) (survey, error) {
+	return m.surveyNodes(ctx, m.getSurveyedNodes(), ballot)
+}
+
+func (m *Manager) surveyNodes(ctx context.Context, nodes []ids.NodeID, ballot uint32) (result survey, firstErr error) {
 	result = survey{nodeCount: len(nodes), states: map[ids.NodeID]*NodeState{}}
 	payload := encodeMessage(&NodeStateRequest{Sender: m.cache.identity, Ballot: ballot})
 	timeout := fullSurveyTimeout

@@ -25,7 +25,7 @@ var (
 type FenceCause string
 
 const (
-	// CauseLostQuorums lasts until an operator sets a mode.
+	// CauseLostQuorums lasts until an operator sets a mode or requests recovery.
 	CauseLostQuorums FenceCause = "too many shards have no quorum"
 	// CauseNoSpace also ends with ResumeAfterSpaceFence.
 	CauseNoSpace FenceCause = "too many disks are full"
@@ -49,6 +49,7 @@ func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsen
 		if successor.setMode(service.ModeFenced); cause == CauseNoSpace {
 			successor.ModeAfterSpaceFence = previousMode
 		}
+		successor.IsFencedForQuorums = cause == CauseLostQuorums
 		return nil
 	})
 }
@@ -82,5 +83,5 @@ func (m *Manager) ResumeAfterSpaceFence(ctx context.Context) error {
 func (m *Map) IsFencedForSpace() bool { return m.record.ModeAfterSpaceFence != "" }
 
 func (r *MapRecord) setMode(mode service.SiteMode) {
-	r.Mode, r.FenceProposal, r.ModeAfterSpaceFence = string(mode), 0, ""
+	r.Mode, r.FenceProposal, r.ModeAfterSpaceFence, r.IsFencedForQuorums = string(mode), 0, "", false
 }

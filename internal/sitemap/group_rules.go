@@ -59,11 +59,11 @@ func planConfigurationChange(group *GroupRecord, self multiraft.Member, status m
 	return configurationChange{}
 }
 
-// choosePreferredLeader returns the first target replica that is a current voter and not on
-// excludedNode, or 0. status must be the leader's.
-func choosePreferredLeader(group *GroupRecord, status multiraft.GroupStatus, excludedNode ids.NodeID) ids.NodeID {
+// choosePreferredLeader returns the first target replica that is a current voter on a node that is not
+// excluded, or 0. status must be the leader's.
+func choosePreferredLeader(group *GroupRecord, status multiraft.GroupStatus, isExcluded func(ids.NodeID) bool) ids.NodeID {
 	for _, member := range convertToMembers(group.Replicas) {
-		if member.Node != excludedNode && slices.Contains(status.Voters, member) && slices.Contains(status.Current, member) {
+		if !isExcluded(member.Node) && slices.Contains(status.Voters, member) && slices.Contains(status.Current, member) {
 			return member.Node
 		}
 	}

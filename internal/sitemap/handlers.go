@@ -25,6 +25,8 @@ const (
 	methodGetReplicaStates
 	// methodGetReport takes a ReportRequest and returns a Report.
 	methodGetReport
+	// methodRequestRecovery returns a RecoveryReport.
+	methodRequestRecovery
 )
 
 // callTimeout bounds each call, each handler and each change of a Raft configuration.
@@ -44,6 +46,7 @@ func (m *Manager) registerHandlers() {
 		methodProposeMap:       m.handleProposeMap,
 		methodGetReplicaStates: m.handleGetReplicaStates,
 		methodGetReport:        m.handleGetReport,
+		methodRequestRecovery:  m.handleRequestRecovery,
 	} {
 		m.options.Transport.Handle(method, transport.ScopeSite, func(request *transport.Request) {
 			isStarted := m.startTask(func() {
@@ -85,6 +88,9 @@ func (m *Manager) handleGetNodeState(_ context.Context, request *transport.Reque
 		SeenStoreId:    seen.StoreID,
 		SeenCounter:    seen.Counter,
 		MembersVersion: m.getRoster().Version,
+
+		HasBootstrapMarker:    m.options.Recovery.HasBootstrapMarker(),
+		HasQuarantinedRecords: m.options.Recovery.HasQuarantinedRecords(),
 	}), nil
 }
 
@@ -100,6 +106,10 @@ func (m *Manager) handleInstallMap(_ context.Context, request *transport.Request
 	record, err := parseMapRecord(request.Payload, m.options.ShardCount)
 	if err != nil {
 		return nil, err
+	}
+	if current := m.cache.getRecord(); current != nil && current.BootstrapId != record.BootstrapId {
+		m.hasForeignMap.Store(true)
+		m.wakeLoops()
 	}
 	return nil, m.cache.installMap(record)
 }
@@ -123,17 +133,24 @@ func (m *Manager) handleGetReplicaStates(ctx context.Context, request *transport
 	if !m.isAdmitted.Load() || m.reconciledVersion.Load() != query.MapVersion {
 		return nil, fmt.Errorf("replicas do not match map version %#x", query.MapVersion)
 	}
-	reply := &ReplicaStates{Groups: map[uint32]*ReplicaState{}}
+	reply := &ReplicaStates{Groups: map[uint32]*ReplicaState{}, HasUnmergedData: m.options.Recovery.HasUnmergedData()}
+	reply.HasShardWaits = query.IncludesShardWaits && len(m.options.Recovery.ListShardWaits(ctx)) > 0
 	for _, id := range query.Groups {
 		group := m.host.GetGroup(multiraft.GroupID(id))
 		if group == nil {
+			if state := m.describeFormerReplicas(multiraft.GroupID(id)); state != nil {
+				reply.Groups[id] = state
+			}
 			continue
 		}
 		status, err := group.GetStatus(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("get the status of group %d: %w", id, err)
 		}
-		reply.Groups[id] = &ReplicaState{Voters: convertToReplicas(status.Voters), AppliedIndex: status.AppliedIndex}
+		reply.Groups[id] = &ReplicaState{
+			Voters: convertToReplicas(status.Voters), AppliedIndex: status.AppliedIndex, RestartEpoch: status.RestartEpoch,
+			Quarantined: convertToReplicas(m.options.Recovery.ListIntactQuarantined(group.GetID(), group.GetGeneration())),
+		}
 	}
 	if m.cache.getRecord().Version != query.MapVersion {
 		return nil, fmt.Errorf("map version %#x is obsolete", query.MapVersion)

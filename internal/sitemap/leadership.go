@@ -23,8 +23,10 @@ const (
 	leaderBackoffResetTime = 20 * time.Second
 	// leaderPollInterval is the delay until a node notices that it has become the leader of a shard.
 	// A poll reads only atomic values unless there is work.
-	leaderPollInterval   = time.Second
-	handoverPollInterval = 5 * time.Millisecond
+	leaderPollInterval = time.Second
+	// excludedLeaderPollInterval replaces it on a degraded node, which can still win an election.
+	excludedLeaderPollInterval = 50 * time.Millisecond
+	handoverPollInterval       = 5 * time.Millisecond
 	// maxConcurrentGroupTasks bounds the groups that are changed at one time. They share their fsyncs.
 	maxConcurrentGroupTasks = 32
 )
@@ -91,6 +93,9 @@ func (m *Manager) iterateHostedGroups(record *MapRecord) iter.Seq2[*multiraft.Gr
 // maintainGroups is the step of a loop.
 func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
 	record, timeout := g.cache.getRecord(), leaderPollInterval
+	if g.isExcludedLeader(g.self) {
+		timeout = excludedLeaderPollInterval
+	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentGroupTasks)
 	for group, target := range g.iterateHostedGroups(record) {
@@ -99,7 +104,7 @@ func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
 			delete(g.ledGroups, id)
 			if !isStable {
 				group.Wake() // The leader may have been on the replaced disk.
-				timeout = g.getRetryDelay()
+				timeout = min(timeout, g.getRetryDelay())
 			}
 			continue
 		}
@@ -108,11 +113,11 @@ func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
 			g.ledGroups[id] = &ledGroup{backoff: g.returnBackoffs[id]}
 		}
 		state := g.ledGroups[id]
-		if isStable && state.verifiedVersion == record.Version && g.findFirstLiveNode(target, g.getExcludedLeader()) == g.self {
+		if isStable && state.verifiedVersion == record.Version && g.findFirstEligibleNode(target) == g.self {
 			state.preferredLeader = 0
 			continue
 		}
-		timeout = g.getRetryDelay()
+		timeout = min(timeout, g.getRetryDelay())
 		tasks.Go(func() error { return g.maintainGroup(ctx, group, record, state) })
 	}
 	if err := tasks.Wait(); err != nil {
@@ -121,23 +126,27 @@ func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
 	return timeout
 }
 
-// findFirstLiveNode returns the node of the first target replica that is up and not excludedNode, or 0.
-func (m *Manager) findFirstLiveNode(group *GroupRecord, excludedNode ids.NodeID) ids.NodeID {
+// findFirstEligibleNode returns the node of the first target replica that is up and may lead, or 0.
+func (m *Manager) findFirstEligibleNode(group *GroupRecord) ids.NodeID {
 	for _, replica := range group.Replicas {
-		if node := ids.NodeID(replica.Node); node != excludedNode && m.isUp(node) {
+		if node := ids.NodeID(replica.Node); !m.isExcludedLeader(node) && m.isUp(node) {
 			return node
 		}
 	}
 	return 0
 }
 
-// getExcludedLeader returns this node after HandOverLeadership, else 0.
-func (m *Manager) getExcludedLeader() ids.NodeID {
+// isExcludedLeader is true for a degraded node. After HandOverLeadership it is true only for this node,
+// because any leader is better than one that stops.
+func (m *Manager) isExcludedLeader(node ids.NodeID) bool {
 	if m.isHandingOver.Load() {
-		return m.self
+		return node == m.self
 	}
-	return 0
+	return m.options.IsDegraded != nil && m.options.IsDegraded(node)
 }
+
+// NotifyHealthChanged reports a new result of Options.IsDegraded. It does not block.
+func (m *Manager) NotifyHealthChanged() { m.wakeLoops() }
 
 // maintainGroup makes all configuration changes that are possible now, then checks the leadership.
 func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Group, record *MapRecord, state *ledGroup) error {
@@ -150,12 +159,15 @@ func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Gr
 			return err
 		}
 		change := planConfigurationChange(target, group.GetSelf(), status)
-		if change.kind == changeNone || g.isHandingOver.Load() {
+		// A shard is confirmed by the disks with which it restarted, so those must stay its voters.
+		isFrozen := group.GetID() != GroupID && !g.options.IsShardConfirmed(ids.Shard(group.GetID()))
+		preferredLeader := choosePreferredLeader(target, status, g.isExcludedLeader)
+		if change.kind == changeNone || isFrozen || g.isHandingOver.Load() || preferredLeader != 0 && g.isExcludedLeader(g.self) {
 			if target.isTarget(status.Voters) {
 				state.verifiedVersion = record.Version
 			}
 			state.configurationIndex = cmp.Or(state.configurationIndex, status.AppliedIndex)
-			g.transferLeadership(ctx, group, record, choosePreferredLeader(target, status, g.getExcludedLeader()), state)
+			g.transferLeadership(ctx, group, record, preferredLeader, state)
 			return nil
 		}
 		state.configurationIndex = 0
@@ -189,16 +201,18 @@ func (g *groupMaintainer) transferLeadership(ctx context.Context, group *multira
 	if preferredLeader == 0 || preferredLeader == g.self {
 		return
 	}
-	if !g.isHandingOver.Load() {
-		if now := time.Now(); now.Before(state.transferTime) || !isDeparting && !state.backoff.allowsTransfer(preferredLeader, now) {
-			return
-		}
-		// A replica cannot campaign before it has applied the configuration, and the group would stall meanwhile.
-		queried := &GroupRecord{Replicas: []*ReplicaRecord{{Node: uint32(preferredLeader)}}}
-		states := g.queryReplicaStates(ctx, record.Version, map[multiraft.GroupID]*GroupRecord{group.GetID(): queried})
-		if states[group.GetID()][preferredLeader].GetAppliedIndex() < state.configurationIndex {
-			return
-		}
+	if g.isExcludedLeader(g.self) {
+		group.TransferLeadership(preferredLeader)
+		return
+	}
+	if now := time.Now(); now.Before(state.transferTime) || !isDeparting && !state.backoff.allowsTransfer(preferredLeader, now) {
+		return
+	}
+	// A replica cannot campaign before it has applied the configuration, and the group would stall meanwhile.
+	queried := &GroupRecord{Replicas: []*ReplicaRecord{{Node: uint32(preferredLeader)}}}
+	states := g.queryReplicaStates(ctx, record.Version, map[multiraft.GroupID]*GroupRecord{group.GetID(): queried})
+	if states[group.GetID()][preferredLeader].GetAppliedIndex() < state.configurationIndex {
+		return
 	}
 	group.TransferLeadership(preferredLeader)
 	state.backoff.recordTransfer(preferredLeader, time.Now())
@@ -223,7 +237,7 @@ func (m *Manager) HandOverLeadership(ctx context.Context) error {
 		record := m.cache.getRecord()
 		remaining = slices.DeleteFunc(remaining, func(group *multiraft.Group) bool {
 			leader, target := group.GetLeader(), record.getGroup(group.GetID())
-			return leader != 0 && leader != m.self || !isReplicaListed(group, target) || m.findFirstLiveNode(target, m.self) == 0
+			return leader != 0 && leader != m.self || !isReplicaListed(group, target) || m.findFirstEligibleNode(target) == 0
 		})
 		if len(remaining) == 0 {
 			return nil

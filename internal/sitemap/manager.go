@@ -51,8 +51,11 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// GetFileProgress describes this node's file replicas, or only those that move. It is called after admission.
 	GetFileProgress func(isComplete bool) []placement.FileProgress
-	// IsSeededAtPeer reports whether the peer site has confirmed, before the context ends, that it serves a shard.
-	IsSeededAtPeer func(context.Context, ids.Shard) bool
+	Recovery        Recovery
+	// IsShardConfirmed reports whether this node's replica of a shard is known not to be an old copy. It must not block.
+	IsShardConfirmed func(ids.Shard) bool
+	// IsDegraded names the nodes that lead only if no other can. It may be nil. Call NotifyHealthChanged after a change.
+	IsDegraded func(ids.NodeID) bool
 }
 
 // Manager is one node's part of the site map. Its methods are safe for concurrent use.
@@ -70,6 +73,16 @@ type Manager struct {
 	isFetchingMap atomic.Bool
 	// reconciledVersion is the version of the last map that the host's replicas have matched.
 	reconciledVersion atomic.Uint64
+	// mapRestartEpoch is the restart epoch of the site map's group while this node leads it.
+	mapRestartEpoch atomic.Uint64
+	// recoveryDeadline is when the operator's last request for recovery ends, or nil.
+	recoveryDeadline atomic.Pointer[time.Time]
+	// admissionWait is the last reason why the node was not admitted, or nil.
+	admissionWait atomic.Pointer[string]
+	// awaitedDisks holds the missing voters of this node's unverified replicas, or nil.
+	awaitedDisks atomic.Pointer[[]ids.NodeID]
+	// hasForeignMap is set when a node has sent a map of another bootstrap.
+	hasForeignMap atomic.Bool
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -114,12 +127,19 @@ func (m *Manager) Start(ctx context.Context, host *multiraft.Host) error {
 
 func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.host = host
-	if err := m.waitForAdmission(ctx); err != nil {
+	isDiskNew, err := m.waitForAdmission(ctx)
+	if err != nil {
 		return err
 	}
-	// Obsolete replicas are deleted before any group runs.
+	if err := m.options.Recovery.RemoveBootstrapMarker(); err != nil {
+		return err
+	}
+	// Obsolete replicas are removed before any group runs.
 	if err := m.reconcileReplicas(); err != nil {
 		return err
+	}
+	if isDiskNew || !m.options.Recovery.IsVerificationActive() {
+		host.SkipVerification()
 	}
 	if err := host.Start(); err != nil {
 		return err
@@ -128,6 +148,9 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.options.Liveness.Subscribe(m.wakeLoops)
 	m.startLoop(m.maintainReplicas)
 	m.startLoop(m.finishBallot)
+	m.startLoop(m.checkBootstrap)
+	m.startLoop(m.replaceStoppedReplicas)
+	m.startLoop((&verifier{Manager: m, startTime: time.Now()}).waiveMissingVoters)
 	m.startLoop(m.newNotifier())
 	m.startLoop(newGroupMaintainer(m).maintainGroups)
 	m.startLoop((&repairer{Manager: m, downSince: map[ids.NodeID]time.Time{}}).repairMap)
@@ -153,7 +176,7 @@ func (m *Manager) GetMap() *Map {
 }
 
 // Subscribe registers a function that is called, from one goroutine, at the end of Start and after
-// GetMap's result has changed. It must not block.
+// GetMap's result has changed or recovery was requested. It must not block.
 func (m *Manager) Subscribe(onChange func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -164,7 +187,7 @@ func (m *Manager) Subscribe(onChange func()) {
 func (m *Manager) newNotifier() func(context.Context) time.Duration {
 	var notified *Map
 	return func(context.Context) time.Duration {
-		if current := m.cache.getMap(); current != notified {
+		if current := m.cache.getMap(); current != notified || m.IsRecoveryRequested() {
 			notified = current
 			m.mutex.Lock()
 			subscribers := m.subscribers

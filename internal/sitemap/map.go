@@ -157,7 +157,7 @@ func (r *MapRecord) getRacks() map[ids.NodeID]string {
 // newSuccessor returns a copy with the next version.
 func (r *MapRecord) newSuccessor() *MapRecord {
 	successor := proto.CloneOf(r)
-	successor.Version++
+	successor.Version, successor.VersionBeforeRestart = r.Version+1, 0
 	return successor
 }
 

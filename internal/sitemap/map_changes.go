@@ -18,7 +18,7 @@ const (
 	// recoveryIncarnationGap skips the incarnations of map versions that were lost with the site
 	// map's majority. They may still be in the Raft configuration of a shard.
 	recoveryIncarnationGap = 1 << 16
-	// recoveryVersionGap does the same for versions of the roster and of the file placement.
+	// recoveryVersionGap does the same for versions of the map, of the roster and of the file placement.
 	recoveryVersionGap = 1 << 16
 )
 
@@ -63,17 +63,37 @@ func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
 
 // newRecoveredMap returns a copy of newest with the given stores and a new Raft group for the site map.
 func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot uint32) *MapRecord {
-	record := proto.CloneOf(newest)
+	record := newest.newSuccessor()
 	record.Version = uint64(ballot) << ballotShift
-	for _, shard := range record.Shards {
-		shard.NextIncarnation += recoveryIncarnationGap
-	}
-	record.MembersVersion += recoveryVersionGap
-	record.Files.Version += recoveryVersionGap
-	record.Epoch += recoveryEpochGap
+	record.skipLostNumbers()
 	record.replaceStores(storeIDs)
 	record.MapGroup = record.MapGroup.newGeneration(record.Version)
 	return record
+}
+
+// newMapAfterRestart returns the first map of a restart epoch of the site map's group. The disks may be old
+// copies, so it skips the numbers that forgotten maps may have used.
+func newMapAfterRestart(newest *MapRecord, restartEpoch uint64) *MapRecord {
+	record := proto.CloneOf(newest)
+	record.Version, record.VersionBeforeRestart = newest.Version+recoveryVersionGap, newest.Version
+	record.MapGroup.RestartEpoch = restartEpoch
+	record.skipLostNumbers()
+	return record
+}
+
+func (r *MapRecord) skipLostNumbers() {
+	for _, group := range r.iterateGroups() {
+		group.NextIncarnation += recoveryIncarnationGap
+	}
+	r.MembersVersion += recoveryVersionGap
+	r.Files.Version += recoveryVersionGap
+	r.Epoch += recoveryEpochGap
+}
+
+// canFollow reports whether r may replace the committed map of the given version. After a cold start a
+// node's cache can be ahead of the group.
+func (r *MapRecord) canFollow(version uint64) bool {
+	return r.Version == version+1 || r.VersionBeforeRestart >= version
 }
 
 // replaceStores records the disk of each given member. The replicas of a disk that was replaced are
@@ -87,13 +107,18 @@ func (r *MapRecord) replaceStores(storeIDs map[ids.NodeID]uint64) {
 			continue
 		}
 		member.StoreId = storeID
-		isOnMember := func(replica *ReplicaRecord) bool { return replica.Node == member.Node }
 		for _, group := range r.iterateGroups() {
-			group.Departing = slices.DeleteFunc(group.Departing, isOnMember)
-			if index := slices.IndexFunc(group.Replicas, isOnMember); index >= 0 {
-				group.replaceReplica(index, ids.NodeID(member.Node))
-			}
+			group.replaceReplicaOn(ids.NodeID(member.Node))
 		}
+	}
+}
+
+// replaceReplicaOn stops listing the replica on node, if there is one. A target replica gets a successor there.
+func (g *GroupRecord) replaceReplicaOn(node ids.NodeID) {
+	isOnNode := func(replica *ReplicaRecord) bool { return replica.Node == uint32(node) }
+	g.Departing = slices.DeleteFunc(g.Departing, isOnNode)
+	if index := slices.IndexFunc(g.Replicas, isOnNode); index >= 0 {
+		g.replaceReplica(index, node)
 	}
 }
 

@@ -134,15 +134,25 @@ func (r *MapRecord) countRoles() map[ids.NodeID]Member {
 	return roles
 }
 
-// removeVacatedNodes removes the decommissioning members that have no role left.
-func (r *MapRecord) removeVacatedNodes() (hasChanged bool) {
+// listVacatedNodes returns the decommissioning members that have no role left.
+func (r *MapRecord) listVacatedNodes() (nodes []ids.NodeID) {
 	if !slices.ContainsFunc(r.Members, (*MemberRecord).GetIsDecommissioning) {
-		return false
+		return nil
 	}
 	roles := r.countRoles()
-	for _, member := range slices.Clone(r.Members) {
+	for _, member := range r.Members {
 		if _, hasRole := roles[ids.NodeID(member.Node)]; member.IsDecommissioning && !hasRole {
-			r.removeNode(ids.NodeID(member.Node))
+			nodes = append(nodes, ids.NodeID(member.Node))
+		}
+	}
+	return nodes
+}
+
+// removeVacatedNodes removes those of listVacatedNodes that are among removableNodes.
+func (r *MapRecord) removeVacatedNodes(removableNodes []ids.NodeID) (hasChanged bool) {
+	for _, node := range r.listVacatedNodes() {
+		if slices.Contains(removableNodes, node) {
+			r.removeNode(node)
 			hasChanged = true
 		}
 	}

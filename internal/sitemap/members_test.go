@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,6 +61,47 @@ func TestSiteGrowsAndShrinks(t *testing.T) {
 	site.waitUntilHealthy()
 	site.requireValues()
 	require.ErrorContains(t, site.nodes[7].manager.AddNode(t.Context(), config.Node{ID: 1}), "never used again")
+}
+
+func TestNodeWithUnmergedDataIsNotRemoved(t *testing.T) {
+	site := startHealthySite(t, 5)
+	requireRemovalIsDeferred(t, site, &site.getRecovery(4).hasUnmergedData)
+}
+
+func TestExpiredNodeIsNotRemovedWhileAShardIsHeld(t *testing.T) {
+	site := newTestSite(t, 5)
+	site.replaceAfter = 200 * time.Millisecond
+	site.startNodes(site.getAllNodes()...)
+	site.waitUntilHealthy()
+	site.crashNodes(4)
+	requireRemovalIsDeferred(t, site, &site.getRecovery(2).hasShardWait)
+}
+
+// requireRemovalIsDeferred decommissions nodes 4 and 5, and expects node 4 to stay while isBlocked is set.
+func requireRemovalIsDeferred(t *testing.T, site *testSite, isBlocked *atomic.Bool) {
+	manager := site.nodes[1].manager
+	waitForRemovedNodes := func(expected ...ids.NodeID) {
+		site.waitUntil(func() error {
+			if nodes := manager.GetMap().GetRemovedNodes(); len(nodes) < len(expected) {
+				return fmt.Errorf("the removed nodes are %v", nodes)
+			}
+			return nil
+		})
+		require.Equal(t, expected, manager.GetMap().GetRemovedNodes())
+	}
+	isBlocked.Store(true)
+	require.NoError(t, manager.StartDecommission(t.Context(), 4, false))
+	site.waitUntil(func() error {
+		if _, hasRole := site.getRecord().countRoles()[4]; hasRole {
+			return errors.New("node 4 has a role")
+		}
+		return nil
+	})
+	require.NoError(t, manager.StartDecommission(t.Context(), 5, false))
+	waitForRemovedNodes(5)
+
+	isBlocked.Store(false)
+	waitForRemovedNodes(5, 4)
 }
 
 func TestInvitedNodeCountsInNoMajority(t *testing.T) {

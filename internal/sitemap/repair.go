@@ -2,9 +2,7 @@ package sitemap
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -29,17 +27,23 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		r.lostSince = nil
 		return noTimeout
 	}
+	if !r.enterRestartEpoch(ctx, input.current) {
+		return r.getRetryDelay()
+	}
+	input.isRecoveryRequested = r.IsRecoveryRequested()
 	unstable := map[multiraft.GroupID]*GroupRecord{}
 	for id, group := range input.current.iterateGroups() {
-		if group.State != GroupState_GROUP_STATE_STABLE {
+		if group.State != GroupState_GROUP_STATE_STABLE || input.isRecoveryRequested {
 			unstable[id] = group
 		}
 	}
 	input.states = r.queryReplicaStates(ctx, input.current.Version, unstable)
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, copyingNodes, false)
+	vacatedNodes := input.current.listVacatedNodes()
+	input.removableNodes = r.selectRemovableNodes(ctx, input, vacatedNodes)
 	r.confirmLosses(&input)
-	r.protectLastCopies(ctx, &input)
+	r.postponeUncoveredLosses(ctx, &input)
 	successor := planRepair(input)
 	if successor != nil {
 		if err := r.commitMap(ctx, successor); err != nil {
@@ -48,10 +52,31 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 			r.logRepairs(input.current, successor)
 		}
 	}
-	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 {
+	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 || len(vacatedNodes) > 0 {
 		return r.getRetryDelay()
 	}
 	return timeout
+}
+
+// selectRemovableNodes leaves out the nodes that may have an unmerged replica or stray file. Those are no role in the
+// map, but may be the only copies of acknowledged writes. An expired node cannot answer, so it stays while any shard is recovering.
+func (r *repairer) selectRemovableNodes(ctx context.Context, input repairInput, vacatedNodes []ids.NodeID) []ids.NodeID {
+	selectNodes := func(nodes []ids.NodeID, includesShardWaits bool, isExcluded func(*ReplicaStates) bool) (selected []ids.NodeID) {
+		payload := encodeMessage(&ReplicaStatesRequest{MapVersion: input.current.Version, IncludesShardWaits: includesShardWaits})
+		for reply := range r.callNodes(ctx, nodes, methodGetReplicaStates, callTimeout, func(ids.NodeID) []byte { return payload }) {
+			var states ReplicaStates
+			if reply.err == nil && states.UnmarshalVT(reply.payload) == nil && !isExcluded(&states) {
+				selected = append(selected, reply.node)
+			}
+		}
+		return selected
+	}
+	upVacatedNodes := slices.DeleteFunc(slices.Clone(vacatedNodes), func(node ids.NodeID) bool { return !slices.Contains(input.upNodes, node) })
+	mergedNodes := selectNodes(upVacatedNodes, false, (*ReplicaStates).GetHasUnmergedData)
+	if countNodesIn(vacatedNodes, input.expiredNodes) == 0 || len(selectNodes(input.upNodes, true, (*ReplicaStates).GetHasShardWaits)) < len(input.upNodes) {
+		return mergedNodes
+	}
+	return append(mergedNodes, input.expiredNodes...)
 }
 
 // classifyNodes sets upNodes and expiredNodes, and returns the time until the next node expires.
@@ -80,8 +105,8 @@ func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 func (r *repairer) confirmLosses(input *repairInput) {
 	previous := r.lostSince
 	r.lostSince, input.isLossConfirmed = map[multiraft.GroupID]time.Time{}, map[multiraft.GroupID]bool{}
-	for id, states := range input.states {
-		if group := input.current.getGroup(id); group.State == GroupState_GROUP_STATE_RECONFIGURING && isMajorityLost(group, states) {
+	for id := range input.states {
+		if input.isGroupLost(id) {
 			since := previous[id]
 			if since.IsZero() {
 				since = time.Now()
@@ -91,26 +116,41 @@ func (r *repairer) confirmLosses(input *repairInput) {
 	}
 }
 
-// protectLastCopies postpones the deletion of a lost shard's remaining replica until the peer site can seed
-// its successor. Until then that replica may be the only copy of the shard.
-func (r *repairer) protectLastCopies(ctx context.Context, input *repairInput) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	for id, isConfirmed := range maps.Clone(input.isLossConfirmed) {
-		hasState := func(state *ReplicaState) bool { return state.GetAppliedIndex() > 0 }
-		if !isConfirmed || id == GroupID || !slices.ContainsFunc(slices.Collect(maps.Values(input.states[id])), hasState) {
-			continue
+// postponeUncoveredLosses makes a lost shard wait for its disks, unless it can be rebuilt without them.
+func (r *repairer) postponeUncoveredLosses(ctx context.Context, input *repairInput) {
+	var lost []ids.Shard
+	for id, isConfirmed := range input.isLossConfirmed {
+		if isConfirmed && id != GroupID {
+			lost = append(lost, ids.Shard(id))
 		}
-		calls.Go(func() {
-			isSeeded := r.options.IsSeededAtPeer(ctx, ids.Shard(id))
-			mutex.Lock()
-			defer mutex.Unlock()
-			input.isLossConfirmed[id] = isSeeded
-		})
 	}
-	calls.Wait()
+	if len(lost) == 0 || input.isRecoveryRequested {
+		return
+	}
+	levels := r.options.Recovery.FindRebuildCoverage(ctx, input.upNodes, lost)
+	states := r.addUnlistedVoters(ctx, *input, lost)
+	for _, shard := range lost {
+		id := multiraft.GroupID(shard)
+		input.isLossConfirmed[id] = canRebuildUnaided(input.current.getGroup(id), states[id], levels[shard])
+	}
+}
+
+// enterRestartEpoch reports whether current belongs to the restart epoch of the site map's group. If not,
+// it tries to commit that epoch's first map.
+func (r *repairer) enterRestartEpoch(ctx context.Context, current *MapRecord) bool {
+	restartEpoch := r.mapRestartEpoch.Load()
+	if current.MapGroup.RestartEpoch == restartEpoch {
+		return true
+	}
+	replies, _ := r.surveyNodes(ctx, slices.DeleteFunc(slices.Clone(r.getSurveyedNodes()), func(node ids.NodeID) bool { return !r.isUp(node) }), 0)
+	err := r.installNewestMap(ctx, replies.selectBootstrap(current.BootstrapId))
+	if err == nil {
+		err = r.commitMap(ctx, newMapAfterRestart(r.cache.getRecord(), restartEpoch))
+	}
+	if err != nil {
+		r.logger.Debug("the first site map after a restart was not committed", "error", err)
+	}
+	return false
 }
 
 func (r *repairer) logRepairs(previous, current *MapRecord) {
@@ -123,7 +163,7 @@ func (r *repairer) logRepairs(previous, current *MapRecord) {
 	for id, group := range current.iterateGroups() {
 		switch before := previous.getGroup(id); {
 		case group.State == GroupState_GROUP_STATE_LOST && before.State != group.State:
-			r.logger.Error("shard has lost its majority to replaced disks; deleting its remaining replicas", "shard", id)
+			r.logger.Error("shard has lost its majority; quarantining its remaining replicas", "shard", id)
 		case group.Generation != before.Generation:
 			r.logger.Warn("re-created a lost shard as an empty group", "shard", id, "generation", group.Generation)
 		case group.NextIncarnation != before.NextIncarnation:

@@ -27,14 +27,25 @@ func isMajorityLost(group *GroupRecord, states replicaStates) bool {
 	if !states.hasAllReplies(group) {
 		return false
 	}
+	voters := states.getNewestVoters()
+	return !isMajority(countCommon(voters, group.getListedMembers()), len(voters))
+}
+
+func (s replicaStates) getRestartEpoch() (epoch uint64) {
+	for _, state := range s {
+		epoch = max(epoch, state.GetRestartEpoch())
+	}
+	return epoch
+}
+
+func (s replicaStates) getNewestVoters() []multiraft.Member {
 	var newest *ReplicaState
-	for _, state := range states {
+	for _, state := range s {
 		if len(state.GetVoters()) > 0 && (newest == nil || state.AppliedIndex > newest.AppliedIndex) {
 			newest = state
 		}
 	}
-	voters := convertToMembers(newest.GetVoters())
-	return !isMajority(countCommon(voters, group.getListedMembers()), len(voters))
+	return convertToMembers(newest.GetVoters())
 }
 
 // isReconfigured reports whether a majority of the target replicas have applied the target
@@ -49,7 +60,7 @@ func isReconfigured(group *GroupRecord, states replicaStates) bool {
 	return isMajority(count, len(group.Replicas))
 }
 
-// isDeleted reports whether every node of the group has confirmed that it has no replica.
+// isDeleted reports whether every node of group has confirmed that it has no replica.
 func isDeleted(group *GroupRecord, states replicaStates) bool {
 	for _, state := range states {
 		if state != nil {
@@ -68,8 +79,11 @@ type repairInput struct {
 	// reports has the replies of the nodes that copy file groups.
 	reports reports
 	upNodes []ids.NodeID
+	// removableNodes is the result of selectRemovableNodes.
+	removableNodes []ids.NodeID
 	// expiredNodes have been down for Options.ReplaceAfter.
-	expiredNodes []ids.NodeID
+	expiredNodes        []ids.NodeID
+	isRecoveryRequested bool
 }
 
 // planRepair returns the successor of the current map, or nil if there is nothing to change now.
@@ -80,10 +94,13 @@ func planRepair(input repairInput) *MapRecord {
 		switch {
 		case isReconfiguring && isReconfigured(group, input.states[id]):
 			group.State, group.Departing = GroupState_GROUP_STATE_STABLE, nil
-		case isReconfiguring && input.isLossConfirmed[id] && id != GroupID:
+			if id != GroupID {
+				group.RestartEpoch = input.states[id].getRestartEpoch()
+			}
+		case group.State != GroupState_GROUP_STATE_LOST && input.isLossConfirmed[id] && id != GroupID:
 			group.State = GroupState_GROUP_STATE_LOST
-		case group.State == GroupState_GROUP_STATE_LOST && isDeleted(group, input.states[id]):
-			successor.Shards[id] = group.newGeneration(successor.Version)
+		case group.State == GroupState_GROUP_STATE_LOST && input.canRecreateGroup(id):
+			successor.Shards[id] = newGroup(successor.Version, input.chooseRecreatedNodes(group))
 		default:
 			continue
 		}
@@ -95,7 +112,8 @@ func planRepair(input repairInput) *MapRecord {
 		resizeMapGroup(successor.MapGroup, site),
 		moveRaftReplicas(successor, site, input.upNodes),
 		moveFileGroups(successor, site, input),
-		successor.removeVacatedNodes(),
+		successor.removeVacatedNodes(input.removableNodes),
+		input.isRecoveryRequested && successor.endQuorumFence(),
 	}
 	if slices.Contains(changes, true) {
 		return successor

@@ -63,8 +63,25 @@ func TestWipedNodeWaitsForANodeThatIsDown(t *testing.T) {
 	site.requireValues()
 }
 
-func TestOldDiskRejoinsAsEmpty(t *testing.T) {
+func TestOldDiskCatchesUpBeforeItVotes(t *testing.T) {
 	site := startHealthySite(t, 3)
+	site.hasOpenGrant.Store(true)
+	oldDisk := site.copyDisk(2)
+	site.crashNodes(3)
+	site.writeValue()
+	site.crashNodes(1)
+	site.restartOnDisk(2, oldDisk)
+	site.startNodes(3)
+	site.waitUntilAdmitted(2, 3)
+	time.Sleep(5 * waiverDelay)
+	site.startNodes(1)
+	site.waitUntilHealthy()
+	site.requireValues()
+}
+
+func TestOldDiskRejoinsAsEmptyDuringAnUpgrade(t *testing.T) {
+	site := startHealthySite(t, 3)
+	site.isVerificationInactive.Store(true)
 	oldDisk, oldStoreID := site.copyDisk(2), site.getStoreID(2)
 	site.crashNodes(3)
 	site.writeValue() // Requires node 2, so node 1 has seen its counter rise.
@@ -122,7 +139,6 @@ func TestLastReplicaIsKeptUntilPeerSiteHasTheShard(t *testing.T) {
 	before := site.getRecord()
 	site.wipeNodes(1, 2)
 	site.startNodes(1, 2)
-	site.waitUntilAdmitted(1, 2)
 	time.Sleep(3 * lossConfirmationDelay)
 	for shard, group := range before.Shards {
 		replica := site.nodes[3].host.GetGroup(multiraft.GroupID(shard))

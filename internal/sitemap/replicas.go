@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -35,7 +36,10 @@ func (m *Manager) reconcileReplica(id multiraft.GroupID, record *GroupRecord) er
 		if isReplicaListed(group, record) {
 			return nil
 		}
-		if err := m.host.RemoveReplica(id); err != nil {
+		getReason := func(restartEpoch uint64) string {
+			return cmp.Or(group.GetQuarantineReason(), record.findQuarantineReason(group.GetGeneration(), restartEpoch))
+		}
+		if err := m.host.RemoveReplica(id, getReason); err != nil {
 			return err
 		}
 	}
@@ -61,4 +65,29 @@ func (m *Manager) maintainReplicas(context.Context) time.Duration {
 		return maxRetryDelay
 	}
 	return noTimeout
+}
+
+// NotifyQuarantineRequest implements multiraft.Options.OnQuarantineRequest.
+func (m *Manager) NotifyQuarantineRequest() { m.wakeLoops() }
+
+// replaceStoppedReplicas is the step of a loop. It takes the replicas that have asked for quarantine off the map.
+func (m *Manager) replaceStoppedReplicas(ctx context.Context) time.Duration {
+	current := m.cache.getRecord()
+	var successor *MapRecord
+	for group := range m.iterateHostedGroups(current) {
+		if group.GetQuarantineReason() == "" {
+			continue
+		}
+		if successor == nil {
+			successor = current.newSuccessor()
+		}
+		successor.getGroup(group.GetID()).replaceReplicaOn(m.self)
+	}
+	if successor == nil {
+		return noTimeout
+	}
+	if err := m.commitMap(ctx, successor); err != nil {
+		m.logger.Debug("the replacement of a stopped replica was not committed", "error", err)
+	}
+	return m.getRetryDelay()
 }

@@ -15,7 +15,7 @@ import (
 
 func TestRestartKeepsTheDisk(t *testing.T) {
 	site := startHealthySite(t, 3)
-	version := site.getRecord().Version
+	before := site.getRecord()
 	for _, nodes := range [][]ids.NodeID{{1}, {2}, {1, 2, 3}, {2, 3}, {1}, {1, 2, 3}} {
 		// The crash interrupts these proposals.
 		for shard := range multiraft.GroupID(testShardCount) {
@@ -31,7 +31,10 @@ func TestRestartKeepsTheDisk(t *testing.T) {
 	}
 	site.waitUntilHealthy()
 	site.requireValues()
-	require.Equal(t, version, site.getRecord().Version, "a disk was replaced")
+	for id, group := range site.getRecord().iterateGroups() {
+		require.Equal(t, before.getGroup(id).Generation, group.Generation)
+		require.Equal(t, before.getGroup(id).getListedMembers(), group.getListedMembers(), "a disk or a replica was replaced")
+	}
 }
 
 func TestSiteRestartsWithOneNodeMissing(t *testing.T) {

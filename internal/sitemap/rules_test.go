@@ -60,7 +60,10 @@ func TestChooseBootstrap(t *testing.T) {
 	replies := survey{nodeCount: 3, states: map[ids.NodeID]*NodeState{
 		1: {BootstrapId: 5, IsRegistered: true}, 2: {BootstrapId: 6, IsRegistered: true}, 3: {BootstrapId: 6},
 	}}
+	require.EqualValues(t, 6, replies.chooseBootstrap(5), "all nodes have replied, so they all choose alike")
+	replies.nodeCount++
 	require.EqualValues(t, 5, replies.chooseBootstrap(5), "no majority, so the node keeps its disk")
+	replies.nodeCount--
 	require.False(t, replies.selectBootstrap(6).isComplete())
 	replies.states[3].IsRegistered = true
 	require.EqualValues(t, 6, replies.chooseBootstrap(5))
@@ -124,10 +127,10 @@ func TestPlanConfigurationChange(t *testing.T) {
 func TestChoosePreferredLeader(t *testing.T) {
 	group := newGroup(1, []ids.NodeID{3, 1, 2})
 	members := group.getListedMembers()
-	require.EqualValues(t, 3, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members, Current: members}, 0))
-	require.EqualValues(t, 1, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members, Current: members}, 3))
-	require.EqualValues(t, 1, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members[1:], Current: members}, 0))
-	require.Zero(t, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members, Current: members[2:]}, 2))
+	require.EqualValues(t, 3, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members, Current: members}, newNodeMatcher(0)))
+	require.EqualValues(t, 1, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members, Current: members}, newNodeMatcher(3)))
+	require.EqualValues(t, 1, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members[1:], Current: members}, newNodeMatcher(0)))
+	require.Zero(t, choosePreferredLeader(group, multiraft.GroupStatus{Voters: members, Current: members[2:]}, newNodeMatcher(2)))
 }
 
 func TestIsMajorityLost(t *testing.T) {
@@ -193,4 +196,13 @@ func TestPlanRepairMovesFewReplicasAtATime(t *testing.T) {
 	input.current = planRepair(input)
 	require.Equal(t, []ids.NodeID{4, 2, 3}, input.current.MapGroup.getNodes())
 	require.Equal(t, maxConcurrentMoves, countMoves(input.current))
+}
+
+func TestMapThatArrivesDuringASurveyIsKept(t *testing.T) {
+	replies := survey{nodeCount: 3, states: map[ids.NodeID]*NodeState{1: {}, 2: {}, 3: {}}}
+	require.EqualValues(t, 5, replies.chooseBootstrap(5))
+}
+
+func newNodeMatcher(expected ids.NodeID) func(ids.NodeID) bool {
+	return func(node ids.NodeID) bool { return node == expected }
 }

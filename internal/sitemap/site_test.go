@@ -30,7 +30,8 @@ const (
 
 // testSite runs the nodes of site a in one process, on disks in memory that lose unsynced writes in a crash.
 type testSite struct {
-	isPeerSiteLost atomic.Bool
+	isPeerSiteLost, hasOpenGrant, isVerificationInactive atomic.Bool
+	recoveries                                           map[ids.NodeID]*fakeRecovery
 
 	t            *testing.T
 	network      *transporttest.Network
@@ -63,7 +64,7 @@ func newTestSite(t *testing.T, nodeCount int) *testSite {
 func newAdditionalSite(t *testing.T, nodeCount int) *testSite {
 	site := &testSite{
 		t: t, network: transporttest.NewNetwork(t), racks: newTestRacks(nodeCount), shardCount: testShardCount,
-		disks: map[ids.NodeID]*vfs.MemFS{}, nodes: map[ids.NodeID]*testNode{},
+		disks: map[ids.NodeID]*vfs.MemFS{}, nodes: map[ids.NodeID]*testNode{}, recoveries: map[ids.NodeID]*fakeRecovery{},
 	}
 	for node := range site.racks {
 		site.disks[node] = vfs.NewCrashableMem()
@@ -120,7 +121,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		members.Subscribe(func() { node.monitor.SetNodes(members.GetNodeIDs(ids.SiteA), nil) })
 		node.manager, err = New(Options{
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
-			IsSeededAtPeer:  func(context.Context, ids.Shard) bool { return !s.isPeerSiteLost.Load() },
+			Recovery: s.getRecovery(id), IsShardConfirmed: func(ids.Shard) bool { return true },
 			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
 			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
 		})
@@ -128,7 +129,9 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		node.host, err = multiraft.NewHost(multiraft.Options{
 			DB: node.db, FS: s.disks[id], SnapshotDirectory: "snapshots", Transport: endpoint, NewStateMachine: node.newStateMachine,
 			IsUp: node.monitor.IsUp, ReportFailure: node.monitor.ReportFailure,
-			OnFatal: func(err error) { s.t.Errorf("node %s: %v", id, err) },
+			CopyToQuarantine: s.getRecovery(id).CopyToQuarantine, OnQuarantineRequest: node.manager.NotifyQuarantineRequest,
+			IsQuarantined: func(multiraft.GroupID, uint64, multiraft.Member) bool { return false },
+			OnFatal:       func(err error) { s.t.Errorf("node %s: %v", id, err) },
 		})
 		require.NoError(s.t, err)
 		node.monitor.Subscribe(node.host.NotifyLivenessChanged)

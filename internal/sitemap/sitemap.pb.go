@@ -28,7 +28,7 @@ const (
 	GroupState_GROUP_STATE_STABLE GroupState = 0
 	// The group's leader is changing the Raft configuration to the target.
 	GroupState_GROUP_STATE_RECONFIGURING GroupState = 1
-	// The group has lost its majority. Nodes delete their replicas, and then a new generation is created.
+	// The group has lost its majority or has retired. Nodes quarantine their replicas, and then a new generation is created.
 	GroupState_GROUP_STATE_LOST GroupState = 2
 )
 
@@ -99,10 +99,14 @@ type MapRecord struct {
 	// The membership.Roster.Version of members and removed_nodes.
 	MembersVersion uint64 `protobuf:"varint,20,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	// Nodes that an operator has added. Each becomes a member when it registers its disk.
-	Invited       []*MemberRecord `protobuf:"bytes,21,rep,name=invited,proto3" json:"invited,omitempty"`
-	RemovedNodes  []uint32        `protobuf:"varint,22,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Invited      []*MemberRecord `protobuf:"bytes,21,rep,name=invited,proto3" json:"invited,omitempty"`
+	RemovedNodes []uint32        `protobuf:"varint,22,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// If not 0, this is the first map after a cold start of the site map's group, and continues that version.
+	VersionBeforeRestart uint64 `protobuf:"varint,30,opt,name=version_before_restart,json=versionBeforeRestart,proto3" json:"version_before_restart,omitempty"`
+	// The site has fenced itself because its shards had no quorum.
+	IsFencedForQuorums bool `protobuf:"varint,31,opt,name=is_fenced_for_quorums,json=isFencedForQuorums,proto3" json:"is_fenced_for_quorums,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MapRecord) Reset() {
@@ -240,6 +244,20 @@ func (x *MapRecord) GetRemovedNodes() []uint32 {
 	return nil
 }
 
+func (x *MapRecord) GetVersionBeforeRestart() uint64 {
+	if x != nil {
+		return x.VersionBeforeRestart
+	}
+	return 0
+}
+
+func (x *MapRecord) GetIsFencedForQuorums() bool {
+	if x != nil {
+		return x.IsFencedForQuorums
+	}
+	return false
+}
+
 type MemberRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -348,8 +366,11 @@ type GroupRecord struct {
 	InitialReplicas []*ReplicaRecord `protobuf:"bytes,5,rep,name=initial_replicas,json=initialReplicas,proto3" json:"initial_replicas,omitempty"`
 	// Above the incarnation of every replica that this group has had.
 	NextIncarnation uint32 `protobuf:"varint,6,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a shard, the restart epoch in which it last became stable. For the site map's group, that of the
+	// last map with version_before_restart.
+	RestartEpoch  uint64 `protobuf:"varint,30,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -420,6 +441,13 @@ func (x *GroupRecord) GetInitialReplicas() []*ReplicaRecord {
 func (x *GroupRecord) GetNextIncarnation() uint32 {
 	if x != nil {
 		return x.NextIncarnation
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetRestartEpoch() uint64 {
+	if x != nil {
+		return x.RestartEpoch
 	}
 	return 0
 }
@@ -805,8 +833,12 @@ type NodeState struct {
 	SeenCounter uint64 `protobuf:"varint,7,opt,name=seen_counter,json=seenCounter,proto3" json:"seen_counter,omitempty"`
 	// The version of the node's roster of its own site.
 	MembersVersion uint64 `protobuf:"varint,8,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has never been admitted, so it has no other disk.
+	HasBootstrapMarker bool `protobuf:"varint,30,opt,name=has_bootstrap_marker,json=hasBootstrapMarker,proto3" json:"has_bootstrap_marker,omitempty"`
+	// The node's quarantine holds records, so its disk is not just unmounted.
+	HasQuarantinedRecords bool `protobuf:"varint,31,opt,name=has_quarantined_records,json=hasQuarantinedRecords,proto3" json:"has_quarantined_records,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -895,13 +927,28 @@ func (x *NodeState) GetMembersVersion() uint64 {
 	return 0
 }
 
+func (x *NodeState) GetHasBootstrapMarker() bool {
+	if x != nil {
+		return x.HasBootstrapMarker
+	}
+	return false
+}
+
+func (x *NodeState) GetHasQuarantinedRecords() bool {
+	if x != nil {
+		return x.HasQuarantinedRecords
+	}
+	return false
+}
+
 // ReplicaStatesRequest fails unless the receiver's map has map_version and its replicas match that map.
 type ReplicaStatesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	MapVersion         uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Groups             []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	IncludesShardWaits bool                   `protobuf:"varint,3,opt,name=includes_shard_waits,json=includesShardWaits,proto3" json:"includes_shard_waits,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatesRequest) Reset() {
@@ -948,10 +995,22 @@ func (x *ReplicaStatesRequest) GetGroups() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatesRequest) GetIncludesShardWaits() bool {
+	if x != nil {
+		return x.IncludesShardWaits
+	}
+	return false
+}
+
 type ReplicaStates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By group id. A group that the node does not host has no entry.
-	Groups        map[uint32]*ReplicaState `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By group id. A group that the node does not host has no entry, unless the map no longer lists the node
+	// in that group and the entry has quarantined replicas.
+	Groups map[uint32]*ReplicaState `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node has quarantined replicas or stray files that may be the last copies.
+	HasUnmergedData bool `protobuf:"varint,2,opt,name=has_unmerged_data,json=hasUnmergedData,proto3" json:"has_unmerged_data,omitempty"`
+	// A shard of the node has not recovered. Set only on request.
+	HasShardWaits bool `protobuf:"varint,3,opt,name=has_shard_waits,json=hasShardWaits,proto3" json:"has_shard_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,11 +1052,28 @@ func (x *ReplicaStates) GetGroups() map[uint32]*ReplicaState {
 	return nil
 }
 
+func (x *ReplicaStates) GetHasUnmergedData() bool {
+	if x != nil {
+		return x.HasUnmergedData
+	}
+	return false
+}
+
+func (x *ReplicaStates) GetHasShardWaits() bool {
+	if x != nil {
+		return x.HasShardWaits
+	}
+	return false
+}
+
 // ReplicaState is the Raft configuration that a replica has applied.
 type ReplicaState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Voters        []*ReplicaRecord       `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
-	AppliedIndex  uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Voters       []*ReplicaRecord       `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	RestartEpoch uint64                 `protobuf:"varint,30,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
+	// The undamaged replicas of this generation in the node's quarantine.
+	Quarantined   []*ReplicaRecord `protobuf:"bytes,31,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1120,20 @@ func (x *ReplicaState) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *ReplicaState) GetRestartEpoch() uint64 {
+	if x != nil {
+		return x.RestartEpoch
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetQuarantined() []*ReplicaRecord {
+	if x != nil {
+		return x.Quarantined
+	}
+	return nil
 }
 
 type ReportRequest struct {
@@ -1267,11 +1357,56 @@ func (x *LedGroup) GetCurrentVoters() []uint32 {
 	return nil
 }
 
+// RecoveryReport has one sentence for each thing that a node still waits for.
+type RecoveryReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waits         []string               `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryReport) Reset() {
+	*x = RecoveryReport{}
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryReport) ProtoMessage() {}
+
+func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sitemap_sitemap_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
+func (*RecoveryReport) Descriptor() ([]byte, []int) {
+	return file_internal_sitemap_sitemap_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecoveryReport) GetWaits() []string {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
 var File_internal_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\x9b\x05\n" +
+	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\x84\x06\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -1288,7 +1423,9 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x16mode_after_space_fence\x18\f \x01(\tR\x13modeAfterSpaceFence\x12'\n" +
 	"\x0fmembers_version\x18\x14 \x01(\x04R\x0emembersVersion\x12:\n" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
-	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\"\xeb\x01\n" +
+	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\x124\n" +
+	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
+	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xeb\x01\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
@@ -1297,7 +1434,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"apiAddress\x12!\n" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eremote_address\x18\x06 \x01(\tR\rremoteAddress\x12-\n" +
-	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\"\xdc\x02\n" +
+	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\"\x81\x03\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1306,7 +1443,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\breplicas\x12?\n" +
 	"\tdeparting\x18\x04 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\tdeparting\x12L\n" +
 	"\x10initial_replicas\x18\x05 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x0finitialReplicas\x12)\n" +
-	"\x10next_incarnation\x18\x06 \x01(\rR\x0fnextIncarnation\"E\n" +
+	"\x10next_incarnation\x18\x06 \x01(\rR\x0fnextIncarnation\x12#\n" +
+	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\"E\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"f\n" +
@@ -1333,7 +1471,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xa8\x02\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\x92\x03\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
@@ -1343,19 +1481,26 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12\"\n" +
 	"\rseen_store_id\x18\x06 \x01(\x06R\vseenStoreId\x12!\n" +
 	"\fseen_counter\x18\a \x01(\x04R\vseenCounter\x12'\n" +
-	"\x0fmembers_version\x18\b \x01(\x04R\x0emembersVersion\"O\n" +
+	"\x0fmembers_version\x18\b \x01(\x04R\x0emembersVersion\x120\n" +
+	"\x14has_bootstrap_marker\x18\x1e \x01(\bR\x12hasBootstrapMarker\x126\n" +
+	"\x17has_quarantined_records\x18\x1f \x01(\bR\x15hasQuarantinedRecords\"\x81\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"\xb3\x01\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x120\n" +
+	"\x14includes_shard_waits\x18\x03 \x01(\bR\x12includesShardWaits\"\x87\x02\n" +
 	"\rReplicaStates\x12E\n" +
-	"\x06groups\x18\x01 \x03(\v2-.serafin.sitemap.v1.ReplicaStates.GroupsEntryR\x06groups\x1a[\n" +
+	"\x06groups\x18\x01 \x03(\v2-.serafin.sitemap.v1.ReplicaStates.GroupsEntryR\x06groups\x12*\n" +
+	"\x11has_unmerged_data\x18\x02 \x01(\bR\x0fhasUnmergedData\x12&\n" +
+	"\x0fhas_shard_waits\x18\x03 \x01(\bR\rhasShardWaits\x1a[\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"n\n" +
+	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"\xd8\x01\n" +
 	"\fReplicaState\x129\n" +
 	"\x06voters\x18\x01 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x06voters\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"0\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12#\n" +
+	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\x12C\n" +
+	"\vquarantined\x18\x1f \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\vquarantined\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\"\xec\x01\n" +
@@ -1375,7 +1520,9 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"copiedFrom\"I\n" +
 	"\bLedGroup\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12%\n" +
-	"\x0ecurrent_voters\x18\x02 \x03(\rR\rcurrentVoters*Y\n" +
+	"\x0ecurrent_voters\x18\x02 \x03(\rR\rcurrentVoters\"&\n" +
+	"\x0eRecoveryReport\x12\x14\n" +
+	"\x05waits\x18\x01 \x03(\tR\x05waits*Y\n" +
 	"\n" +
 	"GroupState\x12\x16\n" +
 	"\x12GROUP_STATE_STABLE\x10\x00\x12\x1d\n" +
@@ -1395,7 +1542,7 @@ func file_internal_sitemap_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sitemap_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_sitemap_sitemap_proto_goTypes = []any{
 	(GroupState)(0),              // 0: serafin.sitemap.v1.GroupState
 	(*MapRecord)(nil),            // 1: serafin.sitemap.v1.MapRecord
@@ -1415,8 +1562,9 @@ var file_internal_sitemap_sitemap_proto_goTypes = []any{
 	(*Report)(nil),               // 15: serafin.sitemap.v1.Report
 	(*FileProgressRecord)(nil),   // 16: serafin.sitemap.v1.FileProgressRecord
 	(*LedGroup)(nil),             // 17: serafin.sitemap.v1.LedGroup
-	nil,                          // 18: serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	nil,                          // 19: serafin.sitemap.v1.Report.LedGroupsEntry
+	(*RecoveryReport)(nil),       // 18: serafin.sitemap.v1.RecoveryReport
+	nil,                          // 19: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	nil,                          // 20: serafin.sitemap.v1.Report.LedGroupsEntry
 }
 var file_internal_sitemap_sitemap_proto_depIdxs = []int32{
 	2,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
@@ -1432,17 +1580,18 @@ var file_internal_sitemap_sitemap_proto_depIdxs = []int32{
 	7,  // 10: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
 	1,  // 11: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
 	7,  // 12: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
-	18, // 13: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	19, // 13: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
 	4,  // 14: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
-	16, // 15: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
-	19, // 16: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
-	13, // 17: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
-	17, // 18: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 15: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
+	16, // 16: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
+	20, // 17: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
+	13, // 18: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
+	17, // 19: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_sitemap_sitemap_proto_init() }
@@ -1456,7 +1605,7 @@ func file_internal_sitemap_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sitemap_sitemap_proto_rawDesc), len(file_internal_sitemap_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, command []byte) {
 		// The leader has parsed the command, so to skip it here would make the replicas diverge.
 		panic(fmt.Errorf("apply a command of the site map's group: %w", err))
 	}
-	if record.Version == s.version+1 {
+	if record.canFollow(s.version) {
 		s.version = record.Version
 		err = errors.Join(batch.Set(s.getKey(), command, nil), s.manager.cache.installMap(record))
 	} else {
@@ -70,6 +70,7 @@ func (s *stateMachine) SetLeader(isLeader bool) {
 		result <- errNotMapLeader
 	}
 	s.proposals, s.isLeader = nil, isLeader
+	s.manager.mapRestartEpoch.Store(s.group.GetRestartEpoch())
 	s.manager.isMapLeader.Store(isLeader)
 	s.manager.wakeLoops()
 }

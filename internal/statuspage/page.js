@@ -1,9 +1,12 @@
 const refreshIntervalMilliseconds = 2000;
 const requestTimeoutMilliseconds = 8000;
+const maxReportAgeMilliseconds = 6000;
+const staleHeadline = "The figures are out of date";
 const toneByState = {
   in_sync: "good", ready: "good", reachable: "good",
-  catching_up: "warning", alone: "warning", not_ready: "warning", recovering: "warning", draining: "warning", warning: "warning",
+  catching_up: "warning", alone: "warning", not_ready: "warning", not_admitted: "warning", recovering: "warning", draining: "warning", warning: "warning",
   unreachable: "critical", down: "critical", fenced: "critical", critical: "critical",
+  no_quorum: "critical", awaiting_peer: "warning",
 };
 
 const getElement = (id) => document.getElementById(id);
@@ -22,6 +25,18 @@ function createElement(tagName, className, ...children) {
 // setText leaves equal text alone, because a screen reader announces every change of a live region.
 function setText(id, text) {
   if (getElement(id).textContent !== text) getElement(id).textContent = text;
+}
+
+// updateChildren keeps the nodes that have not changed, and with them the user's selection.
+function updateChildren(parent, children) {
+  const previousChildren = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const previous = previousChildren[index];
+    if (!previous) parent.append(child);
+    else if (previous.cloneNode().isEqualNode(child.cloneNode())) updateChildren(previous, [...child.childNodes]);
+    else previous.replaceWith(child);
+  });
+  for (const surplus of previousChildren.slice(children.length)) surplus.remove();
 }
 
 const formatName = (name) => name.replaceAll("_", " ");
@@ -79,7 +94,8 @@ function renderNodes(nodes) {
 function renderSite(site, report) {
   const heading = createElement("h2", "", `Site ${site.site}`, renderState(site.state, "badge"), site.mode && site.mode !== "active" && renderState(site.mode, "badge"));
   if (site.state === "unreachable") {
-    const note = createElement("p", "note", `Node ${report.reported_by} cannot reach this site. It may be down, fenced or cut off.`);
+    const note = createElement("p", "note", site.nodes.some((node) => node.state === "not_admitted")
+      ? "No admitted node of this site answers." : `Node ${report.reported_by} cannot reach this site. It may be down or cut off, or either site may be fenced.`);
     return createElement("section", "", heading, note, createElement("h3", "", "Nodes"), renderNodes(site.nodes));
   }
   const { shards } = site;
@@ -102,42 +118,50 @@ function renderSite(site, report) {
     createElement("p", "note", `Version ${[...new Set(site.nodes.map((node) => node.version).filter(Boolean))].join(", ")}`));
 }
 
-function chooseHeadline({ findings, sites, reported_by: reportingNode }) {
+function chooseHeadline({ findings, sites }) {
   if (findings.length === 0) return "Healthy: both sites are in sync";
   if (findings[0].severity === "critical") return "Some requests fail";
-  if (sites.some((site) => site.state === "unreachable")) return `Site ${reportingNode[0]} is serving alone`;
+  const answeringSites = sites.filter((site) => site.state !== "unreachable");
+  if (answeringSites.length === 1) return `Site ${answeringSites[0].site} is serving alone`;
   return sites.some((site) => site.state === "catching_up") ? "Serving, and catching up" : "Serving, with warnings";
 }
 
-function renderReport(report) {
-  const severity = report.findings[0]?.severity;
-  const headline = chooseHeadline(report);
+function setHeadline(headline, tone) {
   setText("headline", headline);
-  getElement("headline").className = toneByState[severity] ?? "good";
+  getElement("headline").className = tone;
   document.title = `${headline} · Serafin status`;
+}
+
+function renderReport(report) {
+  setHeadline(chooseHeadline(report), toneByState[report.findings[0]?.severity] ?? "good");
   setText("source", `Reported by ${report.reported_by} at ${report.time.slice(11, 19)} UTC`);
   const findings = report.findings.map((finding) => createElement("li", "",
     createElement("p", "", renderState(finding.severity, "badge"), " ", finding.summary), createElement("p", "note", `Action: ${finding.action}`)));
-  getElement("report").replaceChildren(...(findings.length > 0 ? [createElement("ul", "", ...findings)] : []),
-    createElement("div", "sites", ...report.sites.map((site) => renderSite(site, report))));
+  updateChildren(getElement("report"), [createElement("ul", "", ...findings),
+    createElement("div", "sites", ...report.sites.map((site) => renderSite(site, report)))]);
+  getElement("report").className = "";
 }
 
-// setStale marks the last report as outdated, and then links to the page on the other nodes.
-function setStale(isStale) {
+function markReportStale(headline) {
+  setHeadline(headline, "warning");
+  getElement("report").className = "stale";
+}
+
+// showNoAnswer also links to the page on the other nodes.
+function showNoAnswer() {
+  setText("error", `Node ${session.report.reported_by} does not answer. The figures below are out of date.`);
+  markReportStale("No answer");
   const navigation = getElement("other-nodes");
-  if (isStale && navigation.hidden) {
+  if (navigation.hidden) {
     const nodes = session.report.sites.flatMap((site) => site.nodes).filter((node) => node.name !== session.report.reported_by);
     navigation.replaceChildren("Open this page on:", ...nodes.map((node) => Object.assign(createElement("a", "", node.name), { href: `//${node.api_address}/status` })));
-    setText("headline", "");
-    document.title = "No answer · Serafin status";
   }
-  navigation.hidden = !isStale;
-  getElement("report").classList.toggle("stale", isStale);
+  navigation.hidden = false;
 }
 
 function signOut(errorText) {
   session = null;
-  setStale(false);
+  getElement("other-nodes").hidden = true;
   for (const id of ["report", "other-nodes", "headline", "source"]) getElement(id).replaceChildren();
   setText("error", errorText);
   document.title = "Serafin status";
@@ -149,7 +173,8 @@ function signOut(errorText) {
 async function refreshReport(current) {
   let response, body;
   try {
-    response = await fetch("/v1/admin/status", { headers: { Authorization: `Bearer ${current.token}` }, signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+    // The URL is relative, because a proxy may serve the node under a path prefix.
+    response = await fetch("v1/admin/status", { headers: { Authorization: `Bearer ${current.token}` }, signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
     body = await response.json();
   } catch {
     response = undefined;
@@ -158,18 +183,21 @@ async function refreshReport(current) {
   if (response?.ok) {
     current.report = body;
     setText("error", "");
-    setStale(false);
+    getElement("other-nodes").hidden = true;
     renderReport(body);
+    // This covers a request that hangs, and a hidden tab, which makes no requests.
+    setTimeout(() => {
+      if (session?.report === body && !session.isPaused && getElement("other-nodes").hidden) markReportStale(staleHeadline);
+    }, maxReportAgeMilliseconds);
     if (!getElement("sign-in").hidden) {
       getElement("sign-in").hidden = true;
       getElement("controls").hidden = false;
-      getElement("pause").focus();
+      getElement("title").focus();
     }
   } else if (response?.status === 401 || response?.status === 403) {
     signOut(`The token was refused: ${body.detail}`);
   } else if (current.report) {
-    setText("error", `Node ${current.report.reported_by} does not answer. The figures below are out of date.`);
-    setStale(true);
+    showNoAnswer();
   } else {
     signOut("The node does not answer.");
   }
@@ -178,6 +206,7 @@ async function refreshReport(current) {
 function setPaused(isPaused) {
   session.isPaused = isPaused;
   setText("pause", isPaused ? "Resume updates" : "Pause updates");
+  if (session.report) markReportStale(isPaused ? "Paused" : staleHeadline);
 }
 
 getElement("sign-in").addEventListener("submit", async (event) => {

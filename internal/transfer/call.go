@@ -2,11 +2,15 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"serafin.example/store/internal/ids"
 )
+
+// ErrSuperseded ends the wait for a call whose request has also been sent to another node.
+var ErrSuperseded = errors.New("call has been repeated on another node")
 
 // Call is a call in flight. It continues whether or not anyone waits for it.
 type Call struct {
@@ -17,14 +21,17 @@ type Call struct {
 	finished chan struct{}
 	reply    []byte
 	err      error
+	latency  time.Duration
+	// superseded is closed by MarkSuperseded.
+	superseded chan struct{}
 }
 
 func (l *Links) newCall(node ids.NodeID) *Call {
-	return &Call{links: l, node: node, startTime: time.Now(), finished: make(chan struct{})}
+	return &Call{links: l, node: node, startTime: time.Now(), finished: make(chan struct{}), superseded: make(chan struct{})}
 }
 
 func (c *Call) finish(reply []byte, err error) {
-	c.reply, c.err = reply, err
+	c.reply, c.err, c.latency = reply, err, time.Since(c.startTime)
 	close(c.finished)
 }
 
@@ -48,6 +55,17 @@ func (c *Call) IsFinished() bool {
 	}
 }
 
+// GetLatency returns the duration of the call, or its age if it has not ended.
+func (c *Call) GetLatency() time.Duration {
+	if c.IsFinished() {
+		return c.latency
+	}
+	return time.Since(c.startTime)
+}
+
+// MarkSuperseded makes WaitForReply return ErrSuperseded until the call ends. It may be called once.
+func (c *Call) MarkSuperseded() { close(c.superseded) }
+
 // IsLost reports whether the call has failed, or waits for a node that is unresponsive or suspect.
 func (c *Call) IsLost() bool {
 	if c.IsFinished() {
@@ -65,6 +83,10 @@ func (c *Call) WaitForReply(ctx context.Context) ([]byte, error) {
 		select {
 		case <-c.finished:
 			return c.reply, c.err
+		case <-c.superseded:
+			if !c.IsFinished() {
+				return nil, ErrSuperseded
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:

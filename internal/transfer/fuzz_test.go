@@ -28,27 +28,18 @@ func FuzzReadExport(f *testing.F) {
 // FuzzStreamMessages checks that no message after the opening one leaves a stream behind.
 func FuzzStreamMessages(f *testing.F) {
 	var sender Stream
-	f.Add(append(sender.encodeHeader(kindChunk, 0), "chunk"...), sender.encodeHeader(kindCommit, 1))
+	f.Add(append(sender.encodeHeader(kindSegment, 0), "chunk"...), sender.encodeHeader(kindCommit, 1))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var tasks []func(context.Context)
-		canWrite := make(chan struct{})
-		close(canWrite)
-		receiver := &Receiver{queues: map[streamKey]chan *transport.Request{}, options: ReceiverOptions{
-			IdleTimeout: time.Millisecond,
-			OpenSink: func(ids.NodeID, []byte) (Sink, error) {
-				return &testSink{canWrite: canWrite, aborted: make(chan struct{})}, nil
-			},
-			StartTask: func(task func(context.Context)) error {
-				tasks = append(tasks, task)
-				return nil
-			},
+		receiver := &Receiver{ctx: t.Context(), options: ReceiverOptions{
+			IdleTimeout: time.Hour,
+			OpenSink:    func(ids.NodeID, []byte) (Destination, error) { return Destination{Sink: newTestSink()}, nil },
+			StartTask:   func(func(context.Context)) error { return context.Canceled },
 		}}
 		for _, payload := range [][]byte{sender.encodeHeader(kindOpen, 0), first, second} {
-			_ = receiver.enqueueMessage(&transport.Request{Payload: bytes.Clone(payload)}) // It may refuse any input.
+			_ = receiver.handleMessage(&transport.Request{Payload: bytes.Clone(payload)}) // It may refuse any input.
 		}
-		for _, task := range tasks {
-			task(t.Context())
-		}
-		require.Empty(t, receiver.queues)
+		receiver.AbortStreams()
+		require.Zero(t, receiver.streamCount.Load())
+		require.Zero(t, receiver.queuedBytes.Load())
 	})
 }

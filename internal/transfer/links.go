@@ -1,13 +1,16 @@
-// Package transfer is the bulk channel: calls that detect an unresponsive node, windowed streams for
-// large files, and pulls whose rate follows the queueing delay. It does not interpret the bytes.
+// Package transfer is the bulk channel: calls that detect an unresponsive node, streams for
+// written files, and pulls whose rate follows the queueing delay. It does not interpret the bytes.
 package transfer
 
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
+	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/wakeup"
 )
@@ -17,6 +20,8 @@ const (
 	methodStream
 	methodPrepareExport
 	methodReadExport
+	// methodSingleSegment takes the description and all bytes of a stream. Its number is part of the wire format.
+	methodSingleSegment = transport.MethodBaseBlob
 )
 
 const (
@@ -52,6 +57,8 @@ type Options struct {
 	Transport     *transport.Transport
 	IsUp          func(ids.NodeID) bool
 	ReportFailure func(ids.NodeID)
+	// RecordCall takes each call that was answered or timed out, on a channel that actions wait for. It may be nil.
+	RecordCall func(node ids.NodeID, latency time.Duration, byteCount int)
 }
 
 // Links sends calls and tracks which nodes answer them.
@@ -62,14 +69,21 @@ type Links struct {
 	options Options
 	self    ids.NodeID
 	links   sync.Map // ids.NodeID to *link
+
+	peerBaseLatency baseLatency
+	lateWrites      lateWriteTable
+	warmUpCredit    atomic.Int64
 }
 
 // link is the state of one destination.
 type link struct {
-	// streamWindow holds one element per unacknowledged chunk, over all streams to the node.
-	streamWindow chan struct{}
-	// admission holds one element while a write waits in BeginWrite, and writeEnded wakes that write.
+	delivery deliveryEstimator
+	// unacknowledgedBytes counts the segments beyond InitialWindow, and laneBytes all unanswered bytes of each connection.
+	unacknowledgedBytes atomic.Int64
+	laneBytes           [transport.WriteLaneCount]atomic.Int64
+	// admission holds one element while a write waits in WaitForAdmission, and writeEnded wakes that write.
 	admission, writeEnded chan struct{}
+	isWarm                atomic.Bool
 
 	mutex     sync.Mutex
 	replyTime time.Time
@@ -84,6 +98,7 @@ type link struct {
 	// writeProgressTime is the last write reply, or the moment when pendingWriteCount left 0.
 	writeProgressTime time.Time
 	writeLatency      time.Duration
+	meanWriteLatency  time.Duration
 	// lastStartTime is the start of the newest write, and isLastWritePending is true until that one ends.
 	lastStartTime      time.Time
 	isLastWritePending bool
@@ -91,7 +106,7 @@ type link struct {
 
 // NewLinks registers the probe handler.
 func NewLinks(options Options) *Links {
-	options.Transport.Handle(methodProbe, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
+	options.Transport.Handle(methodProbe, transport.ScopeCluster, answerProbe)
 	return &Links{options: options, self: options.Transport.GetSelf()}
 }
 
@@ -99,7 +114,7 @@ func (l *Links) getLink(node ids.NodeID) *link {
 	found, ok := l.links.Load(node)
 	if !ok {
 		found, _ = l.links.LoadOrStore(node, &link{
-			streamWindow: make(chan struct{}, streamWindowSize), admission: make(chan struct{}, 1), writeEnded: make(chan struct{}, 1),
+			admission: make(chan struct{}, 1), writeEnded: make(chan struct{}, 1),
 		})
 	}
 	return found.(*link)
@@ -113,23 +128,49 @@ type Message struct {
 	Timeout time.Duration
 	// IsWrite includes the call in IsWriteStalled and IsCongested.
 	IsWrite bool
+	// Body follows the parts of the call, and is not copied.
+	Body iobuffer.Shared
+	// PrecedingBytes is the length of the one-way messages that the reply also acknowledges.
+	PrecedingBytes int
+	// LoadCounter may be nil. It includes Load until the call ends, even if nobody waits for it anymore.
+	LoadCounter *atomic.Int64
+	Load        int64
+}
+
+func (m Message) addLoad(delta int64) {
+	if m.LoadCounter != nil {
+		m.LoadCounter.Add(delta)
+	}
 }
 
 // StartCall is transport.StartCall, and records the outcome.
 func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]byte) {
 	state := l.getLink(message.Node)
 	var startTime time.Time
-	byteCount := 0
+	byteCount := message.PrecedingBytes + len(message.Body.Data)
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	sendTime := monotime.ReadClock()
 	if message.IsWrite {
-		for _, part := range parts {
-			byteCount += len(part)
-		}
 		startTime = state.recordWriteStart(byteCount)
 	}
-	l.options.Transport.StartCall(message.Node, message.Channel, message.Method, message.Timeout, func(reply []byte, err error) {
+	message.addLoad(message.Load)
+	l.options.Transport.StartBodyCall(message.Node, message.Channel, message.Method, message.Timeout, func(reply []byte, err error) {
+		message.addLoad(-message.Load)
 		state.recordOutcome(err, startTime, byteCount)
+		if message.IsWrite && err == nil && message.Node.GetSite() != l.self.GetSite() {
+			l.recordPeerWrite(message, time.Since(startTime), byteCount)
+		}
+		if message.IsWrite && err == nil && message.Node.GetSite() == l.self.GetSite() {
+			now := time.Now()
+			l.RecordSiteWrite(now, message.Node, now.Sub(startTime))
+		}
+		if l.options.RecordCall != nil && message.Channel != transport.ChannelBulkBacklog && (err == nil || errors.Is(err, transport.ErrTimeout)) {
+			l.options.RecordCall(message.Node, monotime.ReadClock()-sendTime, byteCount+len(reply))
+		}
 		done(reply, err)
-	}, parts...)
+	}, parts, message.Body)
 }
 
 func (k *link) recordWriteStart(byteCount int) time.Time {
@@ -154,6 +195,8 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 	k.isFailed = err != nil && !isRemote
 	if !k.isFailed {
 		k.replyTime = now
+	} else {
+		k.isWarm.Store(false)
 	}
 	if !writeStartTime.IsZero() {
 		k.pendingWriteCount--
@@ -161,6 +204,7 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 		k.isLastWritePending = k.isLastWritePending && writeStartTime.Before(k.lastStartTime)
 		wakeup.Notify(k.writeEnded)
 		if !k.isFailed {
+			k.updateMeanLatencyLocked(now, writeStartTime)
 			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
 		}
 	}

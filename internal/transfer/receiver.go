@@ -3,9 +3,9 @@ package transfer
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -13,38 +13,39 @@ import (
 )
 
 const (
-	maxInboundStreams = 256
+	maxInboundStreams = 16384
+	// maxQueuedBytes bounds the segments that wait for a blocked Sink, over all streams.
+	maxQueuedBytes = 256 << 20
 	// StreamIdleTimeout is the time without a message after which a receiver discards a stream.
 	StreamIdleTimeout = 5 * keepAliveInterval
 )
 
-var errStreamAborted = errors.New("stream was aborted by its sender or by the idle timeout")
-
-// Sink consumes one stream. Its methods are called from one goroutine and may block.
-type Sink interface {
-	// WriteChunk must not retain chunk.
-	WriteChunk(ctx context.Context, chunk []byte) error
-	// Commit returns the reply for the sender. It releases the Sink, also if it fails.
-	Commit(ctx context.Context) ([]byte, error)
-	Abort()
+// Destination is the result of ReceiverOptions.OpenSink.
+type Destination struct {
+	Sink
+	// DescriptionLength is the length of the prefix of the message that describes the stream.
+	DescriptionLength int
+	// MayBlock lets Sink block within InitialWindow, at the cost of a goroutine.
+	MayBlock bool
 }
 
 // ReceiverOptions configures a Receiver.
 type ReceiverOptions struct {
 	Transport   *transport.Transport
 	IdleTimeout time.Duration
-	OpenSink    func(from ids.NodeID, description []byte) (Sink, error)
+	// OpenSink takes a message that starts with a description. It must not block or retain message.
+	OpenSink func(from ids.NodeID, message []byte) (Destination, error)
 	// StartTask runs task on a new goroutine, with a context that ends at shutdown, or fails.
 	StartTask func(task func(context.Context)) error
 }
 
-// Receiver passes inbound streams to sinks. A chunk is acknowledged once its sink has consumed it.
+// Receiver passes inbound streams to sinks, on the goroutine of their connection unless the Sink may block.
 type Receiver struct {
 	options ReceiverOptions
+	ctx     context.Context
 
-	mutex sync.Mutex
-	// queues holds the unprocessed messages of each stream.
-	queues map[streamKey]chan *transport.Request
+	streams                  sync.Map // streamKey to *inboundStream
+	streamCount, queuedBytes atomic.Int64
 }
 
 type streamKey struct {
@@ -52,114 +53,84 @@ type streamKey struct {
 	id   uint64
 }
 
-// NewReceiver registers the stream handler.
-func NewReceiver(options ReceiverOptions) *Receiver {
-	r := &Receiver{options: options, queues: map[streamKey]chan *transport.Request{}}
-	options.Transport.Handle(methodStream, transport.ScopeCluster, func(request *transport.Request) {
-		if err := r.enqueueMessage(request); err != nil {
-			request.Fail(err)
-		}
-	})
+// NewReceiver registers the stream handlers, which refuse new streams once ctx has ended.
+func NewReceiver(ctx context.Context, options ReceiverOptions) *Receiver {
+	r := &Receiver{options: options, ctx: ctx}
+	for method, handle := range map[transport.Method]func(*transport.Request) error{methodSingleSegment: r.handleSingleSegment, methodStream: r.handleMessage} {
+		options.Transport.Handle(method, transport.ScopeCluster, func(request *transport.Request) {
+			if err := handle(request); err != nil {
+				request.Fail(err)
+			}
+		})
+	}
 	return r
 }
 
-func getKind(request *transport.Request) streamMessageKind {
-	return streamMessageKind(request.Payload[streamHeaderSize-1])
-}
+// GetStreamCount returns the number of open streams.
+func (r *Receiver) GetStreamCount() int64 { return r.streamCount.Load() }
 
-func (r *Receiver) enqueueMessage(request *transport.Request) error {
-	if len(request.Payload) < streamHeaderSize {
-		return fmt.Errorf("stream message length %d is below %d", len(request.Payload), streamHeaderSize)
-	}
-	key := streamKey{request.From, binary.BigEndian.Uint64(request.Payload)}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	queue := r.queues[key]
-	switch {
-	case queue == nil && getKind(request) == kindOpen:
-		return r.startStreamLocked(key, request)
-	case queue == nil:
-		return fmt.Errorf("stream %#x is not open", key.id)
-	case getKind(request) == kindKeepAlive && len(queue) > 0:
-		return nil
-	}
-	select {
-	case queue <- request:
-		return nil
-	default:
-		return fmt.Errorf("stream %#x exceeds its window of %d chunks", key.id, streamWindowSize)
+// AbortStreams discards all open streams.
+func (r *Receiver) AbortStreams() {
+	for _, stream := range r.streams.Range {
+		stream.(*inboundStream).abortStream()
 	}
 }
 
-func (r *Receiver) startStreamLocked(key streamKey, open *transport.Request) error {
-	if len(r.queues) >= maxInboundStreams {
-		return fmt.Errorf("%d inbound streams are open already", len(r.queues))
+func (r *Receiver) openSink(from ids.NodeID, message []byte) (Destination, error) {
+	if err := r.ctx.Err(); err != nil {
+		return Destination{}, fmt.Errorf("node is stopping: %w", err)
 	}
-	// The queue holds a full window, one keep-alive and the final message.
-	queue := make(chan *transport.Request, streamWindowSize+2)
-	err := r.options.StartTask(func(ctx context.Context) {
-		err := r.consumeStream(ctx, open, queue)
-		r.mutex.Lock()
-		delete(r.queues, key)
-		r.mutex.Unlock()
-		close(queue)
-		for request := range queue {
-			request.Fail(err)
-		}
-	})
-	if err == nil {
-		r.queues[key] = queue
+	return r.options.OpenSink(from, message)
+}
+
+func (r *Receiver) handleSingleSegment(request *transport.Request) error {
+	destination, err := r.openSink(request.From, request.Payload)
+	if err != nil {
+		return err
+	}
+	segment := request.TakeBody(destination.DescriptionLength)
+	commit := func(ctx context.Context) {
+		destination.Commit(ctx, segment, request.Answer)
+		segment.Release()
+	}
+	if !destination.MayBlock && len(segment.Data) <= InitialWindow {
+		commit(r.ctx)
+	} else if err = r.options.StartTask(commit); err != nil {
+		destination.Abort()
 	}
 	return err
 }
 
-// consumeStream returns the error for messages that remain in queue, which is never nil.
-func (r *Receiver) consumeStream(ctx context.Context, open *transport.Request, queue <-chan *transport.Request) error {
-	sink, err := r.options.OpenSink(open.From, open.Payload[streamHeaderSize:])
-	if err != nil {
-		open.Fail(err)
-		return err
+func (r *Receiver) handleMessage(request *transport.Request) error {
+	header := request.Payload
+	if len(header) < streamHeaderSize {
+		return fmt.Errorf("stream message length %d is below %d", len(header), streamHeaderSize)
 	}
-	open.Reply()
-	for chunkCount := uint32(0); ; chunkCount++ {
-		request := r.receiveData(ctx, queue)
-		if request == nil {
-			sink.Abort()
-			return errStreamAborted
-		}
-		switch sentCount := binary.BigEndian.Uint32(request.Payload[8:]); {
-		case sentCount != chunkCount:
-			err = fmt.Errorf("sender has sent %d chunks, but %d have arrived", sentCount, chunkCount)
-		case getKind(request) == kindCommit:
-			request.Answer(sink.Commit(ctx))
-			return errors.New("stream has ended")
-		default:
-			err = sink.WriteChunk(ctx, request.Payload[streamHeaderSize:])
-			request.ReleasePayload()
-		}
-		if err != nil {
-			sink.Abort()
-			request.Fail(err)
-			return err
-		}
-		request.Reply()
+	key, kind := streamKey{request.From, binary.BigEndian.Uint64(header)}, streamMessageKind(header[streamHeaderSize-1])
+	found, isOpen := r.streams.Load(key)
+	switch {
+	case isOpen:
+		found.(*inboundStream).addMessage(inboundMessage{kind, binary.BigEndian.Uint32(header[8:]), request.TakeBody(streamHeaderSize), request})
+		return nil
+	case kind == kindOpen:
+		return r.openStream(key, request)
+	default:
+		return fmt.Errorf("stream %#x is not open", key.id)
 	}
 }
 
-// receiveData returns the next chunk or commit message, or nil if the stream is abandoned.
-func (r *Receiver) receiveData(ctx context.Context, queue <-chan *transport.Request) *transport.Request {
-	for {
-		select {
-		case request := <-queue:
-			switch getKind(request) {
-			case kindChunk, kindCommit:
-				return request
-			case kindKeepAlive:
-				continue
-			}
-		case <-time.After(r.options.IdleTimeout):
-		case <-ctx.Done():
-		}
-		return nil
+// openStream keeps a stream that has no Sink, so that its commit is answered with the cause.
+func (r *Receiver) openStream(key streamKey, request *transport.Request) error {
+	if r.GetStreamCount() >= maxInboundStreams {
+		return fmt.Errorf("%d inbound streams are open already", maxInboundStreams)
 	}
+	destination, err := r.openSink(key.from, request.Payload[streamHeaderSize:])
+	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, mayBlock: destination.MayBlock, failure: err}
+	stream.mutex.Lock()
+	stream.idleTimer = time.AfterFunc(r.options.IdleTimeout, stream.abortStream)
+	r.streamCount.Add(1)
+	r.streams.Store(key, stream)
+	stream.mutex.Unlock()
+	request.Answer(nil, err)
+	return nil
 }

@@ -3,25 +3,30 @@ package transfer
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/transport"
 )
 
 const (
-	// streamWindowSize is the number of unacknowledged chunks per destination. With 1 MiB chunks it
-	// allows 140 MB/s at a 30 ms round trip.
-	streamWindowSize = 4
-	// streamCallTimeout is a last resort: a silent node is detected much earlier.
+	// InitialWindow is the length of the prefix of a stream for which no Sink blocks and no acknowledgement is sent.
+	InitialWindow = 1 << 20
+	// initialSegmentSize is the unit in which a node forwards that prefix. See journal/streaming-writes.md.
+	initialSegmentSize = 128 << 10
+	laterSegmentSize   = 256 << 10
+	// streamCallTimeout is a last resort: a silent node is detected much earlier, and repeating a call
+	// that only queues would add to the congestion.
 	streamCallTimeout = 30 * time.Second
+	// siteCommitTimeout applies inside a site, to a stream within InitialWindow.
+	siteCommitTimeout = 3 * time.Second
 	// keepAliveInterval lets the receiver tell a slow client from a sender that has died.
 	keepAliveInterval = 2 * time.Second
-	// A stream message starts with the stream id (8 bytes), the number of chunks before it (4) and its kind (1).
+	// A stream message starts with the stream id (8 bytes), the number of segments before it (4) and its kind (1).
 	streamHeaderSize = 13
 )
 
@@ -29,117 +34,209 @@ type streamMessageKind byte
 
 const (
 	kindOpen streamMessageKind = iota
-	kindChunk
+	kindSegment
 	kindCommit
 	kindAbort
 	kindKeepAlive
 )
 
-// Stream sends a sequence of chunks to a Sink on another node, or on this one. It must end with
-// StartCommit, BeginCommit or Abort. It is not safe for concurrent use.
-type Stream struct {
-	links      *Links
-	message    Message
-	id         uint64
-	chunkCount uint32
-	failure    atomic.Pointer[error]
-	// stopKeepAlive may be called repeatedly.
-	stopKeepAlive context.CancelFunc
+// Sink consumes one stream, which ends with one call of Commit or Abort. Calls do not overlap. None blocks
+// while the stream, with the call's bytes, is within InitialWindow.
+type Sink interface {
+	WriteSegment(ctx context.Context, segment iobuffer.Shared) error
+	// Commit takes the last segment, which may be empty. done may run before Commit returns, and must not block.
+	Commit(ctx context.Context, last iobuffer.Shared, done func(reply []byte, err error))
+	Abort()
 }
 
-// OpenStream starts a stream. The receiver creates its Sink from description.
+// GetSegmentSize returns the length of the segment that starts at offset, unless it is the last.
+func (l *Links) GetSegmentSize(offset int64) int {
+	switch {
+	case !l.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery):
+		return InitialWindow // An older receiver stores each segment as one chunk.
+	case offset < InitialWindow:
+		return initialSegmentSize
+	default:
+		return laterSegmentSize
+	}
+}
+
+// Stream is the Sink that forwards to a Sink on another node, or on this one. A stream whose first call
+// is Commit is a single message.
+type Stream struct {
+	// AdmitSegment, unless nil, precedes each acknowledged segment of WriteSegment. release follows the acknowledgement.
+	AdmitSegment func(ctx context.Context, length int) (release func(), err error)
+	// releaseSegment is the latest such result until sendSegment takes it.
+	releaseSegment func()
+
+	links       *Links
+	link        *link
+	message     Message
+	description []byte
+
+	id           uint64
+	segmentCount uint32
+	size         int64
+	// oneWayBytes is the length of the segments that only the reply to the commit acknowledges.
+	oneWayBytes int
+	// laneBytes is the counter of the connection in link.laneBytes, if it has one.
+	laneBytes *atomic.Int64
+	// keepAlive is nil until the opening message has been sent.
+	keepAlive            *time.Timer
+	hasEnded, isCanceled atomic.Bool
+	failure              atomic.Pointer[error]
+	window               streamWindow
+}
+
+// OpenStream sends nothing yet. The receiver creates its Sink from description. Unless channel is
+// transport.ChannelBulkBacklog, the stream selects its connection.
 func (l *Links) OpenStream(node ids.NodeID, channel transport.Channel, description []byte) *Stream {
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &Stream{
-		links: l, id: rand.Uint64(), stopKeepAlive: cancel,
+	return &Stream{
+		links: l, link: l.getLink(node), description: description,
 		message: Message{Node: node, Channel: channel, Method: methodStream, Timeout: streamCallTimeout},
 	}
-	l.StartCall(s.message, s.recordFailure, s.encodeHeader(kindOpen, 0), description)
-	go func() {
-		for ctxtime.Sleep(ctx, keepAliveInterval) == nil {
-			s.sendSignal(kindKeepAlive)
-		}
-	}()
-	return s
 }
 
 // GetNode returns the destination.
 func (s *Stream) GetNode() ids.NodeID { return s.message.Node }
 
-func (s *Stream) encodeHeader(kind streamMessageKind, chunkCount uint32) []byte {
-	header := binary.BigEndian.AppendUint64(make([]byte, 0, streamHeaderSize), s.id)
-	return append(binary.BigEndian.AppendUint32(header, chunkCount), byte(kind))
+// GetFailure returns the error that has ended the stream early, or nil.
+func (s *Stream) GetFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
-// sendSignal ignores errors, since the receiver's idle timeout covers a lost message.
-func (s *Stream) sendSignal(kind streamMessageKind) {
-	_ = s.links.options.Transport.Send(s.message.Node, s.message.Channel, methodStream, s.encodeHeader(kind, 0))
-}
-
-func (s *Stream) recordFailure(_ []byte, err error) {
+func (s *Stream) recordFailure(err error) {
 	if err != nil {
-		s.failure.CompareAndSwap(nil, &err)
+		s.failure.CompareAndSwap(nil, new(err))
 	}
 }
 
-// AbandonPolicy says when a write stops waiting for room in the window.
-type AbandonPolicy uint8
+func (s *Stream) isInsideSite() bool { return s.message.Node.GetSite() == s.links.self.GetSite() }
 
-// The policies. Each includes the conditions of the ones before it.
-const (
-	// AbandonNever waits until the connection fails.
-	AbandonNever AbandonPolicy = iota
-	// AbandonIfUnresponsive applies Links.IsUnresponsive.
-	AbandonIfUnresponsive
-	// AbandonIfStalled applies Links.IsWriteStalled.
-	AbandonIfStalled
-)
+func (s *Stream) encodeHeader(kind streamMessageKind, segmentCount uint32) []byte {
+	header := binary.BigEndian.AppendUint64(make([]byte, 0, streamHeaderSize), s.id)
+	return append(binary.BigEndian.AppendUint32(header, segmentCount), byte(kind))
+}
 
-// WriteChunk waits for room in the window and sends a copy of chunk. It fails if an earlier message failed.
-func (s *Stream) WriteChunk(ctx context.Context, chunk []byte, policy AbandonPolicy) error {
-	node, startTime := s.message.Node, time.Now()
-	window := s.links.getLink(node).streamWindow
-	ticker := time.NewTicker(CheckInterval)
-	defer ticker.Stop()
-	for s.failure.Load() == nil {
-		select {
-		case window <- struct{}{}:
-			message := s.message
-			// Between sites a chunk's latency is that of the window, and must not hold back small writes.
-			message.IsWrite = node.GetSite() == s.links.self.GetSite()
-			s.links.StartCall(message, func(_ []byte, err error) {
-				s.recordFailure(nil, err)
-				<-window
-			}, s.encodeHeader(kindChunk, s.chunkCount), chunk)
-			s.chunkCount++
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-			if policy >= AbandonIfUnresponsive && s.links.IsUnresponsive(node, startTime) ||
-				policy >= AbandonIfStalled && s.links.IsWriteStalled(node) {
-				return fmt.Errorf("node %s: %w", node, ErrUnresponsive)
-			}
+// sendOneWay may lose the message. The receiver then fails the next one, or reaches its idle timeout.
+func (s *Stream) sendOneWay(header []byte, body transport.Body) {
+	s.recordFailure(s.links.options.Transport.SendBody(s.message.Node, s.message.Channel, methodStream, header, body))
+}
+
+func (s *Stream) sendOpening() {
+	s.selectConnection(InitialWindow)
+	s.id = rand.Uint64()
+	s.sendOneWay(append(s.encodeHeader(kindOpen, 0), s.description...), transport.Body{})
+	s.keepAlive = time.AfterFunc(keepAliveInterval, s.sendKeepAlive)
+}
+
+func (s *Stream) sendKeepAlive() {
+	if !s.hasEnded.Load() && s.GetFailure() == nil {
+		s.sendOneWay(s.encodeHeader(kindKeepAlive, 0), transport.Body{})
+		time.AfterFunc(keepAliveInterval, s.sendKeepAlive)
+	}
+}
+
+// WriteSegment implements Sink. It fails if an earlier message failed.
+func (s *Stream) WriteSegment(ctx context.Context, segment iobuffer.Shared) (err error) {
+	if length := len(segment.Data); s.AdmitSegment != nil && s.size+int64(length) >= InitialWindow && s.GetFailure() == nil {
+		defer func() { s.takeRelease()() }()
+		if s.releaseSegment, err = s.AdmitSegment(ctx, length); err != nil {
+			return err
 		}
 	}
-	return *s.failure.Load()
+	if err := WriteToQuorum(ctx, []*Stream{s}, 1, segment); err != nil {
+		return err
+	}
+	return s.GetFailure()
 }
 
-// StartCommit ends the stream. done receives the result of Sink.Commit and must not block.
-func (s *Stream) StartCommit(done func([]byte, error)) {
+func (s *Stream) takeRelease() (release func()) {
+	if release, s.releaseSegment = s.releaseSegment, nil; release == nil {
+		return func() {}
+	}
+	return release
+}
+
+func (s *Stream) sendSegment(segment iobuffer.Shared) {
+	if len(segment.Data) == 0 || s.GetFailure() != nil {
+		return
+	}
+	if s.keepAlive == nil {
+		s.sendOpening()
+	}
+	header, length := s.encodeHeader(kindSegment, s.segmentCount), len(segment.Data)
+	s.segmentCount++
+	s.addLaneBytes(length)
+	if s.size += int64(length); s.size < InitialWindow {
+		s.oneWayBytes += length
+		s.sendOneWay(header, transport.Body{Shared: segment, IsCanceled: &s.isCanceled})
+		return
+	}
+	s.addUnacknowledgedBytes(length)
+	message, release := s.message, s.takeRelease()
+	// Between sites a segment's latency is that of the window, and must not hold back short streams.
+	message.Body, message.IsWrite = segment, s.isInsideSite()
+	s.links.StartCall(message, func(_ []byte, err error) {
+		s.recordFailure(err)
+		s.addLaneBytes(-length)
+		s.addUnacknowledgedBytes(-length)
+		release()
+	}, header)
+}
+
+// Commit implements Sink. It never blocks.
+func (s *Stream) Commit(_ context.Context, last iobuffer.Shared, done func([]byte, error)) {
+	header, method := s.description, methodSingleSegment
+	if s.keepAlive == nil {
+		s.selectConnection(len(last.Data))
+		s.addLaneBytes(len(last.Data))
+	} else {
+		s.sendSegment(last)
+		header, method, last = s.encodeHeader(kindCommit, s.segmentCount), methodStream, iobuffer.Shared{}
+	}
+	if err := s.GetFailure(); err != nil {
+		s.Abort()
+		done(nil, err)
+		return
+	}
+	message, isShort := s.message, s.size <= InitialWindow
+	message.Method, message.Body, message.PrecedingBytes, message.IsWrite = method, last, s.oneWayBytes, isShort
+	if isShort && s.isInsideSite() {
+		message.Timeout = siteCommitTimeout
+	}
+	pendingBytes := s.oneWayBytes + len(last.Data)
+	s.hasEnded.Store(true)
 	s.stopKeepAlive()
-	s.links.StartCall(s.message, done, s.encodeHeader(kindCommit, s.chunkCount))
+	s.links.StartCall(message, func(reply []byte, err error) {
+		s.addLaneBytes(-pendingBytes)
+		s.isCanceled.Store(true) // After a timeout, segments may still be queued.
+		done(reply, err)
+	}, header)
 }
 
-// BeginCommit is StartCommit with the result as a Call.
-func (s *Stream) BeginCommit() *Call {
+// BeginCommit is Commit with the result as a Call.
+func (s *Stream) BeginCommit(ctx context.Context, last iobuffer.Shared) *Call {
 	call := s.links.newCall(s.message.Node)
-	s.StartCommit(call.finish)
+	s.Commit(ctx, last, call.finish)
 	return call
 }
 
-// Abort ends the stream and makes the receiver discard it.
+func (s *Stream) stopKeepAlive() {
+	if s.keepAlive != nil {
+		s.keepAlive.Stop()
+	}
+}
+
+// Abort implements Sink. It may also follow Commit, which then fails if segments were still queued.
 func (s *Stream) Abort() {
-	s.stopKeepAlive()
-	s.sendSignal(kindAbort)
+	s.isCanceled.Store(true)
+	if !s.hasEnded.Swap(true) && s.keepAlive != nil {
+		s.stopKeepAlive()
+		s.addLaneBytes(-s.oneWayBytes)
+		s.sendOneWay(s.encodeHeader(kindAbort, 0), transport.Body{})
+	}
 }

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -76,29 +75,21 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 	pair := newTestPair(t)
 	requests := make(chan *transport.Request, 2)
 	pair.server.options.Transport.Handle(methodTest, transport.ScopeSite, func(request *transport.Request) { requests <- request })
-	startTime := time.Now()
 	pair.client.BeginCall(testWrite, make([]byte, maxPendingWriteBytes+1))
 	congesting := <-requests
-	_, err := pair.client.BeginWrite(t.Context(), testWrite, time.Millisecond, []byte("refused"))
-	require.ErrorIs(t, err, ErrCongested)
+	require.ErrorIs(t, pair.client.WaitForAdmission(t.Context(), serverID, time.Millisecond), ErrCongested)
 
 	var writing sync.WaitGroup
 	for _, payload := range []string{"first", "second"} {
 		writing.Go(func() {
-			_, err := pair.client.BeginWrite(t.Context(), testWrite, testTimeout, []byte(payload))
-			assert.NoError(t, err)
+			assert.NoError(t, pair.client.WaitForAdmission(t.Context(), serverID, testTimeout))
+			pair.client.BeginCall(testWrite, []byte(payload))
 		})
 		waitUntil(t, func() bool { return len(pair.client.getLink(serverID).admission) > 0 })
 	}
 	require.Empty(t, requests)
 	congesting.Reply()
-	first := <-requests
-	require.Equal(t, "first", string(first.Payload))
-	// The second write may wait for the first one's reply only if the congesting write took over maxWriteLatency.
-	if time.Since(startTime) > maxWriteLatency {
-		first.Reply()
-	}
-	require.Equal(t, "second", string((<-requests).Payload))
+	require.ElementsMatch(t, []string{"first", "second"}, []string{string((<-requests).Payload), string((<-requests).Payload)})
 	writing.Wait()
 }
 
@@ -128,83 +119,6 @@ func TestLostWriteDoesNotKeepALinkCongested(t *testing.T) {
 			require.False(t, links.IsCongested(serverID))
 		})
 	}
-}
-
-// testSink returns its description and chunks as the reply to the commit.
-type testSink struct {
-	content []byte
-	// canWrite is closed to let writes proceed.
-	canWrite, aborted chan struct{}
-}
-
-func (s *testSink) WriteChunk(_ context.Context, chunk []byte) error {
-	<-s.canWrite
-	s.content = append(s.content, chunk...)
-	return nil
-}
-
-func (s *testSink) Commit(context.Context) ([]byte, error) { return s.content, nil }
-
-func (s *testSink) Abort() { close(s.aborted) }
-
-func openTestStream(t *testing.T, idleTimeout time.Duration) (*Stream, *testSink) {
-	pair, sink := newTestPair(t), &testSink{canWrite: make(chan struct{}), aborted: make(chan struct{})}
-	NewReceiver(ReceiverOptions{
-		Transport: pair.server.options.Transport, IdleTimeout: idleTimeout,
-		OpenSink: func(_ ids.NodeID, description []byte) (Sink, error) {
-			sink.content = description
-			return sink, nil
-		},
-		StartTask: func(task func(context.Context)) error {
-			go task(t.Context())
-			return nil
-		},
-	})
-	return pair.client.OpenStream(serverID, transport.ChannelBulkStream, []byte("name:")), sink
-}
-
-func TestStreamWaitsForItsWindow(t *testing.T) {
-	stream, sink := openTestStream(t, testTimeout)
-	for index := range byte(streamWindowSize) {
-		require.NoError(t, stream.WriteChunk(t.Context(), []byte{'0' + index}, AbandonNever))
-	}
-	require.ErrorIs(t, stream.WriteChunk(t.Context(), []byte("lost"), AbandonIfStalled), ErrUnresponsive)
-	close(sink.canWrite)
-	require.NoError(t, stream.WriteChunk(t.Context(), []byte("end"), AbandonNever))
-	reply, err := stream.BeginCommit().WaitForReply(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, "name:0123end", string(reply))
-}
-
-func TestAbortReleasesSink(t *testing.T) {
-	stream, sink := openTestStream(t, time.Hour)
-	stream.Abort()
-	<-sink.aborted
-}
-
-func TestIdleTimeoutReleasesSink(t *testing.T) {
-	stream, sink := openTestStream(t, CheckInterval)
-	<-sink.aborted
-	_, err := stream.BeginCommit().WaitForReply(t.Context())
-	require.Error(t, err)
-}
-
-func TestKeepAliveOutlastsIdleTimeout(t *testing.T) {
-	const idleTimeout = 2 * keepAliveInterval
-	stream, _ := openTestStream(t, idleTimeout)
-	time.Sleep(idleTimeout + keepAliveInterval/4)
-	_, err := stream.BeginCommit().WaitForReply(t.Context())
-	require.NoError(t, err)
-}
-
-func TestLostChunkFailsCommit(t *testing.T) {
-	stream, sink := openTestStream(t, testTimeout)
-	stream.chunkCount++
-	commit := stream.BeginCommit()
-	<-commit.GetFinished() // WaitForReply alone would give up on a machine that stalls.
-	_, err := commit.WaitForReply(t.Context())
-	require.ErrorContains(t, err, "sender has sent 1 chunks, but 0 have arrived")
-	<-sink.aborted
 }
 
 func TestConcurrentPullsReturnTheirReplies(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
 const (
@@ -52,6 +53,8 @@ type connection struct {
 	peer ids.NodeID
 	// failed is closed when the connection fails.
 	failed chan struct{}
+	// losses is nil unless the connection is established and crosses the link.
+	losses atomic.Pointer[lossDetector]
 
 	mutex sync.Mutex
 	// wakeWriter is nil until the handshake has completed. It must not block.
@@ -61,14 +64,15 @@ type connection struct {
 	lastCallID uint32
 	failure    error
 	// excessBytes is the length of the replies that were added to a full queue.
-	excessBytes int
+	excessBytes       int
+	establishmentTime time.Time
 }
 
 func newConnection(peer ids.NodeID) *connection {
 	return &connection{peer: peer, failed: make(chan struct{}), calls: map[uint32]*pendingCall{}}
 }
 
-func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout time.Duration, parts [][]byte) error {
+func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout time.Duration, parts [][]byte, body Body) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var callID uint32
@@ -82,7 +86,7 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 	case c.queue.length > maxQueuedBytes:
 		return errQueueFull
 	}
-	c.enqueueLocked(frameRequest, method, callID, parts)
+	c.enqueueLocked(frameRequest, method, callID, parts, body)
 	if call != nil {
 		call.connection, call.id, c.calls[callID] = c, callID, call
 		call.startTimer(timeout)
@@ -93,17 +97,21 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 // enqueueReply replaces a large reply that does not fit by a failure, so the other calls are unaffected.
 // It closes the connection only if the small replies do not fit either.
 func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte) {
+	c.enqueueBodyReply(kind, callID, parts, iobuffer.Shared{})
+}
+
+func (c *connection) enqueueBodyReply(kind frameKind, callID uint32, parts [][]byte, body iobuffer.Shared) {
 	c.mutex.Lock()
 	isFull := c.queue.length > maxQueuedBytes
-	if length := getTotalLength(parts); length > MaxPayloadSize || isFull && length > maxSmallReplySize {
-		kind, parts = frameFailure, [][]byte{fmt.Appendf(nil, "a reply of %d bytes does not fit in the write queue", length)}
+	if length := getTotalLength(parts) + len(body.Data); length > MaxPayloadSize || isFull && length > maxSmallReplySize {
+		kind, parts, body = frameFailure, [][]byte{fmt.Appendf(nil, "a reply of %d bytes does not fit in the write queue", length)}, iobuffer.Shared{}
 	}
 	if isFull {
-		c.excessBytes += frameHeaderSize + getTotalLength(parts)
+		c.excessBytes += frameHeaderSize + getTotalLength(parts) + len(body.Data)
 	}
 	hasOverflowed := c.excessBytes > maxQueuedBytes
 	if c.failure == nil {
-		c.enqueueLocked(kind, 0, callID, parts)
+		c.enqueueLocked(kind, 0, callID, parts, Body{Shared: body})
 	}
 	c.mutex.Unlock()
 	if hasOverflowed {
@@ -111,14 +119,11 @@ func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte)
 	}
 }
 
-func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte) {
+func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte, body Body) {
 	if c.queue.length == 0 && c.wakeWriter != nil {
 		c.wakeWriter()
 	}
-	c.queue.addBytes(appendFrameHeader(make([]byte, 0, frameHeaderSize), kind, method, callID, getTotalLength(parts)))
-	for _, part := range parts {
-		c.queue.addBytes(part)
-	}
+	c.queue.addFrame(kind, method, callID, parts, body)
 }
 
 func (c *connection) takeCall(id uint32) *pendingCall {
@@ -134,7 +139,7 @@ func (c *connection) attachWriter(wake func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.failure == nil {
-		c.wakeWriter = wake
+		c.wakeWriter, c.establishmentTime = wake, time.Now()
 		wake()
 	}
 }

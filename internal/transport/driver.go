@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"bufio"
 	"crypto/tls"
 	"net"
+
+	"serafin.example/store/internal/rawsocket"
 )
 
 // session is a connection after its handshake.
@@ -17,30 +18,24 @@ type session struct {
 	// onWrite is called before each batch of frames is written.
 	onWrite     func()
 	handleFrame func(frame)
-	// batch and records belong to the writer.
-	batch   byteQueue
-	records []byte
+	isOutbound  bool
+	// The fields below belong to the writer.
+	isNewBatch bool
+	batch      byteQueue
 }
-
-// bufferedConnection saves crypto/tls from making a system call for each record of 16 KiB.
-type bufferedConnection struct {
-	net.Conn
-	reader *bufio.Reader
-}
-
-func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 // runSession serves a session until its connection fails, and closes its socket.
 func runSession(channel Channel, s *session) error {
 	defer s.tcp.Close()
+	if s.isOutbound && channel == ChannelControl {
+		defer s.announceClose()
+	}
 	s.socket.isMerging = true
 	s.reader = frameReader{source: s.secure, channel: channel}
 	if channel.isPolled() {
 		return runPolled(s)
 	}
-	if channel != ChannelControl {
-		s.socket.Conn = &bufferedConnection{s.socket.Conn, bufio.NewReaderSize(s.socket.Conn, maxWriteSize)}
-	}
+	rawsocket.EnableReadAhead(s.socket.Conn)
 	return runBlocking(s)
 }
 
@@ -57,17 +52,24 @@ func (s *session) handleFrames() error {
 }
 
 // encryptNext returns the TLS records of the next segment of frames, or nothing if none is queued. They
-// are valid until the next call.
+// are valid until releaseMerged.
 func (s *session) encryptNext() (records []byte, err error) {
-	if s.batch.length == 0 {
-		if s.connection.takeQueue(&s.batch); s.batch.length == 0 {
-			return nil, nil
+	// A batch of canceled messages yields no records.
+	for len(records) == 0 && err == nil {
+		if s.batch.length == 0 {
+			if s.connection.takeQueue(&s.batch); s.batch.length == 0 {
+				return nil, nil
+			}
+			s.isNewBatch = true
 		}
+		err = s.batch.consumePrefix(s.secure.Write)
+		records = s.socket.takeMerged()
+	}
+	if s.isNewBatch {
+		s.isNewBatch = false
 		s.onWrite()
 	}
-	err = s.batch.consumeSegment(s.secure.Write)
-	s.records = s.socket.takeMerged(s.records)
-	return s.records, err
+	return records, err
 }
 
 // writeQueued blocks until the queue is empty.
@@ -80,6 +82,7 @@ func (s *session) writeQueued() error {
 		if _, err := s.socket.Conn.Write(records); err != nil {
 			return err
 		}
+		s.socket.releaseMerged()
 	}
 }
 

@@ -1,49 +1,46 @@
 package transport
 
 import (
-	"math/bits"
-	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
-// A payload of minPooledSize to maxPooledSize bytes gets a buffer of a power of two plus payloadHeaderRoom,
-// so that a chunk of 1 MiB and its header fit the class of 1 MiB.
-const (
-	minPooledSize     = 64 << 10
-	maxPooledSize     = 1<<maxSizeClass + payloadHeaderRoom
-	maxSizeClass      = 20
-	payloadHeaderRoom = 4 << 10
-)
-
-var payloadPools [maxSizeClass + 1]sync.Pool
-
-func getSizeClass(length int) int { return bits.Len(uint(length - payloadHeaderRoom - 1)) }
-
-// allocatePayload returns a buffer with arbitrary content. Only file channels use the pools, because
+// allocatePayload returns a buffer with arbitrary content. Only live file channels use the pools, because
 // the handlers of the others retain their payloads.
 func allocatePayload(channel Channel, length int) []byte {
-	if channel != ChannelBulk && channel != ChannelBulkStream || length < minPooledSize || length > maxPooledSize {
-		return make([]byte, length)
+	if channel == ChannelBulk || channel == ChannelBulkStream {
+		return iobuffer.Allocate(length)
 	}
-	class := getSizeClass(length)
-	if pooled, _ := payloadPools[class].Get().(*[]byte); pooled != nil {
-		return (*pooled)[:length]
-	}
-	return make([]byte, length, 1<<class+payloadHeaderRoom)
+	return make([]byte, length)
 }
 
-// ReleasePayload lets a later request reuse the memory of Payload, which nothing may refer to anymore. It is optional.
-func (r *Request) ReleasePayload() {
-	payload := r.Payload
-	r.Payload = nil
-	if capacity := cap(payload); capacity >= minPooledSize && capacity <= maxPooledSize && capacity == 1<<getSizeClass(capacity)+payloadHeaderRoom {
-		payloadPools[getSizeClass(capacity)].Put(&payload)
+// Body is the end of a payload that is queued by reference.
+type Body struct {
+	iobuffer.Shared
+	// IsCanceled may be nil. A one-way message that is still queued when it becomes true is discarded.
+	IsCanceled *atomic.Bool
+}
+
+// SendBody is Send for the payload of header and body, without a copy of body. The handler must use Request.TakeBody.
+func (t *Transport) SendBody(to ids.NodeID, channel Channel, method Method, header []byte, body Body) error {
+	_, err := t.startRequest(to, channel, method, 0, nil, [][]byte{header}, body)
+	return err
+}
+
+// StartBodyCall is StartCall with body after parts, as in SendBody.
+func (t *Transport) StartBodyCall(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts [][]byte, body iobuffer.Shared) {
+	if _, err := t.startRequest(to, channel, method, timeout, done, parts, Body{Shared: body}); err != nil {
+		done(nil, err)
 	}
 }
 
-func joinPayload(channel Channel, parts [][]byte) []byte {
-	payload := allocatePayload(channel, getTotalLength(parts))[:0]
-	for _, part := range parts {
-		payload = append(payload, part...)
+// TakeBody returns the bytes that follow a header of headerLength bytes. Payload is invalid after their release.
+func (r *Request) TakeBody(headerLength int) iobuffer.Shared {
+	if len(r.localBody.Data) > 0 {
+		return r.localBody
 	}
-	return payload
+	return iobuffer.NewShared(r.Payload).GetRange(headerLength, len(r.Payload))
 }

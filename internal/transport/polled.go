@@ -135,6 +135,8 @@ func (d *polledDriver) writeFrames() {
 		count, err = d.transferBytes("write", rawsocket.Send, d.ciphertext)
 		if d.ciphertext = d.ciphertext[count:]; len(d.ciphertext) == 0 {
 			d.isOutput.Store(false)
+			d.ciphertext = nil
+			d.session.socket.releaseMerged()
 		}
 		if count > 0 && (len(d.ciphertext)+d.session.batch.length > 0 || d.session.connection.hasQueuedFrames()) {
 			d.writeJob.Schedule()

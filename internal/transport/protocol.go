@@ -32,37 +32,51 @@ const (
 	ChannelBulkBacklog
 	// ChannelSnapshot carries snapshots of records.
 	ChannelSnapshot
-	channelCount
+	// ChannelBulkRead carries the first chunks of reads inside a site, which are too long for the event loop.
+	ChannelBulkRead
+	// ChannelBulkWrite is the first of WriteLaneCount channels for the written files that a request waits for.
+	ChannelBulkWrite
+	channelCount = ChannelBulkWrite + WriteLaneCount
 )
+
+// WriteLaneCount is the number of connections among which a write to a node can choose.
+const WriteLaneCount = 3
 
 // isPolled is true for the channels on the path of an action, whose small messages the event loop handles.
 func (c Channel) isPolled() bool { return ChannelRaft <= c && c <= ChannelBulk }
 
-// protocolNames holds the ALPN name of each channel, which includes the wire format version.
-var protocolNames = [channelCount]string{
-	"serafin/1/control", "serafin/1/raft", "serafin/1/request", "serafin/1/record",
-	"serafin/1/bulk", "serafin/1/bulk-stream", "serafin/1/bulk-backlog", "serafin/1/snapshot",
+// channelNames holds the last part of each channel's ALPN names. An acceptor takes ChannelBulkRead and ChannelBulkWrite for ChannelBulkStream.
+var channelNames = [channelCount]string{
+	"control", "raft", "request", "record",
+	"bulk", "bulk-stream", "bulk-backlog", "snapshot",
+	"bulk-stream", "bulk-stream", "bulk-stream", "bulk-stream",
 }
 
 // Method selects a handler. Each package numbers its methods from its own base.
 type Method uint8
 
 // The first method of each package, whose range ends before the next base. The values are part of the
-// wire format. Package blob has a second range for file cleanup.
+// wire format. Package blob has further ranges for file cleanup and relays.
 const (
 	MethodBaseLiveness    Method = 0x10
+	MethodBaseClusterTime Method = 0x18
 	MethodBaseWitness     Method = 0x20
+	MethodBaseEvidence    Method = 0x28
 	MethodBaseMultiraft   Method = 0x30
 	MethodBaseSiteMap     Method = 0x40
+	MethodBaseCoverage    Method = 0x58
 	MethodBaseMembership  Method = 0x5f
 	MethodBaseBlob        Method = 0x60
 	MethodBaseBlobCleanup Method = 0x6f
 	MethodBaseTransfer    Method = 0x70
 	MethodBaseShard       Method = 0x80
 	MethodBaseCoordinator Method = 0x90
+	MethodBaseMerge       Method = 0xb0
 	MethodBaseKeyring     Method = 0xc0
 	MethodBaseDiagnostics Method = 0xd0
 	MethodBaseGC          Method = 0xe0
+	MethodBaseHealth      Method = 0xf0
+	MethodBaseBlobRelay   Method = 0xff
 )
 
 // Scope is the set of processes that may invoke a method.
@@ -85,6 +99,9 @@ var (
 	// ErrNotSent is wrapped by the error of a message that certainly did not reach its handler.
 	// After any other error the handler may have run, or may still run.
 	ErrNotSent = errors.New("message was not sent")
+	// ErrNoHandler accompanies ErrNotSent if the callee runs an older release, or has not registered the
+	// method yet. Its text is part of the wire format.
+	ErrNoHandler = errors.New("no handler for method")
 	// ErrTimeout is the error of a call that got no reply in time.
 	ErrTimeout = errors.New("call timed out")
 	// ErrConnectionLost is wrapped by the error of a call whose connection failed.
@@ -107,6 +124,8 @@ const (
 	frameRefusal
 	// frameKeepAlive tells the dialer that its bytes arrive.
 	frameKeepAlive
+	// frameVersion carries the sender's cluster version. It precedes all frames that were queued under that version.
+	frameVersion
 )
 
 // A frame header is the payload length (4 bytes), the call id (4), the kind (1) and the method (1).
@@ -148,7 +167,7 @@ func (r *frameReader) readFrame() (frame, error) {
 			return frame{}, err
 		}
 		length, kind := binary.BigEndian.Uint32(r.header[:]), frameKind(r.header[8])
-		if length > MaxPayloadSize || kind < frameRequest || kind > frameKeepAlive {
+		if length > MaxPayloadSize || kind < frameRequest || kind > frameVersion {
 			return frame{}, fmt.Errorf("invalid frame header: kind %d, payload length %d", kind, length)
 		}
 		r.current = frame{kind: kind, method: Method(r.header[9]), callID: binary.BigEndian.Uint32(r.header[4:]), payload: allocatePayload(r.channel, int(length))}

@@ -7,17 +7,21 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"serafin.example/store/internal/connlimit"
+	"serafin.example/store/internal/dialer"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/rawsocket"
 )
 
 const (
-	handshakeTimeout = 2 * time.Second
-	redialDelay      = 50 * time.Millisecond
+	handshakeTimeout  = 2 * time.Second
+	maxHandshakeCount = 4096
+	redialDelay       = 50 * time.Millisecond
 )
 
 func (t *Transport) newTLSConfig() *tls.Config {
@@ -36,11 +40,16 @@ func (t *Transport) newTLSConfig() *tls.Config {
 func (t *Transport) runOutbound(key route, outbound *connection) {
 	err := t.serveOutbound(key, outbound)
 	outbound.fail(err)
-	slog.Debug("connection failed", "peer", key.node, "channel", protocolNames[key.channel], "error", err)
+	slog.Debug("connection failed", "peer", key.node, "channel", channelNames[key.channel], "error", err)
 	if observe := t.onFailure.Load(); observe != nil {
 		(*observe)(key.node)
 	}
-	time.Sleep(redialDelay)
+	if key.channel == ChannelControl {
+		t.reportEvent(key.node, EventDisconnected)
+	}
+	if !errors.Is(outbound.waitForFailure(), errReset) {
+		time.Sleep(redialDelay)
+	}
 	t.mutex.Lock()
 	delete(t.outbound, key)
 	t.mutex.Unlock()
@@ -49,12 +58,12 @@ func (t *Transport) runOutbound(key route, outbound *connection) {
 func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", t.options.GetAddress(key.node))
+	tcp, err := dialer.DialContext(ctx, "tcp", t.options.GetAddress(key.node))
 	if err != nil {
 		return err
 	}
 	config := t.newTLSConfig()
-	config.ServerName, config.NextProtos = key.node.GetCertificateName(), protocolNames[key.channel:key.channel+1]
+	config.ServerName, config.NextProtos = key.node.GetCertificateName(), listProtocolNames(key.channel)
 	raw := &socket{Conn: rawsocket.Wrap(tcp)}
 	secure := tls.Client(raw, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -62,8 +71,8 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	}
 	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
 	raw.onRead = monitor.recordResponse
-	return runSession(key.channel, &session{
-		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse,
+	return t.runVersionedSession(&session{
+		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse, isOutbound: true,
 		handleFrame: func(received frame) { deliverReply(outbound, received) },
 	})
 }
@@ -73,6 +82,8 @@ func deliverReply(outbound *connection, received frame) {
 	case call == nil:
 	case received.kind == frameReply:
 		call.finish(received.payload, nil)
+	case received.kind == frameRefusal && strings.Contains(string(received.payload), ErrNoHandler.Error()):
+		call.finish(nil, fmt.Errorf("%w: node %s has %w", ErrNotSent, outbound.peer, ErrNoHandler))
 	case received.kind == frameRefusal:
 		call.finish(nil, fmt.Errorf("%w: %s", ErrNotSent, received.payload))
 	default:
@@ -82,31 +93,36 @@ func deliverReply(outbound *connection, received frame) {
 
 func (t *Transport) acceptConnections() {
 	config := t.newTLSConfig()
-	config.NextProtos = protocolNames[:]
+	config.NextProtos = protocolNames
+	// Only members complete the handshake, so established connections need no limit.
+	handshakes := connlimit.NewTracker("peer", func() int { return min(connlimit.ReadDescriptorLimit()/8, maxHandshakeCount) })
+	warnings := rate.Sometimes{Interval: connlimit.LogInterval}
 	for {
 		tcp, err := t.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			slog.Warn("accept failed on the peer port", "error", err)
+			warnings.Do(func() { slog.Warn("accept failed on the peer port", "error", err) })
 			time.Sleep(redialDelay)
 			continue
 		}
+		handshake := handshakes.AddConnection(tcp)
 		go func() {
-			err := t.serveInbound(tcp, config)
+			err := t.serveInbound(tcp, config, handshake)
 			_ = tcp.Close()
 			slog.Debug("inbound connection ended", "address", tcp.RemoteAddr(), "error", err)
 		}()
 	}
 }
 
-func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config) error {
+func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *connlimit.Entry) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	raw := &socket{Conn: rawsocket.Wrap(tcp)}
 	secure := tls.Server(raw, config)
-	if err := secure.HandshakeContext(ctx); err != nil {
+	err := secure.HandshakeContext(ctx)
+	if handshake.Remove(); err != nil {
 		return err
 	}
 	peer, err := identifyPeer(secure.ConnectionState())
@@ -122,14 +138,14 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config) error {
 	monitor := &responseMonitor{maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
 	raw.onRead = monitor.expectResponse
 	monitor.expectResponse() // The handshake may have read the first frames already.
-	return runSession(Channel(slices.Index(protocolNames[:], secure.ConnectionState().NegotiatedProtocol)), &session{
+	return t.runVersionedSession(&session{
 		connection: inbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.recordResponse,
 		handleFrame: func(received frame) { t.dispatchRequest(inbound, received) },
 	})
 }
 
 func (t *Transport) dispatchRequest(inbound *connection, received frame) {
-	if t.isBlocked(inbound.peer) {
+	if t.isBlocked(inbound.peer, received.method) {
 		return
 	}
 	handler, err := t.findHandler(inbound.peer, received.method)
@@ -147,6 +163,7 @@ func (t *Transport) trackInbound(inbound *connection, isOpen bool) bool {
 	defer t.mutex.Unlock()
 	if isOpen && !t.isClosed {
 		t.inbound[inbound] = struct{}{}
+		inbound.enqueueVersion(t.announcedVersion)
 	} else {
 		delete(t.inbound, inbound)
 	}

@@ -1,10 +1,14 @@
 package transport
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -20,23 +24,33 @@ const (
 
 var errSilent = fmt.Errorf("no bytes received for %s", maxSilentChecks*keepAliveInterval)
 
+// recordBuffers holds the ciphertext of the writes that are running, so an idle connection has none.
+var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // socket lies between TLS and TCP. It merges the TLS records of one batch into one system call.
 type socket struct {
 	net.Conn
 	// onRead is called after each successful read. It is nil during the handshake.
 	onRead func()
+	// hasEnded is true once a read has found the TCP connection closed or reset by the other end.
+	hasEnded atomic.Bool
 
 	// isMerging is set after the handshake. From then on the session writes the records.
 	isMerging bool
 
 	mutex  sync.Mutex
-	merged []byte
+	merged *bytes.Buffer
+	// taken belongs to the writer.
+	taken *bytes.Buffer
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	if count > 0 && s.onRead != nil {
 		s.onRead()
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		s.hasEnded.Store(true)
 	}
 	return count, err
 }
@@ -47,16 +61,36 @@ func (s *socket) Write(record []byte) (int, error) {
 	if !s.isMerging {
 		return s.Conn.Write(record)
 	}
-	s.merged = append(s.merged, record...)
-	return len(record), nil
+	if s.merged == nil {
+		s.merged = recordBuffers.Get().(*bytes.Buffer)
+	}
+	return s.merged.Write(record)
 }
 
-// takeMerged returns the records that were written while isMerging, and reuses spare for the next ones.
-func (s *socket) takeMerged(spare []byte) (records []byte) {
+// takeMerged returns the records that were written while isMerging.
+func (s *socket) takeMerged() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	records, s.merged = s.merged, spare[:0]
-	return records
+	if s.taken, s.merged = s.merged, nil; s.taken == nil {
+		return nil
+	}
+	return s.taken.Bytes()
+}
+
+// releaseMerged ends the use of a result of takeMerged that was not empty.
+func (s *socket) releaseMerged() {
+	s.taken.Reset()
+	recordBuffers.Put(s.taken)
+	s.taken = nil
+}
+
+// flushMerged writes the records that the writer has not taken. It may overlap the writer.
+func (s *socket) flushMerged(tcp net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.merged != nil {
+		_, _ = s.merged.WriteTo(tcp) // The connection may be broken already.
+	}
 }
 
 // responseMonitor reports traffic in one direction that is not followed by traffic in the other. Its

@@ -12,7 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/iobuffer"
 )
 
 // Options configures a Transport.
@@ -25,6 +27,8 @@ type Options struct {
 	Roots       *x509.CertPool
 	// GetAddress returns the address at which Self dials a node.
 	GetAddress func(ids.NodeID) string
+	// ClusterVersion follows the other processes. The default starts at clusterversion.Initial and stores nothing.
+	ClusterVersion *clusterversion.Tracker
 }
 
 // Handler processes a message or call. It runs in the arrival order of its connection, usually on the event
@@ -42,23 +46,30 @@ type route struct {
 }
 
 // Transport is one process's endpoint. Its methods are safe for concurrent use. They copy the
-// payload before they return, and none but Call blocks.
+// payload, except a Body, before they return, and none but Call blocks.
 type Transport struct {
 	options      Options
 	handlers     [256]atomic.Pointer[registration]
 	isIsolated   atomic.Bool
+	isRecovery   [256]atomic.Bool
+	onEvent      atomic.Pointer[func(ids.NodeID, Event)]
 	onFailure    atomic.Pointer[func(ids.NodeID)]
 	removedNodes atomic.Pointer[[]ids.NodeID]
+	// outdatedNodes has a key for each node whose program was refused.
+	outdatedNodes sync.Map
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection
 	inbound  map[*connection]struct{}
 	isClosed bool
+	// announcedVersion is queued on every connection.
+	announcedVersion clusterversion.Version
 }
 
 // New starts to accept connections. A request for a method without a handler fails with ErrNotSent.
 func New(options Options) *Transport {
 	t := &Transport{options: options, outbound: map[route]*connection{}, inbound: map[*connection]struct{}{}}
+	t.startVersionExchange()
 	go t.acceptConnections()
 	return t
 }
@@ -77,8 +88,15 @@ func (t *Transport) Handle(method Method, scope Scope, handler Handler) {
 // cannot be established. It must not block.
 func (t *Transport) SetFailureObserver(observe func(ids.NodeID)) { t.onFailure.Store(&observe) }
 
-// SetIsolated stops or resumes all requests to and from processes outside this site.
+// SetIsolated stops or resumes all requests to and from processes outside this site, except recovery traffic.
 func (t *Transport) SetIsolated(isIsolated bool) { t.isIsolated.Store(isIsolated) }
+
+// IsIsolated returns the last argument of SetIsolated.
+func (t *Transport) IsIsolated() bool { return t.isIsolated.Load() }
+
+// MarkRecoveryMethod lets this process send and receive method while it is isolated. No handler of such a
+// method may take a request for a sign that the sender's site serves clients.
+func (t *Transport) MarkRecoveryMethod(method Method) { t.isRecovery[method].Store(true) }
 
 // SetRemovedNodes refuses all further requests of nodes, except those of ScopeFormerMembers.
 func (t *Transport) SetRemovedNodes(nodes []ids.NodeID) { t.removedNodes.Store(&nodes) }
@@ -88,21 +106,19 @@ func (t *Transport) isRemoved(node ids.NodeID) bool {
 	return removed != nil && node != t.options.Self && slices.Contains(*removed, node)
 }
 
-func (t *Transport) isBlocked(node ids.NodeID) bool {
-	return t.isIsolated.Load() && node.GetSite() != t.options.Self.GetSite()
+func (t *Transport) isBlocked(node ids.NodeID, method Method) bool {
+	return t.isIsolated.Load() && node.GetSite() != t.options.Self.GetSite() && !t.isRecovery[method].Load()
 }
 
 // Send queues a one-way message whose payload is the concatenation of parts. Delivery is not guaranteed.
 func (t *Transport) Send(to ids.NodeID, channel Channel, method Method, parts ...[]byte) error {
-	_, err := t.startRequest(to, channel, method, 0, nil, parts)
+	_, err := t.startRequest(to, channel, method, 0, nil, parts, Body{})
 	return err
 }
 
 // StartCall queues a call. done is called exactly once, possibly before StartCall returns, and must not block.
 func (t *Transport) StartCall(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts ...[]byte) {
-	if _, err := t.startRequest(to, channel, method, timeout, done, parts); err != nil {
-		done(nil, err)
-	}
+	t.StartBodyCall(to, channel, method, timeout, done, parts, iobuffer.Shared{})
 }
 
 // Call sends a call and waits for its reply or for the end of ctx.
@@ -112,7 +128,7 @@ func (t *Transport) Call(ctx context.Context, to ids.NodeID, channel Channel, me
 		err     error
 	}
 	outcomes := make(chan outcome, 1)
-	call, err := t.startRequest(to, channel, method, 0, func(payload []byte, err error) { outcomes <- outcome{payload, err} }, parts)
+	call, err := t.startRequest(to, channel, method, 0, func(payload []byte, err error) { outcomes <- outcome{payload, err} }, parts, Body{})
 	if err != nil {
 		return nil, err
 	}
@@ -126,8 +142,8 @@ func (t *Transport) Call(ctx context.Context, to ids.NodeID, channel Channel, me
 }
 
 // startRequest returns a nil call if done is nil. If it returns an error, done is never called.
-func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts [][]byte) (*pendingCall, error) {
-	if length := getTotalLength(parts); length > MaxPayloadSize {
+func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts [][]byte, body Body) (*pendingCall, error) {
+	if length := getTotalLength(parts) + len(body.Data); length > MaxPayloadSize {
 		return nil, fmt.Errorf("%w: payload length %d exceeds %d", ErrNotSent, length, MaxPayloadSize)
 	}
 	var call *pendingCall
@@ -140,12 +156,15 @@ func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, 
 			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 		}
 		call.startTimer(timeout)
-		handler(&Request{From: to, Payload: joinPayload(channel, parts), localCall: call})
+		handler(&Request{From: to, Payload: bytes.Join(parts, nil), localBody: body.Retain(), localCall: call})
 		return call, nil
+	}
+	if t.isBlocked(to, method) {
+		return nil, fmt.Errorf("%w to node %s: site %s is isolated", ErrNotSent, to, t.options.Self.GetSite())
 	}
 	outbound, err := t.getConnection(route{to, channel})
 	if err == nil {
-		err = outbound.enqueueRequest(method, call, timeout, parts)
+		err = outbound.enqueueRequest(method, call, timeout, parts, body)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w to node %s: %w", ErrNotSent, to, err)
@@ -157,7 +176,7 @@ func (t *Transport) findHandler(from ids.NodeID, method Method) (Handler, error)
 	found := t.handlers[method].Load()
 	switch {
 	case found == nil:
-		return nil, fmt.Errorf("node %s has no handler for method %#x", t.options.Self, method)
+		return nil, fmt.Errorf("node %s has %w %#x", t.options.Self, ErrNoHandler, method)
 	case found.scope != ScopeFormerMembers && t.isRemoved(from):
 		return nil, fmt.Errorf("node %s has been decommissioned", from)
 	case from == ids.Witness || found.scope == ScopeSite && from.GetSite() != t.options.Self.GetSite():
@@ -169,9 +188,6 @@ func (t *Transport) findHandler(from ids.NodeID, method Method) (Handler, error)
 // getConnection returns the connection of a route, which may still be dialing. A failed connection
 // stays in the table for redialDelay, during which requests fail at once.
 func (t *Transport) getConnection(key route) (*connection, error) {
-	if t.isBlocked(key.node) {
-		return nil, fmt.Errorf("site %s is isolated", t.options.Self.GetSite())
-	}
 	t.mutex.RLock()
 	found := t.outbound[key]
 	t.mutex.RUnlock()
@@ -185,6 +201,7 @@ func (t *Transport) getConnection(key route) (*connection, error) {
 	}
 	if t.outbound[key] == nil {
 		t.outbound[key] = newConnection(key.node)
+		t.outbound[key].enqueueVersion(t.announcedVersion)
 		go t.runOutbound(key, t.outbound[key])
 	}
 	return t.outbound[key], nil
@@ -193,11 +210,18 @@ func (t *Transport) getConnection(key route) (*connection, error) {
 // Connect dials the connections to a node that actions use, unless they exist.
 func (t *Transport) Connect(node ids.NodeID) {
 	for channel := range channelCount {
-		isUnused := channel == ChannelRaft && node.GetSite() != t.options.Self.GetSite() || channel == ChannelRecord && node.GetSite() == t.options.Self.GetSite()
-		if channel.isPolled() && !isUnused && node != t.options.Self {
-			_, _ = t.getConnection(route{node, channel}) // The first request repeats a failed attempt.
+		isUnused := (channel == ChannelRaft || channel == ChannelBulkRead) && node.GetSite() != t.options.Self.GetSite() ||
+			channel == ChannelRecord && node.GetSite() == t.options.Self.GetSite()
+		if (channel.isPolled() || channel == ChannelBulkRead || channel == ChannelBulkWrite) && !isUnused && node != t.options.Self {
+			t.PrepareConnection(node, channel)
 		}
 	}
+}
+
+// PrepareConnection dials a connection unless it exists. The first request repeats a failed attempt.
+func (t *Transport) PrepareConnection(node ids.NodeID, channel Channel) (isEstablished bool) {
+	outbound, err := t.getConnection(route{node, channel})
+	return err == nil && outbound.isEstablishedFor(0) && !outbound.hasFailed()
 }
 
 // Close closes the listener and all connections, and fails all pending calls.
@@ -226,15 +250,20 @@ type Request struct {
 	connection *connection
 	callID     uint32
 	localCall  *pendingCall
+	// localBody follows Payload in a message from this process.
+	localBody iobuffer.Shared
 }
 
 // Reply answers a call with the concatenation of parts. It does nothing for a one-way message.
-func (r *Request) Reply(parts ...[]byte) {
+func (r *Request) Reply(parts ...[]byte) { r.ReplyWithBody(parts, iobuffer.Shared{}) }
+
+// ReplyWithBody is Reply with body after parts, without a copy of body.
+func (r *Request) ReplyWithBody(parts [][]byte, body iobuffer.Shared) {
 	switch {
 	case r.localCall != nil:
-		r.localCall.finish(bytes.Join(parts, nil), nil)
+		r.localCall.finish(append(bytes.Join(parts, nil), body.Data...), nil)
 	case r.callID != 0:
-		r.connection.enqueueReply(frameReply, r.callID, parts)
+		r.connection.enqueueBodyReply(frameReply, r.callID, parts, body)
 	}
 }
 

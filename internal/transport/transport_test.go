@@ -95,6 +95,12 @@ func TestIsolatedSiteIsSilentToOtherSiteOnly(t *testing.T) {
 	require.ErrorIs(t, server.Send(b1, transport.ChannelRequest, testMethod), transport.ErrNotSent)
 	_, err = client.Call(t.Context(), a2, transport.ChannelRequest, testMethod)
 	require.NoError(t, err)
+
+	server.MarkRecoveryMethod(testMethod)
+	_, err = remote.Call(t.Context(), a2, transport.ChannelRequest, testMethod)
+	require.NoError(t, err)
+	_, err = server.Call(t.Context(), b1, transport.ChannelRequest, testMethod)
+	require.ErrorIs(t, err, transport.ErrNoHandler)
 }
 
 func TestSilentConnectionFailsAndIsRedialed(t *testing.T) {

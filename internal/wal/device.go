@@ -32,7 +32,7 @@ func createDevice(options Options, salt uint64, done func(error)) (*device, erro
 	if d.file, err = options.FS.Create(options.Path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, errors.Join(err, unix.Munmap(buffer))
 	}
-	header := appendFileHeader(buffer[:0], salt)[:blockSize]
+	header := appendFileHeader(buffer[:0], formatVersion, salt, options.Owner)[:blockSize]
 	if d.enableDirectIO(header) {
 		if d.queue, err = newKernelQueue(int(d.file.Fd()), d.finishWrite); err != nil {
 			slog.Info("the write-ahead log uses blocking writes", "error", err)

@@ -10,8 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/eventloop"
+	"serafin.example/store/internal/filewatch"
 )
 
 // StreamID identifies the store that a record belongs to. The values are part of the format.
@@ -45,6 +44,11 @@ type Options struct {
 	Path string
 	// Streams lists the streams that must be opened before the first append completes.
 	Streams []StreamID
+	// Owner identifies the node in the file's header.
+	Owner uint64
+	// Progress and Watcher may be nil.
+	Progress ProgressStore
+	Watcher  *filewatch.Watcher
 }
 
 // Store is the owner of a stream.
@@ -74,6 +78,8 @@ type Log struct {
 	stores    map[StreamID]Store
 	// device is nil until all streams are open.
 	device   *device
+	watch    *filewatch.Watch
+	progress Progress
 	segments segmentTable
 	// writtenBytes counts the writes since the start of the last checkpoint.
 	writtenBytes         int
@@ -92,29 +98,22 @@ type Log struct {
 
 var errClosed = errors.New("the write-ahead log is closed")
 
-// Open reads the records of the previous run. The directory of options.Path must exist.
+// Open reads the intact records of the previous run, without File.CheckProgress. The directory of options.Path must exist.
 func Open(options Options) (*Log, error) {
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // It is documented never to fail.
 	l := &Log{options: options, salt: binary.BigEndian.Uint64(salt[:]), stores: map[StreamID]Store{}}
 	l.job = eventloop.NewJob(eventloop.PriorityOutput, l.startWrite)
-	data, err := readFile(options.FS, options.Path)
-	if err == nil {
-		l.recovered, err = decodeFile(data)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read the write-ahead log %s: %w", options.Path, err)
-	}
-	return l, nil
-}
-
-func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
-	file, err := fileSystem.Open(path)
+	file, err := ReadFile(options.FS, options.Path)
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
+	if options.Progress == nil {
+		l.options.Progress = discardedProgress{file.Header.Salt}
+	}
+	l.progress = l.options.Progress.GetProgress()
+	l.recovered = decodeRecords(file.data, l.progress.Salt)
+	return l, nil
 }
 
 // OpenStream replays the records of a stream. After the last stream it replaces the file by an empty one.
@@ -124,25 +123,36 @@ func (l *Log) OpenStream(id StreamID, store Store) error {
 	if !slices.Contains(l.options.Streams, id) || l.stores[id] != nil {
 		return fmt.Errorf("stream %d is already open or not among the streams %v", id, l.options.Streams)
 	}
-	var payloads [][]byte
-	for _, found := range l.recovered {
-		if found.stream == id {
-			payloads = append(payloads, found.payload)
-		}
-	}
-	if err := store.Replay(payloads); err != nil {
+	if err := store.Replay(selectPayloads(l.recovered, id)); err != nil {
 		return fmt.Errorf("replay the write-ahead log %s: %w", l.options.Path, err)
 	}
 	if l.stores[id] = store; len(l.stores) < len(l.options.Streams) {
 		return nil
 	}
-	created, err := createDevice(l.options, l.salt, l.finishWrite)
-	if err != nil {
+	if err := l.replaceFile(); err != nil {
 		return fmt.Errorf("create the write-ahead log %s: %w", l.options.Path, err)
 	}
-	l.device, l.recovered = created, nil
+	l.recovered = nil
 	l.job.Schedule()
 	return nil
+}
+
+// replaceFile requires the mutex.
+func (l *Log) replaceFile() (err error) {
+	if err := l.syncProgress(Progress{Salt: l.salt}); err != nil {
+		return err
+	}
+	if l.device, err = createDevice(l.options, l.salt, l.finishWrite); err != nil {
+		return err
+	}
+	l.watch = l.options.Watcher.Watch(l.options.Path, l.device.file)
+	l.watch.SetLength(blockSize)
+	return l.syncProgress(Progress{IsInUse: true, Salt: l.salt, Length: blockSize})
+}
+
+func (l *Log) syncProgress(progress Progress) error {
+	l.progress = progress
+	return errors.Join(l.options.Progress.SetProgress(progress), l.options.Progress.Sync())
 }
 
 // Append calls done once payload is durable, or with an error after which no append succeeds. The
@@ -172,11 +182,8 @@ func (l *Log) startWrite() {
 		l.mutex.Unlock()
 		return
 	}
-	length := 0
-	for _, waiting := range l.waiting {
-		length += recordHeaderSize + len(waiting.payload)
-	}
-	length, failure := roundUpToBlock(length), l.failure
+	count, length := countWriteRecords(l.waiting)
+	failure := l.failure
 	offset, isExtension, hasSpace := l.segments.reserveSpace(length)
 	l.writtenBytes += length
 	l.isCheckpointDue = l.isCheckpointDue || !hasSpace
@@ -185,7 +192,7 @@ func (l *Log) startWrite() {
 		l.mutex.Unlock()
 		return
 	}
-	l.isWriting, l.writing, l.waiting = true, l.waiting, l.writing[:0]
+	l.isWriting, l.writing, l.waiting = true, l.waiting[:count], append(l.writing[:0], l.waiting[count:]...)
 	l.mutex.Unlock()
 	if failure != nil {
 		l.finishWrite(failure)
@@ -202,7 +209,19 @@ func (l *Log) startWrite() {
 	l.device.startWrite(buffer[:length], offset, isExtension)
 }
 
+// recordWrite precedes the acknowledgements of a write.
+func (l *Log) recordWrite() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.progress.Length, l.progress.AcknowledgedSequence = getSegmentOffset(l.segments.count), l.writing[len(l.writing)-1].sequence
+	l.watch.SetLength(l.progress.Length)
+	return l.options.Progress.SetProgress(l.progress)
+}
+
 func (l *Log) finishWrite(err error) {
+	if err == nil {
+		err = l.recordWrite()
+	}
 	for _, written := range l.writing {
 		written.done(err)
 	}
@@ -237,11 +256,9 @@ func (l *Log) startCheckpointIfDue() {
 	l.writtenBytes = 0
 	l.isCheckpointing, l.isCheckpointDue = true, false
 	l.segments.beginCheckpoint()
+	sequence := l.lastSequence
 	l.activity.Go(func() {
-		var err error
-		for _, store := range l.stores {
-			err = errors.Join(err, store.Checkpoint())
-		}
+		err := l.runCheckpoint(sequence)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if l.isCheckpointing = false; err == nil {
@@ -254,6 +271,34 @@ func (l *Log) startCheckpointIfDue() {
 	})
 }
 
+// runCheckpoint makes the records up to sequence obsolete. The ProgressStore must know that before they are overwritten.
+func (l *Log) runCheckpoint(sequence uint64) (err error) {
+	for _, store := range l.stores {
+		err = errors.Join(err, store.Checkpoint())
+	}
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.progress.CheckpointedSequence = sequence
+	err = l.options.Progress.SetProgress(l.progress)
+	l.mutex.Unlock()
+	return errors.Join(err, l.options.Progress.Sync())
+}
+
+// CloseWithCheckpoint is Close and a last checkpoint, after which the next start does not need the file.
+func (l *Log) CloseWithCheckpoint() error {
+	if err := l.Close(); err != nil || l.device == nil {
+		return err
+	}
+	if err := l.runCheckpoint(l.lastSequence); err != nil {
+		return err
+	}
+	progress := l.progress
+	progress.IsInUse = false
+	return l.syncProgress(progress)
+}
+
 // Close fails the appends that have not started, and waits for the running write and checkpoint.
 func (l *Log) Close() error {
 	l.mutex.Lock()
@@ -264,5 +309,6 @@ func (l *Log) Close() error {
 	if l.device == nil {
 		return nil
 	}
-	return l.device.close()
+	defer l.watch.Stop()
+	return errors.Join(l.watch.Restore(), l.device.close())
 }

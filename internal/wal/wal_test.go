@@ -122,11 +122,9 @@ func TestFullLogWaitsForCheckpointOnRealDisk(t *testing.T) {
 	}
 	results := make(chan error, 1)
 	go func() { results <- store.appendNext(log, StreamRaft, MaxPayloadSize) }()
-	data, err := readFile(vfs.Default, path)
+	file, err := ReadFile(vfs.Default, path)
 	require.NoError(t, err)
-	records, err := decodeFile(data)
-	require.NoError(t, err)
-	require.Len(t, records, capacity)
+	require.Len(t, file.ListPayloads(file.Header.Salt, StreamRaft), capacity)
 	require.Empty(t, results)
 	close(resume)
 	require.NoError(t, <-results)
@@ -173,7 +171,7 @@ func TestFailedCheckpointFreesNoSegment(t *testing.T) {
 }
 
 func encodeTestFile(salt uint64, payloads ...[]byte) []byte {
-	data := appendFileHeader(make([]byte, 0, segmentSize), salt)[:blockSize]
+	data := appendFileHeader(make([]byte, 0, segmentSize), formatVersion, salt, 1)[:blockSize]
 	for index, payload := range payloads {
 		data = appendRecord(data, salt, record{uint64(index + 1), StreamPack, payload})
 		data = data[:roundUpToBlock(len(data))]
@@ -185,24 +183,22 @@ func TestDamagedRecordHidesNoLaterBlockAndRevealsNoForgedOne(t *testing.T) {
 	forged := appendRecord(make([]byte, blockSize-recordHeaderSize), 0, record{9, StreamRaft, []byte("forged")})
 	data := encodeTestFile(77, forged, []byte("second"))
 	data[blockSize] ^= 1
-	records, err := decodeFile(data)
-	require.NoError(t, err)
-	require.Equal(t, []record{{2, StreamPack, []byte("second")}}, records)
+	require.Equal(t, []record{{2, StreamPack, []byte("second")}}, decodeRecords(data, 77))
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	data := encodeTestFile(1)
-	data[len(magic)+3]++
-	_, err := decodeFile(data)
+	_, err := decodeHeader(appendFileHeader(nil, formatVersion+1, 1, 1))
 	require.ErrorContains(t, err, "format version 2")
 }
 
 func FuzzDecodeFile(f *testing.F) {
 	f.Add(encodeTestFile(5, []byte("first"), []byte("second")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		records, _ := decodeFile(data)
-		for _, found := range records {
-			salt := binary.BigEndian.Uint64(data[len(magic)+4:])
+		header, _ := decodeHeader(data)
+		file := File{header, data}
+		salt := file.FindSalt()
+		_, _ = file.CheckProgress(Progress{Salt: salt}), file.CheckWithoutProgress()
+		for _, found := range decodeRecords(data, salt) {
 			require.True(t, bytes.Contains(data, appendRecord(nil, salt, found)))
 		}
 	})

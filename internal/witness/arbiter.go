@@ -27,6 +27,14 @@ func (a *arbiter) advanceTick() {
 	}
 }
 
+// confirmDisk takes the operator's confirmation, unless evidence against it may be on its way.
+func (a *arbiter) confirmDisk() Trust {
+	if a.presence.hasHeardRunningNodes() {
+		a.ledger.ConfirmDisk()
+	}
+	return a.ledger.GetTrust()
+}
+
 // handleHeartbeat returns a reply that may be sent once a state with its counter is durable.
 func (a *arbiter) handleHeartbeat(from ids.NodeID, request *HeartbeatRequest) *HeartbeatReply {
 	site := from.GetSite()

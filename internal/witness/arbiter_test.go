@@ -50,15 +50,35 @@ func TestOwnStartOrIsolationIsNoEvidence(t *testing.T) {
 	}
 }
 
-func TestSingleAnswerWaitsForCountersOfBothSites(t *testing.T) {
+func TestConfirmationWaitsForCountersOfBothSites(t *testing.T) {
 	a := &arbiter{ledger: NewLedger(2, 9, newRecoveredLedger().GetState()), presence: newPresence(allNodes)}
 	answerQuery(a.ledger, siteA, 1)
+	runTicks(a, 100)
+	runTicks(a, reconnectTicks-1, a1)
+	require.Equal(t, TrustDisk, a.confirmDisk(), "other nodes may still reconnect")
+	require.False(t, a.presence.exchangePresence(siteA, FenceUnchanged).IsSettled)
 	runTicks(a, 100, a1)
+	require.True(t, a.presence.exchangePresence(siteA, FenceUnchanged).IsSettled)
+	require.Equal(t, TrustDisk, a.ledger.GetTrust(), "an early confirmation has no effect")
+	require.Equal(t, TrustConfirmed, a.confirmDisk())
 	require.True(t, a.ledger.IsRecovering(siteA), "only a minority of site a was heard")
 	runTicks(a, reconnectTicks-1, a1, a2)
 	require.True(t, a.ledger.IsRecovering(siteA), "site b may still reconnect")
 	runTicks(a, 1, a1, a2)
 	require.False(t, a.ledger.IsRecovering(siteA))
+}
+
+func TestOnlyOneSiteCanClaimAFence(t *testing.T) {
+	a := &arbiter{ledger: newRecoveredLedger(), presence: newPresence(allNodes)}
+	require.False(t, a.presence.exchangePresence(siteA, FenceClaimed).IsFenced)
+	for range 2 * fenceClaimTicks {
+		require.True(t, a.presence.exchangePresence(siteB, FenceClaimed).IsFenced)
+		require.False(t, a.presence.exchangePresence(siteA, fenceInForce).IsFenced)
+		runTicks(a, 1, nodesB...)
+	}
+	require.True(t, a.presence.isGone(siteA))
+	runTicks(a, silenceTicks, allNodes...)
+	require.False(t, a.presence.exchangePresence(siteB, FenceClaimed).IsFenced)
 }
 
 // simulatedSite is one shard of a site, reduced to the numbers that the witness sees.
@@ -78,8 +98,11 @@ type witnessSimulation struct {
 	deliveries []func()
 	// pendingReplies are lost at a restart, as connections are.
 	pendingReplies []func()
-	runCount       uint64
-	grantCounts    [GrantTakeover + 1]int
+	// isRollbackHidden is true while the counters may not reveal that the disk is old. hiddenBackups were taken then.
+	isRollbackHidden bool
+	hiddenBackups    []*LedgerState
+	runCount         uint64
+	grantCounts      [GrantTakeover + 1]int
 }
 
 func (s *witnessSimulation) restartWitness(saved *LedgerState) {
@@ -89,11 +112,24 @@ func (s *witnessSimulation) restartWitness(saved *LedgerState) {
 	s.deliveries, s.pendingReplies = nil, nil
 }
 
-// rollBackWitness picks only a rollback that the protocol covers: both sites have seen a later counter.
+// rollBackWitness picks any backup. The operator confirms it by mistake if both sites have seen a later counter.
 func (s *witnessSimulation) rollBackWitness() {
 	backup := s.backups[s.random.IntN(len(s.backups))]
-	if backup.Counter < min(s.sites[0].seenCounter, s.sites[1].seenCounter) {
-		s.restartWitness(backup)
+	s.restartWitness(backup)
+	s.isRollbackHidden = backup.Counter >= min(s.sites[0].seenCounter, s.sites[1].seenCounter) || slices.Contains(s.hiddenBackups, backup)
+}
+
+func (s *witnessSimulation) backUpWitness() {
+	s.backups = append(s.backups, s.arbiter.ledger.GetState())
+	if s.isRollbackHidden {
+		s.hiddenBackups = append(s.hiddenBackups, s.backups[len(s.backups)-1])
+	}
+}
+
+func (s *witnessSimulation) advanceTick() {
+	s.arbiter.advanceTick()
+	if s.isRollbackHidden = s.isRollbackHidden && s.arbiter.ledger.GetTrust() != TrustConfirmed; !s.isRollbackHidden {
+		s.arbiter.confirmDisk()
 	}
 }
 
@@ -140,7 +176,7 @@ func (s *witnessSimulation) advanceStep() {
 	case draw < 700:
 		s.deliverOne(s.pendingReplies)
 	case draw < 950:
-		s.arbiter.advanceTick()
+		s.advanceTick()
 	case draw < 975 && !self.isDetached:
 		self.detachNumber, self.isDetached = self.detachNumber+1, true
 	case draw < 982 && self.isDetached:
@@ -148,7 +184,7 @@ func (s *witnessSimulation) advanceStep() {
 	case draw >= 982 && draw < 990:
 		self.isSilent = !self.isSilent
 	case draw >= 990 && draw < 994:
-		s.backups = append(s.backups, s.arbiter.ledger.GetState())
+		s.backUpWitness()
 	case draw == 995 || draw == 996:
 		s.restartWitness(s.arbiter.ledger.GetState())
 	case draw == 997:

@@ -19,7 +19,9 @@ const (
 	heartbeatInterval = 3 * tickInterval
 	// maxUnansweredCount is the number of heartbeats without a reply after which the witness is unreachable.
 	maxUnansweredCount = 4
-	callTimeout        = time.Second
+	// maxToleratedCount is lower, so that SetSilent has had its effect when the witness is reported unreachable.
+	maxToleratedCount = 2
+	callTimeout       = time.Second
 	// batchDelay lets the shards of a node, which detach on the same verdict, share one call.
 	batchDelay = time.Millisecond
 	// saveInterval bounds the age of the counter on disk. The node presents the one in memory.
@@ -33,9 +35,11 @@ type ClientOptions struct {
 	DB         *pebble.DB
 	ShardCount int
 	// GetReport must not block. It calls done at most once, from any goroutine, and only if this node leads
-	// the shard and the shard is seeded. The report must reflect all that the shard's group had committed
+	// the shard and the shard is seeded and known to be no old copy. The report must reflect all that the shard's group had committed
 	// when GetReport was called, so a deposed leader must not answer.
 	GetReport func(shard ids.Shard, done func(Report))
+	// SetSilent is told at each heartbeat whether the last maxToleratedCount are unanswered. It must not block.
+	SetSilent func(isSilent bool)
 }
 
 type queuedRequest struct {
@@ -49,6 +53,8 @@ type Client struct {
 	stop                      context.CancelFunc
 	loops                     sync.WaitGroup
 	isReachable, isRecovering atomic.Bool
+	// isConnectionOpen watches the connection of the last reply. Once that ends, the witness may have been replaced.
+	isConnectionOpen atomic.Pointer[func() bool]
 	// savedCounter belongs to the goroutine that saves.
 	savedCounter uint64
 
@@ -71,6 +77,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{options: options, stop: stop, savedCounter: counter, seenCounter: counter, reports: map[ids.Shard]Report{}}
+	options.Transport.MarkRecoveryMethod(methodQueryPresence)
 	c.flushQueue()
 	c.loops.Go(func() { runTicker(ctx, heartbeatInterval, c.sendHeartbeat) })
 	c.loops.Go(func() {
@@ -89,8 +96,8 @@ func (c *Client) Close() {
 	c.loops.Wait()
 }
 
-// IsReachable reports whether the witness answers this node. It is false before the first reply.
-func (c *Client) IsReachable() bool { return c.isReachable.Load() }
+// IsReachable reports whether the witness answers this node. It is false before the first reply of each connection.
+func (c *Client) IsReachable() bool { return c.isReachable.Load() && (*c.isConnectionOpen.Load())() }
 
 // IsRecovering reports whether the witness is reachable but cannot yet grant to this site for some shard.
 func (c *Client) IsRecovering() bool { return c.IsReachable() && c.isRecovering.Load() }
@@ -115,10 +122,15 @@ func (c *Client) sendHeartbeat() {
 	c.mutex.Lock()
 	c.unansweredCount++
 	isLost := c.unansweredCount > maxUnansweredCount && c.isReachable.Swap(false)
+	isSilent := c.unansweredCount > maxToleratedCount
 	c.mutex.Unlock()
+	c.options.SetSilent(isSilent)
 	if isLost {
 		slog.Warn("witness is unreachable")
 		c.options.Transport.ResetConnections(ids.Witness, func(transport.Channel) bool { return true })
+	}
+	if c.options.Transport.IsIsolated() {
+		c.reportFence()
 	}
 	c.flushQueue()
 }
@@ -171,9 +183,11 @@ func (c *Client) handleReply(payload []byte, queued []queuedRequest) error {
 	if len(reply.Grants) != len(queued) {
 		return fmt.Errorf("reply has %d grants for %d requests", len(reply.Grants), len(queued))
 	}
+	isConnectionOpen := c.options.Transport.WatchConnection(ids.Witness, transport.ChannelControl)
 	c.mutex.Lock()
 	c.seenCounter, c.unansweredCount = max(c.seenCounter, reply.Counter), 0
 	c.isRecovering.Store(reply.IsRecovering)
+	c.isConnectionOpen.Store(&isConnectionOpen)
 	c.isReachable.Store(true)
 	if reply.QueryNonce != c.queryNonce {
 		c.queryNonce = reply.QueryNonce

@@ -55,6 +55,14 @@ type shardLedger struct {
 
 func (s *shardLedger) hasBothReports() bool { return s.reports[0] != nil && s.reports[1] != nil }
 
+func (s *shardLedger) getState() *ShardState {
+	return &ShardState{
+		GrantedA: s.granted[ids.SiteA], GrantedB: s.granted[ids.SiteB],
+		TakeoverA: s.takeover[ids.SiteA], TakeoverB: s.takeover[ids.SiteB],
+		Counter: s.counter, IsTrusted: s.isTrusted,
+	}
+}
+
 // Ledger is the witness's rules for one run of its process, with no I/O and no clock.
 //
 // Whenever GetCounter has changed, the caller must make GetState durable before it sends any reply.
@@ -70,7 +78,9 @@ type Ledger struct {
 	// isChecked holds the nodes whose evidence this process has taken. Their bound is the counter itself.
 	isChecked             map[ids.NodeID]bool
 	isSingleAnswerAllowed [2]bool
-	recoveredShardCount   int
+	// isDiskConfirmed is not durable, because the next run may have another disk.
+	isDiskConfirmed     bool
+	recoveredShardCount int
 }
 
 // NewLedger starts a run. nonce must differ from that of every earlier run. saved is the last durable
@@ -97,11 +107,7 @@ func (l *Ledger) GetState() *LedgerState {
 		state.NodeCounters[uint32(node)] = l.counter
 	}
 	for _, shard := range l.shards {
-		state.Shards = append(state.Shards, &ShardState{
-			GrantedA: shard.granted[ids.SiteA], GrantedB: shard.granted[ids.SiteB],
-			TakeoverA: shard.takeover[ids.SiteA], TakeoverB: shard.takeover[ids.SiteB],
-			Counter: shard.counter, IsTrusted: shard.isTrusted,
-		})
+		state.Shards = append(state.Shards, shard.getState())
 	}
 	return state
 }
@@ -132,6 +138,14 @@ func (l *Ledger) CheckCounter(node ids.NodeID, seenCounter uint64) {
 	l.counter = max(l.counter, seenCounter) + 1
 }
 
+// CheckAnchor compares the counter of the saved state with the last one that the anchor file records, which may be 0.
+func (l *Ledger) CheckAnchor(savedCounter, anchorCounter uint64) {
+	if savedCounter < anchorCounter {
+		l.distrustDisk()
+		l.RaiseCounter(anchorCounter + 1)
+	}
+}
+
 // distrustDisk makes each shard wait for both answers. The numbers stay, since they may hold grants of this run.
 func (l *Ledger) distrustDisk() {
 	for index := range l.shards {
@@ -139,7 +153,11 @@ func (l *Ledger) distrustDisk() {
 	}
 }
 
-// AllowSingleAnswer lets a site's own answer suffice for its grants while the disk is trusted. The caller
+// ConfirmDisk takes the operator's word that this is the disk of the last run. It has no effect on a disk
+// that was empty or is known to be old, and later evidence of an old disk overrides it.
+func (l *Ledger) ConfirmDisk() { l.isDiskConfirmed = l.GetTrust() != TrustNone }
+
+// AllowSingleAnswer lets a site's own answer suffice for its grants once the disk is confirmed. The caller
 // first gives the nodes of both sites time to present their counters.
 func (l *Ledger) AllowSingleAnswer(site ids.Site) { l.isSingleAnswerAllowed[site] = true }
 
@@ -179,8 +197,28 @@ func (l *Ledger) RecordReport(site ids.Site, shardIndex ids.Shard, nonce uint64,
 	}
 }
 
+func (l *Ledger) getShardTrust(shard *shardLedger) Trust {
+	switch {
+	case shard.hasBothReports(), shard.isTrusted && l.isDiskConfirmed:
+		return TrustConfirmed
+	case shard.isTrusted:
+		return TrustDisk
+	default:
+		return TrustNone
+	}
+}
+
+// GetTrust returns the lowest trust of any shard.
+func (l *Ledger) GetTrust() Trust {
+	lowest := TrustConfirmed
+	for index := range l.shards {
+		lowest = min(lowest, l.getShardTrust(&l.shards[index]))
+	}
+	return lowest
+}
+
 func (l *Ledger) canGrant(site ids.Site, shard *shardLedger) bool {
-	return shard.hasBothReports() || shard.isTrusted && shard.reports[site] != nil && l.isSingleAnswerAllowed[site]
+	return shard.hasBothReports() || l.getShardTrust(shard) == TrustConfirmed && shard.reports[site] != nil && l.isSingleAnswerAllowed[site]
 }
 
 // IsRecovering reports whether some shard cannot yet be granted to site.

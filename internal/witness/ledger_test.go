@@ -12,8 +12,10 @@ const siteA, siteB = ids.SiteA, ids.SiteB
 
 var a1, a2, b1 = ids.NewNodeID(siteA, 1), ids.NewNodeID(siteA, 2), ids.NewNodeID(siteB, 1)
 
+// startLedger has an operator who confirms every disk, so that only the counters can find an old one.
 func startLedger(previous *Ledger, saved *LedgerState) *Ledger {
 	l := NewLedger(2, previous.nonce+1, saved)
+	l.ConfirmDisk()
 	l.AllowSingleAnswer(siteA)
 	l.AllowSingleAnswer(siteB)
 	return l
@@ -134,7 +136,18 @@ func TestRecoveryRaisesGrantedAndTakeover(t *testing.T) {
 	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 1))
 }
 
-func TestCurrentDiskNeedsOnlyRequestersAnswer(t *testing.T) {
+func TestEachRunNeedsBothAnswersOrItsOwnConfirmation(t *testing.T) {
+	l := NewLedger(2, 9, restartLedger(newRecoveredLedger()).GetState())
+	l.AllowSingleAnswer(siteA)
+	answerQuery(l, siteA, 1)
+	require.Equal(t, TrustDisk, l.GetTrust())
+	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+	answerQuery(l, siteB, 0)
+	require.Equal(t, TrustConfirmed, l.GetTrust())
+	require.Equal(t, GrantSolo, requestSolo(l, siteA, 1, 0))
+}
+
+func TestConfirmedDiskNeedsOnlyRequestersAnswer(t *testing.T) {
 	l := newRecoveredLedger()
 	for range 3 {
 		seenCounter := l.GetCounter()
@@ -168,6 +181,7 @@ func TestOldDiskIsFoundByNodeCounter(t *testing.T) {
 	l, lostCounter := rollBackTakeover(t)
 	l.CheckCounter(a1, lostCounter)
 	require.Greater(t, l.GetCounter(), lostCounter)
+	require.Equal(t, TrustNone, l.GetTrust())
 	for range 2 { // The finding is durable, although the node's evidence has been replaced.
 		answerQuery(l, siteA, 1)
 		require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))

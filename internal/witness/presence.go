@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -12,6 +13,8 @@ const (
 	silenceTicks = 7
 	// reconnectTicks covers a dial that began during an outage of the witness (2 s) and one heartbeat.
 	reconnectTicks = 25
+	// fenceClaimTicks covers the commit of a fence. After that the site's nodes report it at each heartbeat.
+	fenceClaimTicks = 50
 )
 
 // presence decides which site is gone. It counts the witness's own ticks, so a pause is no evidence.
@@ -21,6 +24,10 @@ type presence struct {
 	// remainingReconnectTicks is positive while a silent site may only be slower to reconnect than its peer:
 	// after a start, and after a time in which both were silent.
 	remainingReconnectTicks int
+	// contactTicks counts the ticks, up to reconnectTicks, since all nodes were last silent.
+	contactTicks int
+	// remainingFenceTicks is positive while a site counts as fenced.
+	remainingFenceTicks [2]int
 }
 
 func newPresence(nodes []ids.NodeID) *presence {
@@ -52,10 +59,15 @@ func (p *presence) recordHeartbeat(node ids.NodeID) {
 }
 
 func (p *presence) advanceTick() {
-	for _, site := range p.silentTicks {
+	for index, site := range p.silentTicks {
+		p.remainingFenceTicks[index] = max(p.remainingFenceTicks[index]-1, 0)
 		for node, tickCount := range site {
 			site[node] = min(tickCount+1, silenceTicks)
 		}
+	}
+	p.contactTicks = min(p.contactTicks+1, reconnectTicks)
+	if len(p.listHeardNodes(ids.SiteA)) == 0 && len(p.listHeardNodes(ids.SiteB)) == 0 {
+		p.contactTicks = 0
 	}
 	switch isSilentA, isSilentB := p.isSilent(ids.SiteA), p.isSilent(ids.SiteB); {
 	case isSilentA && isSilentB:
@@ -82,3 +94,28 @@ func (p *presence) isSilent(site ids.Site) bool {
 func (p *presence) isSettled() bool { return p.remainingReconnectTicks == 0 }
 
 func (p *presence) isGone(site ids.Site) bool { return p.isSettled() && p.isSilent(site) }
+
+// exchangePresence records the fence of site, and describes its peer. Of two claims only the first counts.
+func (p *presence) exchangePresence(site ids.Site, state FenceState) *Presence {
+	peer := &Presence{IsFenced: p.remainingFenceTicks[site.GetPeer()] > 0, IsSettled: p.hasHeardRunningNodes(), HeardNodes: p.listHeardNodes(site.GetPeer())}
+	switch {
+	case state == fenceInForce:
+		p.remainingFenceTicks[site] = silenceTicks
+	case state == FenceClaimed && !peer.IsFenced:
+		p.remainingFenceTicks[site] = fenceClaimTicks
+	}
+	return peer
+}
+
+// hasHeardRunningNodes reports whether every node has had the time to reconnect, even if no site has a majority.
+func (p *presence) hasHeardRunningNodes() bool { return p.contactTicks == reconnectTicks }
+
+func (p *presence) listHeardNodes(site ids.Site) (nodes []uint32) {
+	for node, tickCount := range p.silentTicks[site] {
+		if tickCount < silenceTicks {
+			nodes = append(nodes, uint32(node))
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}

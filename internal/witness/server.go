@@ -10,13 +10,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/anchor"
+	"serafin.example/store/internal/evidence"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/wakeup"
 )
 
-// methodHeartbeat takes a HeartbeatRequest and returns a HeartbeatReply.
-const methodHeartbeat = transport.MethodBaseWitness
+const (
+	// methodHeartbeat takes a HeartbeatRequest and returns a HeartbeatReply.
+	methodHeartbeat = transport.MethodBaseWitness + iota
+	// methodQueryGrants takes a GrantQuery and returns a GrantQueryReply.
+	methodQueryGrants
+	// methodQueryPresence takes a PresenceQuery and returns a Presence.
+	methodQueryPresence
+	// methodConfirmDisk takes nothing and returns a Confirmation.
+	methodConfirmDisk
+)
 
 // maxWaitingReplyCount bounds the replies that wait for a stalled disk. It is 30 s of heartbeats of 100 nodes.
 const maxWaitingReplyCount = 10_000
@@ -27,6 +37,8 @@ type ServerOptions struct {
 	FS        vfs.FS
 	Directory string
 	ClusterID string
+	// Anchor, unless nil, records the counter of each saved state.
+	Anchor *anchor.File
 	// Nodes are the members of both sites at the start.
 	Nodes []ids.NodeID
 	// WatchNodes, unless nil, is called once with a function that replaces Nodes.
@@ -42,6 +54,7 @@ type waitingReply struct {
 type server struct {
 	// wakeWriter has capacity 1.
 	wakeWriter chan struct{}
+	observer   *evidence.Observer
 
 	mutex          sync.Mutex
 	arbiter        *arbiter
@@ -61,16 +74,27 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	ledger := NewLedger(options.ShardCount, rand.Uint64(), saved)
+	ledger := NewLedger(options.ShardCount, rand.Uint64(), saved.GetLedger())
+	disk.anchor = options.Anchor
+	ledger.CheckAnchor(saved.GetLedger().GetCounter(), disk.readAnchorCounter())
 	ledger.RaiseCounter(uint64(max(time.Now().UnixMicro(), 0)))
-	s := &server{wakeWriter: make(chan struct{}, 1), arbiter: &arbiter{ledger: ledger, presence: newPresence(options.Nodes)}}
+	observer, err := evidence.NewObserver(saved.GetObservations())
+	if err != nil {
+		return fmt.Errorf("read witness state in %q: %w", options.Directory, err)
+	}
+	s := &server{wakeWriter: make(chan struct{}, 1), observer: observer, arbiter: &arbiter{ledger: ledger, presence: newPresence(options.Nodes)}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.stopServing()
 	if options.WatchNodes != nil {
 		options.WatchNodes(s.setNodes)
 	}
-	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, s.handleHeartbeat)
+	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, s.newHandler(answerHeartbeat))
+	options.Transport.Handle(methodQueryGrants, transport.ScopeCluster, s.newHandler(answerGrantQuery))
+	options.Transport.Handle(methodQueryPresence, transport.ScopeCluster, s.newHandler(answerPresenceQuery))
+	options.Transport.Handle(methodConfirmDisk, transport.ScopeCluster, s.newHandler(answerConfirmation))
+	observer.ServeAsWitness(options.Transport, s.isConfirmed)
+	go runTicker(ctx, evidence.SaveInterval, s.saveObservations)
 	go runTicker(ctx, tickInterval, s.advanceTick)
 	for {
 		if err := s.flushReplies(disk); err != nil {
@@ -112,28 +136,47 @@ func (s *server) requestSaveLocked() bool {
 	return true
 }
 
-func (s *server) handleHeartbeat(request *transport.Request) {
-	payload, isDeferred, err := s.processHeartbeat(request)
-	switch {
-	case err != nil:
-		request.Fail(err)
-	case !isDeferred:
-		request.Reply(payload)
+func (s *server) isConfirmed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.arbiter.ledger.GetTrust() == TrustConfirmed
+}
+
+// saveObservations makes no reply wait for the disk.
+func (s *server) saveObservations() {
+	if s.observer.HasUnsavedChanges() {
+		wakeup.Notify(s.wakeWriter)
 	}
 }
 
-// processHeartbeat takes the site from the sender's certificate. The writer sends a deferred reply.
-func (s *server) processHeartbeat(request *transport.Request) (payload []byte, isDeferred bool, err error) {
+// answerFunc returns the reply to a request, which may be sent once the arbiter's state is durable.
+type answerFunc func(*arbiter, *transport.Request) ([]byte, error)
+
+func (s *server) newHandler(answer answerFunc) transport.Handler {
+	return func(request *transport.Request) {
+		if payload, isDeferred, err := s.processRequest(request, answer); !isDeferred {
+			request.Answer(payload, err)
+		}
+	}
+}
+
+// answerHeartbeat takes the site from the sender's certificate.
+func answerHeartbeat(a *arbiter, request *transport.Request) ([]byte, error) {
 	heartbeat := &HeartbeatRequest{}
 	if err := heartbeat.UnmarshalVT(request.Payload); err != nil {
-		return nil, false, fmt.Errorf("decode heartbeat: %w", err)
+		return nil, fmt.Errorf("decode heartbeat: %w", err)
 	}
+	return a.handleHeartbeat(request.From, heartbeat).MarshalVT()
+}
+
+// processRequest leaves a deferred reply to the writer.
+func (s *server) processRequest(request *transport.Request, answer answerFunc) (payload []byte, isDeferred bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopped {
 		return nil, false, errors.New("witness has stopped")
 	}
-	payload, err = s.arbiter.handleHeartbeat(request.From, heartbeat).MarshalVT()
+	payload, err = answer(s.arbiter, request)
 	if err != nil || !s.requestSaveLocked() {
 		return payload, false, err
 	}
@@ -150,8 +193,8 @@ func (s *server) flushReplies(disk *store) error {
 	state, waiting, durableCounter := s.arbiter.ledger.GetState(), s.waiting, s.durableCounter
 	s.waiting = nil
 	s.mutex.Unlock()
-	if state.Counter != durableCounter {
-		if err := disk.saveState(state); err != nil {
+	if state.Counter != durableCounter || s.observer.HasUnsavedChanges() {
+		if err := disk.saveState(state, s.observer.TakeSnapshot()); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transport/transporttest"
 )
 
@@ -55,7 +56,7 @@ func startSites(t *testing.T) *testCluster {
 func (c *testCluster) startClient(node ids.NodeID, site *testSite) {
 	var err error
 	site.Client, err = NewClient(ClientOptions{
-		Transport: c.network.StartTransport(node), DB: site.db, ShardCount: testShardCount,
+		Transport: c.network.StartTransport(node), DB: site.db, ShardCount: testShardCount, SetSilent: func(bool) {},
 		GetReport: func(_ ids.Shard, done func(Report)) { done(Report{DetachNumber: site.detachNumber.Load()}) },
 	})
 	require.NoError(c.t, err)
@@ -102,6 +103,25 @@ func (c *testCluster) requireNoGrant(site *testSite) {
 	}
 }
 
+// confirmDisk returns the first result that is not retryable.
+func (c *testCluster) confirmDisk(site *testSite) (err error) {
+	require.Eventually(c.t, func() bool {
+		err = site.ConfirmDisk(c.t.Context())
+		return !problem.HasCode(err, problem.Unavailable)
+	}, waitTimeout, 10*pollInterval)
+	return err
+}
+
+func (c *testCluster) queryGrants(site *testSite) (state GrantState) {
+	results := make(chan error, 1)
+	QueryGrants(site.options.Transport, 0, func(received GrantState, err error) {
+		state = received
+		results <- err
+	})
+	require.NoError(c.t, <-results)
+	return state
+}
+
 func copyDurableFiles(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func TestWitnessAppearsLateAndHandsOffOnlyAGoneSite(t *testing.T) {
@@ -129,17 +149,22 @@ func TestGrantSurvivesPowerLoss(t *testing.T) {
 	require.NoError(t, c.stopWitness())
 	c.startWitness(crashed)
 	c.startClient(b1, c.b)
+	require.NoError(t, c.confirmDisk(c.b))
 	c.waitUntilRecovered(c.b)
+	require.Equal(t, GrantState{Granted: [2]uint64{1, 0}, Takeover: [2]uint64{1, 0}, Trust: TrustConfirmed}, c.queryGrants(c.b))
 	require.Equal(t, GrantNone, c.b.requestTakeover())
 }
 
-func TestRestartedWitnessHandsOffWithOneSite(t *testing.T) {
+func TestRestartedWitnessHandsOffWithOneSiteOnlyOnceConfirmed(t *testing.T) {
 	c, disk := startSites(t), vfs.NewMem()
 	c.startWitness(disk)
 	c.waitUntilRecovered(c.a, c.b)
 	require.NoError(t, c.stopWitness())
 	c.b.Close()
 	c.startWitness(disk)
+	c.requireNoGrant(c.a)
+	require.Equal(t, TrustDisk, c.queryGrants(c.a).Trust)
+	require.NoError(t, c.confirmDisk(c.a))
 	c.waitForGrant(c.a, GrantTakeover)
 }
 
@@ -159,6 +184,8 @@ func TestWipedOrOldWitnessNeedsBothSites(t *testing.T) {
 			c.a.Close() // The evidence must come from the node's disk.
 			c.startClient(a1, c.a)
 			c.startWitness(replacement)
+			require.True(t, problem.HasCode(c.confirmDisk(c.a), problem.InvalidTransition))
+			require.Equal(t, TrustNone, c.queryGrants(c.a).Trust)
 			c.requireNoGrant(c.a)
 			require.True(t, c.a.IsRecovering())
 			c.startClient(b1, c.b)
@@ -167,6 +194,18 @@ func TestWipedOrOldWitnessNeedsBothSites(t *testing.T) {
 			c.waitForGrant(c.a, GrantSolo)
 		})
 	}
+}
+
+func TestClientDropsStateOfReplacedWitness(t *testing.T) {
+	c := startSites(t)
+	c.startWitness(vfs.NewMem())
+	c.waitUntilRecovered(c.a, c.b)
+	c.b.Close() // Without heartbeats, only the end of the connection can change its state.
+	require.NoError(t, c.stopWitness())
+	require.Eventually(t, func() bool { return !c.a.IsReachable() && !c.b.IsReachable() }, waitTimeout, pollInterval)
+	c.startWitness(vfs.NewMem())
+	require.Eventually(t, c.a.IsReachable, waitTimeout, pollInterval)
+	require.True(t, c.a.IsRecovering())
 }
 
 func TestRepliesWaitForOneSharedSave(t *testing.T) {

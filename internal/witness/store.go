@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"serafin.example/store/internal/anchor"
 	"serafin.example/store/internal/atomicfile"
 )
 
@@ -53,6 +54,8 @@ type store struct {
 	clusterID  string
 	directory  vfs.File
 	lock       io.Closer
+	// anchor may be nil.
+	anchor *anchor.File
 }
 
 func openStore(fileSystem vfs.FS, directory, clusterID string) (*store, error) {
@@ -77,7 +80,7 @@ func openStore(fileSystem vfs.FS, directory, clusterID string) (*store, error) {
 func (s *store) close() error { return errors.Join(s.directory.Close(), s.lock.Close()) }
 
 // loadState returns nil if the file is missing or corrupt.
-func (s *store) loadState(shardCount int) (*LedgerState, error) {
+func (s *store) loadState(shardCount int) (*StoreFile, error) {
 	file, err := s.readFile()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -91,7 +94,7 @@ func (s *store) loadState(shardCount int) (*LedgerState, error) {
 		return nil, fmt.Errorf("witness state %q belongs to cluster %q with %d shards, not to cluster %q with %d shards",
 			s.path, file.ClusterId, len(file.Ledger.GetShards()), s.clusterID, shardCount)
 	}
-	return file.Ledger, nil
+	return file, nil
 }
 
 func (s *store) readFile() (*StoreFile, error) {
@@ -107,8 +110,8 @@ func (s *store) readFile() (*StoreFile, error) {
 }
 
 // saveState returns once state is durable.
-func (s *store) saveState(state *LedgerState) error {
-	encoded, err := encodeStoreFile(&StoreFile{ClusterId: s.clusterID, Ledger: state})
+func (s *store) saveState(state *LedgerState, observations []byte) error {
+	encoded, err := encodeStoreFile(&StoreFile{ClusterId: s.clusterID, Ledger: state, Observations: observations})
 	if err != nil {
 		return err
 	}
@@ -124,5 +127,15 @@ func (s *store) saveState(state *LedgerState) error {
 	if err := s.fileSystem.Rename(temporaryPath, s.path); err != nil {
 		return err
 	}
-	return s.directory.Sync()
+	if err = s.directory.Sync(); err == nil && s.anchor != nil {
+		s.anchor.WriteRecord(0, anchor.Record{state.Counter})
+	}
+	return err
+}
+
+func (s *store) readAnchorCounter() uint64 {
+	if s.anchor == nil {
+		return 0
+	}
+	return s.anchor.ReadRecord(0)[0]
 }

@@ -37,7 +37,7 @@ func TestCrashAtEveryOperationKeepsSavedState(t *testing.T) {
 			crashed := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 			state, err := openTestStore(t, crashed).loadState(2)
 			require.NoError(t, err)
-			require.GreaterOrEqual(t, state.GetCounter(), savedCounter)
+			require.GreaterOrEqual(t, state.GetLedger().GetCounter(), savedCounter)
 		}
 	}
 	disk := openTestStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
@@ -49,7 +49,7 @@ func TestCrashAtEveryOperationKeepsSavedState(t *testing.T) {
 	ledger := newRecoveredLedger()
 	for detachNumber := range uint64(10) {
 		requestTakeover(ledger, siteA, detachNumber+1, 0)
-		require.NoError(t, disk.saveState(ledger.GetState()))
+		require.NoError(t, disk.saveState(ledger.GetState(), nil))
 		savedCounter = ledger.GetCounter()
 		checkCrash()
 	}
@@ -85,7 +85,7 @@ func TestForeignFileIsRefused(t *testing.T) {
 	_, err = disk.loadState(2)
 	require.ErrorContains(t, err, "format version 2")
 
-	require.NoError(t, disk.saveState(newRecoveredLedger().GetState()))
+	require.NoError(t, disk.saveState(newRecoveredLedger().GetState(), nil))
 	_, err = disk.loadState(3)
 	require.ErrorContains(t, err, "with 2 shards")
 

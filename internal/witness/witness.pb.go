@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// HeartbeatRequest is the only request that a node sends to the witness.
+// HeartbeatRequest is the only request from which the witness concludes that a node is up.
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest counter that the node has received from any witness process.
@@ -361,6 +361,256 @@ func (x *ShardGrant) GetWitnessCounter() uint64 {
 	return 0
 }
 
+type GrantQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantQuery) Reset() {
+	*x = GrantQuery{}
+	mi := &file_internal_witness_witness_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantQuery) ProtoMessage() {}
+
+func (x *GrantQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witness_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantQuery.ProtoReflect.Descriptor instead.
+func (*GrantQuery) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GrantQuery) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type GrantQueryReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// A Trust.
+	Trust         uint32 `protobuf:"varint,2,opt,name=trust,proto3" json:"trust,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantQueryReply) Reset() {
+	*x = GrantQueryReply{}
+	mi := &file_internal_witness_witness_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantQueryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantQueryReply) ProtoMessage() {}
+
+func (x *GrantQueryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witness_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantQueryReply.ProtoReflect.Descriptor instead.
+func (*GrantQueryReply) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GrantQueryReply) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *GrantQueryReply) GetTrust() uint32 {
+	if x != nil {
+		return x.Trust
+	}
+	return 0
+}
+
+type PresenceQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A FenceState of the sender's site.
+	FenceState    uint32 `protobuf:"varint,1,opt,name=fence_state,json=fenceState,proto3" json:"fence_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PresenceQuery) Reset() {
+	*x = PresenceQuery{}
+	mi := &file_internal_witness_witness_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PresenceQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PresenceQuery) ProtoMessage() {}
+
+func (x *PresenceQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witness_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PresenceQuery.ProtoReflect.Descriptor instead.
+func (*PresenceQuery) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PresenceQuery) GetFenceState() uint32 {
+	if x != nil {
+		return x.FenceState
+	}
+	return 0
+}
+
+// Presence describes the site of which the sender of a PresenceQuery is not a member.
+type Presence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes whose heartbeats arrive, in ascending order.
+	HeardNodes []uint32 `protobuf:"varint,1,rep,packed,name=heard_nodes,json=heardNodes,proto3" json:"heard_nodes,omitempty"`
+	IsFenced   bool     `protobuf:"varint,2,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// False while a silent node may only be slow to reconnect.
+	IsSettled     bool `protobuf:"varint,3,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_internal_witness_witness_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witness_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Presence) GetHeardNodes() []uint32 {
+	if x != nil {
+		return x.HeardNodes
+	}
+	return nil
+}
+
+func (x *Presence) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *Presence) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
+type Confirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger's Trust afterwards. TrustDisk means that the request came too early.
+	Trust         uint32 `protobuf:"varint,1,opt,name=trust,proto3" json:"trust,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_internal_witness_witness_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witness_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Confirmation) GetTrust() uint32 {
+	if x != nil {
+		return x.Trust
+	}
+	return 0
+}
+
 // LedgerState is the durable part of a Ledger.
 type LedgerState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +626,7 @@ type LedgerState struct {
 
 func (x *LedgerState) Reset() {
 	*x = LedgerState{}
-	mi := &file_internal_witness_witness_proto_msgTypes[5]
+	mi := &file_internal_witness_witness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +638,7 @@ func (x *LedgerState) String() string {
 func (*LedgerState) ProtoMessage() {}
 
 func (x *LedgerState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_witness_witness_proto_msgTypes[5]
+	mi := &file_internal_witness_witness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +651,7 @@ func (x *LedgerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerState.ProtoReflect.Descriptor instead.
 func (*LedgerState) Descriptor() ([]byte, []int) {
-	return file_internal_witness_witness_proto_rawDescGZIP(), []int{5}
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerState) GetCounter() uint64 {
@@ -448,7 +698,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_internal_witness_witness_proto_msgTypes[6]
+	mi := &file_internal_witness_witness_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +710,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_witness_witness_proto_msgTypes[6]
+	mi := &file_internal_witness_witness_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +723,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_internal_witness_witness_proto_rawDescGZIP(), []int{6}
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardState) GetGrantedA() uint64 {
@@ -520,16 +770,18 @@ func (x *ShardState) GetIsTrusted() bool {
 
 // StoreFile is the payload of the witness's file.
 type StoreFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Ledger        *LedgerState           `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Ledger    *LedgerState           `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The disk counters of the nodes, as encoded by evidence.Observer.
+	Observations  []byte `protobuf:"bytes,3,opt,name=observations,proto3" json:"observations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreFile) Reset() {
 	*x = StoreFile{}
-	mi := &file_internal_witness_witness_proto_msgTypes[7]
+	mi := &file_internal_witness_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +793,7 @@ func (x *StoreFile) String() string {
 func (*StoreFile) ProtoMessage() {}
 
 func (x *StoreFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_witness_witness_proto_msgTypes[7]
+	mi := &file_internal_witness_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +806,7 @@ func (x *StoreFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFile.ProtoReflect.Descriptor instead.
 func (*StoreFile) Descriptor() ([]byte, []int) {
-	return file_internal_witness_witness_proto_rawDescGZIP(), []int{7}
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreFile) GetClusterId() string {
@@ -567,6 +819,13 @@ func (x *StoreFile) GetClusterId() string {
 func (x *StoreFile) GetLedger() *LedgerState {
 	if x != nil {
 		return x.Ledger
+	}
+	return nil
+}
+
+func (x *StoreFile) GetObservations() []byte {
+	if x != nil {
+		return x.Observations
 	}
 	return nil
 }
@@ -602,7 +861,24 @@ const file_internal_witness_witness_proto_rawDesc = "" +
 	"ShardGrant\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12'\n" +
-	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\"\xa3\x02\n" +
+	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\"\"\n" +
+	"\n" +
+	"GrantQuery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"]\n" +
+	"\x0fGrantQueryReply\x124\n" +
+	"\x05state\x18\x01 \x01(\v2\x1e.serafin.witness.v1.ShardStateR\x05state\x12\x14\n" +
+	"\x05trust\x18\x02 \x01(\rR\x05trust\"0\n" +
+	"\rPresenceQuery\x12\x1f\n" +
+	"\vfence_state\x18\x01 \x01(\rR\n" +
+	"fenceState\"g\n" +
+	"\bPresence\x12\x1f\n" +
+	"\vheard_nodes\x18\x01 \x03(\rR\n" +
+	"heardNodes\x12\x1b\n" +
+	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\x03 \x01(\bR\tisSettled\"$\n" +
+	"\fConfirmation\x12\x14\n" +
+	"\x05trust\x18\x01 \x01(\rR\x05trust\"\xa3\x02\n" +
 	"\vLedgerState\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12)\n" +
 	"\x10baseline_counter\x18\x02 \x01(\x04R\x0fbaselineCounter\x12V\n" +
@@ -621,11 +897,12 @@ const file_internal_witness_witness_proto_rawDesc = "" +
 	"takeover_b\x18\x04 \x01(\x04R\ttakeoverB\x12\x18\n" +
 	"\acounter\x18\x05 \x01(\x04R\acounter\x12\x1d\n" +
 	"\n" +
-	"is_trusted\x18\x06 \x01(\bR\tisTrusted\"c\n" +
+	"is_trusted\x18\x06 \x01(\bR\tisTrusted\"\x87\x01\n" +
 	"\tStoreFile\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x127\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x1f.serafin.witness.v1.LedgerStateR\x06ledgerB(Z&serafin.example/store/internal/witnessb\x06proto3"
+	"\x06ledger\x18\x02 \x01(\v2\x1f.serafin.witness.v1.LedgerStateR\x06ledger\x12\"\n" +
+	"\fobservations\x18\x03 \x01(\fR\fobservationsB(Z&serafin.example/store/internal/witnessb\x06proto3"
 
 var (
 	file_internal_witness_witness_proto_rawDescOnce sync.Once
@@ -639,30 +916,36 @@ func file_internal_witness_witness_proto_rawDescGZIP() []byte {
 	return file_internal_witness_witness_proto_rawDescData
 }
 
-var file_internal_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_witness_witness_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil), // 0: serafin.witness.v1.HeartbeatRequest
 	(*QueryAnswer)(nil),      // 1: serafin.witness.v1.QueryAnswer
 	(*ShardRequest)(nil),     // 2: serafin.witness.v1.ShardRequest
 	(*HeartbeatReply)(nil),   // 3: serafin.witness.v1.HeartbeatReply
 	(*ShardGrant)(nil),       // 4: serafin.witness.v1.ShardGrant
-	(*LedgerState)(nil),      // 5: serafin.witness.v1.LedgerState
-	(*ShardState)(nil),       // 6: serafin.witness.v1.ShardState
-	(*StoreFile)(nil),        // 7: serafin.witness.v1.StoreFile
-	nil,                      // 8: serafin.witness.v1.LedgerState.NodeCountersEntry
+	(*GrantQuery)(nil),       // 5: serafin.witness.v1.GrantQuery
+	(*GrantQueryReply)(nil),  // 6: serafin.witness.v1.GrantQueryReply
+	(*PresenceQuery)(nil),    // 7: serafin.witness.v1.PresenceQuery
+	(*Presence)(nil),         // 8: serafin.witness.v1.Presence
+	(*Confirmation)(nil),     // 9: serafin.witness.v1.Confirmation
+	(*LedgerState)(nil),      // 10: serafin.witness.v1.LedgerState
+	(*ShardState)(nil),       // 11: serafin.witness.v1.ShardState
+	(*StoreFile)(nil),        // 12: serafin.witness.v1.StoreFile
+	nil,                      // 13: serafin.witness.v1.LedgerState.NodeCountersEntry
 }
 var file_internal_witness_witness_proto_depIdxs = []int32{
-	1, // 0: serafin.witness.v1.HeartbeatRequest.answers:type_name -> serafin.witness.v1.QueryAnswer
-	2, // 1: serafin.witness.v1.HeartbeatRequest.requests:type_name -> serafin.witness.v1.ShardRequest
-	4, // 2: serafin.witness.v1.HeartbeatReply.grants:type_name -> serafin.witness.v1.ShardGrant
-	8, // 3: serafin.witness.v1.LedgerState.node_counters:type_name -> serafin.witness.v1.LedgerState.NodeCountersEntry
-	6, // 4: serafin.witness.v1.LedgerState.shards:type_name -> serafin.witness.v1.ShardState
-	5, // 5: serafin.witness.v1.StoreFile.ledger:type_name -> serafin.witness.v1.LedgerState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: serafin.witness.v1.HeartbeatRequest.answers:type_name -> serafin.witness.v1.QueryAnswer
+	2,  // 1: serafin.witness.v1.HeartbeatRequest.requests:type_name -> serafin.witness.v1.ShardRequest
+	4,  // 2: serafin.witness.v1.HeartbeatReply.grants:type_name -> serafin.witness.v1.ShardGrant
+	11, // 3: serafin.witness.v1.GrantQueryReply.state:type_name -> serafin.witness.v1.ShardState
+	13, // 4: serafin.witness.v1.LedgerState.node_counters:type_name -> serafin.witness.v1.LedgerState.NodeCountersEntry
+	11, // 5: serafin.witness.v1.LedgerState.shards:type_name -> serafin.witness.v1.ShardState
+	10, // 6: serafin.witness.v1.StoreFile.ledger:type_name -> serafin.witness.v1.LedgerState
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_witness_witness_proto_init() }
@@ -676,7 +959,7 @@ func file_internal_witness_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_witness_witness_proto_rawDesc), len(file_internal_witness_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

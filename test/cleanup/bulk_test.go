@@ -179,15 +179,23 @@ func TestBulkSendRepeatedAfterSiteDeathMakesOneEnvelopePerRow(t *testing.T) {
 	for rowIndex, envelopeID := range secondIDs {
 		require.Contains(t, []string{"", envelopeID}, firstIDs[rowIndex], "row %d", rowIndex)
 		require.Equal(t, envelopeID, thirdIDs[rowIndex], "row %d", rowIndex)
-		// A row's id is its origin site followed by a digest, so this is the only id that a duplicate can have.
 		otherOriginIDs = append(otherOriginIDs, map[byte]string{'a': "b", 'b': "a"}[envelopeID[0]]+envelopeID[1:])
 		countsByOrigin[envelopeID[:1]]++
 	}
 	t.Logf("rows by origin site: %v", countsByOrigin)
 	require.NoError(t, forEachEnvelope(t.Context(), otherOriginIDs, func(ctx context.Context, envelopeID string) error {
 		if _, err := f.clients[envelopeID[:1]].GetEnvelope(ctx, envelopeID); !client.HasCode(err, client.CodeNotFound) {
-			return errors.Join(fmt.Errorf("envelope %s may duplicate a row", envelopeID), err)
+			return errors.Join(fmt.Errorf("envelope id %s was never issued, expected 404", envelopeID), err)
 		}
 		return nil
 	}))
+	// The id of a duplicate depends on its origin's id epoch, so only a list finds it.
+	for _, site := range testcluster.Sites {
+		listedCount := 0
+		for _, err := range f.clients[site].IterateEnvelopes(t.Context(), client.ListQuery{Limit: 1000}) {
+			require.NoError(t, err)
+			listedCount++
+		}
+		require.Equal(t, len(request.Rows), listedCount, "envelopes listed at site %s", site)
+	}
 }

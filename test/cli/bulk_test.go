@@ -62,6 +62,21 @@ func testBulkSend(t *testing.T, w *workspace) {
 	require.Contains(t, notes, "1 of 2 rows have no envelope")
 }
 
+func testBulkDates(t *testing.T, w *workspace) {
+	w.writeFile("dates.csv", "Email,Expires At\nada@example.com,1/2/2100 17:00\n")
+	w.requireFailure("pass --date-order", "bulk-send", "dates.csv", "lease.pdf")
+	w.requireFailure("pass --time-zone", "bulk-send", "dates.csv", "lease.pdf", "--date-order", "dmy")
+	receipt := w.runJSON("bulk-send", "dates.csv", "lease.pdf", "--date-order", "dmy", "--time-zone", "America/New_York")
+	require.Contains(t, w.runJSON("get", receipt["envelope_id"].(string))["expires_at"], "2100-02-01T22:00:00")
+
+	w.writeFile("past.csv", "Email,Expires At\nada@example.com,2020-01-31T17:00:00Z\n")
+	w.requireFailure("is in the past", "bulk-send", "past.csv", "lease.pdf", "--title", "Past")
+	w.runText("bulk-send", "past.csv", "lease.pdf", "--title", "Past", "--allow-past-expiry")
+	w.writeFile("staff.csv", generateCSV(1))
+	w.requireFailure("is in the past", "bulk-send", "staff.csv", "lease.pdf", "--expires-at", "2020-01-31T17:00:00Z")
+	w.requireFailure("is in the past", "send", "lease.pdf", "--signer", "ada@example.com", "--expires-at", "2020-01-31T17:00:00Z")
+}
+
 func testInvalidCSV(t *testing.T, w *workspace) {
 	w.writeFile("staff.csv", "Name,Email,Order\nAda,ada@example.com\nBob,bob\nEve,eve@example.com,first\n")
 	output, notes := w.runCommand(1, "bulk-send", "staff.csv", "lease.pdf", "--external-id", "invalid", "--json")

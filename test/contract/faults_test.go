@@ -23,7 +23,7 @@ func TestFaults(t *testing.T) {
 }
 
 func testInvalidFaults(t *testing.T, c *cluster) {
-	for _, fault := range []string{"", "explode a", "kill", "kill c7", "cut a", "cut a a", "cut a1 b"} {
+	for _, fault := range []string{"", "explode a", "kill", "kill c7", "cut a", "cut a a", "cut a1 a"} {
 		output, err := c.runFault(t, fault)
 		require.Error(t, err, fault)
 		require.NotEmpty(t, output)
@@ -166,9 +166,10 @@ func testLinkCut(t *testing.T, c *cluster) {
 	}
 	away.createDefaultEnvelope(t)
 	sign := newPost(getActionsPath(id), newKey(), newAction("sign", "p1"))
+	extended := lateFile.appendRandomBytes(100)
 	uncertainRequests := []request{
 		sign, newGet(getEnvelopePath(id)), newGet(getEnvelopePath(id) + "?min_version=2"), newGet(getEnvelopePath(lateID)),
-		newGet(lateFile.getPath()), newPost(envelopesPath, newKey(), newCreateBody(lateFile)), newPurge(completedID),
+		newGet(lateFile.getPath()), newPost(envelopesPath, newKey(), newCreateBody(lateFile)), newPurge(completedID), extended.newAppendedPut(),
 	}
 	away.requireUnavailable(t, uncertainRequests...)
 
@@ -178,6 +179,8 @@ func testLinkCut(t *testing.T, c *cluster) {
 		away.requireUnavailable(t, uncertainRequests...)
 	}
 	c.applyFaults(t, "heal", "start b")
+	require.Contains(t, []int{200, 201}, away.send(t, extended.newAppendedPut()).status)
+	home.requireFile(t, extended.file)
 	away.send(t, sign).requireReceipt(t, 200, 3, "completed")
 	away.requireVersion(t, lateID, 1)
 	away.requireFile(t, lateFile)

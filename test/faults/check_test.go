@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/trial"
+	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -23,20 +24,34 @@ func TestRandomFaults(t *testing.T) {
 	options := trial.NewClusterOptions()
 	cluster := testcluster.Start(t, options)
 	recorded, err := trial.RunLocal(t.Context(), cluster.Directory, trial.Options{
-		Workload: getWorkloadOptions(), Duration: 25 * time.Second, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
+		Workload: scenario.GetWorkloadOptions(), Duration: 25 * time.Second, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
 	})
 	require.NoError(t, err)
-	requireNoViolations(t, recorded)
+	scenario.RequireNoViolations(t, recorded)
 }
 
 // TestCheckCommandRepeatsSeeds is the short form of the long run, with the extended workload.
-func TestCheckCommandRepeatsSeeds(t *testing.T) {
+func TestCheckCommandRepeatsSeeds(t *testing.T) { requireSeedPair(t, 3, "--duration=25s") }
+
+// TestStorageSweep is the short form of the sweep.
+func TestStorageSweep(t *testing.T) {
+	t.Parallel()
+	for _, firstSeed := range []int{1, 4, 7, 10} {
+		t.Run(fmt.Sprint("seed_", firstSeed), func(t *testing.T) {
+			t.Parallel()
+			requireSeedPair(t, firstSeed, "--storage")
+		})
+	}
+}
+
+// requireSeedPair runs `serafin check` with modeFlag on two consecutive seeds at once.
+func requireSeedPair(t *testing.T, firstSeed int, modeFlag string) {
 	testcluster.ReserveSlots(t, 2)
-	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", "--seed=3", "--parallel=2", "--duration=25s",
-		fmt.Sprint("--rate=", getWorkloadOptions().Rate/2), fmt.Sprint("--enforce-timing=", enforcesTiming), "--evidence-dir", t.TempDir()).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", fmt.Sprint("--seed=", firstSeed), "--parallel=2", modeFlag,
+		fmt.Sprint("--rate=", scenario.GetWorkloadOptions().Rate/2), fmt.Sprint("--enforce-timing=", scenario.EnforcesTiming), "--evidence-dir", t.TempDir()).CombinedOutput()
 	t.Log(string(output))
 	require.NoError(t, err)
-	require.Contains(t, string(output), "seeds: 2 (3 to 4)")
+	require.Contains(t, string(output), fmt.Sprintf("seeds: 2 (%d to %d)", firstSeed, firstSeed+1))
 	require.Contains(t, string(output), "\nviolations: 0\n")
 }
 
@@ -46,7 +61,7 @@ func TestUnexpectedExitIsViolation(t *testing.T) {
 	cluster := testcluster.Start(t, options)
 	require.NoError(t, syscall.Kill(cluster.GetNode("a2").PID, syscall.SIGABRT))
 	recorded, err := trial.RunLocal(t.Context(), cluster.Directory, trial.Options{
-		Workload: getWorkloadOptions(), Duration: time.Millisecond, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
+		Workload: scenario.GetWorkloadOptions(), Duration: time.Millisecond, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
 	})
 	require.NoError(t, err)
 	violations := trial.CheckHistory(recorded, false).Violations

@@ -1,13 +1,6 @@
 package faults
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,94 +9,14 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/test/scenario"
 )
 
-// prefixLength is the part of a file that identifies it on a disk, whatever the format there.
-const prefixLength = 1024
-
-type diskLocation struct {
-	path   string
-	offset int64
-}
-
-// findCopies returns where the disk of node holds the intact start of file.
-func (s *scenario) findCopies(node string, file history.File) (locations []diskLocation) {
-	prefix := file.GetContent()[:prefixLength]
-	// Errors are ignored, because the node creates and removes files meanwhile.
-	_ = filepath.WalkDir(s.GetNode(node).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path)
-		if offset := bytes.Index(content, prefix); offset >= 0 {
-			locations = append(locations, diskLocation{path, int64(offset)})
-		}
-		return nil
-	})
-	return locations
-}
-
-func (s *scenario) waitForCopy(node string, file history.File, beforeSearch func()) (locations []diskLocation) {
-	s.t.Helper()
-	s.WaitUntil(node+" holds a copy", func() error {
-		beforeSearch()
-		if locations = s.findCopies(node, file); locations == nil {
-			return fmt.Errorf("file %s is not on its disk", file.Hash)
-		}
-		return nil
-	})
-	return locations
-}
-
-// waitForHolders returns those of nodes that have an intact copy of file, once there is one.
-func (s *scenario) waitForHolders(file history.File, nodes []string) (holders []string) {
-	s.t.Helper()
-	s.WaitUntil("a node holds a copy", func() error {
-		holders = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return s.findCopies(node, file) == nil })
-		if len(holders) == 0 {
-			return fmt.Errorf("file %s is on none of %v", file.Hash, nodes)
-		}
-		return nil
-	})
-	return holders
-}
-
-func corruptCopy(location diskLocation) error {
-	disk, err := os.OpenFile(location.path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = disk.WriteAt([]byte("corrupted"), location.offset+prefixLength/2)
-	return errors.Join(err, disk.Close())
-}
-
-// removeCopy suits only a large file, which has a disk file of its own.
-func removeCopy(location diskLocation) error { return os.Remove(location.path) }
-
-// damageCopies applies damage to the copies of file on nodes. It searches again until it finds no intact
-// copy, because a compaction may move one between the search and the damage.
-func (s *scenario) damageCopies(file history.File, damage func(diskLocation) error, nodes ...string) {
-	s.t.Helper()
-	var locations []diskLocation
-	for _, node := range nodes {
-		locations = append(locations, s.waitForCopy(node, file, func() {})...)
-		s.recordFault(history.Damage, node)
-	}
-	for len(locations) > 0 {
-		for _, location := range locations {
-			if err := damage(location); !errors.Is(err, fs.ErrNotExist) {
-				require.NoError(s.t, err)
-			}
-		}
-		locations = nil
-		for _, node := range nodes {
-			locations = append(locations, s.findCopies(node, file)...)
-		}
-	}
-}
-
 // waitForRepairedCopies reads file through each node, because a read is what finds damage soonest.
-func (s *scenario) waitForRepairedCopies(file history.File, nodes ...string) {
+func (s *fixture) waitForRepairedCopies(file history.File, nodes ...string) {
 	s.t.Helper()
 	for _, node := range nodes {
-		s.waitForCopy(node, file, func() { s.waitForSuccess(node, s.newDownload(file)) })
+		s.WaitForCopy(node, file, func() { s.WaitForSuccess(node, s.NewDownload(file)) })
 	}
 }
 
@@ -112,9 +25,9 @@ func TestDamagedCopiesAreNeverServedAndAreRepaired(t *testing.T) {
 	t.Parallel()
 	cases := map[string]struct {
 		fileSize int
-		damage   func(diskLocation) error
+		damage   func(scenario.DiskLocation) error
 	}{
-		"corrupt_small": {smallFileSize, corruptCopy}, "corrupt_large": {largeFileSize, corruptCopy}, "remove_large": {largeFileSize, removeCopy},
+		"corrupt_small": {scenario.SmallFileSize, scenario.CorruptCopy}, "corrupt_large": {scenario.LargeFileSize, scenario.CorruptCopy}, "remove_large": {scenario.LargeFileSize, scenario.RemoveCopy},
 	}
 	nodes := []string{"a1", "a2", "a3"}
 	for name, current := range cases {
@@ -125,123 +38,111 @@ func TestDamagedCopiesAreNeverServedAndAreRepaired(t *testing.T) {
 				var ids []string
 				for index := range nodes {
 					files = append(files, history.NewFile(current.fileSize))
-					ids = append(ids, s.waitForSuccess("a", s.newCreate(files[index])).EnvelopeID)
+					ids = append(ids, s.WaitForSuccess("a", s.NewCreate(files[index])).EnvelopeID)
 				}
 				if isCut {
-					s.injectFaults("cut a b")
-					s.waitForActions(client.SingleSite, "a")
+					s.InjectFaults("cut a b")
+					s.WaitForActions(client.SingleSite, "a")
 				}
 				for index, file := range files {
-					s.damageCopies(file, current.damage, nodes[:index+1]...)
+					s.DamageCopies(file, current.damage, nodes[:index+1]...)
 					if isCut && index+1 == len(nodes) {
 						// A running compaction may have held an intact copy in memory. Only such a copy excuses a success.
-						for s.sendOnce("a", s.newRead(ids[index])).IsSuccess() {
-							s.damageCopies(file, current.damage, s.waitForHolders(file, nodes)...)
+						for s.SendOnce("a", s.NewRead(ids[index])).IsSuccess() {
+							s.DamageCopies(file, current.damage, s.WaitForHolders(file, nodes)...)
 						}
-						s.requireRefusals("a", s.newRead(ids[index]), s.newDownload(file))
-						s.injectFaults("heal")
+						s.RequireRefusals("a", s.NewRead(ids[index]), s.NewDownload(file))
+						s.InjectFaults("heal")
 					}
-					s.waitForSuccess("a", s.newRead(ids[index]))
+					s.WaitForSuccess("a", s.NewRead(ids[index]))
 					s.waitForRepairedCopies(file, nodes...)
 				}
 			}
-			s.finishScenario()
+			s.FinishScenario()
 		})
 	}
 }
 
 func TestEnvelopeIsNotSealedWhileItsDocumentIsLost(t *testing.T) {
 	s := startScenario(t)
-	document := history.NewFile(smallFileSize)
-	create := s.recorder.NewRequest(client.StepCreate)
+	document := history.NewFile(scenario.SmallFileSize)
+	create := s.Recorder.NewRequest(client.StepCreate)
 	create.Parties, create.Files, create.IsMultipart = workload.NewParties(1), []history.File{document}, true
-	id := s.waitForSuccess("a", s.newWrite("", create)).EnvelopeID
-	s.damageCopies(document, corruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
-	s.requireRefusals("a", s.newRead(id))
-	s.requireRefusals("b", s.newRead(id))
-	sign := s.newAction(id, client.StepSign)
-	s.requireRefusals("a", sign)
-	s.waitForSuccess("a", s.newUpload(document))
-	require.Equal(t, client.StatusCompleted, s.waitForSuccess("a", sign).Result.Status)
+	id := s.WaitForSuccess("a", s.NewWrite("", create)).EnvelopeID
+	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
+	s.RequireRefusals("a", s.NewRead(id))
+	s.RequireRefusals("b", s.NewRead(id))
+	sign := s.NewAction(id, client.StepSign)
+	s.RequireRefusals("a", sign)
+	s.WaitForSuccess("a", s.NewUpload(document))
+	require.Equal(t, client.StatusCompleted, s.WaitForSuccess("a", sign).Result.Status)
 }
 
 // https://gitlab.com/gitlab-org/gitlab/-/issues/381809
 func TestNoSiteCommitsStepWhileItsFileIsHeldBack(t *testing.T) {
 	s := startScenario(t)
-	id := s.createEnvelope("a")
-	s.injectFaults("hold bulk")
-	sign := s.newAction(id, client.StepSign, history.NewFile(smallFileSize))
-	s.requireRefusals("a", sign, s.newCreate(history.NewFile(largeFileSize)), s.newUpload(history.NewFile(smallFileSize)))
-	s.requireTimeout("a", s.newCreate(history.NewFile(largeFileSize)))
-	s.requireTimeout("a", s.newUpload(history.NewFile(largeFileSize)))
-	s.injectFaults("kill a")
-	require.Equal(t, 1, s.waitForSuccess("b", s.newRead(id)).Result.Version)
-	s.auditSite("b")
-	s.injectFaults("heal", "start a")
-	s.finishScenario()
+	id := s.CreateEnvelope("a")
+	s.InjectFaults("hold bulk")
+	sign := s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize))
+	s.RequireRefusals("a", sign, s.NewCreate(history.NewFile(scenario.LargeFileSize)), s.NewUpload(history.NewFile(scenario.SmallFileSize)))
+	s.RequireTimeout("a", s.NewCreate(history.NewFile(scenario.LargeFileSize)))
+	s.RequireTimeout("a", s.NewUpload(history.NewFile(scenario.LargeFileSize)))
+	s.InjectFaults("kill a")
+	require.Equal(t, 1, s.WaitForSuccess("b", s.NewRead(id)).Result.Version)
+	s.AuditSite("b")
+	s.InjectFaults("heal", "start a")
+	s.FinishScenario()
 }
 
 func TestHalfArrivedEnvelopeIsNotServed(t *testing.T) {
 	s := startScenario(t)
 	s.killIdleSiteB()
-	document := history.NewFile(smallFileSize)
-	id := s.waitForSuccess("a", s.newCreate(document)).EnvelopeID
+	document := history.NewFile(scenario.SmallFileSize)
+	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
 	s.startSiteBWithoutFiles()
-	s.requireRefusals("b", s.newRead(id), s.newDownload(document))
-	s.injectFaults("heal")
-	s.finishScenario()
+	s.RequireRefusals("b", s.NewRead(id), s.NewDownload(document))
+	s.InjectFaults("heal")
+	s.FinishScenario()
 }
 
 // https://github.com/seaweedfs/seaweedfs/issues/3714
 func TestInterruptedTransferLeavesNoTruncatedFile(t *testing.T) {
 	// The file needs over 1 s of the link.
 	const bandwidthMbit, interruptionDelay = 20, 500 * time.Millisecond
-	s := startScenario(t, withBandwidthMbit(bandwidthMbit), withoutCleanup)
-	document := history.NewFile(largeFileSize)
-	create := s.newCreate(document)
+	s := startScenario(t, scenario.WithBandwidthMbit(bandwidthMbit), scenario.WithoutCleanup)
+	document := history.NewFile(scenario.LargeFileSize)
+	create := s.NewCreate(document)
 	attempts := make(chan *history.Operation)
-	go func() { attempts <- s.sendOnce("a", create) }()
+	go func() { attempts <- s.SendOnce("a", create) }()
 	time.Sleep(interruptionDelay)
-	s.injectFaults("kill a")
+	s.InjectFaults("kill a")
 	t.Log(<-attempts)
-	t.Log(s.sendOnce("b", s.newDownload(document)))
-	s.injectFaults("start a")
-	s.waitForSuccess("a", create)
+	t.Log(s.SendOnce("b", s.NewDownload(document)))
+	s.InjectFaults("start a")
+	s.WaitForSuccess("a", create)
 	s.finishCatchUp()
-}
-
-// requireNoDownload requires 404 for a file without an intact copy at either site. The request is not
-// recorded, because files_kept forbids that answer after any fault that the guarantees cover.
-func (s *scenario) requireNoDownload(site string, file history.File) {
-	s.t.Helper()
-	siteClient, err := s.NewClient().RestrictToSite(site)
-	require.NoError(s.t, err)
-	var content bytes.Buffer
-	_, err = siteClient.DownloadFile(s.t.Context(), file.Hash, &content)
-	require.True(s.t, client.HasCode(err, client.CodeNotFound), "%v", err)
-	require.Zero(s.t, content.Len())
 }
 
 // https://github.com/seaweedfs/seaweedfs/issues/5795
 func TestLostFileHoldsUpNoOther(t *testing.T) {
 	s := startScenario(t)
 	s.killAndAwaitHandoff("b")
-	s.createBacklog("a", 50, smallFileSize)
-	document := history.NewFile(smallFileSize)
-	id := s.waitForSuccess("a", s.newCreate(document)).EnvelopeID
-	s.createBacklog("a", 50, smallFileSize)
-	s.damageCopies(document, corruptCopy, "a1", "a2", "a3")
-	s.injectFaults("start b")
+	s.CreateBacklog("a", 50, scenario.SmallFileSize)
+	document := history.NewFile(scenario.SmallFileSize)
+	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+	s.CreateBacklog("a", 50, scenario.SmallFileSize)
+	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3")
+	s.InjectFaults("start b")
 	s.WaitForStatus("b", "lacks only the lost file", func(status client.SiteStatus) bool {
 		require.NotEqual(t, client.StateInSync, status.State)
 		return status.ShardsUnavailable == 0 && status.RecordsOwed == 0 && status.FilesOwed == 1
 	})
-	s.waitForActions(client.TwoSite, "a", "b")
+	s.WaitForActions(client.TwoSite, "a", "b")
 	for _, site := range history.Sites {
-		s.requireUnavailable(site, id)
-		s.requireNoDownload(site, document)
+		s.RequireUnavailable(site, id)
+		s.RequireRefusals(site, s.NewDownload(document))
 	}
-	s.waitForActions(client.TwoSite, "a", "b")
-	s.waitForSuccess("a", s.newUpload(document))
-	s.finishScenario()
+	s.WaitForActions(client.TwoSite, "a", "b")
+	s.WaitForSuccess("a", s.NewUpload(document))
+	s.FinishScenario()
 }

@@ -7,21 +7,22 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/test/scenario"
 )
 
-func (s *scenario) waitForLostFiles(site string, state client.SiteState, count int) {
+func (s *fixture) waitForLostFiles(site string, state client.SiteState, count int) {
 	s.t.Helper()
 	s.WaitForStatus(site, "is "+string(state), func(status client.SiteStatus) bool { return status.State == state && status.FilesLost == count })
 }
 
 func TestLostFileShowsInStatusUntilItIsUploadedAgain(t *testing.T) {
 	s := startScenario(t)
-	document := history.NewFile(smallFileSize)
-	id := s.waitForSuccess("a", s.newCreate(document)).EnvelopeID
-	s.damageCopies(document, corruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
-	s.requireRefusals("a", s.newRead(id))
+	document := history.NewFile(scenario.SmallFileSize)
+	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
+	s.RequireRefusals("a", s.NewRead(id))
 	s.waitForLostFiles("a", client.StateCatchingUp, 1)
-	s.waitForSuccess("b", s.newUpload(document))
+	s.WaitForSuccess("b", s.NewUpload(document))
 	for _, site := range history.Sites {
 		s.waitForLostFiles(site, client.StateInSync, 0)
 	}
@@ -30,10 +31,10 @@ func TestLostFileShowsInStatusUntilItIsUploadedAgain(t *testing.T) {
 func TestAcceptingALostFileEndsTheCatchUp(t *testing.T) {
 	s := startScenario(t)
 	s.killAndAwaitHandoff("b")
-	document := history.NewFile(smallFileSize)
-	id := s.waitForSuccess("a", s.newCreate(document)).EnvelopeID
-	s.damageCopies(document, corruptCopy, "a1", "a2", "a3")
-	s.injectFaults("start b")
+	document := history.NewFile(scenario.SmallFileSize)
+	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3")
+	s.InjectFaults("start b")
 	s.waitForLostFiles("b", client.StateCatchingUp, 1)
 	s.waitForLostFiles("a", client.StateCatchingUp, 1)
 	for _, site := range history.Sites {
@@ -43,8 +44,8 @@ func TestAcceptingALostFileEndsTheCatchUp(t *testing.T) {
 	}
 	for _, site := range history.Sites {
 		s.waitForLostFiles(site, client.StateInSync, 0)
-		s.requireUnavailable(site, id)
+		s.RequireUnavailable(site, id)
 	}
-	s.waitForSuccess("a", s.newUpload(document))
-	s.finishScenario()
+	s.WaitForSuccess("a", s.NewUpload(document))
+	s.FinishScenario()
 }

@@ -9,6 +9,8 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/siteadmin"
+	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -24,17 +26,17 @@ var machineFailures = map[string][]string{
 }
 
 // failTwoMachinesInTurn fails a1 by commands and awaits its repair. It then kills a2, so that site a depends on a1.
-func (s *scenario) failTwoMachinesInTurn(commands []string, durability client.Durability) {
+func (s *fixture) failTwoMachinesInTurn(commands []string, durability client.Durability) {
 	s.t.Helper()
-	stopSigner := s.startSigner()
+	stopSigner := s.StartSigner()
 	for _, command := range commands {
-		s.injectFaults(command)
-		s.waitForActions(durability, "a")
+		s.InjectFaults(command)
+		s.WaitForActions(durability, "a")
 	}
 	s.WaitUntilRepaired("a")
-	s.injectFaults("kill a2")
-	s.waitForActions(durability, "a")
-	s.reportTiming("longest wait", stopSigner(), machineFailureLimit)
+	s.InjectFaults("kill a2")
+	s.WaitForActions(durability, "a")
+	s.ReportTiming("longest wait", stopSigner(), machineFailureLimit)
 }
 
 func TestMachineFailsWhileBothSitesAreUp(t *testing.T) {
@@ -43,8 +45,8 @@ func TestMachineFailsWhileBothSitesAreUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t)
 			s.failTwoMachinesInTurn(commands, client.TwoSite)
-			s.injectFaults("start a2")
-			s.finishScenario()
+			s.InjectFaults("start a2")
+			s.FinishScenario()
 		})
 	}
 }
@@ -53,44 +55,48 @@ func TestMachineFailsWhileSiteIsAlone(t *testing.T) {
 	t.Parallel()
 	for name, commands := range machineFailures {
 		t.Run(name, func(t *testing.T) {
-			s := startScenario(t, withoutCleanup)
+			s := startScenario(t, scenario.WithoutCleanup)
 			s.killAndAwaitHandoff("b")
 			s.failTwoMachinesInTurn(commands, client.SingleSite)
-			s.auditSite("a")
-			s.injectFaults("start a2", "start b")
-			s.finishScenario()
+			s.AuditSite("a")
+			s.InjectFaults("start a2", "start b")
+			s.FinishScenario()
 		})
 	}
 }
 
 func TestEachMachineIsKilledInTurn(t *testing.T) {
 	s := startScenario(t)
-	stopSigner := s.startSigner()
+	stopSigner := s.StartSigner()
 	for _, node := range s.File.Nodes {
-		s.injectFaults("kill " + node.Name)
-		s.waitForActions(client.TwoSite, "a", "b")
-		s.injectFaults("start " + node.Name)
+		s.InjectFaults("kill " + node.Name)
+		s.WaitForActions(client.TwoSite, "a", "b")
+		s.InjectFaults("start " + node.Name)
 		s.WaitUntilRepaired(node.Site)
 	}
-	s.reportTiming("longest wait", stopSigner(), machineFailureLimit)
-	s.finishScenario()
+	s.ReportTiming("longest wait", stopSigner(), machineFailureLimit)
+	s.FinishScenario()
 }
 
 func TestAllProcessesRestart(t *testing.T) {
 	s := startScenario(t)
-	s.injectFaults("kill a", "kill b", "kill witness", "start witness", "start b", "start a")
-	s.waitForActions(client.TwoSite, "a", "b")
-	s.finishScenario()
+	s.InjectFaults("kill a", "kill b", "kill witness", "start witness", "start b", "start a")
+	s.WaitForActions(client.TwoSite, "a", "b")
+	s.FinishScenario()
 }
 
-func TestSiteRestartsWithOneMachineMissing(t *testing.T) {
+// The missing machine may hold the only current copy, and no other site can tell, so only the operator can give it up.
+func TestLoneSiteRestartsWithOneMachineMissing(t *testing.T) {
 	s := startScenario(t)
 	s.killAndAwaitHandoff("b")
-	s.injectFaults("kill a", "start a2", "start a3")
-	s.waitForActions(client.SingleSite, "a")
-	s.auditSite("a")
-	s.injectFaults("start a", "start b")
-	s.finishScenario()
+	id := s.CreateEnvelope("a")
+	s.InjectFaults("kill a", "start a2", "start a3")
+	s.RequireUnavailable("a", id)
+	s.runProcedure(siteadmin.Operator.RecoverSite)
+	s.WaitForActions(client.SingleSite, "a")
+	s.AuditSite("a")
+	s.InjectFaults("start a", "start b")
+	s.FinishScenario()
 }
 
 // https://github.com/etcd-io/etcd/issues/13509
@@ -100,17 +106,17 @@ func TestOtherMachineDiesBeforeWipedMachineIsRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t)
 			for _, command := range machineFailures[name] {
-				s.waitForActions(client.TwoSite, "a")
-				s.injectFaults(command)
+				s.WaitForActions(client.TwoSite, "a")
+				s.InjectFaults(command)
 			}
 			// Node a1 runs, but may not be admitted before a2 dies. Site a then lacks two nodes, and may be handed off.
-			endAbsence := s.recordFault(history.FaultKind(name), "a1")
-			s.injectFaults("kill a2")
-			time.Sleep(refusalDuration)
+			endAbsence := s.RecordFault(history.FaultKind(name), "a1")
+			s.InjectFaults("kill a2")
+			time.Sleep(scenario.RefusalDuration)
 			require.NotZero(t, s.GetNode("a1").PID, "node a1 has exited")
-			s.injectFaults("start a2")
+			s.InjectFaults("start a2")
 			endAbsence()
-			s.finishScenario()
+			s.FinishScenario()
 		})
 	}
 }
@@ -118,37 +124,37 @@ func TestOtherMachineDiesBeforeWipedMachineIsRepaired(t *testing.T) {
 // Only a2 still has the step. The other two nodes are a majority, but must not act as one.
 func TestRolledBackMachineFormsNoMajorityWithStaleMachine(t *testing.T) {
 	s := startScenario(t)
-	id := s.createEnvelope("a")
+	id := s.CreateEnvelope("a")
 	s.killAndAwaitHandoff("b")
-	s.injectFaults("snapshot a1")
-	s.waitForActions(client.SingleSite, "a")
-	s.injectFaults("kill a3")
-	s.waitForSuccess("a2", s.newAction(id, client.StepSign, history.NewFile(smallFileSize)))
-	s.injectFaults("rollback a1", "kill a2", "start a3", "start a1")
+	s.InjectFaults("snapshot a1")
+	s.WaitForActions(client.SingleSite, "a")
+	s.InjectFaults("kill a3")
+	s.WaitForSuccess("a2", s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize)))
+	s.InjectFaults("rollback a1", "kill a2", "start a3", "start a1")
 	// The second period covers the wait of a starting node for a missing one.
-	s.requireUnavailable("a3", id)
-	s.requireUnavailable("a3", id)
-	s.injectFaults("start a2")
+	s.RequireUnavailable("a3", id)
+	s.RequireUnavailable("a3", id)
+	s.InjectFaults("start a2")
 	s.WaitUntilRepaired("a")
-	s.auditSite("a")
-	s.injectFaults("start b")
-	s.finishScenario()
+	s.AuditSite("a")
+	s.InjectFaults("start b")
+	s.FinishScenario()
 }
 
 // The single_site_needs_outage check forbids any single_site answer here.
 func TestOverloadGivesNoSingleSiteAnswer(t *testing.T) {
 	const bandwidthMbit, uploadCount, rowCount = 40, 8, 1000
-	s := startScenario(t, withBandwidthMbit(bandwidthMbit))
-	document := history.NewFile(smallFileSize)
-	parties := s.waitForSuccess("a", s.newCreate(document)).Request.Parties
+	s := startScenario(t, scenario.WithBandwidthMbit(bandwidthMbit))
+	document := history.NewFile(scenario.SmallFileSize)
+	parties := s.WaitForSuccess("a", s.NewCreate(document)).Request.Parties
 	var senders sync.WaitGroup
 	for _, site := range history.Sites {
-		rows := s.recorder.NewBulkRows(rowCount, parties, []history.File{document})
-		senders.Go(func() { s.recorder.SendBulk(t.Context(), s.recorder.PickTarget(testcluster.Tenant, site), rows) })
+		rows := s.Recorder.NewBulkRows(rowCount, parties, []history.File{document})
+		senders.Go(func() { s.Recorder.SendBulk(t.Context(), s.Recorder.PickTarget(testcluster.Tenant, site), rows) })
 		for range uploadCount {
-			senders.Go(func() { s.sendOnce(site, s.newUpload(history.NewFile(largeFileSize))) })
+			senders.Go(func() { s.SendOnce(site, s.NewUpload(history.NewFile(scenario.LargeFileSize))) })
 		}
 	}
 	senders.Wait()
-	s.finishScenario()
+	s.FinishScenario()
 }

@@ -10,13 +10,13 @@ import (
 func TestAbsentMachineIsReplacedUnaided(t *testing.T) {
 	s := startScenario(t, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 	s.killAndAwaitHandoff("b")
-	s.injectFaults("wipe a1")
+	s.InjectFaults("wipe a1")
 	s.WaitForStatus("a", "has three copies without a1", func(status client.SiteStatus) bool {
 		return status.NodesUp == status.NodesTotal-1 && status.UnderReplicated == 0
 	})
-	s.injectFaults("kill a2")
-	s.waitForActions(client.SingleSite, "a")
-	s.auditSite("a")
-	s.injectFaults("start a", "start b")
-	s.finishScenario()
+	s.InjectFaults("kill a2")
+	s.WaitForActions(client.SingleSite, "a")
+	s.AuditSite("a")
+	s.InjectFaults("start a", "start b")
+	s.FinishScenario()
 }

@@ -95,21 +95,31 @@ func TestStatusAndExplanationFollowFaults(t *testing.T) {
 	f.waitForReport("site a owes one file", func(report *diagnostics.Report) bool {
 		return report.Sites[0].Owed.Files == 1 && report.Sites[0].SecondsLeft == nil
 	})
-	f.ApplyFaults("heal")
+	f.ApplyFaults("kill b")
+	f.waitForStatusFinding("files_missing")
+	f.ApplyFaults("heal", "start b")
 	f.waitUntilNoFindings()
 
 	t.Log("A site without a quorum, and a fenced one.")
 	f.ApplyFaults("kill a1", "kill a2")
 	f.waitForStatusFinding("no_leader")
+	f.waitForReport("site b is alone, and site a is not catching up", func(report *diagnostics.Report) bool {
+		return report.Sites[0].State == diagnostics.StateNoQuorum && report.Sites[1].State == service.Alone
+	})
 	f.ApplyFaults("start a")
 	f.waitUntilNoFindings()
 	require.NoError(t, f.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced))
 	f.waitForStatusFinding("site_fenced")
 	f.waitForFindings(id, testcluster.Tenant, "site_fenced")
+	for _, path := range []string{diagnostics.StatusPath, diagnostics.GetExplanationPath(id, testcluster.Tenant)} {
+		body := f.sendRequest("a1", "GET", path, f.File.OperatorToken, "").body
+		require.Contains(t, body, "site_fenced")
+		require.NotContains(t, body, "declare-destroyed")
+	}
 }
 
-// TestHaltedSiteIsReportedAndRebuilt follows the runbook after a whole site was restored from a backup.
-func TestHaltedSiteIsReportedAndRebuilt(t *testing.T) {
+// A site that was restored from a backup is rebuilt without an operator.
+func TestRestoredSiteEndsWithoutFindings(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
 	backupDirectory := t.TempDir()
@@ -127,15 +137,6 @@ func TestHaltedSiteIsReportedAndRebuilt(t *testing.T) {
 		command{}.runProgram(t, "cp", "-aT", filepath.Join(backupDirectory, node), f.GetNode(node).DataDirectory)
 	}
 	f.ApplyFaults("start a")
-	report := f.waitForReport("all shards have halted", func(report *diagnostics.Report) bool {
-		return report.Sites[0].Shards.Halted == report.ShardCount
-	})
-	require.Contains(t, listCodes(report.Findings), "shard_halted")
-	require.Contains(t, f.sendRequest("a1", "GET", "/metrics", f.File.OperatorToken, "").body, `serafin_ready{node="a1",site="a"} 0`)
-
-	f.runSerafin("site", "fence", "a", "--cluster", f.clusterPath)
-	f.waitForFindings(id, testcluster.Tenant, "site_fenced")
-	f.ApplyFaults("wipe a", "start a")
 	f.waitUntilNoFindings()
 	f.waitForFindings(id, testcluster.Tenant)
 }

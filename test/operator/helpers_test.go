@@ -169,6 +169,9 @@ func (f *fixture) sendRequest(node, method, path, token, body string) (result re
 	f.t.Helper()
 	f.WaitUntil(node+" answers", func() (err error) {
 		result, err = f.tryRequest(node, method, path, token, body)
+		if strings.Contains(result.body, "node "+node+" is starting") {
+			return fmt.Errorf("%s serves only /healthz", node)
+		}
 		return err
 	})
 	return result

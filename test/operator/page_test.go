@@ -32,14 +32,14 @@ type browser struct {
 	ctx context.Context
 }
 
-func startBrowser(t *testing.T) browser {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(requireTool(t, "chromium", "chromium-browser", "google-chrome")), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		// Chromium's sandbox does not work for root.
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	ctx, closeBrowser := chromedp.NewContext(ctx)
 	t.Cleanup(closeBrowser)
@@ -128,7 +128,7 @@ func TestPageFollowsFailoverAndCatchUp(t *testing.T) {
 	b.waitForText("Node b1 does not answer")
 	b.checkLayout("stale")
 	require.Contains(t, b.evaluateText(`[...document.querySelectorAll("nav a")].map((link) => link.href)`), f.GetNode("b2").URL+"/status")
-	b.typeKeys(kb.Enter)
+	b.typeKeys(kb.Tab + kb.Enter)
 	b.waitForText("Resume updates")
 	b.typeKeys(kb.Tab + kb.Enter)
 	require.NotContains(t, b.waitForText("Operator token"), "Site a")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/test/testcluster"
 )
@@ -71,8 +73,11 @@ func TestAnswersDoNotDependOnAnotherTenant(t *testing.T) {
 	owner := newEndpoint(cluster, "a1", cluster.File.Tokens[testcluster.Tenant])
 	observers := []endpoint{newEndpoint(cluster, "a1", cluster.File.Tokens[observerName]), newEndpoint(cluster, "b2", cluster.File.Tokens[observerName])}
 	contents := []string{"small file", strings.Repeat("streamed file ", 200_000)}
+	process, err := config.LoadProcess(filepath.Join(cluster.Directory, "config", "a1"))
+	require.NoError(t, err)
 	getOwnerID := func(key string) string {
-		return ids.NewEnvelopeID(ids.SiteA, ids.NewTenant(testcluster.Tenant), key, 0).String()
+		tenant := ids.NewTenant(testcluster.Tenant)
+		return ids.Issuer{ClusterID: process.ID}.IssueKey(ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, key, 0)), 0).GetID().String()
 	}
 
 	observers[0].requireMember(t, newUpload("own file"), http.StatusCreated, "sha256")

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// executableVariable names a prebuilt serafin program, for example one built with -race.
-const executableVariable = "SERAFIN_TEST_EXECUTABLE"
+// executableVariable names a prebuilt serafin program, for example an earlier release or one built with -race.
+const executableVariable = "SERAFIN_TEST_BINARY"
 
 // buildDirectory is set by Main.
 var buildDirectory string

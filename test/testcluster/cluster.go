@@ -32,7 +32,7 @@ const (
 	logDirectoryVariable = "SERAFIN_TEST_LOG_DIR"
 )
 
-// Options configures a cluster. Start sets Directory and Executable. The zero value has 3 nodes per site and no delay.
+// Options configures a cluster. Start sets Directory and Executable if they are empty. The zero value has 3 nodes per site and no delay.
 type Options = devcluster.Options
 
 // Cluster is a running cluster. Its methods fail the test on an error, so only the test's goroutine may call them.
@@ -49,9 +49,13 @@ type Cluster struct {
 // Start waits for a free slot and returns a cluster that is in sync. It is stopped and deleted when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	options.Executable = GetExecutable(t)
+	if options.Executable == "" {
+		options.Executable = GetExecutable(t)
+	}
 	ReserveSlots(t, 1)
-	options.Directory = t.TempDir()
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
 	c := &Cluster{Directory: options.Directory, t: t}
 	t.Cleanup(c.reportLogs)
 

@@ -43,7 +43,8 @@ type eventLoop struct {
 	timerDeadline time.Duration
 	// wakeTime is when the last wait that ignored the sockets ended.
 	wakeTime     time.Duration
-	links        [2]*link
+	links        [3]*link
+	timers       timerHeap
 	reader       timestampReader
 	isCapped     bool
 	faults       faults
@@ -65,9 +66,9 @@ type eventLoop struct {
 func startEventLoop(options Options) (*eventLoop, error) {
 	l := &eventLoop{
 		startTime:      time.Now(),
-		links:          [2]*link{newLink(options), newLink(options)},
+		links:          [3]*link{newLink(options), newLink(options), newLink(Options{})},
 		isCapped:       options.BandwidthMbit > 0,
-		faults:         faults{isDown: map[ids.NodeID]bool{}},
+		faults:         newFaults(map[ids.NodeID]bool{}),
 		processorCount: runtime.GOMAXPROCS(0),
 		connections:    map[*connection]struct{}{},
 		sockets:        map[int32]*socket{},
@@ -176,10 +177,15 @@ func (l *eventLoop) deliverSegments() time.Duration {
 	now := l.getTime()
 	for _, current := range l.links {
 		for arrived, ok := current.takeArrival(now); ok; arrived, ok = current.takeArrival(now) {
+			if arrived.extraDelay > 0 {
+				l.delaySegment(arrived)
+				continue
+			}
 			arrived.stream.receiveSegment(arrived.size)
 			l.receivers = append(l.receivers, arrived.stream.connection)
 		}
 	}
+	l.expireTimers(now)
 	for _, receiver := range l.receivers {
 		if !receiver.isClosed {
 			receiver.advanceStreams()
@@ -192,7 +198,7 @@ func (l *eventLoop) deliverSegments() time.Duration {
 
 // waitForEvents blocks until the next deadline. If that is more than maxPollInterval away, an event also ends the wait.
 func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
-	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline()), l.getTime()
+	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline(), l.links[2].getDeadline(), l.timers.getDeadline()), l.getTime()
 	if deadline <= now {
 		return waitForEpoll(l.epollDescriptor, events, noWait, true)
 	}
@@ -215,7 +221,7 @@ func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
 // thread polls every 20 µs to take the processor back, which is a third of the proxy's CPU time. A loop that keeps
 // its processor gets a preemption signal every 10 ms, so an idle one releases it.
 func (l *eventLoop) canKeepProcessor(now time.Duration) bool {
-	isIdle := now-max(l.links[0].idleTime, l.links[1].idleTime) > idleTimeout
+	isIdle := now-max(l.links[0].idleTime, l.links[1].idleTime, l.links[2].idleTime) > idleTimeout
 	return !isIdle && 2*int(runningLoopCount.Load()) <= l.processorCount
 }
 

@@ -131,11 +131,23 @@ func (p *Proxy) SetDown(isDown bool, processes ...ids.NodeID) {
 	})
 }
 
-// Cut stalls all bytes that one site sends to another.
-func (p *Proxy) Cut(from, to ids.Site, isOneWay bool) {
+// Endpoint is one side of a cut: the process Node of Site, or all of its processes if Node is 0.
+type Endpoint struct {
+	Site ids.Site
+	Node ids.NodeID
+}
+
+func (e Endpoint) includesProcess(id ids.NodeID) bool {
+	return e.Site == id.GetSite() && (e.Node == 0 || e.Node == id)
+}
+
+// Cut stalls all bytes that from sends to an endpoint in another site, and unless isOneWay, those in the other direction.
+func (p *Proxy) Cut(from, to Endpoint, isOneWay bool) {
 	p.changeFaults(func(state *faults) {
-		state.isCut[from][to] = true
-		state.isCut[to][from] = state.isCut[to][from] || !isOneWay
+		state.cuts[cut{from, to}] = struct{}{}
+		if !isOneWay {
+			state.cuts[cut{to, from}] = struct{}{}
+		}
 	})
 }
 
@@ -144,9 +156,9 @@ func (p *Proxy) HoldBulk() {
 	p.changeFaults(func(state *faults) { state.isBulkHeld = true })
 }
 
-// Heal ends all cuts and the hold. Stalled connections resume.
+// Heal ends all cuts, the hold and all slowdowns. Stalled connections resume.
 func (p *Proxy) Heal() {
-	p.changeFaults(func(state *faults) { *state = faults{isDown: state.isDown} })
+	p.changeFaults(func(state *faults) { *state = newFaults(state.isDown) })
 }
 
 func (p *Proxy) changeFaults(change func(*faults)) {
@@ -181,12 +193,23 @@ func (p *Proxy) Close() {
 
 // faults is the set of faults in force. Each loop has its own copy.
 type faults struct {
-	// isCut is indexed by the sending site, then the receiving site.
-	isCut      [ids.SiteWitness + 1][ids.SiteWitness + 1]bool
+	cuts       map[cut]struct{}
 	isBulkHeld bool
 	isDown     map[ids.NodeID]bool
+	slowdowns  map[ids.NodeID]*slowdown
+}
+
+type cut struct{ from, to Endpoint }
+
+func newFaults(isDown map[ids.NodeID]bool) faults {
+	return faults{cuts: map[cut]struct{}{}, isDown: isDown, slowdowns: map[ids.NodeID]*slowdown{}}
 }
 
 func (f *faults) isStalled(from, to ids.NodeID, isBulk bool) bool {
-	return f.isCut[from.GetSite()][to.GetSite()] || isBulk && f.isBulkHeld
+	for current := range f.cuts {
+		if current.from.includesProcess(from) && current.to.includesProcess(to) {
+			return true
+		}
+	}
+	return isBulk && f.isBulkHeld
 }

@@ -59,7 +59,7 @@ func TestStreamsStayIntactAcrossCuts(t *testing.T) {
 				transferBytes(&group, acceptor, dialer, newRandomBytes(byte(2*index+1), 6<<20))
 			}
 			for index := range 30 {
-				f.Cut(ids.Site(index%2), ids.Site(index%2).GetPeer(), index%3 == 0)
+				f.Cut(Endpoint{Site: ids.Site(index % 2)}, Endpoint{Site: ids.Site(index % 2).GetPeer()}, index%3 == 0)
 				time.Sleep(time.Millisecond)
 				f.HoldBulk()
 				f.Heal()
@@ -108,7 +108,7 @@ func TestCutStallsOldAndNewConnections(t *testing.T) {
 	f := startFixture(t, shortDelay)
 	dialer, acceptor := f.openConnection(a1, b1, recordProtocol)
 	witnessDialer, witnessAcceptor := f.openConnection(a1, ids.Witness, recordProtocol)
-	f.Cut(ids.SiteB, ids.SiteA, false)
+	f.Cut(Endpoint{Site: ids.SiteB}, Endpoint{Site: ids.SiteA}, false)
 	writeText(t, dialer, "request")
 	writeText(t, acceptor, "reply")
 	hello := newClientHello(t, b1.GetCertificateName(), recordProtocol)
@@ -126,7 +126,7 @@ func TestCutStallsOldAndNewConnections(t *testing.T) {
 func TestOneWayCutStallsBytesAndCloseInOneDirection(t *testing.T) {
 	f := startFixture(t, shortDelay)
 	dialer, acceptor := f.openConnection(a1, b1, recordProtocol)
-	f.Cut(ids.SiteB, ids.SiteA, true)
+	f.Cut(Endpoint{Site: ids.SiteB}, Endpoint{Site: ids.SiteA}, true)
 	writeText(t, acceptor, "reply")
 	requireDelivery(t, dialer, acceptor)
 	require.NoError(t, acceptor.Close())
@@ -138,7 +138,7 @@ func TestOneWayCutStallsBytesAndCloseInOneDirection(t *testing.T) {
 
 func TestAbandonedConnectionsAreReleasedDuringFault(t *testing.T) {
 	for name, applyFault := range map[string]func(*fixture){
-		"cut":  func(f *fixture) { f.Cut(ids.SiteA, ids.SiteB, false) },
+		"cut":  func(f *fixture) { f.Cut(Endpoint{Site: ids.SiteA}, Endpoint{Site: ids.SiteB}, false) },
 		"down": func(f *fixture) { f.SetDown(true, b1) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -179,7 +179,7 @@ func TestDownProcessIsSilentUntilStarted(t *testing.T) {
 func TestBytesStalledByCutAreLostWithSender(t *testing.T) {
 	f := startFixture(t, shortDelay)
 	dialer, acceptor := f.openConnection(a1, b1, recordProtocol)
-	f.Cut(ids.SiteA, ids.SiteB, false)
+	f.Cut(Endpoint{Site: ids.SiteA}, Endpoint{Site: ids.SiteB}, false)
 	writeText(t, dialer, "lost")
 	f.SetDown(true, a1)
 	f.SetDown(false, a1)

@@ -10,25 +10,41 @@ import (
 	"serafin.example/store/internal/history"
 )
 
-// A node admits at least minRequestLimit concurrent requests.
-const minRequestLimit = 256
+// A node admits at least minRequestLimit concurrent requests. Each bytesPerRequest of new files count as one more.
+const minRequestLimit, bytesPerRequest = 256, 20 << 10
+
+// isUnavailable reports a request that got 503 or no answer.
+func isUnavailable(o *operation) bool {
+	return o.IsRetryable() && o.Status != http.StatusTooManyRequests && o.Detail != revokedDetail
+}
 
 // checkCreatesAccepted demands that a running site accepts an upload and a new envelope, whatever it is cut off from.
 // checkNoFalseOverload judges a 429.
 func checkCreatesAccepted(x *index, report reportFunc) {
 	for _, o := range x.Operations {
-		if !o.IsRetryable() || o.Status == http.StatusTooManyRequests {
+		if !isUnavailable(o) {
 			continue
 		}
-		isNewCreate := o.Kind == history.Create && x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}][0] == o
-		if !isNewCreate && o.Kind != history.Upload {
+		if !x.isNewCreate(o) && o.Kind != history.Upload {
 			continue
 		}
 		isHeld := overlapsAny(o.Interval, x.listIntervals(history.HoldBulk), 0)
-		if !isHeld && x.isSettled(o.Target, o.Interval) && (o.Kind == history.Upload || x.hasFilesAtSite(o)) {
+		if !isHeld && !x.isRefusedBySlowNode(o) && x.isSettled(o.Target, o.Interval) && x.hasFilesAtSite(o) {
 			report("%s", o)
 		}
 	}
+}
+
+// isNewCreate reports the first create with its key, or a repeat of one that only its own site has got and has not
+// answered, such as a create that was in flight when the link was cut.
+func (x *index) isNewCreate(o *operation) bool {
+	if o.Kind != history.Create {
+		return false
+	}
+	creates := x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}]
+	return creates[0] == o || !slices.ContainsFunc(creates, func(other *operation) bool {
+		return other.Start <= o.End && !other.IsUnsent && (other.Site != o.Site || !other.IsRetryable())
+	})
 }
 
 // checkSigningContinues demands an answer to each action and read of a known envelope, if the site has
@@ -36,7 +52,7 @@ func checkCreatesAccepted(x *index, report reportFunc) {
 func checkSigningContinues(x *index, report reportFunc) {
 	for _, e := range x.envelopes {
 		for _, o := range e.operations {
-			if !o.IsRetryable() || o.Status == http.StatusTooManyRequests {
+			if !isUnavailable(o) {
 				continue
 			}
 			// Without the other site, an absent file is uncertain, and so is the outcome of a purge.
@@ -44,18 +60,33 @@ func checkSigningContinues(x *index, report reportFunc) {
 			if !isSelfContained || e.purgeStart <= o.End || e.getSeenVersion(o.Start) == 0 || !x.isSettled(o.Target, o.Interval) {
 				continue
 			}
-			if evidence := x.findHandoffEvidence(o); evidence != nil {
+			if evidence := x.findHandoffEvidence(o); evidence != nil && !x.isOnlyAtFencedSite(e, o) && !x.isRefusedBySlowNode(o) {
 				report("%s, although no fault but a machine's, the witness's or the other site's followed %s", o, evidence)
 			}
 		}
 	}
 }
 
+// isOnlyAtFencedSite reports whether the other site is fenced during o, and has acknowledged as single_site a create
+// of e that was in flight when that fence took effect. A site that has already returned e has a copy.
+func (x *index) isOnlyAtFencedSite(e *envelope, o *operation) bool {
+	hasCopy := slices.ContainsFunc(e.operations, func(earlier *operation) bool {
+		return earlier.Site == o.Site && earlier.Result != nil && earlier.End <= o.Start
+	})
+	return !hasCopy && slices.ContainsFunc(x.Faults, func(fence history.Fault) bool {
+		isPeerFenced := fence.Kind == history.Fence && fence.Target != o.Site && fence.Contains(o.Interval)
+		return isPeerFenced && slices.ContainsFunc(e.operations, func(create *operation) bool {
+			wasInFlight := create.Overlaps(history.Interval{Start: fence.Start, End: fence.Start + settleTime})
+			return create.Kind == history.Create && create.Site == fence.Target && create.Durability == client.SingleSite && wasInFlight
+		})
+	})
+}
+
 // findHandoffEvidence returns a status by which the site of o needs only the witness, or else only the other site.
 func (x *index) findHandoffEvidence(o *operation) *operation {
-	peerOutages := x.listSiteOutages(history.GetPeerSite(o.Site))
-	excusingFaults := slices.Concat(x.listSiteOutages(o.Site), x.listCuts(history.Sites[0], history.Sites[1]), x.listIntervals(history.HoldBulk, history.Damage, history.Destroy))
-	witnessOutages := slices.Concat(x.listWitnessOutages(history.Sites[0]), x.listWitnessOutages(history.Sites[1]))
+	peerOutages := x.siteOutages[history.GetPeerSite(o.Site)]
+	excusingFaults := slices.Concat(x.siteOutages[o.Site], x.listLinkOutages(), x.listIntervals(history.HoldBulk, history.Damage, history.Destroy))
+	witnessOutages := slices.Concat(x.listGrantOutages(history.Sites[0]), x.listGrantOutages(history.Sites[1]))
 	for _, status := range slices.Backward(x.statuses) {
 		if status.End >= o.Start || status.Site != o.Site || status.SiteStatus.State != client.StateInSync || overlapsAny(status.Interval, peerOutages, 0) {
 			continue
@@ -74,12 +105,15 @@ func (x *index) findHandoffEvidence(o *operation) *operation {
 }
 
 // checkNoFalseOverload demands that a node refuses a request only while it has its lowest limit of requests in flight,
-// or while files are held back, which to the node is a saturated link.
+// or while files are held back, which to the node is a saturated link, or if its own tenant overloads the link.
 func checkNoFalseOverload(x *index, report reportFunc) {
 	holds := x.listIntervals(history.HoldBulk)
 	operationsByNode := map[string][]*operation{}
 	for _, o := range x.Operations {
-		operationsByNode[o.Node] = append(operationsByNode[o.Node], o)
+		// The requests of a greedy tenant are no excuse for refusing another one.
+		if !x.isGreedy(o) {
+			operationsByNode[o.Node] = append(operationsByNode[o.Node], o)
+		}
 	}
 	for _, operations := range operationsByNode {
 		for _, o := range operations {
@@ -88,6 +122,23 @@ func checkNoFalseOverload(x *index, report reportFunc) {
 			}
 		}
 	}
+}
+
+func (x *index) isGreedy(o *operation) bool {
+	return slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
+		return fault.Kind == history.Overload && fault.Detail == o.Tenant && overlapsAny(o.Interval, []history.Interval{fault.Interval}, settleTime)
+	})
+}
+
+// countUploadedBytes returns at most 1 MiB, which is what a node admits at once.
+func countUploadedBytes(o *operation) (byteCount int) {
+	if o.Request == nil || !o.Request.IsMultipart {
+		return 0
+	}
+	for _, file := range o.Request.Files {
+		byteCount += file.Size - int(file.Base.Size)
+	}
+	return min(byteCount, 1<<20)
 }
 
 // mayBeOverloaded assumes that a node works on an abandoned request for another recoveryAllowance, and counts each row of a bulk send.
@@ -99,7 +150,7 @@ func mayBeOverloaded(operations []*operation, interval history.Interval) bool {
 			break
 		}
 		if o.End >= interval.Start || o.Status == 0 && !o.IsUnsent && o.End+recoveryAllowance >= interval.Start {
-			requestCount++
+			requestCount += 1 + countUploadedBytes(o)/bytesPerRequest
 		}
 	}
 	return requestCount >= minRequestLimit
@@ -112,7 +163,9 @@ func checkNoHang(x *index, report reportFunc) {
 		}
 		isExcused := slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
 			isPaused := fault.Kind == history.Pause && (fault.Target == o.Site || fault.Target == o.Node)
-			return (isPaused || fault.Kind == history.Stall) && fault.Overlaps(o.Interval)
+			// The fault also delays the connection between the client and the node.
+			isSlowed := fault.Kind == history.Slow && fault.Target == o.Node
+			return (isPaused || isSlowed || fault.Kind == history.Stall) && fault.Overlaps(o.Interval)
 		})
 		if !isExcused {
 			report("%s was silent for %s", o, o.Silence.Round(time.Millisecond))

@@ -42,6 +42,7 @@ var checks = []check{
 	{name: "steps_match_requests", run: checkStepsMatchRequests},
 	{name: "refusals_not_applied", run: checkRefusalsNotApplied},
 	{name: "idempotency", run: checkIdempotency},
+	{name: "one_envelope_per_key", run: checkOneEnvelopePerKey, needsFaults: true},
 	{name: "purge", run: checkPurge},
 	{name: "tenant_isolation", run: checkTenantIsolation},
 	{name: "expiry", run: checkExpiry},
@@ -62,7 +63,7 @@ var checks = []check{
 
 // FindViolations runs every check that applies to recorded.
 func FindViolations(recorded *history.History) (violations []Violation) {
-	indexed := newIndex(forgetLostAnswers(recorded))
+	indexed := newIndex(recorded)
 	for _, current := range checks {
 		if current.needsFaults && recorded.HasUnrecordedFaults {
 			continue

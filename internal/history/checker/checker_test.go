@@ -22,6 +22,7 @@ var (
 	oneWayCut    = history.Fault{Kind: history.Cut, Target: "b", Peer: "a", IsOneWay: true}
 	bulkHold     = history.Fault{Kind: history.HoldBulk}
 	siteKill     = history.Fault{Kind: history.Kill, Target: "a"}
+	siteRollback = history.Fault{Kind: history.Rollback, Target: "a"}
 	siteLoss     = history.Fault{Kind: history.Destroy, Target: "a"}
 	nodeKill     = history.Fault{Kind: history.Kill, Target: "b2"}
 	witnessKill  = history.Fault{Kind: history.Kill, Target: history.Witness}
@@ -109,4 +110,26 @@ func rejectAfterLostView(b *builder, viewCode, rejectionCode client.Code, expect
 	request.ExpectedVersion = expectedVersion
 	b.rejectAction(request, rejectionCode)
 	b.runDuringFault(history.Fault{Kind: history.Destroy, Target: destroyedSite}, func() { b.auditEnvelope() })
+}
+
+// createAtBothSites makes two envelopes from two concurrent attempts of one create.
+func createAtBothSites(b *builder) {
+	request := b.newRequest(client.StepCreate, "")
+	b.applyWrite("a", "second", request).End += time.Second
+	b.applyWrite("b", "third", request)
+}
+
+func refuseCreateAfterRestart(b *builder) {
+	b.runDuringFault(history.Fault{Kind: history.Kill, Target: "b"}, func() {})
+	b.readStatus("b", client.StateCatchingUp).ShardsUnavailable = 1
+	b.now += 3 * settleTime
+	setError(b.createEnvelope("b", "second"), client.CodeUnavailable)
+}
+
+// refuseAfterWitnessRestart kills site a delay after a start of the witness, and lets site b refuse a view.
+func refuseAfterWitnessRestart(b *builder, delay time.Duration) {
+	b.runDuringFault(witnessKill, func() {})
+	b.now += delay
+	b.readStatus("b", client.StateInSync)
+	b.runDuringFault(siteKill, func() { b.now += settleTime; refuseView(b) })
 }

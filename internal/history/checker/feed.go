@@ -36,7 +36,7 @@ func checkFeed(x *index, report reportFunc) {
 		}
 		lastEvents := x.checkEvents(e, report)
 		for _, end := range chainEnds {
-			if end.Tenant != e.tenant {
+			if end.Tenant != e.tenant || x.mayShowLostStep(e, end) {
 				continue
 			}
 			last := lastEvents[end.Page.PassID]
@@ -51,14 +51,22 @@ func checkFeed(x *index, report reportFunc) {
 // checkEvents returns the last event of the envelope in each chain.
 func (x *index) checkEvents(e *envelope, report reportFunc) (lastEvents map[string]history.Item) {
 	lastEvents = map[string]history.Item{}
-	eventIDs := map[int]string{}
+	type delivery struct {
+		passID  string
+		version int
+	}
+	eventIDs, isRecovered := map[int]string{}, map[delivery]bool{}
 	for _, o := range e.operations {
-		if o.Kind != history.Feed {
+		if o.Kind != history.Feed || x.mayShowLostStep(e, o) {
 			continue
 		}
 		event, previous := getItem(o), lastEvents[o.Page.PassID]
 		firstID, isRepeated := eventIDs[event.Version]
 		switch {
+		case event.Version <= previous.Version && firstID == event.EventID && x.mayFollowMerge(o.End) && !isRecovered[delivery{o.Page.PassID, event.Version}]:
+			// A recovered step has a new position and its old id.
+			isRecovered[delivery{o.Page.PassID, event.Version}] = true
+			continue
 		case event.Version != previous.Version+1 || previous.Type == client.StepPurge:
 			report("%s follows version %d (%s) in its chain of cursors", o, previous.Version, previous.Type)
 		case isRepeated && firstID != event.EventID:
@@ -87,4 +95,9 @@ func (x *index) matchesState(e *envelope, o *operation) bool {
 	isRedacted := o.Kind == history.Feed && e.purgeStart <= o.End && item.ExternalID == "" && len(item.PendingPartyIDs) == 0
 	hasDetails := item.ExternalID == e.create.ID && slices.Equal(item.PendingPartyIDs, expected.listPendingPartyIDs())
 	return item.Status == expected.status && (hasDetails || isRedacted) && x.getStepStart(e, item.Version) <= o.End
+}
+
+// isRevokedCursor reports the refusal of a cursor whose chain may have passed events that a site then lost.
+func (x *index) isRevokedCursor(o *operation) bool {
+	return o.Kind == history.Feed && o.Code == client.CodeInvalidRequest && x.followsDiskLoss(o.End) && x.precedesLoss(o)
 }

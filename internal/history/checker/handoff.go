@@ -51,7 +51,7 @@ func (e *envelope) getFirstSeenTime(version int) time.Duration {
 // listHandoffWindows returns the times in which the other site may take over site: from when the witness
 // may have lost site, or site was drained, until the other site has had time to act on that.
 func (x *index) listHandoffWindows(site string) []history.Interval {
-	windows := slices.Concat(x.listSiteOutages(site), x.listCuts(site, history.Witness))
+	windows := slices.Concat(x.siteOutages[site], x.listCuts(site, history.Witness))
 	for _, fault := range x.Faults {
 		if fault.Kind == history.Drain && fault.Target == site {
 			windows = append(windows, fault.Interval)
@@ -59,7 +59,7 @@ func (x *index) listHandoffWindows(site string) []history.Interval {
 	}
 	// These delay the witness's permission, a drain's transfer, or the entry that records either.
 	peer := history.GetPeerSite(site)
-	delays := slices.Concat(x.listNodeDowntimes(peer), x.listWitnessOutages(peer), x.listIntervals(history.Stall))
+	delays := slices.Concat(x.listNodeDowntimes(peer), x.listGrantOutages(peer), x.siteOutages[peer])
 	for position := range windows {
 		windows[position].End = extendAcross(windows[position].End, delays)
 	}

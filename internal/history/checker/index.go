@@ -25,6 +25,12 @@ type index struct {
 	// envelopesByName also has an entry for each id that was requested as another tenant.
 	envelopesByName map[envelopeName]*envelope
 	retentions      map[tenantFile][]retention
+	// unlistedEnvelopes holds the ids of the envelopes that forgetLostAnswers has removed from pages.
+	unlistedEnvelopes map[string]bool
+	// passStarts holds the start of each chain of cursors, by its PassID.
+	passStarts map[string]time.Duration
+	// siteOutages holds the times in which each site may have been unable to store data.
+	siteOutages map[string][]history.Interval
 }
 
 type createKey struct {
@@ -55,9 +61,11 @@ type envelope struct {
 }
 
 func newIndex(recorded *history.History) *index {
+	recorded, unlistedEnvelopes := forgetLostAnswers(recorded)
 	sorted := *recorded
 	sorted.Operations = slices.SortedStableFunc(slices.Values(recorded.Operations), func(a, b *operation) int { return cmp.Compare(a.Start, b.Start) })
 	x := &index{History: &sorted, attempts: map[string][]*operation{}, createGroups: map[createKey][]*operation{}, envelopesByName: map[envelopeName]*envelope{}}
+	x.passStarts = map[string]time.Duration{}
 	for _, o := range x.Operations {
 		if o.Request != nil {
 			x.attempts[o.Request.ID] = append(x.attempts[o.Request.ID], o)
@@ -80,11 +88,15 @@ func newIndex(recorded *history.History) *index {
 		x.loadSteps(e)
 		e.timeline = x.linearize(e)
 	}
-	x.retentions = x.listRetentions()
+	x.retentions, x.unlistedEnvelopes, x.siteOutages = x.listRetentions(), unlistedEnvelopes, map[string][]history.Interval{}
+	for _, site := range history.Sites {
+		x.siteOutages[site] = slices.Concat(x.listSiteOutages(site), x.listVerificationWaits(site))
+	}
 	return x
 }
 
 func (x *index) addItems(o *operation) {
+	x.passStarts[o.Page.PassID] = cmp.Or(x.passStarts[o.Page.PassID], o.Start)
 	for position, item := range o.Page.Items {
 		single := *o
 		single.EnvelopeID, single.Page = item.EnvelopeID, &history.Page{PassID: o.Page.PassID, Filter: o.Page.Filter, Items: o.Page.Items[position : position+1]}
@@ -163,82 +175,6 @@ func (x *index) getEarliestEffect(requestID string) time.Duration {
 		}
 	}
 	return history.Forever
-}
-
-// forgetLostAnswers returns the history without the answers that the destruction of a site may revoke:
-// those that depend on its single_site writes. Their requests remain, with an unknown outcome.
-func forgetLostAnswers(recorded *history.History) *history.History {
-	for _, fault := range recorded.Faults {
-		if fault.Kind == history.Destroy {
-			recorded = forgetAnswersOfSite(recorded, fault.Target, fault.Start)
-		}
-	}
-	return recorded
-}
-
-func forgetAnswersOfSite(recorded *history.History, site string, lossTime time.Duration) *history.History {
-	survivingSteps, cutEnvelopes := map[client.Hash]bool{}, map[string]bool{}
-	for _, o := range recorded.Operations {
-		if o.Kind == history.Read && o.Result != nil && o.Start > lossTime {
-			for _, hash := range recorded.ListSteps(o.Result.StepHash) {
-				survivingSteps[hash] = true
-			}
-		}
-	}
-	isLost := func(o *operation) bool {
-		if o.Result == nil {
-			return o.Kind == history.Upload && o.Site == site && o.Durability == client.SingleSite
-		}
-		isFromSite := o.Site == site || recorded.Steps[o.Result.StepHash].Site == site
-		return isFromSite && o.Durability != client.TwoSite && !survivingSteps[o.Result.StepHash]
-	}
-	for _, o := range recorded.Operations {
-		if o.Start <= lossTime && o.Result != nil && isLost(o) {
-			cutEnvelopes[o.EnvelopeID] = true
-		}
-	}
-	// A step may be final at site, and justify its rejections, although no client has its receipt.
-	unansweredActions := listUnansweredActions(recorded, lossTime)
-	mayDependOnLostStep := func(o *operation) bool {
-		return cutEnvelopes[o.EnvelopeID] ||
-			o.Site == site && slices.ContainsFunc(unansweredActions[o.EnvelopeID], func(action *operation) bool { return mayCauseRejection(action, o) })
-	}
-	filtered := *recorded
-	filtered.Operations = slices.Clone(recorded.Operations)
-	for position, o := range filtered.Operations {
-		if o.Start <= lossTime && (isLost(o) || isRejection(o) && mayDependOnLostStep(o)) {
-			forgotten := *o
-			forgotten.Status, forgotten.Code, forgotten.Result, forgotten.Durability = 0, "", nil, ""
-			filtered.Operations[position] = &forgotten
-		}
-	}
-	return &filtered
-}
-
-// listUnansweredActions returns, by envelope, the attempts that may have applied, of the requests that had no two_site receipt at lossTime.
-func listUnansweredActions(recorded *history.History, lossTime time.Duration) map[string][]*operation {
-	isDurable, actions := map[string]bool{}, map[string][]*operation{}
-	for _, o := range recorded.Operations {
-		if o.Kind == history.Action && o.End <= lossTime && o.Durability == client.TwoSite {
-			isDurable[o.Request.ID] = true
-		}
-	}
-	for _, o := range recorded.Operations {
-		if o.Kind == history.Action && o.Result == nil && o.MayHaveApplied() && !isDurable[o.Request.ID] {
-			actions[o.EnvelopeID] = append(actions[o.EnvelopeID], o)
-		}
-	}
-	return actions
-}
-
-// mayCauseRejection reports whether the step of action could be the reason for the answer to rejected.
-func mayCauseRejection(action, rejected *operation) bool {
-	if rejected.Kind != history.Action || action.Start > rejected.End || action.Request.ID == rejected.Request.ID {
-		return false
-	}
-	return rejected.Code == client.CodeInvalidTransition && action.Request.Type != client.StepView ||
-		rejected.Code == client.CodeVersionConflict && rejected.Request.ExpectedVersion != 0 ||
-		rejected.Code == client.CodeIdempotencyKeyReused && action.Request.Key == rejected.Request.Key
 }
 
 // listAudits returns the last read of the audit at each site, in order of the sites' names.

@@ -39,6 +39,18 @@ var legalHistories = []historyCase{
 			b.applyWrite("b", "third", request).Durability = client.SingleSite
 		})
 	}},
+	{"one create key at both sites during a catch-up", func(b *builder, _ *operation) {
+		b.runDuringFault(linkCut, func() {})
+		b.now += settleTime
+		b.readStatus("b", client.StateCatchingUp)
+		createAtBothSites(b)
+	}},
+	{"restored site accepts a forgotten key in a cut", func(b *builder, create *operation) {
+		b.runDuringFault(siteRollback, func() {})
+		b.runDuringFault(linkCut, func() { b.applyWrite("a", "second", create.Request).Durability = client.SingleSite })
+	}},
+	{"restarted site waits for a silent node", func(b *builder, _ *operation) { b.runDuringFault(nodeKill, func() { refuseCreateAfterRestart(b) }) }},
+	{"no handoff by a restarted witness that one site has not answered", func(b *builder, _ *operation) { refuseAfterWitnessRestart(b, restartAllowance) }},
 	{"single_site step lost with its site", func(b *builder, _ *operation) {
 		loseStep(b, client.SingleSite)
 		b.runDuringFault(siteLoss, func() { b.viewEnvelope("b") })
@@ -144,6 +156,9 @@ var legalHistories = []historyCase{
 		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "b"}, func() { b.viewEnvelope("a").Durability = client.SingleSite })
 		b.viewEnvelope("b")
 		b.auditEnvelope()
+	}},
+	{"429 for a greedy tenant", func(b *builder, create *operation) {
+		b.runDuringFault(history.Fault{Kind: history.Overload, Detail: create.Tenant}, func() { setError(b.readEnvelope("a"), client.CodeOverloaded) })
 	}},
 	{"429 of a busy node", func(b *builder, _ *operation) {
 		for range minRequestLimit {

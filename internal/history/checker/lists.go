@@ -35,7 +35,7 @@ func checkLists(x *index, report reportFunc) {
 		}
 		filter, whole := first.Page.Filter, history.Interval{Start: first.Start, End: last.End}
 		for _, e := range candidates[listKey{first.Tenant, filter.ExternalID, filter.BulkSendID, filter.PendingEmail}] {
-			if !listedIDs[e.id] && x.matchesFilterThroughout(e, filter, whole) {
+			if !listedIDs[e.id] && !x.mayShowLostStep(e, first) && x.matchesFilterThroughout(e, filter, whole) {
 				report("the complete list %+v that began with %s lacks envelope %s", filter, first, e.id)
 			}
 		}

@@ -22,7 +22,8 @@ const (
 
 // stopsProcess reports a fault that makes its target silent.
 func stopsProcess(fault history.Fault) bool {
-	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Fence, history.Destroy, history.Crash, history.Terminate}, fault.Kind)
+	return slices.Contains(history.StoppingKinds, fault.Kind) ||
+		slices.Contains([]history.FaultKind{history.Pause, history.Fence, history.Destroy, history.Crash, history.Terminate}, fault.Kind)
 }
 
 // getDowntime returns the fault's interval, extended until the target can store data again.
@@ -100,7 +101,7 @@ func (x *index) isSettled(target history.Target, interval history.Interval) bool
 			return false
 		}
 	}
-	return !slices.ContainsFunc(x.listSiteOutages(target.Site), interval.Overlaps)
+	return !slices.ContainsFunc(x.siteOutages[target.Site], interval.Overlaps)
 }
 
 // listWitnessOutages returns the times in which the witness was stopped, or cut from site.
@@ -135,7 +136,7 @@ func (x *index) listIntervals(kinds ...history.FaultKind) (intervals []history.I
 // listSeparations returns the times in which the sites may have been unable to reach each other.
 func (x *index) listSeparations() []history.Interval {
 	a, b := history.Sites[0], history.Sites[1]
-	return slices.Concat(x.listSiteOutages(a), x.listSiteOutages(b), x.listCuts(a, b))
+	return slices.Concat(x.siteOutages[a], x.siteOutages[b], x.listLinkOutages())
 }
 
 // wasInForce reports whether a fault that isIncluded accepts was certainly in force throughout interval.
@@ -152,7 +153,7 @@ func (x *index) wasEffective(interval history.Interval, isIncluded func(history.
 
 // isCertain reports a fault that takes effect at a known time, and is complete.
 func isCertain(fault history.Fault) bool {
-	return slices.Contains([]history.FaultKind{history.Kill, history.Pause, history.Wipe, history.Rollback, history.Cut}, fault.Kind) && !fault.IsOneWay
+	return (slices.Contains(history.StoppingKinds, fault.Kind) || fault.Kind == history.Pause || fault.Kind == history.Cut) && !fault.IsOneWay
 }
 
 func isLinkCut(fault history.Fault) bool {

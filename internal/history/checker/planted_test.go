@@ -13,6 +13,12 @@ var plantedBugs = map[string][]historyCase{
 	"valid_answers": {
 		{"broken hash chain", func(b *builder, _ *operation) { b.readEnvelope("a").Defect = "step 1 has another hash" }},
 		{"status 500", func(b *builder, _ *operation) { setError(b.readEnvelope("a"), "").Status = 500 }},
+		{"422 for an upload without a base", func(b *builder, _ *operation) {
+			setError(b.addOperation("a", operation{Kind: history.Upload}), client.CodeFileNotFound)
+		}},
+		{"reused key for an upload", func(b *builder, _ *operation) {
+			setError(b.addOperation("a", operation{Kind: history.Upload, BaseHash: client.Hash{1}}), client.CodeIdempotencyKeyReused)
+		}},
 		{"no durability", func(_ *builder, create *operation) { create.Durability = "" }},
 	},
 	"two_site_durability": {
@@ -58,6 +64,10 @@ var plantedBugs = map[string][]historyCase{
 			b.now += 2 * testGracePeriod
 			setError(b.downloadFile(create.Request.Files[0].Hash), client.CodeNotFound)
 		}},
+		{"referenced base denied", func(b *builder, create *operation) {
+			setError(b.uploadFile(uploadedHash), client.CodeFileNotFound).BaseHash = create.Request.Files[0].Hash
+		}},
+		{"whole upload needs a file", func(b *builder, _ *operation) { setError(b.uploadFile(uploadedHash), client.CodeFileNotFound) }},
 		{"upload collected early", func(b *builder, _ *operation) {
 			b.uploadFile(uploadedHash)
 			request := b.newRequest(client.StepSign, "p1")
@@ -360,6 +370,7 @@ var plantedBugs = map[string][]historyCase{
 		}},
 	},
 	"signing_continues": {
+		{"no handoff long after a restart of the witness", func(b *builder, _ *operation) { refuseAfterWitnessRestart(b, 3*settleTime) }},
 		{"no handoff of a site that was in sync", func(b *builder, _ *operation) {
 			b.readStatus("b", client.StateInSync)
 			b.runDuringFault(siteKill, func() { refuseView(b) })
@@ -381,6 +392,15 @@ var plantedBugs = map[string][]historyCase{
 		}},
 	},
 	"no_false_overload": {
+		{"429 beside a greedy tenant", func(b *builder, _ *operation) {
+			b.runDuringFault(history.Fault{Kind: history.Overload, Detail: "greedy"}, func() {
+				for range minRequestLimit {
+					upload := b.addOperation("a", operation{Kind: history.Upload})
+					upload.Tenant, upload.End = "greedy", time.Minute
+				}
+				setError(b.readEnvelope("a"), client.CodeOverloaded)
+			})
+		}},
 		{"429 of an idle node", func(b *builder, _ *operation) { setError(b.readEnvelope("a"), client.CodeOverloaded) }},
 	},
 	"in_sync_is_true": {
@@ -434,7 +454,33 @@ var plantedBugs = map[string][]historyCase{
 			b.viewEnvelope("a").Durability = client.SingleSite
 		}},
 	},
+	"one_envelope_per_key": {
+		{"restored site accepts a key again after it has caught up", func(b *builder, create *operation) {
+			b.runDuringFault(siteRollback, func() {})
+			b.now += 2 * recoveryAllowance
+			b.applyWrite("a", "second", create.Request)
+		}},
+		{"one create at both healthy sites", func(b *builder, _ *operation) { createAtBothSites(b) }},
+		{"one create at both sites after they have caught up", func(b *builder, _ *operation) {
+			b.runDuringFault(linkCut, func() {})
+			b.now += settleTime
+			b.readStatus("a", client.StateInSync)
+			b.readStatus("b", client.StateInSync)
+			createAtBothSites(b)
+		}},
+	},
 	"creates_accepted": {
+		{"repeat of a create that was in flight at a cut", func(b *builder, _ *operation) {
+			first := setError(b.createEnvelope("b", "second"), client.CodeUnavailable)
+			first.End += time.Second
+			b.runDuringFault(linkCut, func() { b.repeatAtSiteB(first) })
+		}},
+		{"site still waits long after its silent node has returned", func(b *builder, _ *operation) {
+			b.runDuringFault(nodeKill, func() { refuseCreateAfterRestart(b) })
+			b.now += 2 * recoveryAllowance
+			setError(b.createEnvelope("b", "third"), client.CodeUnavailable)
+		}},
+		{"refused after the restart of a whole site", func(b *builder, _ *operation) { refuseCreateAfterRestart(b) }},
 		{"refused in a cut", func(b *builder, _ *operation) {
 			b.runDuringFault(linkCut, func() { setError(b.createEnvelope("b", "second"), client.CodeUnavailable) })
 		}},

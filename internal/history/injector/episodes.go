@@ -19,10 +19,17 @@ func newPauseEpisode(target string) episode {
 
 func newWipeEpisode(target string) episode { return episode{{"wipe " + target}, {"start " + target}} }
 
+func newRollbackEpisode(target string) episode {
+	return episode{{"snapshot " + target}, {"rollback " + target}, {"start " + target}}
+}
+
+func newUnmountEpisode(target string) episode {
+	return episode{{"unmount " + target, "start " + target}, {"remount " + target, "start " + target}}
+}
+
 func drawNodeEpisode(random *rand.Rand, node string) episode {
-	rollback := episode{{"snapshot " + node}, {"rollback " + node}, {"start " + node}}
 	shutdown := episode{{"terminate " + node}, {"kill " + node, "start " + node}}
-	return pickUniform(random, newKillEpisode(node), newPauseEpisode(node), newWipeEpisode(node), rollback, shutdown)
+	return pickUniform(random, newKillEpisode(node), newPauseEpisode(node), newWipeEpisode(node), newRollbackEpisode(node), newUnmountEpisode(node), shutdown)
 }
 
 func drawSiteEpisode(random *rand.Rand, site string) episode {
@@ -57,5 +64,6 @@ func drawLinkEpisode(random *rand.Rand) episode {
 }
 
 func drawWitnessEpisode(random *rand.Rand) episode {
-	return pickUniform(random, newKillEpisode(history.Witness), newPauseEpisode(history.Witness), newWipeEpisode(history.Witness))
+	return pickUniform(random, newKillEpisode(history.Witness), newPauseEpisode(history.Witness), newWipeEpisode(history.Witness),
+		newRollbackEpisode(history.Witness), newUnmountEpisode(history.Witness))
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,10 +18,18 @@ import (
 )
 
 // exitKinds holds the faults during which a process may be absent.
-var exitKinds = []history.FaultKind{history.Kill, history.Wipe, history.Rollback, history.Terminate}
+var exitKinds = append([]history.FaultKind{history.Terminate}, history.StoppingKinds...)
 
 // Injector is safe for concurrent use.
 type Injector struct {
+	// Executable runs the operator's commands. The default is the running program.
+	Executable string
+	// DegradesNodes makes InjectRandomFaults also slow single nodes and cut their routes, as `serafin check` does
+	// by default. The other series of a seed draw the same faults either way.
+	DegradesNodes bool
+	// OverloadedLinkMbit, if positive, is the cap of the link, which InjectRandomFaults then also overloads.
+	OverloadedLinkMbit int
+
 	directory string
 	recorder  *history.Recorder
 	// mutex serializes the commands, and the recorder's changes of members.
@@ -37,9 +43,11 @@ func New(directory string, recorder *history.Recorder) *Injector {
 
 // ApplyCommands applies commands in order. A command is the arguments of `serafin fault`, or one of:
 //
-//	snapshot NODE   copies the node's disk while the node is paused
-//	rollback NODE   kills the node and replaces its disk with the snapshot
-//	terminate NODE  sends SIGTERM; `kill NODE` must follow
+//	snapshot TARGET  copies the disks of the target, which is paused meanwhile
+//	rollback TARGET  kills the target and replaces its disks with copies of the snapshots
+//	unmount TARGET   kills the target, moves its disks aside and leaves empty directories
+//	remount TARGET   kills the target and puts back the disks that unmount moved
+//	terminate NODE   sends SIGTERM; `kill NODE` must follow
 //
 // A command on a node that has been decommissioned has no effect.
 func (i *Injector) ApplyCommands(ctx context.Context, commands ...string) error {
@@ -47,7 +55,7 @@ func (i *Injector) ApplyCommands(ctx context.Context, commands ...string) error 
 	defer i.mutex.Unlock()
 	for _, command := range commands {
 		words := strings.Fields(command)
-		if err := i.applyCommand(ctx, words...); err != nil && !i.isRemovedNode(words[len(words)-1]) {
+		if err := i.applyCommand(ctx, words...); err != nil && !slices.ContainsFunc(words[1:], i.isRemovedNode) {
 			return fmt.Errorf("%s: %w", command, err)
 		}
 	}
@@ -59,9 +67,9 @@ func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
 	var err error
 	switch {
 	case len(words) == 2 && words[0] == "snapshot":
-		return i.saveSnapshot(ctx, words[1])
-	case len(words) == 2 && words[0] == string(history.Rollback):
-		err = i.restoreSnapshot(ctx, words[1])
+		return i.saveSnapshots(ctx, words[1])
+	case len(words) == 2 && diskChanges[history.FaultKind(words[0])] != nil:
+		err = i.changeDisks(ctx, words[1], diskChanges[history.FaultKind(words[0])])
 	case len(words) == 2 && words[0] == string(history.Terminate):
 		err = i.terminateNode(words[1])
 	default:
@@ -82,9 +90,9 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	}
 	switch words[0] {
 	case "heal":
-		endFaults(history.Cut, history.HoldBulk)
+		endFaults(history.Cut, history.HoldBulk, history.Slow)
 	case "start":
-		endFaults(history.Kill, history.Wipe, history.Rollback, history.Crash)
+		endFaults(append([]history.FaultKind{history.Crash}, history.StoppingKinds...)...)
 	case "resume":
 		endFaults(history.Pause)
 	default:
@@ -92,10 +100,10 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 			Kind: history.FaultKind(words[0]), Target: words[1], IsOneWay: slices.Contains(words, devcluster.OneWayFlag),
 			Interval: history.Interval{Start: startTime, End: history.Forever}, EffectiveStart: i.recorder.GetTime(), EffectiveEnd: history.Forever,
 		}
-		switch fault.Kind {
-		case history.Cut:
+		switch {
+		case fault.Kind == history.Cut:
 			fault.Peer = words[2]
-		case history.Kill, history.Wipe, history.Rollback:
+		case slices.Contains(history.StoppingKinds, fault.Kind):
 			endFaults(history.Pause, history.Terminate)
 		}
 		i.recorder.AddFault(fault)
@@ -104,7 +112,8 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 
 // startFault records a fault that is not a command, and returns the function that ends it.
 func (i *Injector) startFault(kind history.FaultKind, target string) (end func()) {
-	i.recorder.AddFault(history.Fault{Kind: kind, Target: target, Interval: history.Interval{Start: i.recorder.GetTime(), End: history.Forever}})
+	now := i.recorder.GetTime()
+	i.recorder.AddFault(history.Fault{Kind: kind, Target: target, Interval: history.Interval{Start: now, End: history.Forever}, EffectiveStart: now})
 	return func() { i.endFaults(target, kind) }
 }
 
@@ -142,39 +151,4 @@ func (i *Injector) terminateNode(name string) error {
 		}
 	}
 	return nil
-}
-
-func (i *Injector) getPaths(node string) (dataDirectory, snapshotDirectory string, err error) {
-	nodes := i.recorder.ListNodes(node)
-	if len(nodes) != 1 || nodes[0].DataDirectory == "" {
-		return "", "", fmt.Errorf("%q is not a node of a local cluster", node)
-	}
-	return nodes[0].DataDirectory, filepath.Join(i.directory, "snapshot-"+node), nil
-}
-
-func (i *Injector) saveSnapshot(ctx context.Context, node string) error {
-	dataDirectory, snapshotDirectory, err := i.getPaths(node)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(os.RemoveAll(snapshotDirectory), i.applyCommand(ctx, "pause", node)); err != nil {
-		return err
-	}
-	// Unlike os.CopyFS, cp keeps preallocated files sparse.
-	output, err := exec.CommandContext(ctx, "cp", "--archive", dataDirectory, snapshotDirectory).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("copy %s: %w: %s", dataDirectory, err, output)
-	}
-	return errors.Join(err, i.applyCommand(ctx, "resume", node))
-}
-
-func (i *Injector) restoreSnapshot(ctx context.Context, node string) error {
-	dataDirectory, snapshotDirectory, err := i.getPaths(node)
-	if err != nil {
-		return err
-	}
-	if err := devcluster.ApplyFault(ctx, i.directory, "wipe", node); err != nil {
-		return err
-	}
-	return errors.Join(os.Remove(dataDirectory), os.Rename(snapshotDirectory, dataDirectory))
 }

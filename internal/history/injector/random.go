@@ -24,6 +24,8 @@ const (
 	procedureGapFactor = 2
 	// One in siteEpisodesPerIsolated episodes of the sites' track is isolated, and lasts until the cluster has settled.
 	siteEpisodesPerIsolated, isolatedFaultDuration = 5, 6 * time.Second
+	// One in episodesPerDamage episodes of a node or the witness damages a file.
+	episodesPerDamage = 4
 	// A site grows by at most maxAddedNodes beyond its initial size.
 	maxAddedNodes = 2
 )
@@ -36,6 +38,9 @@ type schedule struct {
 	loadContext, procedureContext context.Context
 	// exclusion is shared by all episodes, except for isolated ones.
 	exclusion sync.RWMutex
+	// siteMutex keeps `serafin site recover`, which gives up on silent nodes, apart from the faults of whole sites.
+	// The recoveries of both sites share it, because each may wait for the other.
+	siteMutex sharedMutex
 }
 
 // track is a series of episodes. The tracks run independently, so their faults overlap.
@@ -49,7 +54,7 @@ type track struct {
 // recoveryTimeout after ctx is recorded as a recovery error.
 //
 // The faults stay within the promises: a site loses one disk at a time, and the next only after its
-// repair, or it loses all disks while it is in sync. The witness is never rolled back.
+// repair, or all its disks are wiped, unmounted or rolled back while it is in sync.
 func (i *Injector) InjectRandomFaults(ctx context.Context, seed uint64, recoveryTimeout time.Duration) error {
 	group, ctx := errgroup.WithContext(ctx)
 	procedureContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -69,7 +74,7 @@ func (s *schedule) listTracks(meanGap time.Duration) []track {
 	tracks := []track{
 		{s.failSite, meanGap},
 		{func(random *rand.Rand) error { return s.applyShared(random, drawLinkEpisode(random)) }, meanGap},
-		{func(random *rand.Rand) error { return s.applyShared(random, drawWitnessEpisode(random)) }, meanGap},
+		{s.failWitness, meanGap},
 		{s.changeMode, procedureGapFactor * meanGap},
 	}
 	for _, site := range history.Sites {
@@ -77,6 +82,12 @@ func (s *schedule) listTracks(meanGap time.Duration) []track {
 		tracks = append(tracks,
 			track{func(random *rand.Rand) error { return s.failNode(random, site) }, meanGap},
 			track{func(random *rand.Rand) error { return s.changeMembers(random, site, maxNodeCount) }, procedureGapFactor * meanGap})
+	}
+	if s.DegradesNodes {
+		tracks = append(tracks, track{s.degradeNode, minMeanGap})
+	}
+	if s.OverloadedLinkMbit > 0 {
+		tracks = append(tracks, track{s.overloadRandomSite, minMeanGap})
 	}
 	return tracks
 }
@@ -135,41 +146,107 @@ func (s *schedule) failNode(random *rand.Rand, site string) error {
 		if s.recorder.WaitForStatus(s.loadContext, site, history.IsRepaired) != nil {
 			return nil // The workload has ended. The audit judges the repair.
 		}
-		return s.applyEpisode(random, drawNodeEpisode(random, pickUniform(random, s.recorder.ListNodes(site)...).Name))
+		startTime, node := s.recorder.GetTime(), pickUniform(random, s.recorder.ListNodes(site)...).Name
+		if err := s.applyEpisodeOrDamage(random, node, drawNodeEpisode(random, node)); err != nil {
+			return err
+		}
+		s.superviseRepair(site, startTime)
+		s.endFaults(node, history.Damage)
+		return nil
 	})
+}
+
+// superviseRepair returns once site is repaired, or the workload has ended. It runs `serafin site recover` if the site
+// waits, and the faults from startTime on allow that.
+func (s *schedule) superviseRepair(site string, startTime time.Duration) {
+	for isLast := false; !isLast && s.IsWaiting(s.procedureContext, site, history.IsRepaired); {
+		isLast = s.loadContext.Err() != nil
+		if !s.recorder.GetHistory().MayNeedOperator(site, startTime) {
+			continue
+		}
+		s.siteMutex.lockShared()
+		if s.AreShardsWaiting(s.procedureContext, site) {
+			s.RequireCommand(s.procedureContext, history.Forever, history.Recover, site)
+		}
+		s.siteMutex.unlockShared()
+	}
+}
+
+func (s *schedule) degradeNode(random *rand.Rand) error {
+	site := pickUniform(random, history.Sites...)
+	return s.applyShared(random, drawDegradationEpisode(random, site, pickUniform(random, s.recorder.ListNodes(site)...).Name))
+}
+
+func (s *schedule) failWitness(random *rand.Rand) error {
+	return s.runShared(func() error {
+		defer s.endFaults(history.Witness, history.Damage)
+		return s.applyEpisodeOrDamage(random, history.Witness, drawWitnessEpisode(random))
+	})
+}
+
+// applyEpisodeOrDamage applies phases, or else damages a file of target while it runs or is down, and restarts it.
+func (s *schedule) applyEpisodeOrDamage(random *rand.Rand, target string, phases episode) error {
+	if random.IntN(episodesPerDamage) != 0 {
+		return s.applyEpisode(random, phases)
+	}
+	damage := drawFileDamage(random, target)
+	damage.ForeignDirectory = pickUniform(random, s.recorder.GetCluster().Nodes...).DataDirectory
+	preparation := episode{pickUniform(random, nil, []string{"kill " + target})}
+	if damage.Kind == Old {
+		preparation = append(episode{{"snapshot " + target}}, preparation...)
+	}
+	if err := s.applyEpisode(random, preparation); err != nil {
+		return err
+	}
+	if _, err := s.damageFile(target, damage); err != nil {
+		return err
+	}
+	s.waitDuringFault(random)
+	return s.applyEpisode(random, newKillEpisode(target))
 }
 
 func (s *schedule) failSite(random *rand.Rand) error {
 	site := pickUniform(random, history.Sites...)
 	if random.IntN(siteEpisodesPerIsolated) != 0 {
-		return s.applyShared(random, drawSiteEpisode(random, site))
+		return s.runShared(func() error {
+			s.siteMutex.Lock()
+			defer s.siteMutex.Unlock()
+			return s.applyEpisode(random, drawSiteEpisode(random, site))
+		})
 	}
-	err := s.applyIsolated(pickUniform(random, newWipeEpisode(site), newWipeEpisode(site), newKillEpisode(site), newPauseEpisode(site)))
+	err := s.applyIsolated(pickUniform(random, newWipeEpisode(site), newRollbackEpisode(site), newUnmountEpisode(site), newKillEpisode(site), newPauseEpisode(site)))
 	// The other tracks continue during the recovery. After a wipe the survivor has the only copy, so it must stay up.
-	s.waitForSync()
+	s.waitForBothSites(history.IsRecovered)
 	return err
 }
 
-// applyIsolated applies a fault of two phases while the sites are in sync and no other fault is in force. All
+// applyIsolated applies each phase but the last while the sites are in sync and no other fault is in force. All
 // acknowledged writes are then two_site, and the other site must take over.
 func (s *schedule) applyIsolated(phases episode) error {
 	s.exclusion.Lock()
 	defer s.exclusion.Unlock()
-	if !s.waitForSync() {
-		return nil
-	}
 	ctx := context.WithoutCancel(s.loadContext)
-	if err := s.ApplyCommands(ctx, phases[0]...); err != nil {
-		return err
+	for _, phase := range phases[:len(phases)-1] {
+		if !s.waitForBothSites(isReadyForHandoff) {
+			return nil
+		}
+		if err := s.ApplyCommands(ctx, phase...); err != nil {
+			return err
+		}
+		history.Sleep(s.loadContext, isolatedFaultDuration)
 	}
-	history.Sleep(s.loadContext, isolatedFaultDuration)
-	return s.ApplyCommands(ctx, phases[1]...)
+	return s.ApplyCommands(ctx, phases[len(phases)-1]...)
 }
 
-// waitForSync returns false if the workload ends first.
-func (s *schedule) waitForSync() bool {
+// isReadyForHandoff also requires the witness, because a site that has not yet reconnected to a restarted one reports in_sync.
+func isReadyForHandoff(status client.SiteStatus) bool {
+	return history.IsRecovered(status) && status.WitnessReachable
+}
+
+// waitForBothSites returns false if the workload ends before isExpected accepts a status of each site.
+func (s *schedule) waitForBothSites(isExpected func(client.SiteStatus) bool) bool {
 	for _, site := range history.Sites {
-		if s.recorder.WaitForStatus(s.loadContext, site, history.IsRecovered) != nil {
+		if s.recorder.WaitForStatus(s.loadContext, site, isExpected) != nil {
 			return false
 		}
 	}

@@ -45,12 +45,14 @@ func (v Verdict) NeedsDisks() bool {
 type Totals struct {
 	Operations map[string]int `json:"operations"`
 	Faults     map[string]int `json:"faults"`
+	// Cases counts the cases of the storage sweep by type, and those that needed the operator or lost a write.
+	Cases      map[string]int `json:"cases,omitempty"`
 	Violations map[string]int `json:"violations"`
 	Warnings   map[string]int `json:"warnings"`
 }
 
 func newTotals() Totals {
-	return Totals{map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}}
+	return Totals{map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}}
 }
 
 // CountTotals counts the history and the findings.
@@ -64,6 +66,9 @@ func (v Verdict) CountTotals() Totals {
 			totals.Faults[describeFaultType(fault)]++
 		}
 	}
+	if v.History.CaseName != "" {
+		totals.Cases[describeCase(v.History)]++
+	}
 	for _, violation := range v.Violations {
 		totals.Violations[violation.Check]++
 	}
@@ -76,11 +81,15 @@ func (v Verdict) CountTotals() Totals {
 func (t Totals) addTotals(other Totals) {
 	addCounts(t.Operations, other.Operations)
 	addCounts(t.Faults, other.Faults)
+	addCounts(t.Cases, other.Cases)
 	addCounts(t.Violations, other.Violations)
 	addCounts(t.Warnings, other.Warnings)
 }
 
 func (t Totals) printCounts(output io.Writer) {
+	if len(t.Cases) > 0 {
+		fmt.Fprintf(output, "cases: %s\n", formatCounts(t.Cases))
+	}
 	fmt.Fprintf(output, "operations: %s\nfaults: %s\nviolations: %s\n", formatCounts(t.Operations), formatCounts(t.Faults), formatCounts(t.Violations))
 }
 
@@ -102,6 +111,17 @@ func (v Verdict) PrintReport(output io.Writer) {
 	}
 }
 
+func describeCase(recorded *history.History) string {
+	description := recorded.CaseName
+	if slices.ContainsFunc(recorded.Faults, func(fault history.Fault) bool { return fault.Kind == history.Recover }) {
+		description += " + site recover"
+	}
+	if checker.CountExcusedWrites(recorded) > 0 {
+		description += " + every copy of a write destroyed"
+	}
+	return description
+}
+
 func describeOutcome(operation *history.Operation) string {
 	switch {
 	case operation.Durability != "":
@@ -114,6 +134,9 @@ func describeOutcome(operation *history.Operation) string {
 }
 
 func describeFaultType(fault history.Fault) string {
+	if damageKind, _, hasFile := strings.Cut(fault.Detail, " "); hasFile {
+		fault.Kind = history.FaultKind(damageKind + " file of")
+	}
 	switch {
 	case fault.Kind == history.Cut || fault.Kind == history.HoldBulk:
 		return string(fault.Kind)

@@ -15,6 +15,8 @@ type Series struct {
 	// Duration is the time during which trials start. Each worker runs at least one.
 	Duration    time.Duration
 	WorkerCount int
+	// SweepsStorage selects the smaller estimate of the space for a trial.
+	SweepsStorage bool
 	// RunSeed runs one trial. A trial has failed if it returns an error, which says where the evidence is.
 	RunSeed func(ctx context.Context, seed uint64) (Totals, error)
 	// GetFreeBytes returns the free space of the file system that holds the clusters' disks and the evidence.
@@ -27,8 +29,8 @@ type Series struct {
 	failedSeeds []uint64
 }
 
-// bytesPerTrial is the space for the disks of one cluster during a trial of 2 min.
-const bytesPerTrial = 8 << 30
+// The space for the disks of one cluster during a trial of 2 min, and during a case of the storage sweep.
+const bytesPerRandomTrial, bytesPerStorageCase uint64 = 8 << 30, 2 << 30
 
 // RunTrials prints a line per trial and then the totals. It returns an error if a trial has failed or ctx has ended.
 func (s *Series) RunTrials(ctx context.Context) error {
@@ -61,6 +63,10 @@ func (s *Series) hasSpace() bool {
 	defer s.mutex.Unlock()
 	if len(s.failedSeeds) == 0 {
 		return true
+	}
+	bytesPerTrial := bytesPerRandomTrial
+	if s.SweepsStorage {
+		bytesPerTrial = bytesPerStorageCase
 	}
 	freeBytes, err := s.GetFreeBytes()
 	if neededBytes := uint64(s.WorkerCount) * bytesPerTrial; err == nil && freeBytes < neededBytes {

@@ -15,7 +15,7 @@ func TestSeriesContinuesAfterFailedSeedAndSumsTotals(t *testing.T) {
 	defer cancel()
 	var output strings.Builder
 	series := Series{FirstSeed: 7, Duration: time.Hour, WorkerCount: 1, Output: &output}
-	series.GetFreeBytes = func() (uint64, error) { return bytesPerTrial, nil }
+	series.GetFreeBytes = func() (uint64, error) { return bytesPerRandomTrial, nil }
 	series.RunSeed = func(_ context.Context, seed uint64) (Totals, error) {
 		totals := Totals{Operations: map[string]int{"two_site": 10}, Faults: map[string]int{"cut": 2}}
 		switch seed {
@@ -35,12 +35,12 @@ func TestSeriesContinuesAfterFailedSeedAndSumsTotals(t *testing.T) {
 
 func TestSeriesStopsBeforeEvidenceFillsTheDisk(t *testing.T) {
 	var output strings.Builder
-	freeBytes := uint64(3*bytesPerTrial - 1)
+	freeBytes := 3*bytesPerRandomTrial - 1
 	series := Series{FirstSeed: 7, Duration: time.Hour, WorkerCount: 1, Output: &output}
 	series.GetFreeBytes = func() (uint64, error) { return freeBytes, nil }
 	series.RunSeed = func(context.Context, uint64) (Totals, error) {
-		require.GreaterOrEqual(t, freeBytes, uint64(bytesPerTrial))
-		freeBytes -= bytesPerTrial
+		require.GreaterOrEqual(t, freeBytes, bytesPerRandomTrial)
+		freeBytes -= bytesPerRandomTrial
 		return Totals{}, errors.New("the evidence is in directory")
 	}
 	require.EqualError(t, series.RunTrials(t.Context()), "the seeds [7 8] failed")

@@ -25,8 +25,14 @@ type Options struct {
 	// RecoveryTimeout bounds each wait for the cluster once the faults have ended.
 	RecoveryTimeout time.Duration
 	FileGracePeriod time.Duration
+	// Executable is the program of a local cluster. The default is the running program.
+	Executable string
 	// FencesForAudit makes RunExternal also audit each site while the other is fenced.
 	FencesForAudit bool
+	// DegradesNodes sets injector.Injector.DegradesNodes.
+	DegradesNodes bool
+	// OverloadedLinkMbit sets injector.Injector.OverloadedLinkMbit.
+	OverloadedLinkMbit int
 }
 
 // RunExternal records the workload and the audit on a cluster whose faults, if any, come from outside.
@@ -59,6 +65,13 @@ func RunExternal(ctx context.Context, cluster *clusterfile.File, options Options
 // RunLocal records the workload under random faults, and the audit, on the running local cluster in directory.
 // With an error it may also return what it has recorded.
 func RunLocal(ctx context.Context, directory string, options Options) (*history.History, error) {
+	return recordLocal(ctx, directory, options, func(recorder *history.Recorder, faults *injector.Injector) error {
+		return runFaultsAndAudit(ctx, recorder, faults, options)
+	})
+}
+
+// recordLocal calls run while it watches the processes of the local cluster in directory.
+func recordLocal(ctx context.Context, directory string, options Options, run func(*history.Recorder, *injector.Injector) error) (*history.History, error) {
 	cluster, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
 	if err != nil {
 		return nil, err
@@ -69,10 +82,11 @@ func RunLocal(ctx context.Context, directory string, options Options) (*history.
 	}
 	defer recorder.Close()
 	faults := injector.New(directory, recorder)
+	faults.Executable, faults.DegradesNodes, faults.OverloadedLinkMbit = options.Executable, options.DegradesNodes, options.OverloadedLinkMbit
 	watchContext, stopWatch := context.WithCancel(ctx)
 	var watcher errgroup.Group
 	watcher.Go(func() error { return faults.WatchProcesses(watchContext) })
-	err = runFaultsAndAudit(ctx, recorder, faults, options)
+	err = run(recorder, faults)
 	stopWatch()
 	err = errors.Join(err, watcher.Wait(), faults.RecordPanics(), ctx.Err())
 	return recorder.GetHistory(), err
@@ -86,7 +100,10 @@ func runFaultsAndAudit(ctx context.Context, recorder *history.Recorder, faults *
 		return faults.InjectRandomFaults(loadContext, options.Workload.Seed, options.RecoveryTimeout)
 	})
 	workload.Run(loadContext, recorder, options.Workload)
-	if err := group.Wait(); err != nil {
+	stopReports := recorder.ReportProgress(ctx, "the end of the faults")
+	err := group.Wait()
+	stopReports()
+	if err != nil {
 		return fmt.Errorf("inject faults: %w", err)
 	}
 	if !AuditTogether(ctx, recorder, options.RecoveryTimeout) {
@@ -100,6 +117,8 @@ func runFaultsAndAudit(ctx context.Context, recorder *history.Recorder, faults *
 // AuditTogether waits for the cluster to recover, which it reports, and audits both sites.
 func AuditTogether(ctx context.Context, recorder *history.Recorder, timeout time.Duration) bool {
 	if !recorder.WaitForRecovery(ctx, timeout) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		workload.Audit(ctx, recorder, 0, history.Sites...)
 		return false
 	}

@@ -36,6 +36,7 @@ type siteFile struct {
 // RepeatWrites repeats at both sites every write that has no final answer, and a sample of the others.
 // That reveals the envelopes whose receipts were lost. timeout bounds the retries of one request.
 func RepeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.Duration) {
+	defer recorder.ReportProgress(ctx, "the repeats of writes")()
 	a := &auditor{recorder: recorder, timeout: timeout}
 	lastAttempts := map[string]*history.Operation{}
 	for _, operation := range recorder.GetHistory().Operations {
@@ -70,8 +71,9 @@ func RepeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.
 }
 
 // Audit reads at each of sites every envelope that an answer has named, its files and every acknowledged upload.
-// timeout bounds the retries of one request.
-func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duration, sites ...string) {
+// timeout bounds the retries of one request. Audit reports whether every request was answered within it.
+func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duration, sites ...string) bool {
+	defer recorder.ReportProgress(ctx, "the audit of envelopes and files")()
 	a := &auditor{recorder: recorder, timeout: timeout}
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
@@ -99,6 +101,23 @@ func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duratio
 		mayBeUncertain := len(sites) == 1 && operation.Start+recorded.FileGracePeriod < recorder.GetTime()+timeout
 		if operation.Kind == history.Upload && operation.IsSuccess() && !mayBeUncertain {
 			auditAtSites(func(site string) { a.auditFile(ctx, siteFile{site, operation.Tenant, operation.FileHash}) })
+		}
+	}
+	_ = group.Wait() // Failures are in the history.
+	return !a.hasTimedOut.Load()
+}
+
+// UploadLostFiles uploads the files again of which a fault has left no copy. timeout bounds the retries of one request.
+func UploadLostFiles(ctx context.Context, recorder *history.Recorder, timeout time.Duration) {
+	a := &auditor{recorder: recorder, timeout: timeout}
+	var group errgroup.Group
+	group.SetLimit(auditConcurrency)
+	for _, loss := range recorder.GetHistory().DiskLosses {
+		for _, file := range loss.Files {
+			group.Go(func() error {
+				a.retryAttempts(ctx, file.Tenant, loss.Site, func(target history.Target) *history.Operation { return recorder.UploadFile(ctx, target, file.File) })
+				return nil
+			})
 		}
 	}
 	_ = group.Wait() // Failures are in the history.
@@ -167,7 +186,7 @@ func (a *auditor) retryAttempts(ctx context.Context, tenant, site string, attemp
 		if time.Since(start) > a.timeout {
 			a.hasTimedOut.Store(true)
 		}
-		if !operation.IsRetryable() || a.hasTimedOut.Load() || !history.Sleep(ctx, auditRetryDelay) {
+		if !operation.IsRetryable() || operation.IsEnvelopeMissing() || a.hasTimedOut.Load() || !history.Sleep(ctx, auditRetryDelay) {
 			return operation
 		}
 	}

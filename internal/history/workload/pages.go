@@ -80,6 +80,7 @@ func (t *task) listEnvelopes() {
 // AuditPages reads each feed that the workload has followed to its end, and again from its start at each site.
 // It also lists all envelopes of that feed's tenant at each site. timeout bounds the retries of one request.
 func AuditPages(ctx context.Context, recorder *history.Recorder, timeout time.Duration) {
+	defer recorder.ReportProgress(ctx, "the audit of feeds and lists")()
 	a := &auditor{recorder: recorder, timeout: timeout}
 	var group errgroup.Group
 	followed := map[string]*feedChain{}

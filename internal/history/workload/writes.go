@@ -164,8 +164,7 @@ func (t *task) raceActions() {
 	first := t.drawAction(target, 10)
 	second := *first
 	if t.drawChance(60) {
-		second.ID = t.recorder.NewRequest(first.Type).ID
-		second.Key = second.ID
+		second.ID, second.Key = t.recorder.NewID(), t.recorder.NewID()
 	}
 	requests := map[string]*history.Request{history.Sites[0]: first, history.Sites[1]: &second}
 	t.runAtBothSites(func(siteTask *task, site string) { siteTask.sendAction(target, site, requests[site]) })
@@ -207,6 +206,10 @@ func (t *task) uploadFile() {
 	if !isFound || t.drawChance(60) {
 		file = tenantFile{t.pickTenant(), t.drawFile()}
 	}
+	t.sendUpload(file)
+}
+
+func (t *task) sendUpload(file tenantFile) {
 	operation := t.retryAttempts(file.tenant, t.pickSite(), func(target history.Target) *history.Operation {
 		return t.recorder.UploadFile(t.ctx, target, file.File)
 	})

@@ -24,6 +24,8 @@ tests:
     input_series:
       - {series: 'serafin_shards_configured{site="a",node="a1"}', values: 4x40}
       - {series: 'serafin_shards_led{site="a",node="a1"}', values: 3x40}
+      - {series: 'serafin_sample_succeeded{site="a",node="a1"}', values: 1x40}
+      - {series: 'serafin_site_nodes_up{site="a",node="a1"}', values: 1x40}
       - {series: 'serafin_shards_detached{site="a",node="a1"}', values: 3x40}
       - {series: 'serafin_shards_granted{site="a",node="a1"}', values: 0x40}
       - {series: 'serafin_peer_site_reachable{site="a",node="a1"}', values: 0x40}
@@ -40,3 +42,27 @@ tests:
           - {labels: '{alertname="SerafinShardsWithoutLeader"}', value: 1}
           - {labels: '{alertname="SerafinSiteAlone"}', value: 1}
           - {labels: '{alertname="SerafinWitnessUnavailable"}', value: 1}
+
+  - name: a replacement machine that leads shards and is not yet a target
+    interval: 1m
+    input_series:
+      - {series: 'serafin_shards_configured{site="a",node="a1"}', values: 4x40}
+      - {series: 'serafin_shards_led{site="a",node="a1"}', values: 3x40}
+      - {series: 'serafin_sample_succeeded{site="a",node="a1"}', values: 1x40}
+      - {series: 'serafin_site_nodes_up{site="a",node="a1"}', values: 2x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SerafinNodeNotScraped"}', value: 1}
+
+  - name: a node that is degraded intermittently, and one that was so once
+    interval: 1m
+    input_series:
+      - {series: 'serafin_degraded{site="a",node="a1"}', values: 0x10 1 1 0 1 1 0 1 1 0 1}
+      - {series: 'serafin_degraded{site="a",node="a2"}', values: 0x14 1 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SerafinNodeDegraded",node="a1"}', value: 1}

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/merge"
+)
+
+func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {
+	command := newSiteSubcommand("acknowledge-loss", "Clear a site's report of lost steps, and delete the damaged replicas that it has merged")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		site := arguments[0]
+		// This checks that the nodes of --url belong to the site.
+		if _, err := f.newOperator(command, site); err != nil {
+			return err
+		}
+		result, err := callAnyNode[merge.Acknowledgement](command, f.OperatorFlags, [2]string{site}, merge.AcknowledgeLossPath, struct{}{})
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Acknowledged at site %s. Lost steps: %d. Shards with possible loss: %d. Damaged replicas deleted: %d.\n",
+				site, result.Loss.LostStepCount, result.Loss.PossibleShardCount, result.ReleasedCount)
+		}
+		return err
+	}
+	return command
+}

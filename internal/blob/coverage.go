@@ -1,0 +1,199 @@
+package blob
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
+)
+
+const (
+	coverageTimeout = 1200 * time.Millisecond
+	// A refresh or a pass calls every node of a site, so the pause after it grows with the site.
+	pausePerNode = 25 * time.Millisecond
+)
+
+// Coverage holds this node's certificates, and collects those of its site. coverage_rules.go has the rules.
+type Coverage struct {
+	service *Service
+	// token starts at a random value and rises with each lost copy.
+	token atomic.Uint64
+	// view is the latest result of refreshView. Before the first, no group is covered.
+	view atomic.Pointer[coverageView]
+	// changed wakes runRefreshes.
+	changed chan struct{}
+	// copyLost wakes runAnnouncements.
+	copyLost     chan struct{}
+	gate         gateCoverage
+	strayReports strayReportTable
+
+	mutex sync.Mutex
+	// certificates holds the view from before each group's latest complete comparison, or nil.
+	certificates [ids.FileGroupCount]*coverageView
+	strayGroups  groupSet
+	// uncopiedGroups is the result of selectUncopiedGroups for strayGroups.
+	uncopiedGroups groupSet
+	// incompleteGroups is the result of the baseAudit.
+	incompleteGroups groupSet
+	isRunning        bool
+}
+
+func newCoverage(s *Service) *Coverage {
+	c := &Coverage{service: s, changed: make(chan struct{}, 1), copyLost: make(chan struct{}, 1)}
+	c.gate.service, c.gate.changeTimes = s, map[ids.NodeID]time.Time{}
+	c.token.Store(rand.Uint64()>>1 + 1)
+	c.view.Store(&coverageView{uncoveredCount: ids.FileGroupCount})
+	c.gate.view.Store(c.view.Load())
+	return c
+}
+
+// isEnabled is false while a node may run a version that cannot compare.
+func (c *Coverage) isEnabled() bool {
+	return c.service.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
+}
+
+// CountUncovered asks every live node of the site, and returns the number of file groups of which the
+// site may lack acknowledged files.
+func (c *Coverage) CountUncovered(ctx context.Context) int {
+	if !c.isEnabled() {
+		return 0
+	}
+	return computeCoverage(c.collectReports(ctx), c.service.options.GetPlacement()).uncoveredCount
+}
+
+func (c *Coverage) recordLostCopy() {
+	c.gate.recordToken(c.service.self, c.token.Add(1))
+	wakeup.Notify(c.copyLost)
+	wakeup.Notify(c.changed)
+}
+
+func (c *Coverage) setCertificate(group ids.FileGroup, view *coverageView) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.certificates[group] = view
+}
+
+func (c *Coverage) setIncompleteGroups(groups groupSet) {
+	defer wakeup.Notify(c.changed)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.incompleteGroups = groups
+}
+
+func (c *Coverage) getCertificate(group ids.FileGroup) *coverageView {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.certificates[group]
+}
+
+func (c *Coverage) buildReport() *CoverageReport {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	report := &CoverageReport{IncompleteGroups: new(c.incompleteGroups)[:]}
+	if c.isRunning {
+		report.StrayGroups, report.UncopiedGroups = new(c.strayGroups)[:], new(c.uncopiedGroups)[:]
+	}
+	if !c.isRunning || !c.service.options.Packs.ArePacksChecked() {
+		return report
+	}
+	report.Token = c.token.Load()
+	sets := map[*coverageView]*groupSet{}
+	for group, view := range &c.certificates {
+		if view == nil {
+			continue
+		}
+		if sets[view] == nil {
+			sets[view] = new(groupSet)
+			report.Certificates = append(report.Certificates, &Certificate{Tokens: view.tokens, Groups: sets[view][:]})
+		}
+		sets[view].addGroup(ids.FileGroup(group))
+	}
+	return report
+}
+
+// serveReport also learns that the sender has started or lost a copy.
+func (c *Coverage) serveReport(_ context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
+	var request CoverageReport
+	if err := request.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	if c.gate.recordToken(from, request.Token) {
+		wakeup.Notify(c.changed)
+	}
+	return c.buildReport().MarshalVT()
+}
+
+func (c *Coverage) collectReports(ctx context.Context) map[ids.NodeID]*CoverageReport {
+	request, _ := (&CoverageReport{Token: c.buildReport().Token}).MarshalVT()
+	reports := map[ids.NodeID]*CoverageReport{}
+	for node, reply := range callLiveNodes(ctx, c.service.environment, c.service.options.GetSiteNodes(), methodGetCoverage, coverageTimeout, request) {
+		if report := new(CoverageReport); report.UnmarshalVT(reply) == nil {
+			reports[node] = report
+		}
+	}
+	return reports
+}
+
+// runRefreshes keeps the view current, and signals refreshed each time. It polls only while a comparison can change the view.
+func (c *Coverage) runRefreshes(ctx context.Context, refreshed chan struct{}) {
+	s := c.service
+	s.options.Transport.GetClusterVersion().Subscribe(func() { wakeup.Notify(c.changed) })
+	for reports := map[ids.NodeID]*CoverageReport(nil); ctx.Err() == nil; {
+		isPolling := false
+		if c.isEnabled() {
+			reports = c.refreshView(ctx, reports)
+			wakeup.Notify(refreshed)
+			isPolling = reports[s.self].GetToken() == 0 || c.view.Load().uncoveredCount > 0 && !s.options.IsPeerSiteGone()
+		}
+		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
+	}
+}
+
+// waitForWork pauses, and then unless hasWork waits for a signal or for timeout.
+func (c *Coverage) waitForWork(ctx context.Context, hasWork bool, signal <-chan struct{}, timeout time.Duration) {
+	if ctxtime.Sleep(ctx, pausePerNode*time.Duration(len(c.service.options.GetSiteNodes()))) != nil || hasWork {
+		return
+	}
+	select {
+	case <-signal:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
+
+// refreshView returns the reports of the new view. A live node that is too slow keeps its report from
+// previous, since uncovered groups would add checks to the requests of an overloaded site.
+func (c *Coverage) refreshView(ctx context.Context, previous map[ids.NodeID]*CoverageReport) map[ids.NodeID]*CoverageReport {
+	strayGroups := findStrayGroups(c.service.environment)
+	uncopiedGroups := c.selectUncopiedGroups(strayGroups)
+	c.mutex.Lock()
+	c.strayGroups, c.uncopiedGroups, c.isRunning = strayGroups, uncopiedGroups, true
+	c.mutex.Unlock()
+	requestTime := time.Now()
+	reports := c.collectReports(ctx)
+	c.strayReports.recordReports(reports)
+	for node, report := range previous {
+		if reports[node] == nil && c.service.isUp(node) {
+			reports[node] = report
+		}
+	}
+	view := computeCoverage(reports, c.service.options.GetPlacement())
+	c.markReturnedNodes(view.tokens)
+	c.view.Store(view)
+	c.gate.setReports(reports, requestTime, func(node ids.NodeID) bool { return reports[node] != previous[node] })
+	return reports
+}
+
+// callLiveNodes returns the replies of those of nodes that answer within timeout.
+func callLiveNodes(ctx context.Context, e *environment, nodes []ids.NodeID, method transport.Method, timeout time.Duration, payload []byte) map[ids.NodeID][]byte {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return e.options.Transport.CallEach(ctx, nodes, e.isUp, method, payload)
+}

@@ -1,0 +1,88 @@
+package blob
+
+import (
+	"slices"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+)
+
+// A file group is covered if the site provably holds all its acknowledged files. The proof is a member's
+// certificate: it held them when it compared with the peer site. Each later file is on a write quorum, so
+// the certificate is valid until the tokens of a write quorum of the members have changed.
+
+// groupSet is a bitmap of file groups.
+type groupSet [ids.FileGroupCount / 8]byte
+
+// decodeGroupSet takes missing bytes as zeros.
+func decodeGroupSet(encoded []byte) (set groupSet) {
+	copy(set[:], encoded)
+	return set
+}
+
+func (s *groupSet) addGroup(group ids.FileGroup) { s[group/8] |= 1 << (group % 8) }
+
+func (s *groupSet) hasGroup(group ids.FileGroup) bool { return s[group/8]&(1<<(group%8)) != 0 }
+
+func (s *groupSet) listGroups() (groups []ids.FileGroup) {
+	for group := range ids.FileGroup(ids.FileGroupCount) {
+		if s.hasGroup(group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// tokenMap maps an ids.NodeID to its token. A node that does not answer has token 0.
+type tokenMap = map[uint32]uint64
+
+func countChangedTokens(before, after tokenMap, nodes []ids.NodeID) (count int) {
+	for _, node := range nodes {
+		if before[uint32(node)] != after[uint32(node)] {
+			count++
+		}
+	}
+	return count
+}
+
+// coverageView is the immutable result of one collection of reports.
+type coverageView struct {
+	tokens         tokenMap
+	covered        groupSet
+	uncoveredCount int
+	// strayHolders maps a group to the nodes that hold files of it without being members.
+	strayHolders map[ids.FileGroup][]ids.NodeID
+	// hasStrayReport is false for a node that strayHolders may omit.
+	hasStrayReport map[ids.NodeID]bool
+}
+
+func computeCoverage(reports map[ids.NodeID]*CoverageReport, files *placement.Files) *coverageView {
+	view := &coverageView{tokens: tokenMap{}, strayHolders: map[ids.FileGroup][]ids.NodeID{}, hasStrayReport: map[ids.NodeID]bool{}}
+	for node, report := range reports {
+		view.tokens[uint32(node)] = report.Token
+		view.hasStrayReport[node] = len(report.StrayGroups) > 0
+		for _, group := range new(decodeGroupSet(report.StrayGroups)).listGroups() {
+			view.strayHolders[group] = append(view.strayHolders[group], node)
+		}
+	}
+	for node, report := range reports {
+		for _, certificate := range report.Certificates {
+			if report.Token == 0 || certificate.Tokens[uint32(node)] != report.Token {
+				continue
+			}
+			for _, group := range new(decodeGroupSet(certificate.Groups)).listGroups() {
+				members := files.Groups[group].GetMembers()
+				if slices.Contains(members, node) && countChangedTokens(certificate.Tokens, view.tokens, members) < writeQuorum {
+					view.covered.addGroup(group)
+				}
+			}
+		}
+	}
+	for _, report := range reports {
+		for index, incomplete := range decodeGroupSet(report.IncompleteGroups) {
+			view.covered[index] &^= incomplete
+		}
+	}
+	view.uncoveredCount = ids.FileGroupCount - len(view.covered.listGroups())
+	return view
+}

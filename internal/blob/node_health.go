@@ -1,0 +1,32 @@
+package blob
+
+import (
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+// NodeHealth is the part of health.Monitor that the file service uses. Its methods do not block.
+type NodeHealth interface {
+	IsDegraded(ids.NodeID) bool
+	IsCutFromPeerSite() bool
+	RecordCall(node ids.NodeID, latency time.Duration, byteCount int)
+}
+
+// isDegraded is false for this node, which is on the path of its own requests anyway.
+func (e *environment) isDegraded(node ids.NodeID) bool {
+	return node != e.self && e.options.Health != nil && e.options.Health.IsDegraded(node)
+}
+
+func (e *environment) recordCall(node ids.NodeID, latency time.Duration, byteCount int) {
+	if node.GetSite() == e.self.GetSite() {
+		e.options.Throttle.RecordLiveCall(latency, time.Now)
+	}
+	if e.options.Health != nil {
+		e.options.Health.RecordCall(node, latency, byteCount)
+	}
+}
+
+func (e *environment) isCutFromPeerSite() bool {
+	return e.options.Health != nil && e.options.Health.IsCutFromPeerSite()
+}

@@ -1,0 +1,73 @@
+package blob
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+)
+
+func TestStrayFileIsUncopiedUntilItsHandoff(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteB, file)
+	holder := c.getOtherNode(ids.SiteB, list...)
+	c.downNodes.Store(list[0], true) // stops the handoff
+	c.putCopies(file, holder.self)
+	require.True(t, holder.Coverage.HasUncopiedStrays())
+
+	c.downNodes.Delete(list[0])
+	c.waitForReplicas(ids.SiteB, file)
+	c.waitUntil(func(t *assert.CollectT) { require.False(t, holder.Coverage.HasUncopiedStrays()) })
+}
+
+func TestStrayFileIsFoundBeforeItsHolderHasReported(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteB, file)
+	reader, holder := c.nodes[list[1]], c.getOtherNode(ids.SiteB, list...)
+	c.downNodes.Store(list[0], true) // stops the handoff
+	c.putCopies(file, holder.self)
+
+	// No report of holder is recent enough, as just after its start.
+	gate := &reader.Coverage.gate
+	gate.mutex.Lock()
+	gate.changeTimes[holder.self] = time.Now().Add(testTimeout)
+	gate.updateViewLocked()
+	gate.mutex.Unlock()
+
+	require.True(t, reader.Coverage.mayHaveStrayCopy(c.ctx, file.Key))
+	c.requireDownloads(reader, file)
+}
+
+func TestLastReportOfAStrayHolderOutlastsItsFailure(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteB, file)
+	reader, holder := c.nodes[list[1]], c.getOtherNode(ids.SiteB, list...)
+	c.downNodes.Store(list[0], true) // stops the handoff
+	c.putCopies(file, holder.self)
+	holder.Coverage.refreshView(c.ctx, nil)
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, reader.Coverage.refreshView(c.ctx, nil), holder.self) })
+	require.False(t, reader.Coverage.HasUnreachableStrayHolder(file.Key), "only a member is down")
+
+	c.downNodes.Store(holder.self, true)
+	require.NotContains(t, reader.Coverage.refreshView(c.ctx, nil), holder.self)
+	for _, other := range append(c.newFiles(8), file) {
+		require.Equal(t, other.Key.GetGroup() == file.Key.GetGroup(), reader.Coverage.HasUnreachableStrayHolder(other.Key))
+	}
+
+	c.downNodes.Delete(holder.self)
+	require.True(t, reader.Coverage.HasUnreachableStrayHolder(file.Key), "holder has not reported since its return")
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, reader.Coverage.refreshView(c.ctx, nil), holder.self) })
+	require.False(t, reader.Coverage.HasUnreachableStrayHolder(file.Key))
+}

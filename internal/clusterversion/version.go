@@ -1,0 +1,21 @@
+// Package clusterversion decides which rules and formats a cluster uses while its processes run different programs.
+//
+// The cluster version rises once every member runs a program that supports it, and never falls. Package
+// transport passes it on ahead of every message that may depend on it, and refuses older programs.
+//
+// To add a version, add a constant, make it Current, and guard each new rule, limit or format with
+// Tracker.IsActive, or inside a shard with machine.isVersionActive.
+package clusterversion
+
+// Version identifies a set of replicated rules, formats and messages.
+type Version uint32
+
+const (
+	// Initial is the version of the programs that had no cluster version.
+	Initial Version = 1
+	// Recovery adds the verification of restarted replicas, quarantine, merging and the comparison of replicas.
+	Recovery Version = 2
+
+	// Current is the highest version that this program supports. A new cluster starts at it.
+	Current = Recovery
+)

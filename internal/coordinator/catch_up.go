@@ -1,0 +1,48 @@
+package coordinator
+
+import "time"
+
+const (
+	// stalledCatchUpTimeout exceeds the time that a slow link needs for one batch of owed files.
+	stalledCatchUpTimeout = time.Minute
+	// blockedCatchUpTimeout applies if a lost file or an unavailable shard explains the lack of progress.
+	blockedCatchUpTimeout = 5 * time.Second
+)
+
+// catchUpProgress decides whether a comparison of files waits for a catch-up. It would otherwise list and
+// owe the whole backlog a second time. The decision affects only that cost.
+type catchUpProgress struct {
+	remainder  catchUpRemainder
+	changeTime time.Time
+}
+
+// catchUpRemainder sums over both sites.
+type catchUpRemainder struct{ unavailableShards, openMirrors, owedRecords, backlogSteps int64 }
+
+func (r *catchUpRemainder) addSite(receiver, sender *Summary, shardCount int) {
+	receivers, senders := receiver.indexShards(), sender.indexShards()
+	for index := range uint32(shardCount) {
+		own, other := receivers[index].GetHeader(), senders[index].GetHeader()
+		r.owedRecords += own.GetOwed().GetRecordCount()
+		if own == nil || other == nil {
+			r.unavailableShards++
+		} else if !isMirroredLive(other, own) {
+			r.openMirrors++
+			r.backlogSteps += other.LogTotals.GetStepCount() - own.MirrorTotals.GetStepCount()
+		}
+	}
+}
+
+func (p *catchUpProgress) isAdvancing(local, peer *Summary, shardCount int, now time.Time) bool {
+	var remainder catchUpRemainder
+	remainder.addSite(local, peer, shardCount)
+	remainder.addSite(peer, local, shardCount)
+	if remainder != p.remainder {
+		p.remainder, p.changeTime = remainder, now
+	}
+	timeout := stalledCatchUpTimeout
+	if len(local.LostFileKeys)+len(peer.LostFileKeys) > 0 || remainder.owedRecords == 0 {
+		timeout = blockedCatchUpTimeout
+	}
+	return remainder != catchUpRemainder{} && now.Sub(p.changeTime) < timeout
+}

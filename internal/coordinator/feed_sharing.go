@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
+)
+
+// feedReadKey is equal for requests that can have the same answer. A tenant's idle consumers all have one cursor.
+type feedReadKey struct {
+	tenant     ids.Tenant
+	cursor     string
+	limit      int
+	isLongPoll bool
+}
+
+// sharedFeedRead is one read of the feed for all requests that have joined it.
+type sharedFeedRead struct {
+	key         feedReadKey
+	cancel      context.CancelFunc
+	memberCount int
+	// waiting is closed, with emptyPage set, when a long poll has found no event at any shard.
+	waiting   chan struct{}
+	emptyPage service.FeedPage
+	// done is closed with page and err set.
+	done chan struct{}
+	page service.FeedPage
+	err  error
+}
+
+// sharedFeedReads lets equal requests share a read. The zero value is ready for use.
+type sharedFeedReads struct {
+	mutex    sync.Mutex
+	joinable map[feedReadKey]*sharedFeedRead
+}
+
+// joinRead starts runRead unless a read with key can be joined. The caller must call leaveRead.
+func (s *sharedFeedReads) joinRead(key feedReadKey, runRead func(context.Context, *sharedFeedRead) (service.FeedPage, error)) *sharedFeedRead {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shared := s.joinable[key]
+	if shared == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		shared = &sharedFeedRead{key: key, cancel: cancel, waiting: make(chan struct{}), done: make(chan struct{})}
+		if s.joinable == nil {
+			s.joinable = map[feedReadKey]*sharedFeedRead{}
+		}
+		s.joinable[key] = shared
+		go func() {
+			shared.page, shared.err = runRead(ctx, shared)
+			s.endJoining(shared)
+			close(shared.done)
+		}()
+	}
+	shared.memberCount++
+	return shared
+}
+
+func (s *sharedFeedReads) endJoining(shared *sharedFeedRead) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endJoiningLocked(shared)
+}
+
+func (s *sharedFeedReads) endJoiningLocked(shared *sharedFeedRead) {
+	if s.joinable[shared.key] == shared {
+		delete(s.joinable, shared.key)
+	}
+}
+
+func (s *sharedFeedReads) leaveRead(shared *sharedFeedRead) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if shared.memberCount--; shared.memberCount == 0 {
+		s.endJoiningLocked(shared)
+		shared.cancel()
+	}
+}
+
+// waitForPage ends a long poll with the empty page at deadline, or when stop is closed.
+func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, stop <-chan struct{}) (service.FeedPage, error) {
+	select {
+	case <-r.waiting:
+	case <-r.done:
+		return r.page, r.err
+	case <-ctx.Done():
+		return service.FeedPage{}, ctx.Err()
+	}
+	for progress.Report(ctx); time.Now().Before(deadline); progress.Report(ctx) {
+		select {
+		case <-time.After(min(time.Until(deadline), progressInterval)):
+		case <-r.done:
+			return r.page, r.err
+		case <-stop:
+			return r.emptyPage, nil
+		case <-ctx.Done():
+			return service.FeedPage{}, ctx.Err()
+		}
+	}
+	return r.emptyPage, nil
+}

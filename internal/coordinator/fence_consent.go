@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/witness"
+)
+
+const (
+	causeOperator sitemap.FenceCause = "an operator's command"
+	// consentNodeCount nodes are asked at once, since one may be down or have an obsolete site map.
+	consentNodeCount = 3
+	// operatorConsentTimeout leaves time to ask the witness within the API's limit of 4 s.
+	operatorConsentTimeout = 2 * time.Second
+)
+
+var (
+	// The text of errSiteFenced is part of the wire format.
+	errSiteFenced = errors.New("the site is fenced")
+	errNoConsent  = errors.New("no node of the peer site has consented")
+)
+
+func (c *Coordinator) isFenced() bool {
+	return c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced
+}
+
+// fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness
+// decides. A site that reaches neither is fenced, since it can take nothing over.
+func (c *Coordinator) fenceForOperator(ctx context.Context) error {
+	err := c.options.SiteMap.FenceSelf(ctx, causeOperator, func(ctx context.Context) error {
+		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
+		defer cancel()
+		if err := c.requestFenceConsent(consentContext); !errors.Is(err, errNoConsent) {
+			return err
+		}
+		if peer, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceClaimed); err == nil && peer.IsFenced {
+			return errSiteFenced
+		}
+		return nil
+	})
+	switch peer := c.site.GetPeer(); {
+	case errors.Is(err, errSiteFenced):
+		return problem.Errorf(problem.InvalidTransition, "site %s is fenced, so no site would serve; run 'serafin site resume %s' first", peer, peer)
+	case err != nil:
+		return problem.Unavailablef(problem.ReasonNoQuorum, "the fence of site %s was not committed: %v", c.site, err)
+	}
+	return nil
+}
+
+// requestFenceConsent returns nil, errSiteFenced or errNoConsent.
+func (c *Coordinator) requestFenceConsent(ctx context.Context) error {
+	nodes := c.selectLiveNodes(c.options.GetPeerNodes())
+	if len(nodes) < consentNodeCount {
+		nodes = slices.Clone(c.options.GetPeerNodes()) // The nodes of a fenced site count as down.
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes = nodes[:min(len(nodes), consentNodeCount)]
+	results := make(chan error, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			_, err := c.options.Transport.Call(ctx, node, transport.ChannelControl, methodConsentToFence)
+			results <- err
+		}()
+	}
+	refusal := errNoConsent
+	for range nodes {
+		err := <-results
+		if err == nil {
+			return nil
+		}
+		if remote, isRemote := errors.AsType[*transport.RemoteError](err); isRemote && remote.Message == errSiteFenced.Error() {
+			refusal = errSiteFenced
+		}
+	}
+	return refusal
+}
+
+func (c *Coordinator) serveFenceConsent([]byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), fenceCommitTimeout)
+	defer cancel()
+	err := c.options.SiteMap.ConsentToPeerFence(ctx)
+	if err != nil && c.isFenced() {
+		return nil, errSiteFenced
+	}
+	return nil, err
+}

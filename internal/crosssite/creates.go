@@ -1,0 +1,96 @@
+package crosssite
+
+import (
+	"slices"
+
+	"serafin.example/store/internal/ids"
+)
+
+// A withdrawable create takes effect at both sites unless its origin voids it. Since the origin alone
+// decides, it can acknowledge the create without the witness once it has detached, and it can give the
+// create up for one of the peer that has the same key (journal/simultaneous-creates.md).
+
+// tieBreakWinner is the site whose create remains if both sites append one with the same key.
+const tieBreakWinner = ids.SiteA
+
+// CreateVerdict says how the mirror treats a withdrawable create of the peer.
+type CreateVerdict uint8
+
+const (
+	// CreateUndecided means that the mirror must not advance until the peer has sent a later confirmation.
+	CreateUndecided CreateVerdict = iota
+	// CreateKept means that the peer will never void the create. It applies even while the mirror is skipping.
+	CreateKept
+	// CreateVoided means that the peer has voided the create.
+	CreateVoided
+)
+
+// EnableWithdrawal makes the create at the end of the log, and all later ones, withdrawable.
+func (s *State) EnableWithdrawal() {
+	if s.FirstWithdrawablePosition == 0 {
+		s.FirstWithdrawablePosition = s.LogPosition
+	}
+}
+
+func (s *State) isWithdrawable(position uint64) bool {
+	return s.FirstWithdrawablePosition != 0 && position >= s.FirstWithdrawablePosition
+}
+
+// isKeptCreate reports whether step is a create that this site can no longer void.
+func (s *State) isKeptCreate(birth Birth, step StepLocation) bool {
+	return birth == Birth{s.getSelf(), step.Position} && s.isWithdrawable(step.Position) && step.Position < s.DetachPosition
+}
+
+// WinsTieBreak reports whether the peer withdraws its create when both sites have appended one with the same key.
+func (s *State) WinsTieBreak() bool { return s.getSelf() == tieBreakWinner }
+
+// CanWithdraw reports whether a create loses against a withdrawable create of the peer with the same key.
+func (s *State) CanWithdraw(create StepLocation) bool {
+	return !s.WinsTieBreak() && create.Site == s.getSelf() && !create.IsBacklog && s.isWithdrawable(create.Position) &&
+		create.Position > max(s.DetachPosition, s.ConfirmedPosition)
+}
+
+// WithdrawCreate records that the caller voids the create at position.
+func (s *State) WithdrawCreate(position uint64) {
+	index, _ := slices.BinarySearch(s.WithdrawnPositions, position)
+	s.WithdrawnPositions = slices.Insert(s.WithdrawnPositions, index, position)
+}
+
+// CommitConfirmation raises ConfirmedPosition to position, and forgets the withdrawals that the peer has passed.
+func (s *State) CommitConfirmation(position uint64) {
+	passedCount, _ := slices.BinarySearch(s.WithdrawnPositions, position+1)
+	s.ConfirmedPosition, s.WithdrawnPositions = position, s.WithdrawnPositions[passedCount:]
+}
+
+// JudgeCreate returns the verdict on a withdrawable create that is the next entry of the mirror. peer is any
+// confirmation of the peer's current group, or nil. conflictPosition locates this site's create with the same
+// key if that can make the peer withdraw, and is 0 otherwise.
+func (s *State) JudgeCreate(peer *Confirmation, conflictPosition uint64) CreateVerdict {
+	position := s.MirrorPosition + 1
+	_, isWithdrawn := slices.BinarySearch(peer.GetWithdrawnPositions(), position)
+	switch {
+	case isWithdrawn:
+		return CreateVoided
+	case position < peer.GetKeptPosition():
+		return CreateKept
+	case s.IsSkipping && peer.GetMirrorPosition() >= s.TakeoverPosition:
+		return CreateVoided
+	case s.IsSkipping || peer.GetMirrorPosition() < conflictPosition:
+		return CreateUndecided
+	default:
+		return CreateKept
+	}
+}
+
+// RecordVerdict takes a result of JudgeCreate and its confirmation, so that a peer that lacks the decision is detected.
+func (s *State) RecordVerdict(verdict CreateVerdict, peer *Confirmation) {
+	s.PeerKeptPosition = max(s.PeerKeptPosition, peer.GetKeptPosition())
+	if verdict == CreateVoided {
+		s.DiscardPosition = max(s.DiscardPosition, peer.GetMirrorPosition())
+	}
+}
+
+// SkipsAllEntries reports whether the mirror keeps no step before the peer's next Detach.
+func (s *State) SkipsAllEntries(peer *Confirmation) bool {
+	return s.IsSkipping && !s.MergesSkippedSteps() && peer.GetKeptPosition() <= s.MirrorPosition
+}

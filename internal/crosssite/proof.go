@@ -1,0 +1,201 @@
+package crosssite
+
+// PeerAnswer is the result of a comparison with the peer's group.
+type PeerAnswer uint8
+
+// The values of PeerAnswer.
+const (
+	// PeerAwaited means that the peer's site is reachable, and its group has yet to answer.
+	PeerAwaited PeerAnswer = iota
+	PeerSilent
+	// PeerReplaceable means that the group is empty or will retire.
+	PeerReplaceable
+	// PeerUnconfirmed and PeerConfirmed mean that both logs agree.
+	PeerUnconfirmed
+	PeerConfirmed
+)
+
+// GrantAnswer says whether this site may have acknowledged steps of old envelopes that the peer lacks.
+type GrantAnswer uint8
+
+// The values of GrantAnswer.
+const (
+	GrantUnknown GrantAnswer = iota
+	// GrantForgotten means that the witness has granted a detach number that this state has not reached.
+	GrantForgotten
+	GrantOpen
+	// GrantNotRecorded comes from a witness whose disk is empty or old.
+	GrantNotRecorded
+	// GrantClosedOnDisk comes from a witness whose disk is intact, but not yet confirmed.
+	GrantClosedOnDisk
+	GrantClosed
+)
+
+// VoterCounts classifies the Raft voters of a group.
+type VoterCounts struct {
+	Total int
+	// These count the voters that replicate, by the verdict on their disk counters. Compared includes ComparedByWitness and Current.
+	// A decision without the counters waits until Unknown is 0.
+	Unknown, Behind, Stale, ComparedByWitness, Compared, Current int
+	// Missing voters neither replicate nor have their replica in quarantine. Down counts those of them whose node is down.
+	Missing, Down int
+	// ComparedInQuarantine counts the voters whose quarantined replica comes from a disk with the verdict Compared.
+	ComparedInQuarantine int
+	// IsProvenBySite means that a majority of the site has run since before the leader's node stopped.
+	IsProvenBySite bool
+}
+
+// intersectsQuorums reports whether count voters include one of every quorum. While a replica is replaced, one of two does.
+func (v VoterCounts) intersectsQuorums(count int) bool { return count > 0 && 2*count >= v.Total }
+
+// CanRecoverWithoutPeer reports whether `serafin site recover` confirms the group while its peer is silent.
+func (v VoterCounts) CanRecoverWithoutPeer() bool { return v.intersectsQuorums(v.Compared + v.Stale) }
+
+// MayLackBacklog reports whether a lost disk took entries in a detachment that the peer has not mirrored to its end,
+// and the remaining disks need not have them all.
+func (v VoterCounts) MayLackBacklog(lostDetachNumber, peerClosed uint64) bool {
+	return lostDetachNumber > peerClosed && !v.intersectsQuorums(v.Compared+v.ComparedInQuarantine)
+}
+
+// Findings is what a leader has learned since its group's cold start.
+type Findings struct {
+	Peer                PeerAnswer
+	Grant               GrantAnswer
+	Voters              VoterCounts
+	HasPendingSources   bool
+	IsRecoveryRequested bool
+	// MayLackBacklog is the result of VoterCounts.MayLackBacklog.
+	MayLackBacklog bool
+	// IsDeclarationOld means that Recovery.IsPeerDestroyed, if set, may come from an old copy and predate a rebuild of the peer.
+	IsDeclarationOld bool
+}
+
+// Decision is the trust that Findings justify.
+type Decision struct {
+	Trust   Trust
+	OwnHold Hold
+	// IsLossPossible means that the trust rests on an operator's order or on a witness that may have forgotten a grant.
+	IsLossPossible bool
+	// IsOutdated means that the group must retire although its logs agree with the peer's. It may have shown
+	// entries after them, whose positions event ids and feed cursors still name.
+	IsOutdated bool
+}
+
+// DecideTrust judges a state whose trust is not TRUST_CONFIRMED. It never lowers the trust.
+func (s *State) DecideTrust(f Findings) Decision {
+	decision, hold := s.judgePartialState(f), Hold_HOLD_PRIVATE
+	if s.Recovery.Trust == Trust_TRUST_UNCONFIRMED {
+		if decision = s.judgeUnconfirmedState(f); !f.isCoveredByPeer() {
+			hold = Hold_HOLD_ALL
+		}
+	}
+	if decision.Trust == Trust_TRUST_CONFIRMED && s.Recovery.AwaitsMissingVoter && f.Voters.Missing > 0 {
+		if f.IsRecoveryRequested {
+			decision.IsLossPossible = true
+		} else {
+			decision.Trust = Trust_TRUST_PARTIAL
+		}
+	}
+	if f.HasPendingSources {
+		decision.OwnHold = max(s.Recovery.OwnHold, hold)
+	}
+	return decision
+}
+
+func (s *State) judgeUnconfirmedState(f Findings) Decision {
+	voters, isCovered := f.Voters, f.isCoveredByPeer()
+	isKnownOld := f.isKnownOld()
+	switch {
+	case f.Peer == PeerAwaited || s.HasDefect() && f.Peer != PeerReplaceable:
+	case f.isProvenByCounters() && !s.mayHaveUnobservedSteps(f):
+		return Decision{Trust: Trust_TRUST_CONFIRMED}
+	case voters.Unknown > 0:
+	case isKnownOld && f.Peer >= PeerUnconfirmed:
+		return Decision{Trust: Trust_TRUST_UNCONFIRMED, IsOutdated: f.IsRecoveryRequested || f.canMergeAllCommits() || isCovered && !s.HasDoubtfulPrivateEnvelopes()}
+	case isCovered && (f.areRemainingDisksCompared() || voters.Down == 0 && !s.HasDoubtfulPrivateEnvelopes()):
+		// No disk is left to wait for, and the state is at least as good as a seed from the peer.
+		return Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: f.Grant == GrantNotRecorded}
+	case f.IsRecoveryRequested && (f.Peer >= PeerReplaceable || !isKnownOld && voters.CanRecoverWithoutPeer() || s.IsPeerKnownDestroyed(f)):
+		return Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: true}
+	case isCovered:
+		return Decision{Trust: Trust_TRUST_PARTIAL, IsLossPossible: f.Grant == GrantNotRecorded}
+	}
+	return Decision{Trust: Trust_TRUST_UNCONFIRMED}
+}
+
+func (s *State) judgePartialState(f Findings) Decision {
+	// Any open grant is one of this run. Unless NeedsStartDisks, the disks are marked as checked, and their verdicts prove nothing.
+	f.Grant = GrantClosed
+	switch {
+	case s.NeedsStartDisks() && (f.isProvenByCounters() || f.areRemainingDisksCompared()), !s.NeedsStartDisks() && f.Voters.Missing == 0:
+		return Decision{Trust: Trust_TRUST_CONFIRMED}
+	case f.IsRecoveryRequested:
+		return Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: true}
+	default:
+		return Decision{Trust: Trust_TRUST_PARTIAL}
+	}
+}
+
+func (f Findings) isKnownOld() bool {
+	return f.Grant == GrantForgotten || f.Voters.Behind > 0 && !f.Voters.intersectsQuorums(f.Voters.Compared)
+}
+
+// IsPeerKnownDestroyed reports whether the stored declaration counts. On disks that are known to be old, it must be repeated.
+func (s *State) IsPeerKnownDestroyed(f Findings) bool {
+	return s.Recovery.GetIsPeerDestroyed() && (!f.isKnownOld() || !f.IsDeclarationOld)
+}
+
+// isProvenByCounters reports whether every quorum has a voter that was not rolled back, so that no committed entry is lost.
+func (f Findings) isProvenByCounters() bool {
+	v := f.Voters
+	switch {
+	case f.Grant == GrantForgotten:
+		return false
+	case v.Missing == 0:
+		// A damaged disk is no worse than one that is behind, and waiting would bring no other.
+		return v.intersectsQuorums(v.Compared)
+	default:
+		return v.intersectsQuorums(v.Current) && (f.Grant >= GrantClosedOnDisk || v.IsProvenBySite)
+	}
+}
+
+// mayHaveUnobservedSteps reports whether both sites may have continued after this state while cut from the witness.
+// The witness cannot distinguish that from a power loss. A state with a grant is exempt, so that a lone site resumes unaided.
+func (s *State) mayHaveUnobservedSteps(f Findings) bool {
+	v := f.Voters
+	if v.intersectsQuorums(v.Current) || s.HasSoloGrant && f.Grant == GrantOpen || s.Recovery.IsPeerDestroyed {
+		return false
+	}
+	return f.Peer == PeerSilent || f.Peer == PeerReplaceable && !v.intersectsQuorums(v.Compared-v.ComparedByWitness)
+}
+
+// canMergeAllCommits is isProvenByCounters for a proof that needs quarantined replicas. The group itself may then
+// lack committed entries, so it must retire.
+func (f Findings) canMergeAllCommits() bool {
+	v := f.Voters
+	return v.Missing == 0 && v.ComparedInQuarantine > 0 && v.intersectsQuorums(v.Compared+v.ComparedInQuarantine)
+}
+
+// MayPeerBeNewer reports whether a Decision with IsLossPossible must also hold all envelopes until the peer is confirmed.
+func (f Findings) MayPeerBeNewer() bool {
+	return f.Peer == PeerReplaceable || f.Peer == PeerUnconfirmed && !f.Voters.intersectsQuorums(f.Voters.Compared)
+}
+
+// MayLackCommits reports whether a replica that is merged later may have committed commands that this state lacks.
+func (f Findings) MayLackCommits() bool { return !f.Voters.intersectsQuorums(f.Voters.Compared) }
+
+// areRemainingDisksCompared allows for a voter whose node has returned with an empty disk.
+func (f Findings) areRemainingDisksCompared() bool {
+	return f.Voters.Down == 0 && f.Voters.intersectsQuorums(f.Voters.Compared)
+}
+
+// isCoveredByPeer reports whether the comparison would have shown any forgotten step that was not private, and no
+// anchor shows a private one.
+func (f Findings) isCoveredByPeer() bool {
+	v := f.Voters
+	if f.MayLackBacklog || f.Peer != PeerConfirmed && (f.Peer != PeerUnconfirmed || !v.intersectsQuorums(v.Compared)) {
+		return false
+	}
+	// A restarted witness is confirmed only by confirmed groups, so its unconfirmed answer must suffice.
+	return f.Grant >= GrantClosedOnDisk || f.Grant == GrantNotRecorded && v.Behind == 0
+}

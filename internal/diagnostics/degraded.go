@@ -1,0 +1,38 @@
+package diagnostics
+
+import (
+	"fmt"
+	"strings"
+)
+
+func (s *Service) sampleHealth(sample *NodeSample) {
+	monitor := s.options.Health
+	sample.DegradedReason, sample.ExaminationCount = monitor.GetReason(s.self), monitor.GetExaminationCount()
+	sample.SiteNodeDegradedCount = len(monitor.ListDegraded(s.self.GetSite()))
+}
+
+// markDegradedNodes uses this node's verdicts, because a degraded node may not have answered in time.
+// A node that awaits admission has none.
+func (s *Service) markDegradedNodes(report *Report) {
+	if s.options.Health == nil {
+		return
+	}
+	for _, site := range report.Sites {
+		for index, node := range site.Nodes {
+			site.Nodes[index].DegradedReason = s.options.Health.GetReason(node.Name)
+		}
+	}
+}
+
+func (l *findingList) addDegradedFinding(site *SiteReport) {
+	var descriptions []string
+	for _, node := range site.Nodes {
+		if node.DegradedReason != "" {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", node.Name, node.DegradedReason))
+		}
+	}
+	if len(descriptions) > 0 {
+		l.addFinding(SeverityWarning, "node_degraded", "Check the machine's network, disk and CPU. The node returns by itself once it has recovered.",
+			"Degraded at site %s: %s. Other nodes have taken over the work.", site.Site, strings.Join(descriptions, ", "))
+	}
+}

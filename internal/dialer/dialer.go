@@ -1,0 +1,54 @@
+// Package dialer opens TCP connections without waiting for the retransmission of a lost SYN.
+package dialer
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// dialInterval separates parallel attempts. The kernel repeats a lost SYN only after a second, for which
+// a route would stay unusable after the end of a partition.
+const dialInterval = 200 * time.Millisecond
+
+// maxAttemptCount bounds the sockets of a dial without a deadline.
+const maxAttemptCount = 10
+
+// DialContext is net.Dialer.DialContext with further attempts while none is answered.
+func DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return dialRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
+}
+
+// dialRepeatedly returns the first outcome of attempts that start every dialInterval. dial must end with its context.
+func dialRepeatedly(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		tcp net.Conn
+		err error
+	}
+	outcomes := make(chan outcome)
+	for attemptCount := 1; ; attemptCount++ {
+		var nextAttempt <-chan time.Time
+		if attemptCount < maxAttemptCount {
+			nextAttempt = time.After(dialInterval)
+		}
+		go func() {
+			tcp, err := dial(ctx)
+			select {
+			case outcomes <- outcome{tcp, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = tcp.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-outcomes:
+			return first.tcp, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-nextAttempt:
+		}
+	}
+}

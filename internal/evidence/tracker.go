@@ -1,0 +1,302 @@
+package evidence
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"serafin.example/store/internal/anchor"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
+)
+
+// Disk is the disk of this node. multiraft.Host implements it.
+type Disk interface {
+	// GetDiskCounter returns the disk's identity and the number of its durable writes.
+	GetDiskCounter() (storeID, counter uint64)
+	GetDiskChanges() <-chan struct{}
+}
+
+// Options configures a Tracker.
+type Options struct {
+	Transport *transport.Transport
+	// DB is the DB of the Disk. The Tracker uses the prefix "e/".
+	DB *pebble.DB
+	// Anchor must stay open until the last write to the Disk.
+	Anchor     *anchor.File
+	ShardCount int
+	// OnFatal receives a failed write to DB.
+	OnFatal func(error)
+}
+
+// Tracker is a node's part in the exchange of counters. Its methods are safe for concurrent use, and only
+// Start and Close block.
+type Tracker struct {
+	options   Options
+	self      ids.NodeID
+	processID uint64
+	observer  *Observer
+	anchor    diskAnchor
+	// Both channels have capacity 1.
+	wakePublisher, wakeSaver chan struct{}
+	stop                     context.CancelFunc
+	loops                    sync.WaitGroup
+
+	mutex sync.Mutex
+	// disk is nil before Start.
+	disk             Disk
+	history          *History
+	isHistoryUnsaved bool
+	links            linkTable
+	verdict          Verdict
+	isProvenBySite   bool
+	// version rises with each change, other than of the counter, that all links must receive.
+	version     uint64
+	subscribers []func()
+}
+
+// Open starts to answer the publications of other nodes. SetNodes and Start must follow.
+func Open(options Options) (*Tracker, error) {
+	observer, err := loadObserver(options.DB)
+	if err != nil {
+		return nil, err
+	}
+	history, err := loadHistory(options.DB)
+	if err != nil {
+		return nil, err
+	}
+	t := &Tracker{
+		options: options, self: options.Transport.GetSelf(), processID: rand.Uint64(), observer: observer, history: history,
+		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1), anchor: diskAnchor{file: options.Anchor},
+	}
+	options.Transport.MarkRecoveryMethod(methodPublish)
+	options.Transport.SetEventObserver(t.handleEvent)
+	observer.servePublications(options.Transport, t.completeAnswer)
+	return t, nil
+}
+
+// SetNodes replaces the members of this site and of the peer site, each in ascending order.
+func (t *Tracker) SetNodes(siteNodes, peerNodes []ids.NodeID) {
+	t.updateState(func() { t.links.setNodes(t.self, siteNodes, peerNodes) })
+	wakeup.Notify(t.wakePublisher)
+}
+
+// Start stores the counter by which this run is judged, and begins to publish. It must precede any write to disk.
+func (t *Tracker) Start(disk Disk) error {
+	t.updateState(func() {
+		t.disk = disk
+		t.startRunLocked()
+		_, counter := disk.GetDiskCounter()
+		t.anchor.compareDisk(t.history, counter, t.options.ShardCount)
+	})
+	if err := t.saveHistory(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	t.stop = stop
+	t.loops.Go(func() { t.runPublisher(ctx) })
+	t.loops.Go(func() { t.runSaver(ctx) })
+	return nil
+}
+
+// Close publishes the final counter. It must follow the last write to the Disk, and precede the closing
+// of the DB and the transport.
+func (t *Tracker) Close() {
+	if t.stop != nil {
+		t.stop()
+		t.loops.Wait()
+	}
+}
+
+// GetVerdict returns the verdict on the current run of a node of this site. That of another node is Unknown
+// while the node is disconnected, and for a moment after it has opened a Raft connection.
+func (t *Tracker) GetVerdict(node ids.NodeID) Verdict {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node == t.self && !t.isDiskReplacedLocked() {
+		return t.verdict
+	}
+	if found := t.links.findLink(node); found != nil && found.announcement.GetVerdict() <= uint32(Current) {
+		return Verdict(found.announcement.GetVerdict())
+	}
+	return Unknown
+}
+
+// IsConnected reports whether node is this one, or another of its site that has announced a verdict in its current run.
+func (t *Tracker) IsConnected(node ids.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := t.links.findLink(node)
+	return node == t.self || found != nil && found.announcement != nil
+}
+
+// IsProvenBySite reports whether a majority of the site, without this node, has been running since before
+// this node stopped, the node was heard until then, and nobody has seen a higher counter.
+func (t *Tracker) IsProvenBySite() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isProvenBySite && !t.isDiskReplacedLocked()
+}
+
+// IsOldCopy reports whether this run has been Behind another copy of its own disk. A disk that was only unmounted is not.
+func (t *Tracker) IsOldCopy() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.history.IsOldCopy
+}
+
+// MarkChecked declares that all replicas on this disk are up to date. The verdict becomes Current, and the
+// next start is judged by the counter that it finds.
+func (t *Tracker) MarkChecked() {
+	t.updateState(func() {
+		if t.disk != nil && !t.history.isChecked() {
+			t.history.markChecked()
+			t.markHistoryChangedLocked()
+		}
+	})
+}
+
+// SetWitnessSilent stores whether the witness has stopped answering this node. A copy of the disk that is
+// taken while isSilent is true gets no more than Stale from the witness, unless that has heard the run end.
+func (t *Tracker) SetWitnessSilent(isSilent bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.disk != nil && t.history.IsWitnessSilent != isSilent {
+		t.history.IsWitnessSilent, t.isHistoryUnsaved = isSilent, true
+		wakeup.Notify(t.wakePublisher)
+	}
+}
+
+// Subscribe registers a function that is called after any change of GetVerdict or IsProvenBySite. It must not
+// block, and may run concurrently with itself or inside MarkChecked.
+func (t *Tracker) Subscribe(onChange func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.subscribers = append(t.subscribers, onChange)
+}
+
+func (t *Tracker) notifySubscribers() {
+	t.mutex.Lock()
+	subscribers := t.subscribers
+	t.mutex.Unlock()
+	for _, onChange := range subscribers {
+		onChange()
+	}
+}
+
+// isDiskReplacedLocked reports whether the Disk has been reset since the history was last updated.
+func (t *Tracker) isDiskReplacedLocked() bool {
+	if t.disk == nil {
+		return false
+	}
+	storeID, _ := t.disk.GetDiskCounter()
+	return storeID != t.history.StoreId
+}
+
+func (t *Tracker) startRunLocked() {
+	storeID, counter := t.disk.GetDiskCounter()
+	t.history = startRun(t.history, storeID, counter, uint64(max(time.Now().UnixMicro(), 0)))
+	for _, l := range t.links.listLinks() {
+		l.answer, l.isAwaited, l.retryTime = nil, true, 0
+	}
+	t.markHistoryChangedLocked()
+}
+
+func (t *Tracker) markHistoryChangedLocked() {
+	t.isHistoryUnsaved = true
+	t.version++
+	wakeup.Notify(t.wakePublisher)
+}
+
+// updateState applies an event and derives this node's verdict.
+func (t *Tracker) updateState(applyEvent func()) {
+	t.mutex.Lock()
+	isReplaced := t.isDiskReplacedLocked()
+	if isReplaced {
+		t.startRunLocked()
+	}
+	applyEvent()
+	hasChanged := t.disk != nil && t.updateVerdictLocked()
+	t.mutex.Unlock()
+	if hasChanged || isReplaced {
+		t.notifySubscribers()
+	}
+}
+
+func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
+	verdict, isProvenBySite := decideVerdict(t.history, t.self.GetSite(), t.links.iterateTestimonies)
+	if _, counter := t.disk.GetDiskCounter(); counter == 0 && t.anchor.isDiskAbsent {
+		verdict = Behind
+	}
+	if verdict == t.verdict && isProvenBySite == t.isProvenBySite {
+		return false
+	}
+	level := slog.LevelInfo
+	if verdict == Behind {
+		level = slog.LevelError
+	}
+	slog.Log(context.Background(), level, "verdict on this node's disk changed",
+		"verdict", verdict.String(), "is_proven_by_site", isProvenBySite, "is_checked", t.history.isChecked())
+	t.verdict, t.isProvenBySite = verdict, isProvenBySite
+	t.version++
+	wakeup.Notify(t.wakePublisher)
+	return true
+}
+
+// updateLink applies an event to the link to node, if there is one.
+func (t *Tracker) updateLink(node ids.NodeID, applyEvent func(*link)) {
+	hasChanged := false
+	t.updateState(func() {
+		if found := t.links.findLink(node); found != nil {
+			previous := found.announcement.GetVerdict()
+			applyEvent(found)
+			hasChanged = found.announcement.GetVerdict() != previous
+		}
+	})
+	if hasChanged && node.GetSite() == t.self.GetSite() {
+		t.notifySubscribers()
+	}
+}
+
+func (t *Tracker) getAnnouncementLocked() *Announcement {
+	return &Announcement{ProcessId: t.processID, Version: t.version, Verdict: uint32(t.verdict), LostDetachNumbers: t.anchor.lostDetachNumbers}
+}
+
+func (t *Tracker) completeAnswer(from ids.NodeID, publication *Publication, answer *Answer) {
+	t.updateLink(from, func(l *link) {
+		l.recordAnnouncement(publication.Announcement)
+		answer.Announcement = t.getAnnouncementLocked()
+		if l.sentVersion == 0 {
+			l.retryTime, l.retryDelay = 0, 0
+			wakeup.Notify(t.wakePublisher)
+		}
+	})
+	wakeup.Notify(t.wakeSaver)
+}
+
+func (t *Tracker) handleEvent(node ids.NodeID, event transport.Event) {
+	t.observer.handleEvent(node, event)
+	t.updateLink(node, func(l *link) {
+		l.announcement = nil
+		t.scheduleRetryLocked(l)
+		if event == transport.EventRaftAccepted {
+			l.retryTime = 0
+		}
+	})
+}
+
+func (t *Tracker) scheduleRetryLocked(l *link) {
+	maxDelay := maxRetryDelay
+	// The witness never calls, so only a retry finds it after its restart.
+	if l.node == ids.Witness || l.isFollower && !t.history.isChecked() {
+		maxDelay = maxUrgentRetryDelay
+	}
+	l.scheduleRetry(monotime.ReadClock(), maxDelay)
+	wakeup.Notify(t.wakePublisher)
+}

@@ -1,0 +1,97 @@
+package evidence
+
+import (
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/anchor"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport/transporttest"
+	"serafin.example/store/internal/wakeup"
+)
+
+// testNode is a fenced node and its disk.
+type testNode struct {
+	*Tracker
+	db       *pebble.DB
+	counter  atomic.Uint64
+	changes  chan struct{}
+	stopNode func()
+}
+
+func (n *testNode) GetDiskCounter() (storeID, counter uint64) { return realStoreID, n.counter.Load() }
+
+func (n *testNode) GetDiskChanges() <-chan struct{} { return n.changes }
+
+func (n *testNode) startNode(t *testing.T, network *transporttest.Network, id ids.NodeID) {
+	var err error
+	endpoint := network.StartTransport(id)
+	endpoint.SetIsolated(true)
+	// Each start has a new anchor file, so that only the observers can convict.
+	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), id.String())
+	t.Cleanup(anchorFile.Close)
+	n.Tracker, err = Open(Options{Anchor: anchorFile, Transport: endpoint, DB: n.db, OnFatal: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	n.SetNodes(listNodes(id.GetSite(), 3), listNodes(id.GetSite().GetPeer(), 3))
+	require.NoError(t, n.Start(n))
+	tracker := n.Tracker
+	n.stopNode = sync.OnceFunc(func() {
+		tracker.Close()
+		_ = endpoint.Close()
+	})
+	t.Cleanup(n.stopNode)
+}
+
+func waitUntil(t *testing.T, isTrue func() bool) {
+	t.Helper()
+	require.Eventually(t, isTrue, 15*time.Second, 10*time.Millisecond)
+}
+
+func hasCounter(observer *Observer, counter uint64) bool {
+	seen, _ := observer.listChanges(ids.SiteA, 0)
+	return slices.ContainsFunc(seen, func(observation *Observation) bool { return observation.Counter == counter })
+}
+
+func TestCountersAndVerdictsTravel(t *testing.T) {
+	network, nodes := transporttest.NewNetwork(t), map[ids.NodeID]*testNode{}
+	require.NoError(t, network.StartTransport(ids.Witness).Close())
+	for _, id := range slices.Concat(siteNodes[:3], peerNodes) {
+		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, db.Close()) })
+		nodes[id] = &testNode{db: db, changes: make(chan struct{}, 1)}
+		nodes[id].counter.Store(1)
+		nodes[id].startNode(t, network, id)
+		nodes[id].MarkChecked()
+	}
+	subject, neighbor := nodes[self], nodes[siteNodes[1]]
+	subject.counter.Store(7)
+	wakeup.Notify(subject.changes)
+	for id, node := range nodes {
+		waitUntil(t, func() bool { return id == self || hasCounter(node.observer, 7) })
+	}
+
+	// Only the final publication carries this write.
+	subject.counter.Store(8)
+	subject.stopNode()
+	waitUntil(t, func() bool { return neighbor.GetVerdict(self) == Unknown })
+	witness, err := NewObserver(nil)
+	require.NoError(t, err)
+	witness.ServeAsWitness(network.StartTransport(ids.Witness), func() bool { return true })
+	waitUntil(t, func() bool { return hasCounter(witness, 8) })
+
+	subject.startNode(t, network, self)
+	waitUntil(t, func() bool { return neighbor.GetVerdict(self) == Current && subject.IsProvenBySite() })
+	subject.stopNode()
+	subject.counter.Store(7)
+	subject.startNode(t, network, self)
+	waitUntil(t, func() bool { return neighbor.GetVerdict(self) == Behind })
+}

@@ -1,0 +1,34 @@
+package injector
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/history"
+)
+
+func TestCrashIsDatedByTheStartOfThePoll(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"keys":[]}`) }))
+	defer server.Close()
+	cluster := &clusterfile.File{
+		Tokens: map[string]string{"tenant": "token"},
+		Nodes:  []clusterfile.Node{{Name: "a1", Site: "a", URL: server.URL, PID: 1}, {Name: "b1", Site: "b", URL: server.URL}},
+	}
+	cluster.Witness.PID = 1
+	directory := t.TempDir()
+	require.NoError(t, cluster.Write(filepath.Join(directory, clusterfile.Name)))
+	recorder, err := history.NewRecorder(t.Context(), cluster, 0)
+	require.NoError(t, err)
+	pollTime := recorder.GetTime()
+	crashed, err := New(directory, recorder).recordCrashes(pollTime)
+	require.NoError(t, err)
+	require.Equal(t, []string{"b1"}, crashed)
+	downtime := history.Interval{Start: pollTime, End: history.Forever}
+	require.Contains(t, recorder.ListFaults(), history.Fault{Kind: history.Crash, Target: "b1", Interval: downtime})
+}

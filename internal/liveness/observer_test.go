@@ -1,0 +1,20 @@
+package liveness
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
+)
+
+func TestDegradedNodeDefersItsClaims(t *testing.T) {
+	const lostNode = 2
+	d := newDetector(1, []ids.NodeID{1, lostNode, 3}, nil, 1)
+	d.recordError(probe{node: lostNode})
+	for _, isDegraded := range []bool{true, false} {
+		d.isDegraded = isDegraded
+		d.claimUnreachableNodes()
+		require.Equal(t, !isDegraded, d.table[d.indexes[lostNode]].record.isDown())
+	}
+}

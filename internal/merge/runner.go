@@ -1,0 +1,138 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/wakeup"
+)
+
+const (
+	passRetryDelay = 200 * time.Millisecond
+	// releaseInterval separates the checks of whether damaged sources can be released.
+	releaseInterval = time.Second
+	// A replica that was intact counts as damaged after maxReadFailureCount passes with an error, which may be temporary.
+	maxReadFailureCount = 5
+)
+
+// Start merges the replicas that are or will be in quarantine, until stop is called.
+func (s *Service) Start(live *LiveSite) (stop func()) {
+	s.live.Store(live)
+	ctx, cancel := context.WithCancel(context.Background())
+	changes := make(chan struct{}, 1)
+	s.options.Quarantine.Subscribe(func() { wakeup.Notify(changes) })
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		for ctx.Err() == nil {
+			for _, state := range s.listStates() {
+				if !state.isStarted.Swap(true) && !state.isMerged.Load() {
+					workers.Go(func() { s.mergeUntilDone(ctx, state) })
+				}
+			}
+			select {
+			case <-changes:
+			case <-ctx.Done():
+			}
+		}
+	})
+	workers.Go(func() {
+		for ctxtime.Sleep(ctx, releaseInterval) == nil {
+			s.releaseCoveredSources(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		workers.Wait()
+	}
+}
+
+// mergeUntilDone returns once the replica is released, or is damaged and merged.
+func (s *Service) mergeUntilDone(ctx context.Context, state *sourceState) {
+	for readFailureCount := 0; ctx.Err() == nil; {
+		damage, err := s.runPass(ctx, state, readFailureCount > 0)
+		switch {
+		case err != nil:
+		case damage == nil && !state.IsDamaged:
+			if err = s.options.Quarantine.ReleaseReplica(state.Replica); err == nil {
+				return
+			}
+		case state.IsDamaged || readFailureCount == maxReadFailureCount:
+			slog.Warn("keeping a damaged replica after merging its readable steps", "shard", state.Group, "source", state.Source, "damage", damage)
+			state.isMerged.Store(true)
+			return
+		default:
+			err, readFailureCount = damage, readFailureCount+1
+		}
+		state.failure.Store(&err)
+		_ = ctxtime.Sleep(ctx, passRetryDelay) // The loop's condition notices the end of ctx.
+	}
+}
+
+func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailure bool) (damage, err error) {
+	if err := s.checkTurn(ctx, state); err != nil {
+		return nil, err
+	}
+	if err := s.passSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.passSlots.Release(1)
+	p := &pass{
+		live: s.live.Load(), shard: state.getShard(), node: s.options.Transport.GetSelf(), state: state, sealKeys: s.options.SealKeys,
+		missingPurges: map[ids.EnvelopeKey]shard.SourceEnvelope{},
+	}
+	var readLiveSteps shard.StepReader
+	if state.IsDamaged || hasReadFailure {
+		readLiveSteps = func(key ids.EnvelopeKey) [][]byte { return p.readLiveSteps(ctx, key) }
+	}
+	damage = s.readSource(state.Replica, readLiveSteps, func(source *shard.ReplicaCopy) {
+		p.source = source
+		if err = p.mergeSource(ctx); err == nil {
+			slog.Info("merged a quarantined replica", "shard", state.Group, "source", state.Source, "compared_count", p.comparedCount, "changed_count", p.changedCount)
+		}
+	})
+	return damage, err
+}
+
+// checkTurn returns nil if the live shard is confirmed, and no other source must be merged first. It merges the
+// records of voided creates for which an earlier source waits.
+func (s *Service) checkTurn(ctx context.Context, state *sourceState) error {
+	own := s.describeSource(state)
+	description, err := s.live.Load().describeShard(ctx, state.getShard(), nil)
+	if err != nil {
+		return err
+	}
+	if description.IsUnconfirmed {
+		// The confirmation would count the voter of a released replica as missing.
+		return errors.New("the live shard is not confirmed yet")
+	}
+	sources, err := s.ListSources(ctx, state.getShard())
+	if slices.ContainsFunc(sources, func(other shard.Source) bool { return NeedsVoidedCreates(&other, &own) }) {
+		if err := s.mergeVoidedCreates(ctx, state); err != nil {
+			return err
+		}
+	}
+	if index := slices.IndexFunc(sources, func(other shard.Source) bool { return precedesSource(&other, &own) || NeedsVoidedCreates(&own, &other) }); index >= 0 {
+		return fmt.Errorf("the replica on node %s is merged first", sources[index].Node)
+	}
+	return err
+}
+
+func (s *Service) mergeVoidedCreates(ctx context.Context, state *sourceState) (err error) {
+	if err := s.passSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.passSlots.Release(1)
+	_ = s.readSource(state.Replica, nil, func(source *shard.ReplicaCopy) { // The replica's own pass reports damage.
+		err = (&pass{live: s.live.Load(), shard: state.getShard(), source: source}).mergeVoidedCreates(ctx)
+	})
+	state.areVoidedCreatesMerged.Store(err == nil)
+	return err
+}

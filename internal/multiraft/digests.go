@@ -1,0 +1,125 @@
+package multiraft
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Replicas whose programs differ can compute different states from one log. So a leader adds the digest of its
+// state to each append and heartbeat, and a follower stops if its own digest at that entry differs. The message
+// that lets a follower apply an entry usually has that entry's digest, also the last one before quiescence.
+//
+// The leader is right even against all its followers, because it has already shown its results to others.
+// The group then loses its majority and is rebuilt from the leader's replica. See journal/replica-comparison.md.
+
+// ReasonUnexposedDivergence is the quarantine reason of a replica whose differing results nobody has seen.
+// They must not be merged: they may include a step that the leader has rejected.
+const ReasonUnexposedDivergence = "this follower has computed another state than its leader"
+
+// reasonExposedDivergence is that of a replica that may have led since its state was last compared.
+const reasonExposedDivergence = "this former leader has computed another state than its successor"
+
+// recentDigestCount is the number of entries by which a leader may apply later than its follower and still be compared.
+const recentDigestCount = 32
+
+// DigestSource is a StateMachine whose replicas are compared.
+type DigestSource interface {
+	// GetDigest returns a hash of the effects of all commands so far, or 0 to skip the comparison.
+	GetDigest() uint64
+}
+
+// stateDigest describes the state after one entry. A value of 0 means that it is unknown.
+type stateDigest struct{ index, term, value uint64 }
+
+type digestComparison struct {
+	// recent is indexed by the entry's index modulo its length.
+	recent [recentDigestCount]stateDigest
+	// awaited holds the leader's earliest and latest digest that this replica has yet to reach.
+	awaited [2]stateDigest
+	// ledIndex is the last entry that this replica may have applied as the leader.
+	ledIndex, matchedIndex, appliedIndex uint64
+}
+
+// addOwnDigest takes the digest of each applied entry, and reports whether it differs from the leader's.
+func (c *digestComparison) addOwnDigest(own stateDigest) (differs bool) {
+	c.recent[own.index%recentDigestCount], c.appliedIndex = own, own.index
+	for _, awaited := range c.awaited {
+		if awaited.index == own.index {
+			return c.compareDigest(awaited)
+		}
+	}
+	return false
+}
+
+// addLeaderDigest reports whether this replica has had another digest at that entry.
+func (c *digestComparison) addLeaderDigest(leader stateDigest) (differs bool) {
+	if leader.index <= c.appliedIndex {
+		return c.compareDigest(leader)
+	}
+	if c.awaited[1] = leader; c.awaited[0].index <= c.appliedIndex {
+		c.awaited[0] = leader
+	}
+	return false
+}
+
+func (c *digestComparison) compareDigest(leader stateDigest) (differs bool) {
+	own := c.recent[leader.index%recentDigestCount]
+	if own.index != leader.index || own.term != leader.term || own.value == 0 || leader.value == 0 {
+		return false
+	}
+	if own == leader {
+		c.matchedIndex = max(c.matchedIndex, own.index)
+	}
+	return own != leader
+}
+
+func (c *digestComparison) getQuarantineReason() string {
+	if c.ledIndex > c.matchedIndex {
+		return reasonExposedDivergence
+	}
+	return ReasonUnexposedDivergence
+}
+
+// restoreMachine loads the state machine at the start and after a snapshot.
+func (g *Group) restoreMachine() {
+	g.machine.Restore()
+	if g.log.hardState.Vote == g.self.getRaftID() {
+		g.digests.ledIndex = g.log.lastIndex
+	}
+	g.recordDigest()
+}
+
+// recordDigest follows each change of the applied index.
+func (g *Group) recordDigest() {
+	source, isCompared := g.machine.(DigestSource)
+	if !isCompared {
+		return
+	}
+	applied := g.log.applied
+	if g.isServing {
+		g.digests.ledIndex = applied.Index
+	}
+	if g.digests.addOwnDigest(stateDigest{applied.Index, applied.Term, source.GetDigest()}) {
+		g.stopDivergedReplica()
+	}
+}
+
+func (g *Group) attachDigest(message *WireMessage) {
+	if messageType := message.getRaftType(); messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat {
+		latest := g.digests.recent[g.digests.appliedIndex%recentDigestCount]
+		message.DigestIndex, message.DigestTerm, message.Digest = latest.index, latest.term, latest.value
+	}
+}
+
+func (g *Group) checkLeaderDigest(message *WireMessage) {
+	if message.Digest != 0 && g.digests.addLeaderDigest(stateDigest{message.DigestIndex, message.DigestTerm, message.Digest}) {
+		g.stopDivergedReplica()
+	}
+}
+
+func (g *Group) stopDivergedReplica() {
+	if g.GetQuarantineReason() == "" {
+		g.host.divergedReplicaCount.Add(1)
+		g.stopForQuarantine(g.digests.getQuarantineReason())
+	}
+}
+
+// CountDivergedReplicas returns the number of replicas that have stopped because their digest differed.
+func (h *Host) CountDivergedReplicas() int64 { return h.divergedReplicaCount.Load() }

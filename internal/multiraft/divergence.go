@@ -1,0 +1,82 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A leader that was elected after a cold start may lack committed entries. Raft would overwrite them in
+// the other replicas, or take two different logs for equal. So a replica compares its log with that of
+// each such leader before it follows.
+
+// admitLeaderMessage reports false for a message of a leader whose log must be compared first.
+func (g *Group) admitLeaderMessage(from uint64, message *WireMessage) bool {
+	switch message.getRaftType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+	default:
+		return true
+	}
+	if !g.needsComparison(message.Term) {
+		return true
+	}
+	if message.getRaftType() == raftpb.MsgApp && message.Index == g.log.lastIndex && message.LogTerm == g.log.lastTerm {
+		g.verification.comparedTerm = message.Term
+		return true
+	}
+	g.sendQuery(from, g.log.hardState.Commit, g.log.lastIndex)
+	return false
+}
+
+// needsComparison goes by the applied entries, because a replica that led only briefly has an uncommitted one of the new epoch.
+func (g *Group) needsComparison(leaderTerm uint64) bool {
+	return getRestartEpoch(leaderTerm) != g.GetRestartEpoch() && leaderTerm >= g.term &&
+		leaderTerm != g.verification.comparedTerm && g.log.lastIndex > bootstrapIndex
+}
+
+func (g *Group) compareWithLeader(answer *ReplicaAnswer) {
+	if !answer.IsLeader || !g.needsComparison(answer.Term) {
+		return
+	}
+	committedIndex := g.log.hardState.Commit
+	committedTerm, err := g.log.Term(committedIndex)
+	if err != nil {
+		g.fail(fmt.Errorf("read the term of the commit index %d: %w", committedIndex, err))
+	}
+	switch comparePrefix(logPosition{committedTerm, committedIndex}, logPosition{g.log.lastTerm, g.log.lastIndex}, answer) {
+	case prefixRefuted:
+		g.stopForQuarantine(fmt.Sprintf("the leader of term %d lacks the committed entry %d", answer.Term, committedIndex))
+		return
+	case prefixUnproven:
+		g.commitWrites()
+		reason := fmt.Sprintf("the leader of term %d may lack entry %d", answer.Term, g.log.lastIndex)
+		if err := errors.Join(g.host.writer.waitForWrites(), g.host.options.CopyToQuarantine(g.id, reason)); err != nil {
+			g.fail(err)
+		}
+	case prefixProven:
+	}
+	g.verification.comparedTerm = answer.Term
+}
+
+// RequestQuarantine takes the replica out of its group for good. The owner of the Host must replace it.
+func (g *Group) RequestQuarantine(reason string) { g.Do(func() { g.stopForQuarantine(reason) }) }
+
+// GetQuarantineReason returns "" unless the replica has stopped and must be replaced.
+func (g *Group) GetQuarantineReason() string {
+	if reason := g.quarantineReason.Load(); reason != nil {
+		return *reason
+	}
+	return ""
+}
+
+func (g *Group) stopForQuarantine(reason string) {
+	if !g.quarantineReason.CompareAndSwap(nil, &reason) {
+		return
+	}
+	g.logger.Error("a replica differs from its group, so it is quarantined and replaced", "reason", reason)
+	g.isVerified.Store(false)
+	g.verification.answers = nil
+	g.stepDown()
+	g.host.options.OnQuarantineRequest()
+}

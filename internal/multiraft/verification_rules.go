@@ -1,0 +1,122 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Raft assumes that a replica remembers its votes and entries. A disk that was restored from a copy does
+// not, and nothing on it shows that. So every restarted replica is suspended until the other voters have
+// described their logs. Whatever it has forgotten involved one of them: it takes their highest term, casts
+// no vote in it, and supports no log that is worse than their best.
+//
+// If a majority of the voters is unverified or missing at once, all holders of a committed entry may have
+// forgotten it. That is a cold start. The term then jumps into a new restart epoch, which tells the state
+// machine to seek evidence elsewhere, and keeps forgotten terms from being used again.
+// See journal/replica-verification.md.
+const (
+	// restartEpochShift is the position of the restart epoch in a term.
+	restartEpochShift = 20
+	// restartEpochJitter separates the epochs of two cold starts even if the wall clock does not.
+	restartEpochJitter = 1 << 10
+)
+
+func getRestartEpoch(term uint64) uint64 { return term >> restartEpochShift }
+
+// getColdStartTerm returns the first term of a restart epoch above that of term. The wall clock puts it
+// above the epochs that the disks have forgotten too, so that no returning voter leads the group back into one.
+func getColdStartTerm(term uint64, now time.Time, random uint64) uint64 {
+	return (max(getRestartEpoch(term)+1, uint64(max(now.UnixMilli(), 0))) + random%restartEpochJitter) << restartEpochShift
+}
+
+// logPosition is the end of a log.
+type logPosition struct{ term, index uint64 }
+
+// isBefore is the order by which Raft compares the logs of candidates.
+func (p logPosition) isBefore(other logPosition) bool {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index)) < 0
+}
+
+// hasLog reports whether the answer, which may be nil, comes from a running replica.
+func (a *ReplicaAnswer) hasLog() bool {
+	return a.GetCondition() >= ReplicaCondition_REPLICA_CONDITION_UNVERIFIED
+}
+
+// answerSummary is what the answers so far allow a suspended replica to conclude.
+type answerSummary struct {
+	// missingVoters have not answered, or have answered from another disk.
+	missingVoters []uint64
+	// isProven means that the replica may resume. isWaivable means that it may if the missing voters are waived.
+	isProven, isWaivable bool
+	isColdStart          bool
+	highestTerm          uint64
+	// bestLog is the best log of a voter. bestCandidateLog leaves out the voters that cannot campaign,
+	// because they have not applied their own promotion.
+	bestLog, bestCandidateLog logPosition
+}
+
+// summarizeAnswers takes the answers by Raft id, with the replica's own under self.
+func summarizeAnswers(self uint64, answers map[uint64]*ReplicaAnswer) (summary answerSummary) {
+	newest := answers[self]
+	for _, answer := range answers {
+		if answer.AppliedIndex > newest.AppliedIndex {
+			newest = answer
+		}
+		summary.highestTerm = max(summary.highestTerm, answer.Term)
+	}
+	runningCount, verifiedCount := 0, 0
+	for _, voter := range newest.Voters {
+		answer := answers[voter]
+		position := logPosition{answer.GetLastTerm(), answer.GetLastIndex()}
+		if summary.bestLog.isBefore(position) {
+			summary.bestLog = position
+		}
+		if summary.bestCandidateLog.isBefore(position) && slices.Contains(answer.GetVoters(), voter) {
+			summary.bestCandidateLog = position
+		}
+		switch answer.GetCondition() {
+		case ReplicaCondition_REPLICA_CONDITION_VERIFIED:
+			runningCount, verifiedCount = runningCount+1, verifiedCount+1
+		case ReplicaCondition_REPLICA_CONDITION_UNVERIFIED:
+			runningCount++
+		case ReplicaCondition_REPLICA_CONDITION_QUARANTINED:
+		default:
+			summary.missingVoters = append(summary.missingVoters, voter)
+		}
+	}
+	quorum := len(newest.Voters)/2 + 1
+	if !slices.Contains(newest.Voters, self) {
+		summary.isProven = verifiedCount >= quorum
+		return summary
+	}
+	summary.isWaivable = runningCount >= quorum
+	summary.isProven = summary.isWaivable && len(summary.missingVoters) == 0
+	summary.isColdStart = len(newest.Voters)-verifiedCount >= quorum
+	return summary
+}
+
+// prefixVerdict compares a replica's log with that of a leader of another restart epoch.
+type prefixVerdict uint8
+
+const (
+	// prefixProven means that the leader has the whole log.
+	prefixProven prefixVerdict = iota
+	// prefixUnproven means that Raft can repair the replica, but may overwrite entries that were committed.
+	prefixUnproven
+	// prefixRefuted means that the leader lacks an entry that the replica knows to be committed.
+	prefixRefuted
+)
+
+// comparePrefix takes the leader's answer to a query for the indexes of committed and last.
+func comparePrefix(committed, last logPosition, leader *ReplicaAnswer) prefixVerdict {
+	committedTerm, hasCommittedTerm := leader.Terms[committed.index]
+	switch {
+	case leader.Terms[last.index] == last.term:
+		return prefixProven
+	case committed.index > leader.LastIndex || hasCommittedTerm && committedTerm != committed.term:
+		return prefixRefuted
+	default:
+		return prefixUnproven
+	}
+}

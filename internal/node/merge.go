@@ -1,0 +1,25 @@
+package node
+
+import (
+	"serafin.example/store/internal/evidence"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/merge"
+)
+
+// serveQuarantine tells the other nodes what this one has in quarantine, also before the site has admitted it.
+func (n *node) serveQuarantine() {
+	n.merge = merge.New(merge.Options{
+		Quarantine: n.quarantine, Transport: n.transport, SealKeys: n.keys, ClusterID: n.process.ID, ShardCount: n.process.ShardCount, IsUp: n.liveness.IsUp,
+		IsDiskCompared: func(storeID uint64) bool {
+			verdict, _ := n.evidence.GetReplacedVerdict(storeID)
+			return verdict >= evidence.ComparedByWitness
+		},
+		GetSiteNodes: func() []ids.NodeID { return n.members.GetNodeIDs(n.process.Self.GetSite()) },
+	})
+}
+
+func (n *node) startMerging() {
+	n.cleanups = append(n.cleanups, n.merge.Start(&merge.LiveSite{
+		StartCall: n.shards.StartCall, Files: n.files.Resolver, IsPeerSiteGone: n.liveness.IsPeerSiteGone, CountUnderReplicated: n.siteMap.CountUnderReplicated,
+	}))
+}

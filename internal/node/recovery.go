@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/coverage"
+	"serafin.example/store/internal/evidence"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/quarantine"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/sitemap"
+)
+
+// ErrRestartNeeded is the error of Run if the node has stopped in order to be admitted to its site again.
+var ErrRestartNeeded = errors.New("the site has returned to the disks of another bootstrap, so the node must restart")
+
+// diskRecovery implements sitemap.Recovery.
+type diskRecovery struct{ *node }
+
+func (r diskRecovery) IsVerificationActive() bool {
+	return r.process.ClusterVersion.IsActive(clusterversion.Recovery)
+}
+
+func (r diskRecovery) getMarkerPath() string {
+	return filepath.Join(r.process.Directory, config.BootstrapMarkerFileName)
+}
+
+// HasBootstrapMarker ignores a marker that cannot be removed, because it would make every empty disk look new.
+func (r diskRecovery) HasBootstrapMarker() bool {
+	return unix.Access(r.getMarkerPath(), unix.F_OK) == nil && unix.Access(r.process.Directory, unix.W_OK) == nil
+}
+
+func (r diskRecovery) RemoveBootstrapMarker() error {
+	if !r.HasBootstrapMarker() {
+		return nil
+	}
+	if err := errors.Join(os.Remove(r.getMarkerPath()), atomicfile.SyncPath(vfs.Default, r.process.Directory)); err != nil {
+		return fmt.Errorf("remove the bootstrap marker: %w", err)
+	}
+	return nil
+}
+
+func (r diskRecovery) FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level {
+	return coverage.FindLevels(ctx, r.transport, r.getPeerNodes(), shards)
+}
+
+func (r diskRecovery) FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]coverage.Level {
+	return coverage.FindRebuildLevels(ctx, r.transport, nodes, r.getPeerNodes(), shards)
+}
+
+// readDetachNumber includes the logged commands, because a replica without a majority cannot learn which are committed.
+func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
+	reader := multiraft.NewReplicaReader(multiraft.NewKeyScanner(r.records), multiraft.GroupID(id))
+	options := shard.Options{Site: r.process.Self.GetSite(), Shard: id, ClusterID: r.process.ID, Sealer: r.keys}
+	return max(shard.OpenReplicaCopy(reader, options, nil).GetHeader().GetProtocol().GetDetachNumber(), r.evidence.GetLostDetachNumber(id))
+}
+
+func (r diskRecovery) IsDiskProvenBySite() bool { return r.evidence.IsProvenBySite() }
+
+func (r diskRecovery) IsDiskBehind() bool {
+	return r.evidence.GetVerdict(r.process.Self) == evidence.Behind
+}
+
+func (r diskRecovery) MarkDiskChecked() { r.evidence.MarkChecked() }
+
+// CopyToQuarantine skips the site map's group, because every node has the map in its cache.
+func (r diskRecovery) CopyToQuarantine(id multiraft.GroupID, reason string) error {
+	if id == sitemap.GroupID {
+		return nil
+	}
+	return r.quarantine.AddReplica(r.records, id, reason, r.evidence.IsOldCopy())
+}
+
+func (r diskRecovery) HasQuarantinedRecords() bool {
+	return r.quarantine.HasUnreadableDisk() || len(r.quarantine.ListReplicas()) > 0
+}
+
+// isQuarantined implements multiraft.Options.IsQuarantined. Damage may have destroyed a replica's identity.
+func (r diskRecovery) isQuarantined(id multiraft.GroupID, generation uint64, member multiraft.Member) bool {
+	return r.quarantine.HasUnreadableDisk() || slices.ContainsFunc(r.quarantine.ListReplicas(), func(replica quarantine.Replica) bool {
+		return replica.Group == id && (replica.Generation == 0 || replica.Generation == generation && replica.Member == member)
+	})
+}
+
+func (r diskRecovery) ListIntactQuarantined(id multiraft.GroupID, generation uint64) (members []multiraft.Member) {
+	for _, replica := range r.quarantine.ListReplicas() {
+		if replica.Group != id || replica.Generation != generation || replica.IsDamaged || replica.IsOldCopy {
+			continue
+		}
+		// A reset does not wait for the observers, so IsOldCopy may predate their answers.
+		if verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID); !isFound || verdict >= evidence.ComparedByWitness {
+			members = append(members, replica.Member)
+		}
+	}
+	return members
+}
+
+func (r diskRecovery) ListShardWaits(ctx context.Context) []string {
+	return append(r.shards.ListRecoveryWaits(ctx), r.merge.ListRecoveryWaits()...)
+}
+
+func (r diskRecovery) RestartNode() { r.stop(ErrRestartNeeded) }

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/datadir"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/sitemap"
+)
+
+// errFileLost makes the process exit with a failure, so that its supervisor starts it again.
+var errFileLost = errors.New("the node has stopped to save a file that was lost while in use; start it again")
+
+func (n *node) openStorage() error {
+	process := n.process
+	identity := &sitemap.Identity{ClusterId: process.ID, Node: uint32(process.Self), ShardCount: uint32(process.ShardCount)}
+	directory, err := datadir.Open(datadir.Options{
+		FS: vfs.Default, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: stopProcess,
+		CheckIdentity: func(db *pebble.DB) error { return sitemap.CheckStoredIdentity(db, identity) },
+		OnLoss: func(loss error) {
+			slog.Error("stopping, because a file in use was lost", "error", loss)
+			n.stop(fmt.Errorf("%w: %w", errFileLost, loss))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.directory, n.records, n.log, n.quarantine = directory, directory.DB, directory.Log, directory.Quarantine
+	n.closeOnStop(directory)
+	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess}); err != nil {
+		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
+	}
+	n.closeOnStop(n.packs)
+	return nil
+}
+
+// stopIfDamaged returns err unless it shows damaged records, which the next start then moves to the quarantine.
+func (n *node) stopIfDamaged(err error) error {
+	if errors.Is(err, multiraft.ErrDamagedLog) {
+		n.directory.ReportDamage(err)
+	}
+	return err
+}

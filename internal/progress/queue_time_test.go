@@ -1,0 +1,23 @@
+package progress
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueTimeCountsTowardsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, queueTime = 4 * time.Second, 3 * time.Second
+		startTime := time.Now()
+		ctx, cancel := WithTimeout(t.Context(), timeout)
+		defer cancel()
+		time.Sleep(queueTime)
+		AddQueueTime(ctx, queueTime)
+		Report(ctx)
+		<-ctx.Done()
+		require.Equal(t, timeout, time.Since(startTime))
+	})
+}

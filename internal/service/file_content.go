@@ -1,0 +1,16 @@
+package service
+
+import (
+	"io"
+
+	"serafin.example/store/internal/ids"
+)
+
+// FileContent is a file as a client sends it.
+type FileContent struct {
+	// ExpectedHash is the SHA-256 of the whole file, or nil if the store must compute it.
+	ExpectedHash *ids.Hash
+	// BaseHash, unless nil, names the file whose bytes precede Body. It requires ExpectedHash.
+	BaseHash *ids.Hash
+	Body     io.Reader
+}

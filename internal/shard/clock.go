@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"time"
+
+	"serafin.example/store/internal/monotime"
+)
+
+// timeRetryDelay is the interval at which a leader asks again for an agreed time that was uncertain.
+const timeRetryDelay = 10 * time.Millisecond
+
+// Clocks supplements Environment.GetTime. The zero value derives everything from that method.
+type Clocks struct {
+	// ReadAll is monotime.ReadClocks. It times the lease from the peer.
+	ReadAll func() monotime.Reading
+	// ReadAgreedTime is clustertime.Clock.ReadTime. It decides the times of steps, and expiry.
+	ReadAgreedTime func() (agreed time.Time, isCertain bool)
+	// MayAllStop restricts each lease from the peer to the operations that arrived before it was requested.
+	MayAllStop bool
+}
+
+func (c *Clocks) readAll() monotime.Reading {
+	if c.ReadAll == nil {
+		return monotime.Reading{}
+	}
+	return c.ReadAll()
+}
+
+// readStepTime returns the agreed time in Unix microseconds. If that is uncertain, it arranges another Flush.
+func (e *operationEvaluator) readStepTime() (timeUnixMicro int64, isCertain bool) {
+	read := e.machine.options.Clocks.ReadAgreedTime
+	if read == nil {
+		return e.now.UnixMicro(), true
+	}
+	agreed, isCertain := read()
+	if !isCertain {
+		e.isDue(e.now.Add(timeRetryDelay))
+	}
+	return agreed.UnixMicro(), isCertain
+}

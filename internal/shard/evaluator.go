@@ -1,0 +1,16 @@
+package shard
+
+// operationEvaluator decides, from the current state, whether an operation is answered, appended, forwarded or
+// suspended. An operation carries what it has learned.
+type operationEvaluator struct {
+	*leadership
+	peer       *peerView
+	lease      *peerLease
+	failover   *failoverController
+	operations *operationScheduler
+	forwarder  *forwarder
+	express    *expressReplicator
+	readPacer  readPacer
+	// overlappedPushBytes counts the running pushes whose steps did not wait for them.
+	overlappedPushBytes int64
+}

@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/witness"
+)
+
+const (
+	// handoffTimeout is how long after the verdict requests wait for a handoff instead of failing.
+	handoffTimeout = 2 * time.Second
+	// slowGrantInterval separates requests to the witness once handoffTimeout has passed.
+	slowGrantInterval = 500 * time.Millisecond
+	// emptyPeerTimeout is how long requests wait for an empty or suspended peer group before the shard detaches.
+	emptyPeerTimeout = time.Second
+	// idleDetachTimeout replaces it in an idle shard, which thus has its grant before the witness can fail too.
+	idleDetachTimeout = 5 * time.Second
+)
+
+// failoverController drives the protocol's transitions. The protocol is safe whenever they are tried; this
+// policy only decides when.
+type failoverController struct {
+	*leadership
+	confirmer  *confirmer
+	peer       *peerView
+	lease      *peerLease
+	operations *operationScheduler
+	sender     *logSender
+
+	isProposing       bool
+	isRequestingGrant bool
+	nextGrantTime     time.Time
+	// isDetachRequested means that the peer's group is being replaced, which takes too long to wait for.
+	isDetachRequested bool
+	// grant has been received and not yet committed.
+	grant witness.Grant
+}
+
+func (c *failoverController) advanceHandoff() {
+	// An unconfirmed group only detaches, so that it can accept new envelopes.
+	if c.isProposing || c.confirmer.isUnconfirmed() && (c.protocol.IsDetached || !c.peer.isGone()) {
+		return
+	}
+	markerKind, canCommitGrant := c.chooseMarker(), c.grant.Kind != witness.GrantNone && c.isDue(c.lease.issuedExpiry)
+	if !canCommitGrant && markerKind == crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED {
+		c.requestGrant()
+		return
+	}
+	transition := &Transition{MarkerKind: markerKind}
+	if canCommitGrant {
+		transition.GrantDetachNumber, transition.WitnessCounter = c.grant.DetachNumber, c.grant.WitnessCounter
+		transition.GrantAllowsTakeover = c.grant.Kind == witness.GrantTakeover
+		if transition.GrantAllowsTakeover && c.needsTakeover() {
+			transition.MarkerKind = crosssite.MarkerKind_MARKER_KIND_TAKEOVER
+		}
+		c.grant = witness.Grant{}
+	}
+	c.isProposing = true
+	c.proposer.proposeCommand(&Command{ConfirmedPosition: c.peer.confirmedPosition, Transition: transition}, func(*outcome) {
+		c.isProposing = false
+		slog.Info("shard transition", "shard", c.machine.options.Shard, "marker", transition.MarkerKind.String(),
+			"detach_number", c.protocol.DetachNumber, "is_detached", c.protocol.IsDetached, "has_grant", c.protocol.HasSoloGrant)
+		c.operations.resumeParkedOperations()
+	})
+}
+
+// chooseMarker returns the marker that the leader should append now, if any.
+func (c *failoverController) chooseMarker() crosssite.MarkerKind {
+	protocol, report := c.protocol, c.peer.report
+	chosen := crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED
+	switch {
+	case !protocol.IsDetached && c.needsDetach():
+		chosen = crosssite.MarkerKind_MARKER_KIND_DETACH
+	case c.needsTakeover():
+		// A Takeover is appended only together with a new grant. A committed one would allow it, but may
+		// be from an earlier outage, after which the witness reaches the peer again.
+	case c.peer.isAbsent || report == nil || protocol.HasDoubtfulPrivateEnvelopes() || protocol.MergesSkippedSteps():
+	case protocol.IsDetached:
+		// The command commits the confirmed position that the marker's precondition needs.
+		if c.peer.confirmedPosition >= max(protocol.DetachPosition, protocol.TakeoverPosition) && c.sender.isBacklogSent() {
+			return crosssite.MarkerKind_MARKER_KIND_RESYNC
+		}
+	case report.IsDetached || report.IsDraining || report.OwesFiles:
+	case protocol.PeerWatermark != 0:
+		chosen = crosssite.MarkerKind_MARKER_KIND_TRANSFER_BACK
+	case c.environment.IsDraining():
+		chosen = crosssite.MarkerKind_MARKER_KIND_TRANSFER_OWN
+	}
+	if !protocol.CanAppendMarker(chosen) {
+		return crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED
+	}
+	return chosen
+}
+
+func (c *failoverController) needsDetach() bool {
+	timeout := emptyPeerTimeout
+	if c.operations.activeCount == 0 {
+		timeout = idleDetachTimeout
+	}
+	return c.peer.isGone() || c.peer.isOutOfService() && (c.isDetachRequested || c.isDue(cmp.Or(c.peer.emptyTime, c.peer.suspensionTime).Add(timeout)))
+}
+
+// needsTakeover is false once this Detach has a Takeover and nothing of the peer was mirrored since.
+func (c *failoverController) needsTakeover() bool {
+	protocol := c.protocol
+	isTakenOver := protocol.IsSkipping && protocol.TakeoverPosition > protocol.DetachPosition
+	return c.peer.isGone() && protocol.IsDetached && !protocol.MayLackPeerSteps() && !isTakenOver
+}
+
+// isHandoffOverdue reports whether the peer site has been gone for so long that no handoff is imminent.
+func (c *failoverController) isHandoffOverdue() bool {
+	return c.peer.isGone() && c.now.Sub(c.peer.goneTime) > handoffTimeout
+}
+
+func (c *failoverController) requestGrant() {
+	protocol := c.protocol
+	needsSolo := protocol.IsDetached && !protocol.HasSoloGrant && c.grant.Kind == witness.GrantNone
+	needsTakeover := c.needsTakeover() && c.grant.Kind != witness.GrantTakeover
+	if c.isRequestingGrant || !needsSolo && !needsTakeover || !c.isDue(c.nextGrantTime) {
+		return
+	}
+	c.isRequestingGrant = true
+	request := witness.GrantRequest{
+		Shard: c.machine.options.Shard, DetachNumber: protocol.DetachNumber, Closed: protocol.Closed, WantsTakeover: needsTakeover,
+	}
+	c.environment.RequestGrant(request, func(grant witness.Grant) {
+		delay := retryDelay
+		if !c.peer.isGone() || c.isHandoffOverdue() {
+			delay = slowGrantInterval
+		}
+		c.isRequestingGrant, c.nextGrantTime = false, c.environment.GetTime().Add(delay)
+		isNew := grant.Kind == witness.GrantTakeover || !protocol.HasSoloGrant
+		if isNew && grant.Kind > c.grant.Kind {
+			c.grant = grant
+		}
+	})
+}

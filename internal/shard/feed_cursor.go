@@ -1,0 +1,68 @@
+package shard
+
+import "serafin.example/store/internal/ids"
+
+// CursorDoubtTime is how long after a request's arrival FeedPage.IsCursorLost may rest on an older report of the peer.
+const CursorDoubtTime = leaseDuration + leaseSafetyMargin
+
+// getLogEnds returns the last position of each site's log that this site holds, indexed by ids.Site.
+func (f *feedServer) getLogEnds() []uint64 {
+	ends := make([]uint64, 2)
+	ends[f.machine.options.Site], ends[f.machine.getPeerSite()] = f.protocol.LogPosition, f.protocol.MirrorPosition
+	return ends
+}
+
+// isBeyondPeerLog compares with the peer's last report, which only a lease proves to be recent.
+func (f *feedServer) isBeyondPeerLog(positions []uint64) bool {
+	return positions[f.machine.getPeerSite()] > max(f.protocol.MirrorPosition, f.peer.report.GetConfirmation().GetLogPosition())
+}
+
+// isBeyondLogs reports whether a position exceeds the end of its log, and not only that of the mirror.
+func (f *feedServer) isBeyondLogs(positions []uint64) bool {
+	return positions[f.machine.options.Site] > f.protocol.LogPosition || f.isBeyondPeerLog(positions) && f.lease.hasLease()
+}
+
+// mayBeBeyondLogs is also true while the lease of an attached peer has lapsed, since an empty page would hide a lost cursor.
+func (f *feedServer) mayBeBeyondLogs(positions []uint64) bool {
+	isLeaseExpected := !f.protocol.IsDetached && !f.peer.isOutOfService() && f.lease.isProbeUseful()
+	return f.isBeyondLogs(positions) || isLeaseExpected && f.isBeyondPeerLog(positions)
+}
+
+// refuseCursor confirms the leadership first, because a deposed leader's log may be shorter than its group's.
+func (f *feedServer) refuseCursor(request *FeedRequest, reply func(*Reply)) {
+	f.lease.lastUseTime = f.now
+	f.proposer.runAsLeader(func() {
+		if f.isBeyondLogs(request.AfterPositions) {
+			reply(&Reply{FeedPage: &FeedPage{IsCursorLost: true}})
+		} else {
+			reply(&Reply{IsRefused: true})
+		}
+	})
+}
+
+// locateCursor moves each position that this site holds back to the tenant's last row, and compares that
+// row's time. A later time than the reader has seen means that a restored log has used the position again.
+func (f *feedServer) locateCursor(request *FeedRequest, positions []uint64, page *FeedPage) {
+	page.EndPositions, page.EndTimes = make([]uint64, 2), make([]int64, 2)
+	copy(page.EndTimes, request.AfterTimes)
+	for site, end := range f.getLogEnds() {
+		last := findLastFeedRow(f.machine.storage, ids.Tenant(request.Tenant), ids.Site(site), min(positions[site], end))
+		seenTime, lastTime := page.EndTimes[site], last.GetRow().GetTimeUnixMicro()
+		page.IsCursorLost = page.IsCursorLost || seenTime != 0 && lastTime > seenTime
+		if page.EndPositions[site] = positions[site]; positions[site] <= end {
+			page.EndPositions[site], page.EndTimes[site] = last.GetPosition(), lastTime
+		}
+	}
+}
+
+// findLastFeedRow returns the last row at or before position, or nil. It bisects, because scans only go forward.
+func findLastFeedRow(storage Reader, tenant ids.Tenant, site ids.Site, position uint64) (last *FeedEvent) {
+	for probe := position; last.GetPosition() < position; probe = position - (position-last.GetPosition())/2 {
+		if rows := scanFeedRows(storage, tenant, site, probe-1, 1); len(rows) > 0 && rows[0].Position <= position {
+			last = rows[0]
+		} else {
+			position = probe - 1
+		}
+	}
+	return last
+}

@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
+)
+
+// handleFileRequest serves a node of this site.
+func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
+	switch {
+	case len(request.Files) > MaxCleanupKeys || !areValidReferences(request.Files):
+		reply(&Reply{IsRefused: true})
+	case len(request.EnvelopeKey) == ids.EnvelopeKeyLength:
+		reply(&Reply{FileReply: findProbableBases(l, ids.EnvelopeKey(request.EnvelopeKey), request.NewFile)})
+	case !request.IsDifference:
+		l.proposer.runAsLeader(func() { reply(findReferences(l, request.Files)) })
+	case !l.machine.isVersionActive(clusterversion.Recovery):
+		reply(&Reply{IsRefused: true})
+	default:
+		differences := newFileReferences(getDistinctFiles(request.Files), true)
+		l.proposer.proposeCommand(&Command{FileDifferences: differences}, func(*outcome) { reply(&Reply{FileReply: &FileReply{}}) })
+	}
+}
+
+func findProbableBases(l *leader, key ids.EnvelopeKey, file *envelope.File) *FileReply {
+	target := l.machine.histories.findHistory(key)
+	if target == nil {
+		return &FileReply{}
+	}
+	return &FileReply{BaseHashes: target.state.ListProbableBases(file)}
+}
+
+// HasAllReferences reports whether this replica leads and, given a leader's lease, would answer a FileRequest.
+func (r *Replica) HasAllReferences() bool { return r.leader != nil && hasAllReferences(r.leader) }
+
+func hasAllReferences(l *leader) bool { return !l.isStopped && l.confirmer.canServe() }
+
+func findReferences(l *leader, files []*FileReference) *Reply {
+	if !hasAllReferences(l) {
+		return &Reply{IsRefused: true}
+	}
+	result := &FileReply{IsReferenced: make([]bool, len(files))}
+	for index, file := range files {
+		result.IsReferenced[index] = l.machine.isReferenced(ids.FileKey(file.Key))
+	}
+	return &Reply{FileReply: result}
+}

@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/ids"
+)
+
+// This file applies the rules of crosssite/creates.go to the stored envelopes.
+
+// advanceIDEpoch runs when a Takeover voids creates. An old disk may still hold one, so its id is never used again.
+func (m *machine) advanceIDEpoch() {
+	if m.isVersionActive(clusterversion.Recovery) {
+		m.header.IdEpoch++
+	}
+}
+
+// decideCreate looks for the idempotency key of requested under both origins and all id epochs.
+func (m *machine) decideCreate(requested ids.EnvelopeKey) writeDecision {
+	found := m.histories.findCreated(m.newEnvelopeKey(requested))
+	switch {
+	case found != nil && found.isPurgeOrdered():
+		return writeDecision{verdict: verdictPurged, history: found}
+	case found != nil:
+		return writeDecision{verdict: verdictRepeat, history: found, repeatedVersion: 1}
+	case m.hasExpressCopy(requested.GetCreateKey()):
+		// The peer has acknowledged this key as two_site, ahead of its log.
+		return writeDecision{verdict: verdictNotHome}
+	default:
+		return writeDecision{verdict: verdictAppend}
+	}
+}
+
+// hasExpressCopy is exact for an envelope whose Create the mirror has not reached.
+func (m *machine) hasExpressCopy(key ids.CreateKey) bool {
+	if m.header.ExpressPosition <= m.header.Protocol.MirrorPosition {
+		return false
+	}
+	start, end := getCreateKeyRange(prefixExpressEnvelope, key)
+	isFound := false
+	m.storage.Scan(start, end, func(_, _ []byte) bool {
+		isFound = true
+		return false
+	})
+	return isFound
+}
+
+// markWithdrawable takes the entry of a create that is being appended. A backlog entry needs no mark,
+// because no site ever voids or skips one.
+func (m *machine) markWithdrawable(entry *Entry) {
+	if m.isVersionActive(clusterversion.Recovery) {
+		m.header.Protocol.EnableWithdrawal()
+		entry.IsWithdrawable = !entry.IsBacklog
+	}
+}
+
+// judgeCreate takes a withdrawable create that is the next entry of the mirror.
+func (m *machine) judgeCreate(entry *Entry, peer *crosssite.Confirmation) crosssite.CreateVerdict {
+	protocol, conflictPosition := m.header.Protocol, uint64(0)
+	if protocol.WinsTieBreak() && peer.GetMirrorPosition() < protocol.LogPosition {
+		for _, own := range m.histories.listCreated(ids.EnvelopeKey(entry.EnvelopeKey).GetCreateKey()) {
+			if birth := own.steps[0].location; birth.Site == m.options.Site && !birth.IsBacklog && birth.Position <= protocol.LogPosition {
+				conflictPosition = max(conflictPosition, birth.Position)
+			}
+		}
+	}
+	return protocol.JudgeCreate(peer, conflictPosition)
+}
+
+// withdrawCreates voids this site's tentative create with the key of a withdrawable create of the peer.
+func (m *machine) withdrawCreates(key ids.CreateKey) {
+	protocol := m.header.Protocol
+	if protocol.WinsTieBreak() || protocol.ConfirmedPosition == protocol.LogPosition {
+		return
+	}
+	for _, own := range m.histories.listCreated(key) {
+		if own.getVersion() == 1 && !own.isPurged && protocol.CanWithdraw(own.steps[0].location) {
+			birth := own.getBirth()
+			protocol.WithdrawCreate(birth.Position)
+			m.recordVoidedCreate(own.key, own.steps[0].encoded)
+			// A restart of all operations would make the forwarded ones ambiguous.
+			hasRemovedSteps := m.outcome.hasRemovedSteps
+			m.removeSteps(own, 0)
+			m.outcome.hasRemovedSteps = hasRemovedSteps
+			m.outcome.withdrawnCreates = append(m.outcome.withdrawnCreates, withdrawnCreate{own.key, birth})
+		}
+	}
+}

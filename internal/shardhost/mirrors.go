@@ -1,0 +1,16 @@
+package shardhost
+
+import (
+	"context"
+
+	"serafin.example/store/internal/coverage"
+	"serafin.example/store/internal/shard"
+)
+
+// ListMirrors describes the replicas on this node that have a state and answer before ctx ends.
+func (h *Host) ListMirrors(ctx context.Context) []coverage.Mirror {
+	mirrors, _ := collectFromReplicas(ctx, h, (*shard.Replica).IsSeeded, func(hosted *hostedReplica, done func(coverage.Mirror)) {
+		done(hosted.replica.DescribeMirror())
+	})
+	return mirrors
+}

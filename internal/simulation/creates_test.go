@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/ids"
+)
+
+// simultaneousCreateRate is the share of creates that go to both sites within one round trip.
+const simultaneousCreateRate = 0.2
+
+// createRecord is what the oracle knows about one idempotency key of a create.
+type createRecord struct {
+	// keys holds the envelopes that a site has appended for it, and firstAppendTime the time of the first.
+	keys            []ids.EnvelopeKey
+	firstAppendTime time.Duration
+	// firstRequestTimes holds, for each origin, the start of the first request, or 0.
+	firstRequestTimes [2]time.Duration
+}
+
+func (o *oracle) getCreateRecord(key ids.EnvelopeKey) *createRecord {
+	if o.creates[key.GetCreateKey()] == nil {
+		o.creates[key.GetCreateKey()] = &createRecord{}
+	}
+	return o.creates[key.GetCreateKey()]
+}
+
+// findDuplicate returns another envelope of the site with the create key of key.
+func (v *view) findDuplicate(key ids.EnvelopeKey) (ids.EnvelopeKey, bool) {
+	for _, otherKey := range v.oracle.getCreateRecord(key).keys {
+		if other := v.readEnvelope(otherKey); otherKey != key && (len(other.steps) > 0 || other.hasPurge) {
+			return otherKey, true
+		}
+	}
+	return key, false
+}
+
+// recordCreate takes an envelope whose create the site has just appended.
+func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
+	record := o.getCreateRecord(key)
+	if otherKey, isFound := origin.getView().findDuplicate(key); isFound {
+		o.failCheck("exactly once", "site %s creates %v although it holds %v", origin.id, keyDescription(key), keyDescription(otherKey))
+	}
+	leader, startTime := origin.group.leader, record.firstRequestTimes[origin.id]
+	wasPeerPresent := leader != nil && !leader.mayTreatPeerAsAbsent() && max(origin.lastPeerAbsenceTime, o.lastLossTime) < startTime &&
+		!origin.group.disks.isRecovering() && !origin.getPeer().group.disks.isRecovering()
+	for _, otherKey := range record.keys {
+		if wasPeerPresent && o.getEnvelope(otherKey).getVersionBefore(startTime) > 0 {
+			o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", origin.id, keyDescription(key), keyDescription(otherKey))
+		}
+	}
+	if len(record.keys) == 0 {
+		record.firstAppendTime = o.now
+	}
+	if !slices.Contains(record.keys, key) {
+		record.keys = append(record.keys, key)
+	}
+	if !slices.Contains(o.workload.keys, key) {
+		o.coverage["id of a later epoch"]++
+		o.workload.keys = append(o.workload.keys, key)
+	}
+}
+
+// checkMirroredCreate allows two envelopes for one key only if a site was detached or lost since the first was appended.
+func (v *view) checkMirroredCreate(key ids.EnvelopeKey) {
+	if v.header.Protocol.IsSkipping {
+		v.coverage["create kept after a takeover"]++
+	}
+	otherKey, isFound := v.findDuplicate(key)
+	if isFound && max(v.oracle.lastDetachedTime, v.oracle.lastLossTime) < v.oracle.getCreateRecord(key).firstAppendTime {
+		v.failCheck("exactly once", "site %s holds both %v and %v, although both sites were attached", v.site.id, keyDescription(key), keyDescription(otherKey))
+	}
+}
+
+// observeCreateRules runs for each command, before its steps are observed.
+func (v *view) observeCreateRules() {
+	if v.header.GetProtocol().GetIsDetached() {
+		v.oracle.lastDetachedTime = v.now
+	}
+	v.coverage["create withdrawn"] += len(v.header.GetProtocol().GetWithdrawnPositions())
+}
+
+func (l *workload) sendCreate(target *site) {
+	create := l.newCreate(true)
+	l.sendWithRetries(target, create)
+	if l.drawBool(simultaneousCreateRate) {
+		l.schedule(l.drawDuration(time.Microsecond, 2*linkDelay), func() {
+			if !target.getPeer().isSilent() {
+				l.sendWithRetries(target.getPeer(), create)
+			}
+		})
+	}
+}
+
+// checkCreatesAtCut requires receipts for the creates that are in flight when a site loses its peer and the witness.
+func (w *world) checkCreatesAtCut(isolated *site) {
+	w.writeTrace("PHASE isolation of site %s", isolated.id)
+	var requests []*request
+	for range 3 {
+		for _, target := range w.sites {
+			requests = append(requests, w.workload.sendWrite(target, w.workload.newCreateWithoutFiles()))
+		}
+		w.advanceTime(w.drawDuration(time.Millisecond, linkDelay))
+	}
+	cutLink(isolated, longOutage)
+	isolated.witnessCutEndTime = w.now + longOutage
+	w.waitUntil("availability", handoffLatencyLimit, func() string {
+		if index := slices.IndexFunc(requests, func(r *request) bool { return r.result.GetReceipt() == nil }); index >= 0 {
+			return fmt.Sprintf("%v has no receipt", requests[index])
+		}
+		return ""
+	})
+	w.advanceTime(w.drawDuration(time.Millisecond, time.Second))
+	cutLink(isolated, 0)
+	isolated.witnessCutEndTime = w.now
+}
+
+// newCreateWithoutFiles returns a create that waits for no transfer before it starts.
+func (l *workload) newCreateWithoutFiles() write {
+	create := l.newCreate(false)
+	create.request.Files, create.staged = nil, nil
+	return create
+}

@@ -1,0 +1,152 @@
+package sitemap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/coverage"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/transport"
+)
+
+// recoveryRequestLifetime is how long one request of the operator lasts. The command repeats it until
+// the site has recovered, so that its authority ends with the command.
+const recoveryRequestLifetime = 3 * time.Second
+
+// Recovery is what a Manager needs from its node to judge disks. Only the methods with a context or an error may block.
+type Recovery interface {
+	// IsVerificationActive is false while a node may run a program that answers no query of a restarted replica.
+	IsVerificationActive() bool
+	// HasBootstrapMarker reports whether the node belongs to a new cluster and has never been admitted.
+	HasBootstrapMarker() bool
+	RemoveBootstrapMarker() error
+	// FindCoverage tells how much of this site's shards the peer site holds.
+	FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level
+	// FindRebuildCoverage is FindCoverage for shards without a majority, whose surviving replicas are on nodes.
+	FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]coverage.Level
+	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
+	IsDiskProvenBySite() bool
+	IsDiskBehind() bool
+	// MarkDiskChecked is called once all replicas of the node are verified and confirmed.
+	MarkDiskChecked()
+	CopyToQuarantine(id multiraft.GroupID, reason string) error
+	HasQuarantinedRecords() bool
+	HasUnmergedData() bool
+	ListIntactQuarantined(id multiraft.GroupID, generation uint64) []multiraft.Member
+	// ListShardWaits describes the shards of an admitted node that have not recovered yet.
+	ListShardWaits(ctx context.Context) []string
+	// RestartNode is called if the node needs a new admission.
+	RestartNode()
+}
+
+// IsRecoveryRequested reports whether the operator is stating that the site's missing disks will not return.
+func (m *Manager) IsRecoveryRequested() bool {
+	deadline := m.recoveryDeadline.Load()
+	return deadline != nil && time.Now().Before(*deadline)
+}
+
+// RecoveryProgress is the state of a site during `serafin site recover`.
+type RecoveryProgress struct {
+	Site string `json:"site"`
+	// Waits is empty once the site has recovered.
+	Waits []string `json:"waits"`
+}
+
+// RequestRecovery makes IsRecoveryRequested true on all nodes of the site, for recoveryRequestLifetime.
+// It may be called before admission.
+func (m *Manager) RequestRecovery(ctx context.Context) RecoveryProgress {
+	nodes, replyCount := m.getSurveyedNodes(), 0
+	progress := RecoveryProgress{Site: m.self.GetSite().String(), Waits: []string{}}
+	for reply := range m.callNodes(ctx, nodes, methodRequestRecovery, fullSurveyTimeout, func(ids.NodeID) []byte { return nil }) {
+		var report RecoveryReport
+		if err := errors.Join(reply.err, report.UnmarshalVT(reply.payload)); err == nil {
+			replyCount++
+		} else if m.isUp(reply.node) {
+			report.Waits = []string{err.Error()}
+		}
+		for _, wait := range report.Waits {
+			progress.Waits = append(progress.Waits, fmt.Sprintf("%s: %s", reply.node, wait))
+		}
+	}
+	if !isMajority(replyCount, len(nodes)) {
+		progress.Waits = append(progress.Waits, fmt.Sprintf("only %d of %d nodes run; start the others, on empty data directories if their disks are lost", replyCount, len(nodes)))
+	}
+	slices.Sort(progress.Waits)
+	return progress
+}
+
+// GetAdmissionWait returns the reason why the node is not admitted yet.
+func (m *Manager) GetAdmissionWait() string {
+	if wait := m.admissionWait.Load(); wait != nil {
+		return *wait
+	}
+	return errNotAdmitted.Error()
+}
+
+func (m *Manager) handleRequestRecovery(ctx context.Context, _ *transport.Request) ([]byte, error) {
+	m.recoveryDeadline.Store(new(time.Now().Add(recoveryRequestLifetime)))
+	m.wakeLoops()
+	if !m.isAdmitted.Load() {
+		return encodeMessage(&RecoveryReport{Waits: []string{m.GetAdmissionWait()}}), nil
+	}
+	return encodeMessage(&RecoveryReport{Waits: append(m.listGroupWaits(), m.options.Recovery.ListShardWaits(ctx)...)}), nil
+}
+
+func (m *Manager) listGroupWaits() (waits []string) {
+	record, shards := m.cache.getRecord(), map[string][]int{}
+	if record.IsFencedForQuorums {
+		waits = append(waits, "the site has fenced itself")
+	}
+	for id, target := range record.iterateGroups() {
+		wait := m.findGroupWait(id, target)
+		switch {
+		case wait == "":
+		case id == GroupID:
+			waits = append(waits, "the site map "+wait)
+		default:
+			shards[wait] = append(shards[wait], int(id))
+		}
+	}
+	return append(waits, describeHazards("shards", shards)...)
+}
+
+// findGroupWait returns "" if this node sees nothing that keeps the group from serving.
+func (m *Manager) findGroupWait(id multiraft.GroupID, target *GroupRecord) string {
+	group, nodes := m.host.GetGroup(id), target.getNodes()
+	switch upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) }); {
+	case target.State == GroupState_GROUP_STATE_LOST || !isMajority(len(upNodes), len(target.Replicas)):
+		return "had no majority"
+	case !slices.Contains(target.getTargetNodes(), m.self):
+		return ""
+	case group == nil || !isReplicaListed(group, target) || !group.IsVerified():
+		return "had no verified replica on this node"
+	case group.GetLeader() == 0:
+		return "had no leader"
+	default:
+		return ""
+	}
+}
+
+// RetireShard quarantines all replicas of a shard and replaces them by an empty group, unless the shard
+// has another generation already. It retries until ctx ends.
+func (m *Manager) RetireShard(ctx context.Context, shard ids.Shard, generation uint64) error {
+	return m.changeMap(ctx, fmt.Sprintf("retire shard %d", shard), func(successor *MapRecord) error {
+		if group := successor.Shards[shard]; group.Generation == generation {
+			group.State = GroupState_GROUP_STATE_LOST
+		}
+		return nil
+	})
+}
+
+// endQuorumFence reports whether it has resumed a site that had fenced itself with CauseLostQuorums.
+func (r *MapRecord) endQuorumFence() (hasChanged bool) {
+	if hasChanged = r.IsFencedForQuorums; hasChanged {
+		r.setMode(service.ModeActive)
+	}
+	return hasChanged
+}

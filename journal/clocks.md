@@ -1,0 +1,40 @@
+# Wrong and stopped clocks
+
+## Problem
+
+Each leader stamped steps and judged expiry by its own wall clock, and timed leases by its monotonic clock alone. `test/recovery/clocks_test.go`
+builds the program with an overlay of package `time` that adds offsets from a mapped file. With `05315de`, one node a year ahead expired
+envelopes for good. After a pause of site a with its monotonic clock stopped, 24 of 24 reads returned the version before the seal.
+
+## The time of day
+
+| Option | Verdict |
+| --- | --- |
+| The wall clock at start, plus the monotonic clock | Follows a clock that was wrong at start, and never a correction. |
+| Followers check each command's time | A replica cannot refuse a committed command. |
+| Bound the advance between two commands | An idle shard has no earlier command. |
+| Clocks on the liveness heartbeats | A node has one partner per site, so too few clocks remain when the peer site is down. |
+| **The median of three nodes per site and the witness, read every 5 s** | Six small calls per node. It also outvotes one site's time server. |
+
+A reply bounds the other clock within its round trip. The node takes the most precise clock inside the median's bounds, usually its own, so the link's
+delay adds no error. The previous result breaks a tie. Two clocks that differ, with no previous result at either node, give no time: writes answer 503.
+
+A forward step of the wall clock is either a fault or the end of a suspension. Steps wait for one round in that case, at most 0.4 s. A wall clock that is
+already known to be wrong delays nothing, or one that runs fast would block its node for good.
+
+Tokens expire by the same time, since a node that was ahead answered 401 to valid ones. The failure detector's ticks followed the wall clock, and now
+follow the monotonic one. Two suspects needed no change: `expires_at` is never compared with the clock at a create, and the grace period of files
+uses the pack store's own monotonic clock. Certificates are still checked by the wall clock, which costs only that node's new connections.
+
+## Leases
+
+The holder of either lease now takes the longest time that the monotonic clock, `CLOCK_BOOTTIME` or the wall clock shows. The issuer keeps the
+monotonic clock, whose stop only makes it wait longer. Reading all three took 0.52 µs on a busy machine; Go has no vDSO call for `CLOCK_BOOTTIME`.
+
+A hypervisor can stop all three. If it does so for a whole site, no node there can tell, so no design without a round trip across the link is
+safe. A signal handler for `SIGCONT` was rejected: it would pass the emulation and do nothing for a virtual machine. Two settings remove the assumption,
+and `TestReadsWithoutLeasesNeedNoClock` runs them with all clocks stopped:
+
+- `disable_leader_lease` confirms each batch of reads with a follower. It is off because the mix has one or two reads or downloads per action, and each
+  confirmation is four messages. Its cost was not measured.
+- `disable_peer_lease` uses each lease only for the requests that arrived before it was requested. Creates, and reads of open envelopes, then wait for the link.

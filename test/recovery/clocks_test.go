@@ -1,0 +1,192 @@
+package recovery
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/test/testcluster"
+)
+
+const year = 365 * 24 * time.Hour
+
+var siteANodes = []string{"a1", "a2", "a3"}
+
+// clockOffsets has the layout of ClockOffsets in testdata/clock_offsets.go.
+type clockOffsets struct{ Wall, Monotonic, Boot time.Duration }
+
+// clockFixture is a cluster whose site a runs a build in which the test sets each process's clocks.
+type clockFixture struct {
+	*fixture
+	programDirectory string
+	offsets          map[string]clockOffsets
+}
+
+func buildWithClockOffsets(t *testing.T) string {
+	source, err := os.ReadFile("testdata/clock_offsets.go")
+	require.NoError(t, err)
+	const timePath = "$GOROOT/src/time/time.go"
+	return testcluster.GetPatchedExecutable(t, "clock-offsets", []testcluster.Patch{
+		{Path: "$GOROOT/src/time/clock_offsets.go", New: string(source)},
+		{Path: timePath, Old: ":= runtimeNow()", New: ":= readShiftedClocks()"},
+		{Path: timePath, Old: "subMono(runtimeNano()", New: "subMono(ClockOffsets[1].Load()+runtimeNano()"},
+		{Path: timePath, Old: "subMono(t.ext, runtimeNano()", New: "subMono(t.ext, ClockOffsets[1].Load()+runtimeNano()"},
+		{Path: "internal/monotime/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
+	}...)
+}
+
+func startClockFixture(t *testing.T) *clockFixture {
+	f := &clockFixture{programDirectory: t.TempDir(), offsets: map[string]clockOffsets{}}
+	f.fixture = startFixture(t, func(options *testcluster.Options) {
+		executable := buildWithClockOffsets(t)
+		launcher := testcluster.NewLauncher(t, executable)
+		for _, node := range siteANodes {
+			path := filepath.Join(f.programDirectory, node)
+			require.NoError(t, os.Link(executable, path))
+			require.NoError(t, os.WriteFile(path+".clocks", make([]byte, binary.Size(clockOffsets{})), 0o600))
+			launcher.SetExecutable(path, node)
+		}
+		options.Executable = launcher.Path
+	})
+	return f
+}
+
+func (f *clockFixture) shiftClocks(shift clockOffsets, nodes ...string) {
+	for _, node := range nodes {
+		previous := f.offsets[node]
+		f.offsets[node] = clockOffsets{previous.Wall + shift.Wall, previous.Monotonic + shift.Monotonic, previous.Boot + shift.Boot}
+		file, err := os.OpenFile(filepath.Join(f.programDirectory, node+".clocks"), os.O_WRONLY, 0)
+		require.NoError(f.t, err)
+		require.NoError(f.t, errors.Join(binary.Write(file, binary.NativeEndian, f.offsets[node]), file.Close()))
+	}
+}
+
+func (f *clockFixture) createExpiringEnvelopes(count int, lifetime time.Duration) (envelopeIDs []string) {
+	siteClient := f.NewSiteClient("a")
+	for range count {
+		receipt, err := siteClient.CreateEnvelope(f.t.Context(), client.CreateRequest{
+			Parties: workload.NewParties(2), Documents: []client.File{client.NewFile("lease", []byte("lease"))}, ExpiresAt: time.Now().Add(lifetime),
+		})
+		require.NoError(f.t, err)
+		envelopeIDs = append(envelopeIDs, receipt.EnvelopeID)
+	}
+	return envelopeIDs
+}
+
+// requireRightTimes requires that site a expires new envelopes on time, and adds a step with the right time to each open one.
+func (f *clockFixture) requireRightTimes(openIDs []string) {
+	f.t.Helper()
+	siteClient, ctx := f.NewSiteClient("a"), f.t.Context()
+	dueIDs := f.createExpiringEnvelopes(6, time.Second)
+	for _, id := range openIDs {
+		startTime := time.Now()
+		_, err := siteClient.ApplyAction(ctx, id, client.ActionRequest{Type: client.StepView, PartyID: signerIDs[0]})
+		require.NoError(f.t, err)
+		record, err := siteClient.GetEnvelope(ctx, id)
+		require.NoError(f.t, err)
+		require.WithinRange(f.t, record.Steps[len(record.Steps)-1].Time, startTime.Add(-time.Minute), time.Now().Add(time.Minute))
+	}
+	for _, id := range dueIDs {
+		f.WaitUntil("envelope "+id+" expires", func() error {
+			record, err := siteClient.GetEnvelope(ctx, id)
+			if err == nil && record.Status != client.StatusExpired {
+				return fmt.Errorf("the status is %s", record.Status)
+			}
+			return err
+		})
+	}
+}
+
+func TestWrongWallClockChangesNoStepTimeAndNoExpiry(t *testing.T) {
+	f := startClockFixture(t)
+	openIDs := f.createExpiringEnvelopes(24, time.Hour)
+	// The tokens and certificates of the cluster are valid for 10 years.
+	for _, offset := range []time.Duration{year, -year, 20 * year} {
+		f.shiftClocks(clockOffsets{Wall: offset}, "a1")
+		f.requireRightTimes(openIDs)
+		f.shiftClocks(clockOffsets{Wall: -offset}, "a1")
+	}
+
+	// The site's time server is wrong.
+	f.shiftClocks(clockOffsets{Wall: year}, siteANodes...)
+	f.requireRightTimes(openIDs)
+	f.waitForStatusText("clock_wrong")
+	f.shiftClocks(clockOffsets{Wall: -year}, "a2", "a3")
+
+	// One of only two clocks is wrong, and has been since its node started.
+	f.InjectFaults("kill a1", "start a1")
+	f.WaitUntilHealthy()
+	f.InjectFaults("kill b")
+	f.requireRightTimes(openIDs)
+	f.InjectFaults("kill witness", "kill a3")
+	f.requireRightTimes(openIDs)
+}
+
+// sealDuringSuspension pauses nodes, seals envelopes through survivor, and requires that no read at nodes shows an
+// earlier version. getShift returns what the pause does to the clocks.
+func (f *clockFixture) sealDuringSuspension(target string, nodes []string, survivor string, getShift func(pause time.Duration) clockOffsets) {
+	f.t.Helper()
+	const deliveryDelay = 200 * time.Millisecond
+	envelopeIDs := f.createEnvelopes("a", 24)
+	var reads sync.WaitGroup
+	startReads := func() {
+		for _, id := range envelopeIDs {
+			reads.Go(func() { f.SendOnce(target, f.NewRead(id)) })
+		}
+	}
+	startReads() // Renews the leases.
+	reads.Wait()
+	f.InjectFaults("pause " + target)
+	pauseTime := time.Now()
+	f.signEnvelopes(survivor, envelopeIDs, signerIDs...)
+	// No message of the peer site can announce the takeover, and the reads wait in the sockets.
+	f.InjectFaults("cut a b")
+	startReads()
+	time.Sleep(deliveryDelay)
+	f.shiftClocks(getShift(time.Since(pauseTime)), nodes...)
+	f.InjectFaults("resume " + target)
+	reads.Wait()
+	f.InjectFaults("heal")
+	f.requireRecovery()
+}
+
+func TestLeasesDoNotSurviveSuspension(t *testing.T) {
+	t.Parallel()
+	suspensions := map[string]func(time.Duration) clockOffsets{
+		"only the wall clock advances": func(pause time.Duration) clockOffsets { return clockOffsets{Monotonic: -pause, Boot: -pause} },
+		"only the boot clock advances": func(pause time.Duration) clockOffsets { return clockOffsets{Monotonic: -pause, Wall: -pause} },
+	}
+	for name, getShift := range suspensions {
+		t.Run(name, func(t *testing.T) {
+			f := startClockFixture(t)
+			f.sealDuringSuspension("a", siteANodes, "b", getShift)
+			f.sealDuringSuspension("a1", siteANodes[:1], "a2", getShift)
+		})
+	}
+}
+
+func TestReadsWithoutLeasesNeedNoClock(t *testing.T) {
+	f := startClockFixture(t)
+	for _, node := range siteANodes {
+		var settings config.Settings
+		path := filepath.Join(f.Directory, "config", node, config.SettingsFileName)
+		require.NoError(t, config.ReadJSON(path, &settings))
+		settings.DisablesLeaderLease, settings.DisablesPeerLease = true, true
+		require.NoError(t, atomicfile.WriteJSON(path, settings, atomicfile.NoSync))
+	}
+	f.restartInTurn(siteANodes...)
+	stopAllClocks := func(pause time.Duration) clockOffsets { return clockOffsets{-pause, -pause, -pause} }
+	f.sealDuringSuspension("a", siteANodes, "b", stopAllClocks)
+	f.sealDuringSuspension("a1", siteANodes[:1], "a2", stopAllClocks)
+}

@@ -1,0 +1,41 @@
+package recovery
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The previous release halts a restored site, and also the other site if the two logs have diverged.
+func TestRecoveryEndsHaltsOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	for _, recoveredSite := range []string{"a", "b"} {
+		t.Run(recoveredSite, func(t *testing.T) {
+			f := startPreviousRelease(t)
+			envelopeIDs := f.createEnvelopes("a", 4*restoredEnvelopeCount)
+			f.InjectFaults("snapshot a")
+			f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+			f.InjectFaults("pause a", "kill b", "rollback a", "start a")
+			envelopeIDs = append(envelopeIDs, f.createEnvelopes("a", 4*restoredEnvelopeCount)...)
+			f.InjectFaults("start b")
+			f.waitForStatusText("halted at site a")
+
+			f.launcher.SetExecutable(f.current, "default")
+			f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
+			f.waitForStatusText("Cluster version 2")
+			f.waitForStatusText("halted at site a")
+			response, err := http.Get(f.GetNode("a1").URL + "/readyz")
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+
+			for range 2 {
+				f.requireCommand("site", "recover", recoveredSite)
+			}
+			f.signEnvelopes("b", envelopeIDs, signerIDs[1])
+			f.requireRecovery()
+			f.requireTakeover("a", "b")
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/test/testcluster"
+)
+
+// counterSaveTime lets each process store the disk counters that it has seen.
+const counterSaveTime = time.Second
+
+// signOnTwoDisks leaves both sites killed. Only the disks of a1 and a2 have the signatures, and their snapshots lack them.
+func (f *fixture) signOnTwoDisks() []string {
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	f.InjectFaults("snapshot a1", "snapshot a2", "kill a3")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	time.Sleep(counterSaveTime)
+	f.InjectFaults("kill a")
+	return envelopeIDs
+}
+
+func TestReturnedDiskRepairsAnOldVoterUnaided(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.signOnTwoDisks()
+	f.InjectFaults("rollback a1", "unmount a2", "start a", "start b")
+	f.probeEnvelopes(3*time.Second, envelopeIDs, "a", "b")
+	f.InjectFaults("remount a2", "start a2")
+	f.probeEnvelopes(3*time.Second, envelopeIDs, "a", "b")
+	f.requireRecovery()
+}
+
+func TestReturnedOldCopyDoesNotRepairAnOldVoter(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.signOnTwoDisks()
+	f.InjectFaults("rollback a1", "rollback a2", "unmount a2", "start a", "start b")
+	f.probeEnvelopes(3*time.Second, envelopeIDs, "a", "b")
+	f.InjectFaults("remount a2", "start a2")
+	f.probeEnvelopes(8*time.Second, envelopeIDs, "a", "b")
+	status, _ := f.runCommand("status")
+	require.Contains(t, status, "serafin site recover")
+}
+
+func TestDiskReturnsToANodeThatAShardWasLeaving(t *testing.T) {
+	const replaceAfter = 3 * time.Second
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, replaceAfter })
+	envelopeIDs := f.signWhileAlone()
+	f.InjectFaults("stop a", "unmount a2", "unmount a5", "start a1", "start a2", "start a3", "start a4", "start b")
+	f.probeEnvelopes(2*replaceAfter, envelopeIDs, "a")
+	for _, faults := range [][]string{{"start a5"}, {"remount a2", "remount a5", "start a"}} {
+		f.InjectFaults(faults...)
+		f.probeEnvelopes(2*time.Second, envelopeIDs, "a", "b")
+	}
+	f.requireRecovery()
+}

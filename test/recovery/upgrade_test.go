@@ -1,0 +1,256 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/history/trial"
+	"serafin.example/store/internal/membership"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+// previousRelease is the last commit of clusterversion.Initial.
+const previousRelease = "05315de"
+
+// upgradeFixture is a cluster that the previous release has initialized and started.
+type upgradeFixture struct {
+	*fixture
+	launcher          *testcluster.Launcher
+	previous, current string
+}
+
+func startPreviousRelease(t *testing.T) *upgradeFixture {
+	f := &upgradeFixture{}
+	f.fixture = startFixture(t, func(options *testcluster.Options) {
+		f.previous, f.current = testcluster.GetReleaseExecutable(t, previousRelease), testcluster.GetExecutable(t)
+		f.launcher = testcluster.NewLauncher(t, f.previous)
+		options.Executable, options.Directory = f.launcher.Path, t.TempDir()
+		// The cluster replaces these addresses with the ports that it reserves.
+		var machines strings.Builder
+		for index, site := range []string{"a", "a", "a", "b", "b", "b", "witness"} {
+			fmt.Fprintf(&machines, "%s 127.0.0.%d\n", site, index+1)
+		}
+		machinesPath := filepath.Join(t.TempDir(), "machines")
+		require.NoError(t, os.WriteFile(machinesPath, []byte(machines.String()), 0o600))
+		output, err := exec.CommandContext(t.Context(), f.previous, "init", "--machines", machinesPath,
+			"--dir", filepath.Join(options.Directory, "config"), "--shards", "12", "--tenant", "demo,other").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+	// The operator directory still has the addresses of the machines file.
+	require.NoError(t, f.File.Write(filepath.Join(f.Directory, "config", "operator", clusterfile.Name)))
+	return f
+}
+
+// upgradeInTurn follows the procedure of docs/deployment.md.
+func (f *upgradeFixture) upgradeInTurn(processNames ...string) {
+	f.t.Helper()
+	for _, name := range processNames {
+		if name != "witness" {
+			f.WaitUntil(name+" is safe to stop", func() error {
+				output, err := exec.CommandContext(f.t.Context(), f.current, "node", "safe-to-stop", "--dir", filepath.Join(f.Directory, "config", "operator"), name).CombinedOutput()
+				if err != nil {
+					return fmt.Errorf("%w: %s", err, output)
+				}
+				return nil
+			})
+		}
+		f.launcher.SetExecutable(f.current, name)
+		f.InjectFaults("stop "+name, "start "+name)
+		f.WaitUntilHealthy()
+		f.WaitForActions(client.TwoSite, "a", "b")
+	}
+}
+
+// waitForStatusText waits until the output of `serafin status` contains text.
+func (f *fixture) waitForStatusText(text string) {
+	f.t.Helper()
+	f.WaitUntil("the status contains "+text, func() error {
+		// The command fails if it has findings.
+		if output, _ := f.runCommand("status"); !strings.Contains(output, text) {
+			return fmt.Errorf("the status is %s", output)
+		}
+		return nil
+	})
+}
+
+// waitForProcessLog waits until the log of a node or the witness contains text.
+func (f *fixture) waitForProcessLog(processName, text string) {
+	f.t.Helper()
+	f.WaitUntil(processName+" logs "+text, func() error {
+		content, err := os.ReadFile(filepath.Join(f.Directory, "logs", processName+".log"))
+		if err == nil && !strings.Contains(string(content), text) {
+			return fmt.Errorf("none of %d bytes match", len(content))
+		}
+		return err
+	})
+}
+
+// requireCompleteUpgrade requires the current version, all data, and that no replica has differed from its group.
+func (f *upgradeFixture) requireCompleteUpgrade() {
+	f.t.Helper()
+	f.waitForStatusText(fmt.Sprintf("Cluster version %d\n", clusterversion.Current))
+	f.ViewEnvelope("b", f.CreateEnvelope("a"))
+	f.requireRecovery()
+	f.waitForStatusText("Healthy")
+}
+
+func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
+	t.Parallel()
+	orders := map[string]struct{ beforeFailover, afterFailover []string }{
+		"mixed sites": {[]string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"old witness": {[]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
+	}
+	for name, order := range orders {
+		t.Run(name, func(t *testing.T) {
+			f := startPreviousRelease(t)
+			f.StartLoad()
+			f.WaitForActions(client.TwoSite, "a", "b")
+			f.upgradeInTurn(order.beforeFailover...)
+			for _, sites := range [][2]string{{"b", "a"}, {"a", "b"}} {
+				lostSite, survivingSite := sites[0], sites[1]
+				envelopeIDs := f.createEnvelopes(lostSite, 12)
+				f.InjectFaults("kill " + lostSite)
+				f.signEnvelopes(survivingSite, envelopeIDs, signerIDs...)
+				f.InjectFaults("start " + lostSite)
+				f.WaitForRecovery()
+			}
+			f.waitForStatusText("Cluster version 1; the next awaits")
+			f.upgradeInTurn(order.afterFailover...)
+			f.requireCompleteUpgrade()
+			creates := f.sendSimultaneously(f.newSends(24, 24), "a", "b")
+			for index, create := range creates["a"] {
+				require.Equal(t, create.EnvelopeID, creates["b"][index].EnvelopeID, "one key made two envelopes after the upgrade")
+			}
+			for _, violation := range trial.CheckHistory(f.Recorder.GetHistory(), scenario.EnforcesTiming).Violations {
+				// The rules of the previous release do not keep this promise, and they apply until the version rises.
+				require.Equal(t, "one_envelope_per_key", violation.Check, violation.Message)
+			}
+		})
+	}
+}
+
+func TestReplacesWaitsForTheClusterVersion(t *testing.T) {
+	f := startPreviousRelease(t)
+	f.InjectFaults("stop a", "stop b")
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("start a", "start b")
+	api, original, signed := f.NewSiteClient("a"), client.NewFile("lease.pdf", []byte("lease")), client.NewFile("lease.pdf", []byte("signed lease"))
+	var receipt client.Receipt
+	f.WaitUntil("the envelope is created", func() (err error) {
+		receipt, err = api.CreateEnvelope(t.Context(), client.CreateRequest{Parties: []client.Party{{ID: "p1"}}, Documents: []client.File{original}})
+		return err
+	})
+	signed.Replaces = original.SHA256
+	signEnvelope := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := api.ApplyAction(ctx, receipt.EnvelopeID, client.ActionRequest{IdempotencyKey: "sign", Type: client.StepSign, PartyID: "p1", Files: []client.File{signed}})
+		return err
+	}
+	f.WaitUntil("the refusal names the cluster version", func() error {
+		err := signEnvelope()
+		if require.Error(t, err); strings.Contains(err.Error(), "requires cluster version 2") {
+			return nil
+		}
+		return err
+	})
+	f.InjectFaults("stop witness", "start witness")
+	f.WaitUntil("the signature is accepted", signEnvelope)
+}
+
+func TestUpgradeAfterFullStopKeepsAllData(t *testing.T) {
+	t.Parallel()
+	for _, stopAction := range []string{"stop", "kill"} {
+		t.Run(stopAction, func(t *testing.T) {
+			f := startPreviousRelease(t)
+			envelopeIDs := f.createEnvelopes("b", 24)
+			f.InjectFaults("kill b")
+			// Only the disks of site a have these steps and this file.
+			f.signEnvelopes("a", envelopeIDs[:12], signerIDs...)
+			f.WaitForSuccess("a", f.NewCreate(history.NewFile(scenario.LargeFileSize)))
+			f.InjectFaults(stopAction+" a", stopAction+" witness")
+			f.launcher.SetExecutable(f.current, "default")
+			f.InjectFaults("start witness", "start a", "start b")
+			f.signEnvelopes("b", envelopeIDs[12:], signerIDs...)
+			f.requireCompleteUpgrade()
+			require.Empty(t, f.findDiskFiles("a", "quarantine/*/*"), "intact data was quarantined")
+		})
+	}
+}
+
+func TestUpgradedClusterBarsPreviousRelease(t *testing.T) {
+	f := startPreviousRelease(t)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
+	f.requireCompleteUpgrade()
+
+	f.launcher.SetExecutable(f.previous, "a1", "witness")
+	for _, name := range []string{"a1", "witness"} {
+		f.InjectFaults("wipe "+name, "start "+name)
+		f.waitForProcessLog(name, "requires_a_program_with_cluster_version")
+	}
+
+	// With a read-only configuration directory, only the other processes know the version.
+	for _, name := range []string{"a1", "witness"} {
+		require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", name, membership.FileName)))
+		require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", name, clusterversion.FileName)))
+	}
+	f.launcher.SetExecutable(f.current, "witness")
+	f.InjectFaults("wipe a1", "start a1", "start witness")
+	f.waitForStatusText("outdated_program")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+
+	f.launcher.SetExecutable(f.current, "a1")
+	f.InjectFaults("kill a1", "start a1")
+	f.requireCompleteUpgrade()
+}
+
+func TestNextVersionBarsThisProgram(t *testing.T) {
+	var launcher *testcluster.Launcher
+	var next string
+	f := startFixture(t, func(options *testcluster.Options) {
+		next = testcluster.GetPatchedExecutable(t, "next-version", testcluster.Patch{Path: "internal/clusterversion/version.go", Old: "\tCurrent = ", New: "\tCurrent = 1 + "})
+		launcher = testcluster.NewLauncher(t, testcluster.GetExecutable(t))
+		options.Executable = launcher.Path
+	})
+	envelopeIDs := f.createEnvelopes("a", 12)
+	launcher.SetExecutable(next, "default")
+	f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
+	f.waitForStatusText(fmt.Sprintf("Cluster version %d\n", clusterversion.Current+1))
+	f.WaitUntilHealthy()
+
+	launcher.SetExecutable(testcluster.GetExecutable(t), "a1", "b1")
+	f.InjectFaults("kill a1", "wipe b1")
+	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "b1", clusterversion.FileName)))
+	f.InjectFaults("start a1", "start b1")
+	f.waitForProcessLog("a1", "install a newer release")
+	f.waitForProcessLog("b1", "install a newer release")
+	f.signEnvelopes("b", envelopeIDs, signerIDs...)
+	f.requireRightAnswers()
+}
+
+func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
+	f := startPreviousRelease(t)
+	f.StartLoad()
+	f.upgradeInTurn("witness", "a1", "a2", "b1")
+	// Site a goes back by one node, and site b has one new node among old ones.
+	f.launcher.SetExecutable(f.previous, "a1")
+	f.InjectFaults("wipe a1", "start a1", "wipe b1", "start b1")
+	f.WaitForRecovery()
+	f.upgradeInTurn("a1", "a3", "b2", "b3")
+	f.requireCompleteUpgrade()
+}
