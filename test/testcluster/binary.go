@@ -23,7 +23,8 @@ var buildDirectory string
 // Main runs the tests of a package and removes the program that they built. Call it from TestMain.
 func Main(m *testing.M) {
 	var err error
-	if buildDirectory, err = os.MkdirTemp("", "serafin-build-"); err != nil {
+	buildDirectory, err = os.MkdirTemp("", "serafin-build-")
+	if err = errors.Join(err, os.Setenv(slotPoolVariable, clusterSlots.name)); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -17,10 +18,15 @@ import (
 const (
 	coresPerCluster = 4
 	minSlotCount    = 2
+	// slotPoolVariable passes the name of clusterSlots to the child processes of package knownbug.
+	slotPoolVariable = "SERAFIN_TEST_SLOT_POOL"
 )
 
 // clusterSlots limits the clusters that run at once. The test binaries of one go command share it.
-var clusterSlots = slotPool{name: fmt.Sprint("serafin-test-", os.Getppid()), slotCount: max(minSlotCount, runtime.NumCPU()/coresPerCluster)}
+var clusterSlots = slotPool{
+	name:      cmp.Or(os.Getenv(slotPoolVariable), fmt.Sprint("serafin-test-", os.Getppid())),
+	slotCount: max(minSlotCount, runtime.NumCPU()/coresPerCluster),
+}
 
 // reservingTests is the set of tests that hold slots.
 var reservingTests sync.Map
