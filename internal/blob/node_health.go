@@ -10,7 +10,6 @@ import (
 type NodeHealth interface {
 	IsDegraded(ids.NodeID) bool
 	IsCutFromPeerSite() bool
-	RecordCall(node ids.NodeID, latency time.Duration, byteCount int)
 }
 
 // isDegraded is false for this node, which is on the path of its own requests anyway.
@@ -18,12 +17,9 @@ func (e *environment) isDegraded(node ids.NodeID) bool {
 	return node != e.self && e.options.Health != nil && e.options.Health.IsDegraded(node)
 }
 
-func (e *environment) recordCall(node ids.NodeID, latency time.Duration, byteCount int) {
+func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
 	if node.GetSite() == e.self.GetSite() {
 		e.options.Throttle.RecordLiveCall(latency, time.Now)
-	}
-	if e.options.Health != nil {
-		e.options.Health.RecordCall(node, latency, byteCount)
 	}
 }
 

@@ -3,7 +3,6 @@ package blob
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -22,8 +21,6 @@ func (h testHealth) IsDegraded(node ids.NodeID) bool {
 }
 
 func (h testHealth) IsCutFromPeerSite() bool { return h.cluster.cutNode.Load() == uint32(h.self) }
-
-func (testHealth) RecordCall(ids.NodeID, time.Duration, int) {}
 
 // A node that was called before it listened is suspect until its next probe, and follows even a degraded node.
 func TestDegradedNodeIsUsedLast(t *testing.T) {

@@ -53,7 +53,7 @@ type Options struct {
 	IsUp             func(ids.NodeID) bool
 	ReportFailure    func(ids.NodeID)
 	IsPeerSiteGone   func() bool
-	// Health names the degraded nodes, and takes the latency of calls. It may be nil.
+	// Health names the degraded nodes. It may be nil.
 	Health NodeHealth
 	// Admission holds the memory budget and the turns on the link. If it is nil, the Service has its own.
 	Admission *admission.Controller

@@ -7,7 +7,7 @@ import (
 
 func (s *Service) sampleHealth(sample *NodeSample) {
 	monitor := s.options.Health
-	sample.DegradedReason, sample.ExaminationCount = monitor.GetReason(s.self), monitor.GetExaminationCount()
+	sample.DegradedReason = monitor.GetReason(s.self)
 	sample.SiteNodeDegradedCount = len(monitor.ListDegraded(s.self.GetSite()))
 }
 
@@ -32,7 +32,7 @@ func (l *findingList) addDegradedFinding(site *SiteReport) {
 		}
 	}
 	if len(descriptions) > 0 {
-		l.addFinding(SeverityWarning, "node_degraded", "Check the machine's network, disk and CPU. The node returns by itself once it has recovered.",
+		l.addFinding(SeverityWarning, "node_degraded", "Check the machine's routes and firewall rules. The node returns by itself once it has recovered.",
 			"Degraded at site %s: %s. Other nodes have taken over the work.", site.Site, strings.Join(descriptions, ", "))
 	}
 }

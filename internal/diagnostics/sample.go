@@ -28,7 +28,6 @@ type NodeSample struct {
 	UnderReplicated      int
 	LostFiles            []ids.FileKey
 	IsLostFileReferenced bool
-	ExaminationCount     uint64
 
 	// The remaining fields are this node's view of its site.
 	Mode                           service.SiteMode

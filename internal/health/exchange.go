@@ -31,8 +31,8 @@ type exchange struct {
 	ballotAdded chan struct{}
 
 	mutex sync.Mutex
-	// ownVotes has several entries for a node only if this node has lost several routes.
-	ownVotes map[ids.NodeID][]vote
+	// ownVotes has an entry for each lost route.
+	ownVotes []vote
 	sequence int64
 	// received keeps an expired ballot, without its votes.
 	received map[ids.NodeID]*receivedBallot
@@ -46,7 +46,7 @@ type receivedBallot struct {
 
 func startExchange(shared *environment) *exchange {
 	e := &exchange{
-		environment: shared, ballotAdded: make(chan struct{}, 1), ownVotes: map[ids.NodeID][]vote{}, received: map[ids.NodeID]*receivedBallot{},
+		environment: shared, ballotAdded: make(chan struct{}, 1), received: map[ids.NodeID]*receivedBallot{},
 		sequence: time.Now().UnixMicro(),
 	}
 	e.Transport.Handle(methodBallot, transport.ScopeCluster, e.handleBallot)
@@ -58,48 +58,44 @@ func startExchange(shared *environment) *exchange {
 }
 
 // castVote lasts until withdraw is called.
-func (e *exchange) castVote(node ids.NodeID, reason Reason) (withdraw func()) {
+func (e *exchange) castVote(reason Reason) (withdraw func()) {
 	cast := vote{Reason: reason, StartTime: time.Now().UnixMicro()}
-	e.changeVotes(node, func(votes []vote) []vote { return append(votes, cast) })
+	e.changeVotes(func(votes []vote) []vote { return append(votes, cast) })
 	return func() {
-		e.changeVotes(node, func(votes []vote) []vote {
+		e.changeVotes(func(votes []vote) []vote {
 			return slices.DeleteFunc(votes, func(each vote) bool { return each == cast })
 		})
 	}
 }
 
-func (e *exchange) changeVotes(node ids.NodeID, change func([]vote) []vote) {
+func (e *exchange) changeVotes(change func([]vote) []vote) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.ownVotes[node] = change(e.ownVotes[node]); len(e.ownVotes[node]) == 0 {
-		delete(e.ownVotes, node)
-	}
-	e.sendBallotLocked(node == e.self)
+	e.ownVotes = change(e.ownVotes)
+	e.sendBallotLocked()
 	e.publishVerdictsLocked()
 	wakeup.Notify(e.ballotAdded)
 }
 
 func (e *exchange) getOwnBallotLocked() ballot {
-	own := ballot{Voter: e.self, Sequence: e.sequence, Votes: map[ids.NodeID]vote{}}
-	for node, votes := range e.ownVotes {
-		own.Votes[node] = slices.MinFunc(votes, compareVotes)
+	own := ballot{Voter: e.self, Sequence: e.sequence}
+	if len(e.ownVotes) > 0 {
+		own.Vote = slices.MinFunc(e.ownVotes, compareVotes)
 	}
 	return own
 }
 
-// sendBallotLocked sends a ballot that concerns this node through both sites too, because it may not reach one of them.
-func (e *exchange) sendBallotLocked(concernsSelf bool) {
+// sendBallotLocked sends the ballot through nodes of both sites too, because this node may not reach one of them.
+func (e *exchange) sendBallotLocked() {
 	e.sequence++
 	payload, _ := json.Marshal(e.getOwnBallotLocked()) // No field can fail.
 	e.sendToNodes(e.listOtherNodes(), methodBallot, payload)
-	if concernsSelf {
-		for site := range ids.SiteWitness {
-			e.sendToNodes(selectNodes(e.self, e.listHealthyNodes(site, e.self), intermediaryCount), methodForwardBallot, payload)
-		}
+	for site := range ids.SiteWitness {
+		e.sendToNodes(selectNodes(e.self, e.listHealthyNodes(site, e.self), intermediaryCount), methodForwardBallot, payload)
 	}
 }
 
-// listOtherNodes includes the nodes that are down, since a slow node can seem so and must still learn its verdict.
+// listOtherNodes includes the nodes that are down, since a node that has lost a route can seem so and must still learn the verdicts.
 func (e *exchange) listOtherNodes() []ids.NodeID {
 	nodes := slices.Clone(e.GetNodes(e.self.GetSite()))
 	if !e.Liveness.IsPeerSiteGone() {
@@ -158,12 +154,12 @@ func (e *exchange) advanceInterval() (hasBallots bool) {
 	defer e.mutex.Unlock()
 	for _, each := range e.received {
 		if each.age++; each.age > maxBallotAge {
-			each.Votes = nil
+			each.Vote = vote{}
 		}
-		hasBallots = hasBallots || len(each.Votes) > 0
+		hasBallots = hasBallots || each.Vote != vote{}
 	}
 	if len(e.ownVotes) > 0 {
-		e.sendBallotLocked(len(e.ownVotes[e.self]) > 0)
+		e.sendBallotLocked()
 	}
 	e.publishVerdictsLocked()
 	return hasBallots || len(e.ownVotes) > 0
@@ -176,16 +172,4 @@ func waitForNotification(ctx context.Context, notifications <-chan struct{}) boo
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
-}
-
-// hasVote reports whether another node votes against node, for another reason than ReasonSlowCalls.
-func (e *exchange) hasVote(node ids.NodeID) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for voter, each := range e.received {
-		if voter != node && each.Votes[node] != (vote{}) && each.Votes[node].Reason != ReasonSlowCalls {
-			return true
-		}
-	}
-	return false
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
@@ -30,6 +33,8 @@ const (
 	outageCheckInterval = 300 * time.Millisecond
 	// reconnectTimeout covers the redials after an outage, which the nodes of a site end at different times.
 	reconnectTimeout = 5 * time.Second
+	// maxIndirectPingCount bounds the goroutines that ping for other nodes.
+	maxIndirectPingCount = 64
 )
 
 // routeState is the result of one check.
@@ -95,7 +100,7 @@ func (w *routeWatcher) runChecks(ctx context.Context) {
 
 // holdVote ends once the route has worked for the whole backoff, or no other node has it either.
 func (w *routeWatcher) holdVote(ctx context.Context, state routeState) {
-	withdraw := w.votes.castVote(w.self, w.reason)
+	withdraw := w.votes.castVote(w.reason)
 	defer withdraw()
 	defer func() { w.backoff.endVote(monotime.ReadClock()) }()
 	defer w.setCut(false)
@@ -205,4 +210,25 @@ func (w *routeWatcher) pingIndirectly(ctx context.Context, targets []ids.NodeID)
 		}
 	}
 	return waitForNotification(ctx, answered)
+}
+
+// serveIndirectPings registers the handler of methodPingIndirectly. A request beyond maxIndirectPingCount gets no reply.
+func (e *environment) serveIndirectPings() {
+	running := semaphore.NewWeighted(maxIndirectPingCount)
+	e.Transport.Handle(methodPingIndirectly, transport.ScopeCluster, func(request *transport.Request) {
+		if target, err := decodeUint32(request.Payload); err != nil {
+			request.Fail(err)
+		} else if running.TryAcquire(1) {
+			e.startTask(func(ctx context.Context) {
+				defer running.Release(1)
+				ctx, cancel := context.WithTimeout(ctx, routeCheckTimeout)
+				defer cancel()
+				request.Answer(nil, e.pingProcess(ctx, ids.NodeID(target)))
+			})
+		}
+	})
+}
+
+func shuffleNodes(nodes []ids.NodeID) {
+	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 }

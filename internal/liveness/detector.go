@@ -60,7 +60,7 @@ type detector struct {
 
 	isReady, isVoting bool
 	wasIsolated       bool
-	// isDegraded is true while this node is so slow, or has lost so many routes, that it would misjudge others.
+	// isDegraded is true while this node has lost a route, so that it would misjudge others.
 	isDegraded bool
 	// isCutFromSite is true while the peer site confirms an isolation, which is sooner than silence would.
 	isCutFromSite       bool

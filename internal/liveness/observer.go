@@ -1,17 +1,13 @@
 package liveness
 
-import (
-	"time"
-
-	"serafin.example/store/internal/ids"
-)
+import "serafin.example/store/internal/ids"
 
 // MinPartialLossCount is the number of unreachable nodes that can hold all replicas of a file.
 const MinPartialLossCount = 3
 
 // Observer receives what the heartbeats show before any node is down. Its methods must not block.
 type Observer interface {
-	RecordHeartbeat(node ids.NodeID, latency time.Duration)
+	RecordHeartbeat(node ids.NodeID)
 	// SuspectRoute is called at each tick while a node of site is late to answer, or all are unreachable.
 	// In this node's own site, MinPartialLossCount unreachable nodes suffice.
 	SuspectRoute(site ids.Site)

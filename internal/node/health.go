@@ -10,9 +10,7 @@ import (
 )
 
 func (n *node) startHealthMonitor() {
-	n.health = health.New(health.Options{
-		Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs, WriteDisk: health.NewDiskWriter(n.dataDirectory),
-	})
+	n.health = health.New(health.Options{Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs})
 	n.cleanups = append(n.cleanups, n.health.Close)
 }
 

@@ -58,7 +58,7 @@ type Options struct {
 	IsUp          func(ids.NodeID) bool
 	ReportFailure func(ids.NodeID)
 	// RecordCall takes each call that was answered or timed out, on a channel that actions wait for. It may be nil.
-	RecordCall func(node ids.NodeID, latency time.Duration, byteCount int)
+	RecordCall func(node ids.NodeID, latency time.Duration)
 }
 
 // Links sends calls and tracks which nodes answer them.
@@ -167,7 +167,7 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 			l.RecordSiteWrite(now, message.Node, now.Sub(startTime))
 		}
 		if l.options.RecordCall != nil && message.Channel != transport.ChannelBulkBacklog && (err == nil || errors.Is(err, transport.ErrTimeout)) {
-			l.options.RecordCall(message.Node, monotime.ReadClock()-sendTime, byteCount+len(reply))
+			l.options.RecordCall(message.Node, monotime.ReadClock()-sendTime)
 		}
 		done(reply, err)
 	}, parts, message.Body)

@@ -36,9 +36,8 @@ func (s *fixture) waitForFirstNode(description string, isExpected func(diagnosti
 
 func TestDegradedNodeHandsOverAndReturns(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"slow a1 --delay 80ms", "cut a1 b", "cut b a1 --one-way", "cut a1 witness"} {
+	for _, fault := range []string{"cut a1 b", "cut b a1 --one-way", "cut a1 witness"} {
 		t.Run(fault, func(t *testing.T) {
-			// No load runs before the verdict, because a machine that it saturates has no node that is slower than the others.
 			s := &fixture{scenario.Start(t), t}
 			s.InjectFaults(fault)
 			s.waitForFirstNode("a1 is degraded and leads no shard", func(node diagnostics.NodeReport) bool {
