@@ -34,22 +34,17 @@ func newBenchCommand() *cobra.Command {
 		Short: "Generate load, check every answer and report latencies",
 		Long: "Runs an open-loop signing workload with Poisson arrivals. Latency counts from the intended start.\n" +
 			"The exit status is 1 if any answer was wrong.",
-		Example: "  serafin bench --cluster DIR/cluster.json --workload signed --rate 600 --duration 30s\n" +
+		Example: "  serafin bench --cluster DIR/cluster.json --rate 3000 --duration 30s\n" +
 			"  serafin bench --cluster DIR/cluster.json --retries --audit --series",
 	}
 	configureBenchMode(command, 4<<10, 8192, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		if command.Flags().Changed("workload") && !command.Flags().Changed("file-size") {
-			options.FileSize = bench.RealFileSize
-		}
 		mix.Audit = mix.Audit || len(mix.AuditSites) > 0
-		limitBenchThreads(mix.EstimateThreadCount(options.FileSize))
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(min(mix.EstimateThreadCount(options.FileSize), runtime.GOMAXPROCS(0)))
+		}
 		return bench.RunMix(ctx, options, mix)
 	})
 	flags := command.Flags()
-	flags.StringVar((*string)(&mix.Workload), "workload", string(mix.Workload),
-		"random (new bytes), signed (signatures append to a log-normal original) or bulk (to one bulk-sent document); sets the default --file-size to 409600")
-	flags.BoolVar(&mix.SendsWholeFiles, "whole-files", false, "send each signed version whole instead of its appended bytes")
-	flags.IntVar(&mix.BulkRowCount, "bulk-rows", 0, "rows per send of the workload bulk (default: the envelopes of one second)")
 	flags.Float64Var(&mix.Rate, "rate", mix.Rate, "actions per second; reads and downloads are additional")
 	flags.DurationVar(&mix.Duration, "duration", mix.Duration, "length of the measurement")
 	flags.DurationVar(&mix.WarmUp, "warm-up", mix.WarmUp, "load before the measurement; needs four step intervals to reach the rate")
@@ -63,28 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&mix.ReadsPerAction, "reads-per-action", mix.ReadsPerAction, "mean number of reads and downloads after an action, 0 to 2")
 	flags.BoolVar(&mix.Audit, "audit", false, "afterwards, read every acknowledged envelope and its files at every site")
 	flags.StringSliceVar(&mix.AuditSites, "audit-sites", nil, "audit at these sites only (implies --audit)")
-	command.AddCommand(newBenchGrowCommand(), newBenchQueriesCommand())
-	command.AddCommand(newBenchBulkCommand(), newBenchFillCommand(), newBenchBacklogCommand(), newBenchFilesCommand(), newBenchDownloadsCommand(), newBenchMergeCommand())
-	return command
-}
-
-func limitBenchThreads(threadCount int) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0)))
-	}
-}
-
-func newBenchDownloadsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "downloads --cluster FILE", Short: "Download one or many documents at a fixed rate"}
-	mix, flags := bench.NewDefaultMixOptions(), command.Flags()
-	documentCount := flags.Int("documents", 1, "number of documents; copies with the same --start-at share them")
-	flags.Float64Var(&mix.Rate, "rate", 500, "downloads per second")
-	flags.DurationVar(&mix.Duration, "duration", mix.Duration, "length of the measurement")
-	flags.DurationVar(&mix.WarmUp, "warm-up", mix.WarmUp, "load before the measurement")
-	configureBenchMode(command, bench.RealFileSize, 8192, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		limitBenchThreads(mix.EstimateThreadCount(options.FileSize))
-		return bench.RunDownloads(ctx, options, mix, *documentCount)
-	})
+	command.AddCommand(newBenchBulkCommand(), newBenchFillCommand(), newBenchBacklogCommand(), newBenchFilesCommand(), newBenchMergeCommand())
 	return command
 }
 
@@ -92,7 +66,7 @@ func newBenchBulkCommand() *cobra.Command {
 	command := &cobra.Command{Use: "bulk --cluster FILE", Short: "Time one bulk send"}
 	rowCount := command.Flags().Int("rows", 50_000, "number of rows")
 	configureBenchMode(command, 4<<10, 1, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		return bench.RunBulk(ctx, options, *rowCount, *rowCount, 0)
+		return bench.RunBulk(ctx, options, *rowCount, *rowCount)
 	})
 	return command
 }
@@ -101,33 +75,8 @@ func newBenchFillCommand() *cobra.Command {
 	command := &cobra.Command{Use: "fill --cluster FILE", Short: "Create many open envelopes by concurrent bulk sends"}
 	envelopeCount := command.Flags().Int("envelopes", 100_000, "number of envelopes")
 	rowCount := command.Flags().Int("rows", 10_000, "rows per bulk send")
-	titleSize := command.Flags().Int("title-size", 0, "bytes to which the shared title is padded")
 	configureBenchMode(command, 4<<10, 4, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		return bench.RunBulk(ctx, options, *envelopeCount, *rowCount, *titleSize)
-	})
-	return command
-}
-
-func newBenchGrowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "grow --cluster FILE", Short: "Create open envelopes with many steps"}
-	var grow bench.GrowOptions
-	flags := command.Flags()
-	flags.IntVar(&grow.EnvelopeCount, "envelopes", 100, "number of envelopes")
-	flags.IntVar(&grow.StepCount, "steps", 1500, "steps per envelope")
-	flags.IntVar(&grow.FileCount, "files", 1, "documents per envelope")
-	flags.IntVar(&grow.MetadataCount, "metadata", 0, "metadata entries of 1 KB per step")
-	configureBenchMode(command, 4<<10, 512, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		return bench.RunGrow(ctx, options, grow)
-	})
-	return command
-}
-
-func newBenchQueriesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "queries --cluster FILE", Short: "View, read, list and follow a tenant's open envelopes in a closed loop"}
-	classes := command.Flags().StringSlice("operations", []string{"view", "read", "list", "feed"}, "phases to run in turn: view, read, list, feed or poll")
-	duration := command.Flags().Duration("duration", 3*time.Second, "length of each phase")
-	configureBenchMode(command, 4<<10, 8, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		return bench.RunQueries(ctx, options, *classes, *duration)
+		return bench.RunBulk(ctx, options, *envelopeCount, *rowCount)
 	})
 	return command
 }
@@ -149,7 +98,7 @@ func newBenchBacklogCommand() *cobra.Command {
 func newBenchFilesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "files --cluster FILE", Short: "Measure upload, then download throughput in a closed loop"}
 	fileCount := command.Flags().Int("count", 2000, "number of files")
-	configureBenchMode(command, bench.RealFileSize, 256, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+	configureBenchMode(command, 400<<10, 256, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
 		return bench.RunFiles(ctx, options, *fileCount)
 	})
 	return command
@@ -174,9 +123,6 @@ func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultCo
 	flags := command.Flags()
 	flags.StringVar(&options.ClusterPath, "cluster", "", "path of cluster.json")
 	flags.StringSliceVar(&options.Sites, "sites", nil, "sites that receive requests (default: all)")
-	flags.StringSliceVar(&options.ExcludedNodes, "exclude-nodes", nil, "nodes that receive no requests")
-	flags.StringSliceVar(&options.Tenants, "tenants", nil, "tenants that send requests (default: all)")
-	flags.DurationVar(&options.ReadinessInterval, "readiness-interval", time.Second, "time between probes of /readyz; nodes that fail it receive no requests (0: only after a failure)")
 	flags.BoolVar(&options.Retries, "retries", false, "retry and fail over like an application, instead of counting each failed attempt")
 	flags.Int64Var(&options.FileSize, "file-size", defaultFileSize, "bytes per file")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultConcurrency, "limit of requests in flight")

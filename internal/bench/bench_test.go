@@ -213,7 +213,7 @@ func TestClosedLoopModesWriteExactCounts(t *testing.T) {
 	require.Equal(t, 37, fileCount)
 	require.EqualValues(t, 58, stepCount.Load())
 
-	result, err = RunBulk(t.Context(), options, 101, 25, 100)
+	result, err = RunBulk(t.Context(), options, 101, 25)
 	require.NoError(t, err)
 	require.NoError(t, result.CheckVerdict(), formatText(t, result))
 	require.EqualValues(t, 58+101, stepCount.Load())
@@ -232,7 +232,7 @@ func TestPlantedWrongBulkReceiptsAreDetected(t *testing.T) {
 		errWrongStatus:   func(receipt object) { receipt["status"] = "voided" },
 		errForkedHistory: func(receipt object) { receipt["step_hash"] = client.Hash{} },
 	} {
-		result, err := RunBulk(t.Context(), (&fakeStore{editReceipt: edit}).start(t), 3, 3, 0)
+		result, err := RunBulk(t.Context(), (&fakeStore{editReceipt: edit}).start(t), 3, 3)
 		require.NoError(t, err)
 		require.Contains(t, formatText(t, result), expected.Error())
 	}

@@ -22,7 +22,6 @@ type bulkRun struct {
 	*generator
 	document     client.File
 	sampleStride int
-	titleSize    int
 
 	mutex   sync.Mutex
 	samples []bulkSample
@@ -36,10 +35,8 @@ type bulkSample struct {
 
 // RunBulk creates envelopeCount open envelopes by bulk sends of at most rowsPerSend rows. A row's
 // latency runs from the start of its send. Every receipt is checked, and a sample is read back.
-func RunBulk(ctx context.Context, options Options, envelopeCount, rowsPerSend, titleSize int) (*Result, error) {
-	if err := errors.Join(
-		checkRange("title-size", titleSize, 0, 1_000_000), checkRange("rows", rowsPerSend, 1, service.MaxBulkRowCount), checkRange("envelopes", envelopeCount, 1, math.MaxInt32),
-	); err != nil {
+func RunBulk(ctx context.Context, options Options, envelopeCount, rowsPerSend int) (*Result, error) {
+	if err := errors.Join(checkRange("rows", rowsPerSend, 1, service.MaxBulkRowCount), checkRange("envelopes", envelopeCount, 1, math.MaxInt32)); err != nil {
 		return nil, err
 	}
 	g, err := newGenerator(ctx, options)
@@ -47,7 +44,7 @@ func RunBulk(ctx context.Context, options Options, envelopeCount, rowsPerSend, t
 		return nil, err
 	}
 	defer g.closeConnections()
-	run := &bulkRun{generator: g, titleSize: titleSize, document: g.files.newFile("policy.pdf"), sampleStride: max(1, envelopeCount/bulkSampleCount)}
+	run := &bulkRun{generator: g, document: g.files.newFile("policy.pdf"), sampleStride: max(1, envelopeCount/bulkSampleCount)}
 	if _, err := g.retryingClients[0].UploadFile(ctx, run.document); err != nil {
 		return nil, fmt.Errorf("upload the document: %w", err)
 	}
@@ -74,35 +71,25 @@ func newBulkParties(rowIndex int) []client.Party {
 }
 
 func (r *bulkRun) sendRows(ctx context.Context, rows []client.BulkRow, firstRowNumber int) {
-	request := client.BulkRequest{Title: fmt.Sprintf("%-*s", r.titleSize, r.newTitle()), Documents: []client.File{r.document.GetReference()}, Rows: rows}
-	r.measureBulkSend(ctx, request, func(row client.BulkResult) error {
-		if (firstRowNumber+row.RowIndex)%r.sampleStride == 0 {
+	site, api := r.selectSite(0)
+	request := client.BulkRequest{Title: r.newTitle(), Documents: []client.File{r.document.GetReference()}, Rows: rows}
+	seenIDs, resultCount := make(map[string]bool, len(rows)), 0
+	startTime := time.Now()
+	err := api.SendBulk(ctx, request, func(row client.BulkResult) error {
+		resultCount++
+		result := outcome{endTime: time.Now(), err: checkBulkRow(row, seenIDs), isSingleSite: row.Receipt.Durability == client.SingleSite}
+		r.recorder.recordOperation(classBulkRow, site, startTime, result)
+		if result.err == nil && (firstRowNumber+row.RowIndex)%r.sampleStride == 0 {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.samples = append(r.samples, bulkSample{title: request.Title, rowIndex: row.RowIndex, receipt: row.Receipt})
 		}
 		return nil
 	})
-}
-
-// measureBulkSend sends request for the first tenant and records each row. acceptRow checks and takes the successful ones.
-func (g *generator) measureBulkSend(ctx context.Context, request client.BulkRequest, acceptRow func(client.BulkResult) error) {
-	site, api := g.selectSite(0)
-	seenIDs, resultCount := make(map[string]bool, len(request.Rows)), 0
-	startTime := time.Now()
-	err := api.SendBulk(ctx, request, func(row client.BulkResult) error {
-		resultCount++
-		result := outcome{endTime: time.Now(), err: checkBulkRow(row, seenIDs), isSingleSite: row.Receipt.Durability == client.SingleSite}
-		if result.err == nil {
-			result.err = acceptRow(row)
-		}
-		g.recorder.recordOperation(classBulkRow, site, startTime, result)
-		return nil
-	})
 	// A wrong answer after the last row, such as a malformed line, counts once.
 	if err != nil {
-		for range max(1, len(request.Rows)-resultCount) {
-			g.recorder.recordOperation(classBulkRow, site, startTime, outcome{endTime: time.Now(), err: err})
+		for range max(1, len(rows)-resultCount) {
+			r.recorder.recordOperation(classBulkRow, site, startTime, outcome{endTime: time.Now(), err: err})
 		}
 	}
 }

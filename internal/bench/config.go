@@ -23,12 +23,6 @@ type Options struct {
 	ClusterPath string `json:"-"`
 	// Sites receive the requests. Empty means all.
 	Sites []string `json:"sites"`
-	// ExcludedNodes receive no requests.
-	ExcludedNodes []string `json:"excluded_nodes,omitempty"`
-	// ReadinessInterval is the time between probes of each node's /readyz. With 0 only a failure starts one.
-	ReadinessInterval time.Duration `json:"readiness_interval_ns"`
-	// Tenants send the requests. Empty means all.
-	Tenants []string `json:"tenants,omitempty"`
 	// Retries enables the client's retries and failover. Without it, each failed attempt is an error.
 	Retries  bool  `json:"retries"`
 	FileSize int64 `json:"file_size"`
@@ -52,11 +46,6 @@ func (o Options) getSeriesInterval() time.Duration { return cmp.Or(o.SeriesInter
 
 // MixOptions configures the open-loop workload.
 type MixOptions struct {
-	Workload Workload `json:"workload"`
-	// SendsWholeFiles makes a signature carry its base too, for a server that takes no appended bytes.
-	SendsWholeFiles bool `json:"whole_files"`
-	// BulkRowCount is the size of a send in WorkloadBulk. 0 means the envelopes of one second.
-	BulkRowCount int `json:"bulk_rows,omitempty"`
 	// Rate is in actions per second. Reads and downloads are additional.
 	Rate     float64       `json:"rate"`
 	Duration time.Duration `json:"duration_ns"`
@@ -85,7 +74,7 @@ type MixOptions struct {
 // NewDefaultMixOptions returns the mix at the design's peak rate.
 func NewDefaultMixOptions() MixOptions {
 	return MixOptions{
-		Workload: WorkloadRandom, Rate: 3000, Duration: 10 * time.Second, WarmUp: 3 * time.Second, StepInterval: 250 * time.Millisecond,
+		Rate: 3000, Duration: 10 * time.Second, WarmUp: 3 * time.Second, StepInterval: 250 * time.Millisecond,
 		Skew: 1, HotShare: 0.05, HotEnvelopeCount: 4, HotStepCount: 500,
 		SharedShare: 0.2, UploadShare: 0.1, ReadsPerAction: 1.5,
 	}
@@ -98,12 +87,8 @@ func (o MixOptions) EstimateThreadCount(fileSize int64) int {
 	return minThreadCount + int(o.Rate/actionsPerThread+o.Rate*float64(fileSize)/bytesPerThread)
 }
 
-func (o MixOptions) getEnvelopeRate() float64 { return o.Rate * (1 - o.HotShare) / actionsPerEnvelope }
-
 func (o MixOptions) validate() error {
 	return errors.Join(
-		o.Workload.validate(),
-		checkRange("bulk-rows", o.BulkRowCount, 0, service.MaxBulkRowCount),
 		checkRange("rate", o.Rate, 0.01, 1e6),
 		checkRange("duration", o.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("warm-up", o.WarmUp, 0, time.Hour),

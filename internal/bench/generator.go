@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -46,10 +45,13 @@ func newGenerator(ctx context.Context, options Options) (*generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := restrictCluster(cluster, options); err != nil {
-		return nil, fmt.Errorf("cluster file %s: %w", options.ClusterPath, err)
+	if len(cluster.Tokens) == 0 {
+		return nil, fmt.Errorf("cluster file %s has no tenant tokens", options.ClusterPath)
 	}
-	g := &generator{options: options, runID: rand.Text()[:12], files: newFileFactory(rand.Text(), options.FileSize)}
+	g := &generator{options: options, runID: rand.Text()[:12]}
+	if g.files, err = newFileFactory(options.FileSize); err != nil {
+		return nil, err
+	}
 	if err := g.createClients(cluster); err != nil {
 		return nil, err
 	}
@@ -58,34 +60,6 @@ func newGenerator(ctx context.Context, options Options) (*generator, error) {
 		return nil, fmt.Errorf("get seal keys: %w", err)
 	}
 	return g, nil
-}
-
-// restrictCluster removes the nodes and the tenants that options leaves out.
-func restrictCluster(cluster *clusterfile.File, options Options) error {
-	for _, name := range options.ExcludedNodes {
-		if !slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.Name == name }) {
-			return fmt.Errorf("exclude-nodes names the unknown node %q", name)
-		}
-	}
-	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node clusterfile.Node) bool { return slices.Contains(options.ExcludedNodes, node.Name) })
-	for _, name := range options.Tenants {
-		if cluster.Tokens[name] == "" {
-			return fmt.Errorf("there is no token for tenant %q", name)
-		}
-	}
-	maps.DeleteFunc(cluster.Tokens, func(name, _ string) bool { return len(options.Tenants) > 0 && !slices.Contains(options.Tenants, name) })
-	if len(cluster.Tokens) == 0 {
-		return errors.New("there are no tenant tokens")
-	}
-	return nil
-}
-
-// newSharedFileFactory returns a factory that makes the same files in all copies with the same Options.StartTime.
-func (g *generator) newSharedFileFactory() *fileFactory {
-	if g.options.StartTime.IsZero() {
-		return g.files
-	}
-	return newFileFactory(strconv.FormatInt(g.options.StartTime.UnixNano(), 10), g.options.FileSize)
 }
 
 func (g *generator) createClients(cluster *clusterfile.File) error {
@@ -103,9 +77,8 @@ func (g *generator) createClients(cluster *clusterfile.File) error {
 	if err != nil {
 		return err
 	}
-	options.Transport, options.ReadinessInterval = &directTransport{tlsConfig: tlsConfig}, g.options.ReadinessInterval
+	options.Transport = &directTransport{tlsConfig: tlsConfig}
 	options.VersionCacheSize = -1 // min_version would hide a stale read from the checks.
-	options.BaseCacheSize = -1    // The workload names each base.
 	retryingClient, err := client.New(options)
 	if err != nil {
 		return err
@@ -191,7 +164,6 @@ type write struct {
 
 func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, request write) outcome {
 	var result outcome
-	ctx, result.stages = captureStages(ctx)
 	files := slices.Clone(request.files)
 	for index, file := range files {
 		if file.Content == nil {
@@ -223,9 +195,8 @@ func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, re
 
 func (g *generator) readRecord(ctx context.Context, api *client.Client, model *envelopeModel) (*client.Record, outcome) {
 	id, versionFloor := model.getState()
-	ctx, stages := captureStages(ctx)
 	record, err := api.GetEnvelope(ctx, id)
-	result := outcome{stages: stages, endTime: time.Now(), err: err}
+	result := outcome{endTime: time.Now(), err: err}
 	if err == nil {
 		result.err = model.checkRecord(versionFloor, record, g.keys)
 	}
@@ -233,22 +204,20 @@ func (g *generator) readRecord(ctx context.Context, api *client.Client, model *e
 }
 
 func uploadFile(ctx context.Context, api *client.Client, file client.File) outcome {
-	ctx, stages := captureStages(ctx)
 	receipt, err := api.UploadFile(ctx, file)
 	if err == nil {
 		err = checkDurability(receipt.Durability)
 	}
-	return outcome{endTime: time.Now(), err: err, stages: stages, byteCount: file.Size, isSingleSite: receipt.Durability == client.SingleSite}
+	return outcome{endTime: time.Now(), err: err, byteCount: file.Size, isSingleSite: receipt.Durability == client.SingleSite}
 }
 
 // downloadFile relies on the client to verify the bytes against the hash.
 func downloadFile(ctx context.Context, api *client.Client, hash client.Hash) outcome {
-	ctx, stages := captureStages(ctx)
 	byteCount, err := api.DownloadFile(ctx, hash, io.Discard)
 	if err != nil {
 		err = fmt.Errorf("file %s: %w", hash, err)
 	}
-	return outcome{endTime: time.Now(), err: err, stages: stages, byteCount: byteCount}
+	return outcome{endTime: time.Now(), err: err, byteCount: byteCount}
 }
 
 func (o outcome) addEnvelopeID(id string) outcome {

@@ -10,9 +10,6 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"sync"
-
-	"serafin.example/store/client"
-	"serafin.example/store/internal/timing"
 )
 
 // This file is the subset of HTTP/1.1 that the client uses. Request.Write and ReadResponse of net/http
@@ -24,7 +21,7 @@ const writeBufferSize = 64 << 10
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
 
 // retainedHeaderNames lists the response fields that the client reads. All others are skipped.
-var retainedHeaderNames = []string{"Content-Range", "Retry-After", timing.HeaderName, client.DegradedHeaderName}
+var retainedHeaderNames = []string{"Content-Range", "Retry-After"}
 
 // writeRequest requires a known ContentLength and valid header values.
 func writeRequest(socket io.Writer, request *http.Request) error {
