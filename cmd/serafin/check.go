@@ -65,7 +65,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 		"grace period of the temporary cluster; with --cluster, at most that cluster's")
 	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 to 12, by the seed)")
 	set.BoolVar(&flags.sweepsStorage, "storage", false, "run one case of storage faults per seed instead of random faults")
-	set.BoolVar(&flags.trial.DegradesNodes, "degrade-nodes", true, "include random faults that slow single nodes, or cut them from the other site or the witness")
+	set.BoolVar(&flags.trial.DegradesNodes, "degrade-nodes", true, "include random faults that cut single nodes from the other site or the witness")
 	set.IntVar(&flags.trial.OverloadedLinkMbit, "overload-link-mbit", 0, "cap the link at this many Mbit/s, and include random episodes in which one tenant offers twice that")
 	set.StringVar(&flags.trial.Executable, "server", "", "serafin program that runs the temporary cluster (default this program)")
 	set.BoolVar(&flags.enforcesTiming, "enforce-timing", false, "count a missed time limit as a violation; needs a machine with idle cores")

@@ -18,7 +18,6 @@ import (
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/devcluster/linkproxy"
-	"serafin.example/store/internal/devcluster/nodesockets"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/provision"
 )
@@ -34,7 +33,6 @@ type Cluster struct {
 	lock    *os.File
 	ports   portReservations
 	proxy   *linkproxy.Proxy
-	shaper  *nodesockets.Shaper
 	// members holds the nodes of site a, those of site b, and the witness. mutex guards it and topology.
 	members []*member
 	// topology also keeps the nodes that were decommissioned during this run.
@@ -102,7 +100,6 @@ func (c *Cluster) configureMembers(context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.shaper = nodesockets.NewShaper(c.proxy)
 	for _, settings := range layout.Processes {
 		settings.GatewayAddress = c.proxy.GetGatewayAddress(settings.Self)
 		added := newMember(&c.options, settings)
@@ -167,7 +164,7 @@ func (c *Cluster) startMembers(members []*member) error {
 			c.proxy.SetDown(true, m.Self)
 			return fmt.Errorf("start %s: %w", m.Self, err)
 		}
-		c.attachProcess(m, child)
+		m.process = child
 		go func() {
 			<-child.exited
 			c.mutex.Lock()
@@ -183,7 +180,7 @@ func (c *Cluster) recordExit(m *member, child *process) {
 	if m.process != child {
 		return
 	}
-	c.detachProcess(m)
+	m.process = nil
 	c.proxy.SetDown(true, m.Self)
 	switch {
 	case c.isRemoved(m):
@@ -202,11 +199,11 @@ func (c *Cluster) recordExit(m *member, child *process) {
 }
 
 // reapMembers waits for members to exit. It requires c.mutex.
-func (c *Cluster) reapMembers(members []*member) {
+func reapMembers(members []*member) {
 	for _, m := range members {
 		if m.process != nil {
 			<-m.process.exited
-			c.detachProcess(m)
+			m.process = nil
 		}
 	}
 }
@@ -226,7 +223,7 @@ func (c *Cluster) Stop() error {
 	}
 	terminateMembers(c.members, shutdownTimeout)
 	signalMembers(c.members, syscall.SIGKILL)
-	c.reapMembers(c.members)
+	reapMembers(c.members)
 	if c.proxy != nil {
 		c.proxy.Close()
 	}

@@ -25,7 +25,7 @@ const (
 	// listenTimeout bounds the wait for a started process to open its port.
 	listenTimeout      = time.Second
 	listenPollInterval = 5 * time.Millisecond
-	faultUsage         = "kill|stop|start|pause|resume|wipe TARGET, cut X Y [--one-way], " + slowUsage + ", hold bulk, or heal"
+	faultUsage         = "kill|stop|start|pause|resume|wipe TARGET, cut X Y [--one-way], hold bulk, or heal"
 )
 
 // applyFault parses the arguments of `serafin fault`, and returns once the fault is in force.
@@ -44,9 +44,8 @@ func (c *Cluster) applyFault(arguments []string) error {
 	case len(words) == 3 && words[0] == "cut":
 		return c.cutTraffic(words[1], words[2], isOneWay)
 	case slices.Equal(arguments, []string{"heal"}):
-		return c.healFaults()
-	case len(arguments) > 0 && arguments[0] == "slow":
-		return c.slowNode(arguments[1:])
+		c.proxy.Heal()
+		return nil
 	case slices.Equal(arguments, []string{"hold", "bulk"}):
 		c.proxy.HoldBulk()
 		return nil
@@ -107,7 +106,7 @@ func (c *Cluster) killMembers(members []*member) error {
 	}
 	c.proxy.SetDown(true, nodeIDs...)
 	signalMembers(members, syscall.SIGKILL)
-	c.reapMembers(members)
+	reapMembers(members)
 	return nil
 }
 
@@ -120,7 +119,7 @@ func (c *Cluster) stopMembers(members []*member) error {
 // terminateMembers sends SIGTERM, also to paused members, and waits up to timeout for their exits.
 func terminateMembers(members []*member, timeout time.Duration) {
 	signalMembers(members, syscall.SIGTERM)
-	setPaused(members, false)
+	signalMembers(members, syscall.SIGCONT)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	_ = waitForProcesses(ctx, members, (*process).hasExited) // The caller kills the rest.
@@ -156,13 +155,13 @@ func isListening(ctx context.Context, address string) bool {
 }
 
 func pauseMembers(members []*member) error {
-	setPaused(members, true)
+	signalMembers(members, syscall.SIGSTOP)
 	ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
 	defer cancel()
 	return waitForProcesses(ctx, members, (*process).isStopped)
 }
 
 func resumeMembers(members []*member) error {
-	setPaused(members, false)
+	signalMembers(members, syscall.SIGCONT)
 	return nil
 }

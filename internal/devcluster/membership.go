@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"serafin.example/store/internal/config"
@@ -141,7 +142,7 @@ func (c *Cluster) removeNode(node ids.NodeID) error {
 			return false
 		case members[0].process != nil:
 			// The node stops by itself, and recordExit drops it.
-			setPaused(members, false)
+			signalMembers(members, syscall.SIGCONT)
 			return false
 		}
 		c.dropMember(members[0])

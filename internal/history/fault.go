@@ -45,8 +45,6 @@ const (
 	Terminate FaultKind = "terminate"
 	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
 	Cut FaultKind = "cut"
-	// Slow delays or caps the traffic of a node, or limits its CPU time.
-	Slow FaultKind = "slow"
 	// Overload is a time in which the tenant in Detail offers more files than the link takes. It has no Target.
 	Overload FaultKind = "overload"
 	// HoldBulk stops the transfer of files between the sites.

@@ -30,12 +30,6 @@ type stream struct {
 	connection *connection
 	from, to   *socket
 	link       *link
-	// senderSlowdown and receiverSlowdown are nil for a healthy process.
-	senderSlowdown, receiverSlowdown *slowdown
-	// quantumSize is the size of the largest read.
-	quantumSize int
-	// isThrottled is true while the stream waits for space in the interface of a slow process.
-	isThrottled bool
 	// queue holds the bytes that were read and not yet written. Its first arrivedByteCount bytes have crossed the link.
 	queue            byteQueue
 	arrivedByteCount int
@@ -49,39 +43,23 @@ type stream struct {
 	isEndSent, hasEndArrived bool
 }
 
-// addConnection dials the target if targetDescriptor is noDescriptor.
-func (l *eventLoop) addConnection(dialerDescriptor, targetDescriptor int, accepted route) {
+func (l *eventLoop) addConnection(descriptor int, accepted route) {
 	c := &connection{loop: l, route: accepted}
 	c.dialer = socket{connection: c, process: accepted.source}
 	c.target = socket{connection: c, process: accepted.target, descriptor: noDescriptor}
 	c.forward, c.backward = c.newStream(&c.dialer, &c.target), c.newStream(&c.target, &c.dialer)
 	l.connections[c] = struct{}{}
-	err := c.dialer.attachDescriptor(dialerDescriptor)
-	if targetDescriptor != noDescriptor {
-		err = errors.Join(err, c.target.attachDescriptor(targetDescriptor))
-	}
-	if err != nil {
+	if err := c.dialer.attachDescriptor(descriptor); err != nil {
 		slog.Warn("proxy cannot register a connection", "source", accepted.source, "error", err)
 		c.closeSockets()
 		return
 	}
-	c.forward.sendInitialBytes(accepted.sourceBytes)
-	c.backward.sendInitialBytes(accepted.targetBytes)
-	c.route.sourceBytes, c.route.targetBytes = nil, nil
-	c.applyFaults()
-}
-
-func (s *stream) sendInitialBytes(data []byte) {
-	s.applySlowdowns()
-	for reader := bytes.NewReader(data); reader.Len() > 0; {
-		_, count, _ := s.queue.appendFrom(blockSize, reader.Read)
-		s.sendBytes(count, s.connection.loop.getTime())
+	for hello := bytes.NewReader(accepted.hello); hello.Len() > 0; {
+		_, count, _ := c.forward.queue.appendFrom(blockSize, hello.Read)
+		c.forward.sendBytes(count, l.getTime())
 	}
-}
-
-// isSenderSilent reports whether the sender is down and in another site. Its own site sees its sockets close.
-func (s *stream) isSenderSilent() bool {
-	return s.connection.loop.faults.isDown[s.from.process] && s.from.process.GetSite() != s.to.process.GetSite()
+	c.route.hello = nil
+	c.applyFaults()
 }
 
 func (c *connection) newStream(from, to *socket) stream {
@@ -91,8 +69,7 @@ func (c *connection) newStream(from, to *socket) stream {
 func (c *connection) applyFaults() {
 	for _, s := range []*stream{&c.forward, &c.backward} {
 		s.isStalled = c.loop.faults.isStalled(s.from.process, s.to.process, c.route.isBulk)
-		s.from.isDead = s.from.isDead || s.isSenderSilent()
-		s.applySlowdowns()
+		s.from.isDead = s.from.isDead || c.loop.faults.isDown[s.from.process]
 		if s.from.isDead && s.isStalled {
 			// A dead machine does not retransmit after the cut has ended.
 			s.dropBytes()
@@ -128,7 +105,7 @@ func (c *connection) closeSockets() {
 
 // canRead applies back-pressure: it is false while the receiver does not accept bytes or the buffers are full.
 func (s *stream) canRead() bool {
-	if !s.from.isReadable || s.from.isDead || s.to.isGone() || s.isStalled || s.isThrottled || s.isEndSent || s.isTruncated {
+	if !s.from.isReadable || s.from.isDead || s.to.isGone() || s.isStalled || s.isEndSent || s.isTruncated {
 		return false
 	}
 	isReceiverBlocked := s.arrivedByteCount > 0 && !s.to.isWritable
@@ -213,7 +190,7 @@ func (s *stream) writeBytes() {
 
 // forwardEnd closes the connection once the sender's end has reached the receiver. A process that is down sends none.
 func (s *stream) forwardEnd() {
-	if !s.from.isGone() || s.isSenderSilent() {
+	if !s.from.isGone() || s.connection.loop.faults.isDown[s.from.process] {
 		return
 	}
 	if s.from.isDead {

@@ -31,8 +31,8 @@ type route struct {
 	source, target ids.NodeID
 	targetAddress  netip.AddrPort
 	isBulk         bool
-	// sourceBytes and targetBytes were already read from each end, such as the ClientHello that determined the route.
-	sourceBytes, targetBytes []byte
+	// hello holds the bytes that were read to determine the route.
+	hello []byte
 }
 
 func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listener net.Listener) {
@@ -76,15 +76,9 @@ func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error 
 	if isBulk {
 		loops = p.bulkLoops
 	}
-	loop := p.pickLoop(loops)
-	loop.postTask(func() {
-		loop.addConnection(descriptor, noDescriptor, route{source, target, destination.address, isBulk, helloBytes, nil})
-	})
+	loop := loops[p.connectionCount.Add(1)%uint32(len(loops))]
+	loop.postTask(func() { loop.addConnection(descriptor, route{source, target, destination.address, isBulk, helloBytes}) })
 	return nil
-}
-
-func (p *Proxy) pickLoop(loops []*eventLoop) *eventLoop {
-	return loops[p.connectionCount.Add(1)%uint32(len(loops))]
 }
 
 // recordingConn keeps the bytes that are read, and discards those that are written.

@@ -29,7 +29,7 @@ func checkCreatesAccepted(x *index, report reportFunc) {
 			continue
 		}
 		isHeld := overlapsAny(o.Interval, x.listIntervals(history.HoldBulk), 0)
-		if !isHeld && !x.isRefusedBySlowNode(o) && x.isSettled(o.Target, o.Interval) && x.hasFilesAtSite(o) {
+		if !isHeld && x.isSettled(o.Target, o.Interval) && x.hasFilesAtSite(o) {
 			report("%s", o)
 		}
 	}
@@ -60,7 +60,7 @@ func checkSigningContinues(x *index, report reportFunc) {
 			if !isSelfContained || e.purgeStart <= o.End || e.getSeenVersion(o.Start) == 0 || !x.isSettled(o.Target, o.Interval) {
 				continue
 			}
-			if evidence := x.findHandoffEvidence(o); evidence != nil && !x.isOnlyAtFencedSite(e, o) && !x.isRefusedBySlowNode(o) {
+			if evidence := x.findHandoffEvidence(o); evidence != nil && !x.isOnlyAtFencedSite(e, o) {
 				report("%s, although no fault but a machine's, the witness's or the other site's followed %s", o, evidence)
 			}
 		}
@@ -163,9 +163,7 @@ func checkNoHang(x *index, report reportFunc) {
 		}
 		isExcused := slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
 			isPaused := fault.Kind == history.Pause && (fault.Target == o.Site || fault.Target == o.Node)
-			// The fault also delays the connection between the client and the node.
-			isSlowed := fault.Kind == history.Slow && fault.Target == o.Node
-			return (isPaused || isSlowed || fault.Kind == history.Stall) && fault.Overlaps(o.Interval)
+			return (isPaused || fault.Kind == history.Stall) && fault.Overlaps(o.Interval)
 		})
 		if !isExcused {
 			report("%s was silent for %s", o, o.Silence.Round(time.Millisecond))

@@ -146,7 +146,7 @@ func checkFilesKept(x *index, report reportFunc) {
 // unless a fault came or went in between.
 func checkListedFilesServed(x *index, report reportFunc) {
 	for _, o := range x.Operations {
-		if o.ListingStart != 0 && o.Status == http.StatusServiceUnavailable && !x.isRefusedBySlowNode(o) &&
+		if o.ListingStart != 0 && o.Status == http.StatusServiceUnavailable &&
 			x.isSettled(o.Target, history.Interval{Start: o.ListingStart, End: o.End}) {
 			report("%s, although that site returned a record with this file", o)
 		}

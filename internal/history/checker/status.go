@@ -50,8 +50,7 @@ func checkStatusFollowsFaults(x *index, report reportFunc) {
 	for _, o := range x.statuses {
 		status, recent := o.SiteStatus, history.Interval{Start: o.Start - settleTime, End: o.End}
 		isOwnProcess := func(target string) bool { return target == o.Site || target == o.Node }
-		slowNodes := x.listSlowNodes(o)
-		if slices.Contains(slowNodes, o.Node) || overlapsAny(recent, slices.Concat(x.listDowntimes(isOwnProcess), x.siteOutages[o.Site], stalls), 0) {
+		if overlapsAny(recent, slices.Concat(x.listDowntimes(isOwnProcess), x.siteOutages[o.Site], stalls), 0) {
 			continue
 		}
 		isWitnessLost := func(fault history.Fault) bool {
@@ -69,7 +68,7 @@ func checkStatusFollowsFaults(x *index, report reportFunc) {
 			report("%s, although the witness was reachable", o)
 		case status.WitnessReachable && x.wasInForce(recent, isWitnessLost):
 			report("%s, although the witness was unreachable", o)
-		case (status.NodesUp > status.NodesTotal || status.NodesUp < status.NodesTotal-len(slowNodes)) && !isResized && !overlapsAny(recent, x.listNodeDowntimes(o.Site), 0):
+		case status.NodesUp != status.NodesTotal && !isResized && !overlapsAny(recent, x.listNodeDowntimes(o.Site), 0):
 			report("%s, although all nodes were up", o)
 		case isNodeDown && status.NodesUp == status.NodesTotal:
 			report("%s, although a node was down", o)

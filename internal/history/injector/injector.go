@@ -24,7 +24,7 @@ var exitKinds = append([]history.FaultKind{history.Terminate}, history.StoppingK
 type Injector struct {
 	// Executable runs the operator's commands. The default is the running program.
 	Executable string
-	// DegradesNodes makes InjectRandomFaults also slow single nodes and cut their routes, as `serafin check` does
+	// DegradesNodes makes InjectRandomFaults also cut the routes of single nodes, as `serafin check` does
 	// by default. The other series of a seed draw the same faults either way.
 	DegradesNodes bool
 	// OverloadedLinkMbit, if positive, is the cap of the link, which InjectRandomFaults then also overloads.
@@ -90,7 +90,7 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	}
 	switch words[0] {
 	case "heal":
-		endFaults(history.Cut, history.HoldBulk, history.Slow)
+		endFaults(history.Cut, history.HoldBulk)
 	case "start":
 		endFaults(append([]history.FaultKind{history.Crash}, history.StoppingKinds...)...)
 	case "resume":
