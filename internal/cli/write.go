@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,12 +15,6 @@ import (
 	"serafin.example/store/internal/bulkcsv"
 	"serafin.example/store/internal/inputfield"
 	"serafin.example/store/internal/service"
-)
-
-// Before it attaches a file of this size, a command reads the record, from which the client learns the possible bases.
-const (
-	minSizeForBaseSearch = 32 << 10
-	baseSearchTimeout    = 4 * time.Second
 )
 
 // Session runs commands against a cluster.
@@ -120,16 +113,13 @@ func (s Session) SendEnvelope(ctx context.Context, options EnvelopeOptions) erro
 }
 
 // ApplyAction appends an action with the files at filePaths. request.PartyID may be a party's email address.
-func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths, replacedFiles []string) error {
+func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths []string) error {
 	attachments, err := openFiles(filePaths)
 	if err != nil {
 		return err
 	}
 	defer attachments.closeAll()
 	request.Files = attachments.files
-	if err := setReplacedHashes(request.Files, replacedFiles); err != nil {
-		return err
-	}
 	if strings.Contains(request.PartyID, "@") {
 		record, err := s.Client.GetEnvelope(ctx, envelopeID)
 		if err != nil {
@@ -138,10 +128,6 @@ func (s Session) ApplyAction(ctx context.Context, envelopeID string, request cli
 		if request.PartyID, err = findPartyID(record, request.PartyID); err != nil {
 			return err
 		}
-	} else if slices.ContainsFunc(request.Files[len(replacedFiles):], func(file client.File) bool { return file.Size >= minSizeForBaseSearch }) {
-		searchCtx, cancel := context.WithTimeout(ctx, baseSearchTimeout)
-		defer cancel()
-		_, _ = s.Client.GetEnvelope(searchCtx, envelopeID) // Without the record, the client sends whole files.
 	}
 	return s.printReceipt(s.Client.ApplyAction(ctx, envelopeID, request))
 }

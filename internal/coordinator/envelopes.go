@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -35,11 +34,6 @@ func (c *Coordinator) CreateEnvelope(ctx context.Context, tenant ids.Tenant, req
 
 // ApplyAction implements service.Store.
 func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
-	// An older replica would ignore the precondition. The answer is 503, because a node that knows a higher version may have applied the request.
-	if request.ReplacesFiles() && !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
-		return service.Receipt{}, problem.Unavailablef(problem.ReasonUpgradePending,
-			"files[].replaces requires cluster version %d; upgrade all nodes and the witness, or use expected_version", clusterversion.Recovery)
-	}
 	pins, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
 	if err != nil {
 		service.AbandonFiles(staged)

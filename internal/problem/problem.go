@@ -58,8 +58,6 @@ const (
 	ReasonForked Reason = "forked"
 	// ReasonEnvelopeMissing means that the store issued the envelope's id, but no disk in use holds the envelope.
 	ReasonEnvelopeMissing Reason = "envelope_missing"
-	// ReasonUpgradePending means that the request needs a higher cluster version.
-	ReasonUpgradePending Reason = "upgrade_pending"
 	// ReasonInternal means an unclassified error.
 	ReasonInternal Reason = "internal"
 )

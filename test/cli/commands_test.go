@@ -24,7 +24,7 @@ func TestCommands(t *testing.T) {
 		"Actions": testActions, "Lists": testLists, "Feed": testFeed, "ExportAndVerify": testExportAndVerify,
 		"UntrustedNames": testUntrustedNames, "Connection": testConnection, "InvalidInput": testInvalidInput, "Completion": testCompletion,
 		"BulkSend": testBulkSend, "InvalidCSV": testInvalidCSV, "InterruptedBulkSend": testInterruptedBulkSend,
-		"Replaces": testReplaces, "SignedPDF": testSignedPDF, "WholeSignedPDF": testWholeSignedPDF, "BulkDates": testBulkDates,
+		"BulkDates": testBulkDates,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -68,18 +68,6 @@ func testActions(t *testing.T, w *workspace) {
 	require.Len(t, w.runJSONLines("purge", declinedID, voidedID, "--confirm-data-loss"), 2)
 	output, _ := w.runCommand(1, "get", voidedID, "--json")
 	require.Equal(t, "purged", decodeLines(t, output)[0]["error"].(object)["code"])
-}
-
-func testReplaces(t *testing.T, w *workspace) {
-	w.writeFile("first.pdf", "one signature")
-	w.writeFile("second.pdf", "two signatures")
-	id := w.sendEnvelope("--signer", "alan@example.com")
-	originalHash := w.runJSON("get", id)["documents"].([]any)[0].(object)["sha256"].(string)
-	w.requireFailure("the action has 0 files", "sign", id, "p1", "--replaces", "lease.pdf")
-	w.requireFailure("neither a file's SHA-256 nor", "sign", id, "p1", "--file", "first.pdf", "--replaces", "")
-	w.runText("sign", id, "p1", "--file", "first.pdf", "--replaces", originalHash)
-	w.requireFailure("step 2 has already replaced", "sign", id, "p2", "--file", "second.pdf", "--replaces", "lease.pdf")
-	require.Equal(t, "completed", w.runJSON("sign", id, "p2", "--file", "second.pdf", "--replaces", "first.pdf")["status"])
 }
 
 func testLists(t *testing.T, w *workspace) {

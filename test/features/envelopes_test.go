@@ -19,8 +19,6 @@ func TestEnvelopeOptions(t *testing.T) {
 	f.runAtHomeAndAway(t, "Reassign", f.testReassign)
 	f.runAtHomeAndAway(t, "Expiry", f.testExpiry)
 	f.runAtHomeAndAway(t, "ManualSeal", f.testManualSeal)
-	f.runAtHomeAndAway(t, "ParallelSigners", f.testParallelSigners)
-	t.Run("InvalidReplaces", f.testInvalidReplaces)
 	t.Run("ManyExpireAtOnce", f.testManyExpireAtOnce)
 	t.Run("BulkSend", f.testBulkOptions)
 	t.Run("Fingerprint", f.testFingerprint)

@@ -1,14 +1,12 @@
 package recovery
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,35 +138,6 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestReplacesWaitsForTheClusterVersion(t *testing.T) {
-	f := startPreviousRelease(t)
-	f.InjectFaults("stop a", "stop b")
-	f.launcher.SetExecutable(f.current, "default")
-	f.InjectFaults("start a", "start b")
-	api, original, signed := f.NewSiteClient("a"), client.NewFile("lease.pdf", []byte("lease")), client.NewFile("lease.pdf", []byte("signed lease"))
-	var receipt client.Receipt
-	f.WaitUntil("the envelope is created", func() (err error) {
-		receipt, err = api.CreateEnvelope(t.Context(), client.CreateRequest{Parties: []client.Party{{ID: "p1"}}, Documents: []client.File{original}})
-		return err
-	})
-	signed.Replaces = original.SHA256
-	signEnvelope := func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		_, err := api.ApplyAction(ctx, receipt.EnvelopeID, client.ActionRequest{IdempotencyKey: "sign", Type: client.StepSign, PartyID: "p1", Files: []client.File{signed}})
-		return err
-	}
-	f.WaitUntil("the refusal names the cluster version", func() error {
-		err := signEnvelope()
-		if require.Error(t, err); strings.Contains(err.Error(), "requires cluster version 2") {
-			return nil
-		}
-		return err
-	})
-	f.InjectFaults("stop witness", "start witness")
-	f.WaitUntil("the signature is accepted", signEnvelope)
 }
 
 func TestUpgradeAfterFullStopKeepsAllData(t *testing.T) {
