@@ -18,12 +18,8 @@ func (s *Stream) selectConnection(size int) {
 	if s.message.Channel = transport.ChannelBulk; size <= maxPolledSize || s.message.Node == s.links.self {
 		return
 	}
-	sharedBytes := int64(maxSharedLaneBytes)
-	if !s.isInsideSite() && s.links.options.Transport.HasRecentLoss(s.message.Node) {
-		sharedBytes = 0 // A lost packet delays all that follows it on its connection. See journal/packet-loss.md.
-	}
 	lanes, best := &s.link.laneBytes, 0
-	for lane := 1; lane < len(lanes) && lanes[best].Load() > sharedBytes; lane++ {
+	for lane := 1; lane < len(lanes) && lanes[best].Load() > maxSharedLaneBytes; lane++ {
 		isEstablished := s.links.options.Transport.PrepareConnection(s.message.Node, transport.ChannelBulkWrite+transport.Channel(lane))
 		if isEstablished && lanes[lane].Load() < lanes[best].Load() {
 			best = lane

@@ -53,8 +53,6 @@ type connection struct {
 	peer ids.NodeID
 	// failed is closed when the connection fails.
 	failed chan struct{}
-	// losses is nil unless the connection is established and crosses the link.
-	losses atomic.Pointer[lossDetector]
 
 	mutex sync.Mutex
 	// wakeWriter is nil until the handshake has completed. It must not block.

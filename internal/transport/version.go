@@ -112,7 +112,6 @@ func (t *Transport) runVersionedSession(s *session) error {
 		return err
 	}
 	t.outdatedNodes.Delete(peer)
-	t.applyLinkOptions(s.connection, s.tcp)
 	handleFrame, isRejected := s.handleFrame, false
 	s.handleFrame = func(received frame) {
 		switch {
