@@ -8,8 +8,8 @@ import (
 
 var pdfStringEscaper = strings.NewReplacer(`\`, `\\`, `(`, `\(`, `)`, `\)`)
 
-// BuildPDF returns a one-page PDF 1.4 document with the given lines of ASCII text.
-func BuildPDF(lines ...string) []byte {
+// buildPDF returns a one-page PDF 1.4 document with the given lines of ASCII text.
+func buildPDF(lines ...string) []byte {
 	content := "BT /F1 14 Tf 20 TL 72 720 Td"
 	for _, line := range lines {
 		content += " (" + pdfStringEscaper.Replace(line) + ") Tj T*"

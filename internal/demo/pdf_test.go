@@ -11,7 +11,7 @@ import (
 )
 
 func TestPDFOffsetsAndLengthsAreExact(t *testing.T) {
-	document := string(BuildPDF("Lease (draft)", `C:\path`))
+	document := string(buildPDF("Lease (draft)", `C:\path`))
 	parseInteger := func(text string) int {
 		value, err := strconv.Atoi(text)
 		require.NoError(t, err)

@@ -74,7 +74,7 @@ func (s *scenario) newFile(name string, data []byte) client.File {
 }
 
 func (s *scenario) createEnvelope(ctx context.Context) (string, error) {
-	document := s.newFile("lease.pdf", BuildPDF("Residential lease", "Drawn up on "+time.Now().UTC().Format(time.RFC3339)))
+	document := s.newFile("lease.pdf", buildPDF("Residential lease", "Drawn up on "+time.Now().UTC().Format(time.RFC3339)))
 	receipt, err := s.siteClients["a"].CreateEnvelope(ctx, client.CreateRequest{
 		Title: "Residential lease",
 		Parties: []client.Party{
@@ -88,7 +88,7 @@ func (s *scenario) createEnvelope(ctx context.Context) (string, error) {
 }
 
 func (s *scenario) signEnvelope(ctx context.Context, site, partyID string) (string, error) {
-	signature := s.newFile(partyID+"-signature.pdf", BuildPDF("Signed by the "+partyID, "Envelope "+s.envelopeID))
+	signature := s.newFile(partyID+"-signature.pdf", buildPDF("Signed by the "+partyID, "Envelope "+s.envelopeID))
 	receipt, err := s.siteClients[site].ApplyAction(ctx, s.envelopeID, client.ActionRequest{
 		Type: client.StepSign, PartyID: partyID, Files: []client.File{signature},
 	})

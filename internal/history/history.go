@@ -76,8 +76,6 @@ type Operation struct {
 	Request    *Request    `json:",omitzero"`
 	MinVersion int         `json:",omitzero"`
 	FileHash   client.Hash `json:",omitzero"`
-	// BaseHash names the prefix that an Upload omits.
-	BaseHash client.Hash `json:",omitzero"`
 	// ListingStart is the Start of the read at the same site whose record listed FileHash, or 0.
 	ListingStart time.Duration `json:",omitzero"`
 

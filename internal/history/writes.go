@@ -128,9 +128,9 @@ func (r *Recorder) PurgeEnvelope(ctx context.Context, target Target, envelopeID 
 
 // UploadFile makes one attempt of an upload.
 func (r *Recorder) UploadFile(ctx context.Context, target Target, file File) *Operation {
-	operation := &Operation{Kind: Upload, Target: target, FileHash: file.Hash, BaseHash: file.Base.SHA256}
+	operation := &Operation{Kind: Upload, Target: target, FileHash: file.Hash}
 	r.addSentFiles(target.Tenant, file)
-	request := httpRequest{method: http.MethodPut, path: "/v1/files/" + file.getSentName("?base="), body: file.GetContent()[file.Base.Size:]}
+	request := httpRequest{method: http.MethodPut, path: "/v1/files/" + file.Hash.String(), body: file.GetContent()}
 	if body, isSuccess := r.fetchAnswer(ctx, operation, request); isSuccess {
 		var receipt client.FileReceipt
 		if json.Unmarshal(body, &receipt) != nil || receipt.SHA256 != file.Hash || receipt.Size != int64(file.Size) {
@@ -161,7 +161,7 @@ func (r *Request) encodePost(path string, payload any) httpRequest {
 		writer := multipart.NewWriter(&buffer)
 		_ = writer.WriteField("request", string(encoded))
 		for _, file := range r.Files {
-			_ = writer.WriteField(file.getSentName("+"), string(file.GetContent()[file.Base.Size:]))
+			_ = writer.WriteField(file.Hash.String(), string(file.GetContent()))
 		}
 		_ = writer.Close()
 		encoded, contentType = buffer.Bytes(), writer.FormDataContentType()

@@ -166,10 +166,9 @@ func testLinkCut(t *testing.T, c *cluster) {
 	}
 	away.createDefaultEnvelope(t)
 	sign := newPost(getActionsPath(id), newKey(), newAction("sign", "p1"))
-	extended := lateFile.appendRandomBytes(100)
 	uncertainRequests := []request{
 		sign, newGet(getEnvelopePath(id)), newGet(getEnvelopePath(id) + "?min_version=2"), newGet(getEnvelopePath(lateID)),
-		newGet(lateFile.getPath()), newPost(envelopesPath, newKey(), newCreateBody(lateFile)), newPurge(completedID), extended.newAppendedPut(),
+		newGet(lateFile.getPath()), newPost(envelopesPath, newKey(), newCreateBody(lateFile)), newPurge(completedID),
 	}
 	away.requireUnavailable(t, uncertainRequests...)
 
@@ -179,8 +178,6 @@ func testLinkCut(t *testing.T, c *cluster) {
 		away.requireUnavailable(t, uncertainRequests...)
 	}
 	c.applyFaults(t, "heal", "start b")
-	require.Contains(t, []int{200, 201}, away.send(t, extended.newAppendedPut()).status)
-	home.requireFile(t, extended.file)
 	away.send(t, sign).requireReceipt(t, 200, 3, "completed")
 	away.requireVersion(t, lateID, 1)
 	away.requireFile(t, lateFile)

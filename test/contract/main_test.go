@@ -45,11 +45,10 @@ func (c *cluster) runInParallel(t *testing.T, tests ...clusterTest) {
 func TestAPI(t *testing.T) {
 	c := startCluster(t, t.TempDir(), "--base-port", "0", "--rtt", "4ms")
 	// These measure or exhaust a resource of the whole cluster.
-	c.runSerially(t, testStatus, testLargestFile, testDerivedSizeLimit, testOverload)
+	c.runSerially(t, testStatus, testLargestFile, testOverload)
 	c.runInParallel(t,
 		testStalledRequests, testSlowUpload, testPublicRoutes, testAuthentication, testTenancy, testUnknownResources, testFreshReads,
 		testFileUpload, testFileRanges, testInvalidFiles,
-		testDerivedUploads, testInvalidDerivedUploads, testDerivedRepeatWithoutBase, testDerivedParts,
 		testRecord, testCanonicalJSON, testSigningOrder, testTerminalStates, testExpectedVersion, testConcurrentActions,
 		testInvalidCreates, testInvalidActions, testMultipart, testInvalidMultipart, testPurge,
 		testCreateKeys, testActionKeys, testKeyLength, testConcurrentRepeats,

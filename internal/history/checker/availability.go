@@ -29,7 +29,7 @@ func checkCreatesAccepted(x *index, report reportFunc) {
 			continue
 		}
 		isHeld := overlapsAny(o.Interval, x.listIntervals(history.HoldBulk), 0)
-		if !isHeld && x.isSettled(o.Target, o.Interval) && x.hasFilesAtSite(o) {
+		if !isHeld && x.isSettled(o.Target, o.Interval) && (o.Kind == history.Upload || x.hasFilesAtSite(o)) {
 			report("%s", o)
 		}
 	}
@@ -136,7 +136,7 @@ func countUploadedBytes(o *operation) (byteCount int) {
 		return 0
 	}
 	for _, file := range o.Request.Files {
-		byteCount += file.Size - int(file.Base.Size)
+		byteCount += file.Size
 	}
 	return min(byteCount, 1<<20)
 }

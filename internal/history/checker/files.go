@@ -43,23 +43,6 @@ func listSentFiles(o *operation) []client.Hash {
 	}
 }
 
-// listRequiredFiles returns the files that must exist for a request to succeed: those that it names without their
-// content, and the bases that it omits.
-func listRequiredFiles(o *operation) (hashes []client.Hash) {
-	if o.BaseHash != (client.Hash{}) {
-		return []client.Hash{o.BaseHash}
-	}
-	if o.Request == nil || !o.Request.IsMultipart {
-		return listRequestedFiles(o)
-	}
-	for _, file := range o.Request.Files {
-		if file.Base.Size > 0 {
-			hashes = append(hashes, file.Base.SHA256)
-		}
-	}
-	return hashes
-}
-
 func checkExactBytes(x *index, report reportFunc) {
 	for _, o := range x.Operations {
 		if o.Kind == history.Download && o.IsSuccess() && o.Defect != "" {
@@ -106,7 +89,7 @@ func (x *index) listRetentions() map[tenantFile][]retention {
 	return retentions
 }
 
-// hasFilesAtSite reports whether the write or upload o needs no file from the other site. For each required file, its site
+// hasFilesAtSite reports whether the write o needs no file from the other site. It carries each file, or its site
 // has acknowledged an upload of it, or a two_site write has it, and the site has lost no files since.
 func (x *index) hasFilesAtSite(o *operation) bool {
 	isAtSite := func(kept retention) bool {
@@ -117,8 +100,8 @@ func (x *index) hasFilesAtSite(o *operation) bool {
 		isStored := kept.source.Durability == client.TwoSite || kept.source.Kind == history.Upload && kept.source.Site == o.Site
 		return isStored && kept.Contains(o.Interval) && !slices.ContainsFunc(x.Faults, isLoss)
 	}
-	return !slices.ContainsFunc(listRequiredFiles(o), func(hash client.Hash) bool {
-		return !slices.ContainsFunc(x.retentions[tenantFile{o.Tenant, hash}], isAtSite)
+	return o.Request.IsMultipart || !slices.ContainsFunc(o.Request.Files, func(file history.File) bool {
+		return !slices.ContainsFunc(x.retentions[tenantFile{o.Tenant, file.Hash}], isAtSite)
 	})
 }
 
@@ -128,7 +111,7 @@ func checkFilesKept(x *index, report reportFunc) {
 		if o.Code != client.CodeFileNotFound && (o.Kind != history.Download || o.Status != http.StatusNotFound) {
 			continue
 		}
-		hashes := listRequiredFiles(o)
+		hashes := listRequestedFiles(o)
 		var sources []*operation
 		for _, hash := range hashes {
 			candidates := x.retentions[tenantFile{o.Tenant, hash}]

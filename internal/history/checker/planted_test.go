@@ -13,11 +13,8 @@ var plantedBugs = map[string][]historyCase{
 	"valid_answers": {
 		{"broken hash chain", func(b *builder, _ *operation) { b.readEnvelope("a").Defect = "step 1 has another hash" }},
 		{"status 500", func(b *builder, _ *operation) { setError(b.readEnvelope("a"), "").Status = 500 }},
-		{"422 for an upload without a base", func(b *builder, _ *operation) {
+		{"422 for an upload", func(b *builder, _ *operation) {
 			setError(b.addOperation("a", operation{Kind: history.Upload}), client.CodeFileNotFound)
-		}},
-		{"reused key for an upload", func(b *builder, _ *operation) {
-			setError(b.addOperation("a", operation{Kind: history.Upload, BaseHash: client.Hash{1}}), client.CodeIdempotencyKeyReused)
 		}},
 		{"no durability", func(_ *builder, create *operation) { create.Durability = "" }},
 	},
@@ -64,10 +61,6 @@ var plantedBugs = map[string][]historyCase{
 			b.now += 2 * testGracePeriod
 			setError(b.downloadFile(create.Request.Files[0].Hash), client.CodeNotFound)
 		}},
-		{"referenced base denied", func(b *builder, create *operation) {
-			setError(b.uploadFile(uploadedHash), client.CodeFileNotFound).BaseHash = create.Request.Files[0].Hash
-		}},
-		{"whole upload needs a file", func(b *builder, _ *operation) { setError(b.uploadFile(uploadedHash), client.CodeFileNotFound) }},
 		{"upload collected early", func(b *builder, _ *operation) {
 			b.uploadFile(uploadedHash)
 			request := b.newRequest(client.StepSign, "p1")

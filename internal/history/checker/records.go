@@ -24,7 +24,7 @@ var finalStatusesByKind = map[history.Kind][]int{
 	history.Action:   {http.StatusOK, http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusUnprocessableEntity},
 	history.Read:     {http.StatusOK, http.StatusNotFound, http.StatusGone},
 	history.Purge:    {http.StatusNoContent, http.StatusNotFound, http.StatusConflict},
-	history.Upload:   {http.StatusOK, http.StatusCreated, http.StatusUnprocessableEntity},
+	history.Upload:   {http.StatusOK, http.StatusCreated},
 	history.Download: {http.StatusOK, http.StatusPartialContent, http.StatusNotFound},
 	history.List:     {http.StatusOK},
 	history.Feed:     {http.StatusOK},
@@ -38,8 +38,7 @@ func checkValidAnswers(x *index, report reportFunc) {
 		case o.Defect != "" && (o.Kind != history.Download || !o.IsSuccess()):
 			report("%s: %s", o, o.Defect)
 		case o.Status == 0, x.isRevokedCursor(o):
-		case !o.IsSuccess() && !slices.Contains(codesByStatus[o.Status], o.Code), !o.IsRetryable() && !slices.Contains(finalStatusesByKind[o.Kind], o.Status),
-			o.Kind == history.Upload && o.Status == http.StatusUnprocessableEntity && (o.Code != client.CodeFileNotFound || o.BaseHash == client.Hash{}):
+		case !o.IsSuccess() && !slices.Contains(codesByStatus[o.Status], o.Code), !o.IsRetryable() && !slices.Contains(finalStatusesByKind[o.Kind], o.Status):
 			report("%s is not an answer to a well-formed request", o)
 		case isAcknowledgement && o.Durability != client.TwoSite && o.Durability != client.SingleSite:
 			report("%s has no valid durability", o)

@@ -2,16 +2,12 @@ package injector
 
 import (
 	"encoding/binary"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/pack"
 )
 
 // fileStorePrefix starts the paths of a node's documents and their index. Damage there leaves its records intact.
@@ -66,9 +62,7 @@ func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) {
 		return isUndamaged(node) || strings.HasPrefix(damagedPaths[node], fileStorePrefix)
 	}
 	loss.RequestIDs = findAbsentRequests(requestIDs, i.listIntactFiles(site, hasIntactRecords))
-	intactPaths := i.listIntactFiles(site, isUndamaged)
-	loss.Files = findAbsentFiles(files, intactPaths)
-	maps.Copy(loss.Files, findFilesWithoutRecord(files, intactPaths))
+	loss.Files = findAbsentFiles(files, i.listIntactFiles(site, isUndamaged))
 	// A two_site answer promises a copy at the other site, so nothing excuses the absence of that copy.
 	for _, operation := range i.recorder.GetHistory().Operations {
 		if operation.Durability != client.TwoSite {
@@ -98,31 +92,6 @@ func findAbsentRequests(requestIDs, paths []string) map[string]bool {
 		}
 	}
 	return absentIDs
-}
-
-// findFilesWithoutRecord returns those of files of which the packs at paths have no copy, or only derived ones without
-// their base. Markers cannot tell, because the versions of a document share their bytes.
-func findFilesWithoutRecord(files []history.TenantFile, paths []string) map[client.Hash]history.TenantFile {
-	forms := map[ids.FileKey][]ids.FileForm{}
-	for _, path := range paths {
-		copies, _ := pack.ListPackCopies(path) // A running node may have removed it.
-		for _, stored := range copies {
-			forms[stored.Key] = append(forms[stored.Key], stored.Form)
-		}
-	}
-	var isHeld func(ids.FileKey) bool
-	isHeld = func(key ids.FileKey) bool {
-		return slices.ContainsFunc(forms[key], func(form ids.FileForm) bool { return !form.IsDerived() || isHeld(form.GetBase(key).Key) })
-	}
-	absentFiles := map[client.Hash]history.TenantFile{}
-	for _, file := range files {
-		if !isHeld(ids.NewFileKey(ids.NewTenant(file.Tenant), ids.Hash(file.Hash))) {
-			// The upload that replaces the file must not depend on a base.
-			file.Base = client.BaseFile{}
-			absentFiles[file.Hash] = file
-		}
-	}
-	return absentFiles
 }
 
 // findAbsentFiles returns those of files whose start or end is in none of the files at paths.

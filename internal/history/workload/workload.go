@@ -25,7 +25,7 @@ type Options struct {
 	Rate float64
 	// Seed determines the arrival times and the types of the tasks.
 	Seed uint64
-	// IsExtended adds bursts, large bulk sends, medium and derived files, expiry, manual seals, reassignments and lists, and
+	// IsExtended adds bursts, large bulk sends, medium files, expiry, manual seals, reassignments and lists, and
 	// follows the change feed and the status.
 	IsExtended bool
 }
@@ -53,8 +53,6 @@ var extendedTaskMix = []taskType{
 	{2, (*task).sealManually},
 	{2, (*task).reassignParty},
 	{2, (*task).listEnvelopes},
-	{4, (*task).signDocument},
-	{3, (*task).uploadDerivedFile},
 }
 
 var taskMix = []taskType{

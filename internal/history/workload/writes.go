@@ -206,10 +206,6 @@ func (t *task) uploadFile() {
 	if !isFound || t.drawChance(60) {
 		file = tenantFile{t.pickTenant(), t.drawFile()}
 	}
-	t.sendUpload(file)
-}
-
-func (t *task) sendUpload(file tenantFile) {
 	operation := t.retryAttempts(file.tenant, t.pickSite(), func(target history.Target) *history.Operation {
 		return t.recorder.UploadFile(t.ctx, target, file.File)
 	})
