@@ -67,12 +67,8 @@ func newWriteBody(request any, files []File) (requestBody, error) {
 	framing = append(appendPartHeader(framing, boundary, "request"), body.data...)
 	segments := make([]segment, 0, len(inlineFiles)+1)
 	for _, file := range inlineFiles {
-		name := file.SHA256.String()
-		if file.hasBase() {
-			name += "+" + file.Base.SHA256.String()
-		}
-		framing = appendPartHeader(append(framing, "\r\n"...), boundary, name)
-		segments = append(segments, segment{prefix: framing, file: file.getSentPart()})
+		framing = appendPartHeader(append(framing, "\r\n"...), boundary, file.SHA256.String())
+		segments = append(segments, segment{prefix: framing, file: file})
 		framing = framing[len(framing):]
 	}
 	framing = append(framing, "\r\n--"+boundary+"--\r\n"...)

@@ -36,8 +36,6 @@ type call struct {
 	handleResponse func(*http.Response) error
 	// hasAdvanced is set by handleResponse when it delivers new data, and restarts the retry timeout.
 	hasAdvanced bool
-	// omitsBase is set if body lacks the first bytes of a file.
-	omitsBase bool
 }
 
 // requestBody is either data in memory or a stream that is opened once per attempt.
@@ -67,7 +65,6 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) er
 		stream = &watchedReader{reader: call.body.openStream(), watchdog: watchdog}
 		request.Body, request.ContentLength = stream, call.body.streamSize
 	}
-	startTime := time.Now()
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		if stream != nil && stream.getError() != nil {
@@ -76,7 +73,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) er
 		return reportNetworkError(parent, ctx, target, err)
 	}
 	defer response.Body.Close()
-	target.recordResponse(response.Header, time.Since(startTime))
+	target.responseTime.setToNow()
 	body := &watchedReader{reader: response.Body, watchdog: watchdog}
 	watched := *response
 	watched.Body = body

@@ -23,7 +23,6 @@ const (
 	// A silent node among responsive ones costs 300 ms.
 	defaultProbeTimeout     = 600 * time.Millisecond
 	defaultVersionCacheSize = 10_000
-	defaultBaseCacheSize    = 10_000
 	// connectionBufferSize lets a request with a small inline file leave in one system call.
 	connectionBufferSize = 16 << 10
 	maxIdleConnections   = 256
@@ -59,9 +58,6 @@ type Options struct {
 	// VersionCacheSize is the number of envelopes whose highest seen version is sent as min_version.
 	// The default is 10,000; a negative value disables the cache.
 	VersionCacheSize int
-	// BaseCacheSize is the number of sent or downloaded files among which the Client finds File.Base. It keeps no
-	// content. The default is 10,000; with a negative value only an explicit File.Base is used.
-	BaseCacheSize int
 }
 
 // Client calls the API. It is safe for concurrent use.
@@ -71,7 +67,6 @@ type Client struct {
 	transport     http.RoundTripper
 	retryTimeout  time.Duration // 0 if retries are disabled
 	versions      *versionCache
-	knownFiles    *knownFiles
 }
 
 // New validates options and returns a Client. It opens no connection.
@@ -83,9 +78,8 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("client: RetryTimeout %v and ProbeTimeout %v must not be negative", options.RetryTimeout, options.ProbeTimeout)
 	}
 	client := &Client{
-		transport:  options.Transport,
-		versions:   newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
-		knownFiles: newKnownFiles(cmp.Or(options.BaseCacheSize, defaultBaseCacheSize)),
+		transport: options.Transport,
+		versions:  newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
 	}
 	if client.transport == nil {
 		client.transport = newDefaultTransport()

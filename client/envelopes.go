@@ -17,7 +17,7 @@ const (
 // CreateEnvelope creates an envelope. Documents with content are stored by the same request.
 // An error of the request itself is a *WriteError.
 func (c *Client) CreateEnvelope(ctx context.Context, request CreateRequest) (Receipt, error) {
-	return c.sendWrite(ctx, envelopesPath, "", request.IdempotencyKey, &request, request.Documents)
+	return c.sendWrite(ctx, envelopesPath, request.IdempotencyKey, &request, request.Documents)
 }
 
 // ApplyAction appends an action to an envelope. Files with content are stored by the same request.
@@ -27,30 +27,25 @@ func (c *Client) ApplyAction(ctx context.Context, envelopeID string, request Act
 	if err != nil {
 		return Receipt{}, err
 	}
-	return c.sendWrite(ctx, path+"/actions", envelopeID, request.IdempotencyKey, &request, request.Files)
+	return c.sendWrite(ctx, path+"/actions", request.IdempotencyKey, &request, request.Files)
 }
 
-func (c *Client) sendWrite(ctx context.Context, path, envelopeID, idempotencyKey string, request any, files []File) (Receipt, error) {
+func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, request any, files []File) (Receipt, error) {
 	idempotencyKey, err := resolveIdempotencyKey(idempotencyKey)
 	if err != nil {
 		return Receipt{}, err
 	}
-	write, isSent := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey}, false
-	receipt, err := sendFiles[Receipt](ctx, c, write, envelopeID, files, func(files []File) (err error) {
-		write.body, err = newWriteBody(request, files)
-		isSent = isSent || err == nil
-		return err
-	})
-	if !isSent {
+	body, err := newWriteBody(request, files)
+	if err != nil {
 		return Receipt{}, err
 	}
+	receipt, err := sendForJSON[Receipt](ctx, c, &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body})
 	if err == nil {
 		err = c.acceptReceipt(receipt)
 	}
 	if err != nil {
 		return Receipt{}, &WriteError{IdempotencyKey: idempotencyKey, Err: err}
 	}
-	c.knownFiles.addFiles(c.authorization, receipt.EnvelopeID, files...)
 	return receipt, nil
 }
 
@@ -92,7 +87,6 @@ func (c *Client) GetEnvelopeAtLeast(ctx context.Context, envelopeID string, minV
 		return nil, newVerificationError("record has id %q and version %d, expected %q and at least %d", record.ID, record.Version, envelopeID, minVersion)
 	}
 	c.versions.raiseVersion(envelopeID, record.Version)
-	c.knownFiles.addRecord(c.authorization, record)
 	return record, nil
 }
 

@@ -80,18 +80,14 @@ func (c *Client) UploadFile(ctx context.Context, file File) (FileReceipt, error)
 	if file.Content == nil {
 		return FileReceipt{}, fmt.Errorf("upload file %q: Content is nil", file.Name)
 	}
-	request := &call{method: http.MethodPut, path: getFilePath(file.SHA256)}
-	receipt, err := sendFiles[FileReceipt](ctx, c, request, "", []File{file}, func(files []File) (err error) {
-		if request.query = ""; files[0].hasBase() {
-			request.query = "base=" + files[0].Base.SHA256.String()
-		}
-		request.body, err = newSegmentedBody("application/octet-stream", []segment{{file: files[0].getSentPart()}})
-		return err
-	})
+	body, err := newSegmentedBody("application/octet-stream", []segment{{file: file}})
 	if err != nil {
 		return FileReceipt{}, err
 	}
-	c.knownFiles.addFiles(c.authorization, "", file)
+	receipt, err := sendForJSON[FileReceipt](ctx, c, &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body})
+	if err != nil {
+		return FileReceipt{}, err
+	}
 	return receipt, checkFileReceipt(receipt, file.SHA256, file.Size)
 }
 
@@ -142,7 +138,6 @@ func (c *Client) DownloadFile(ctx context.Context, fileHash Hash, destination io
 	if actual := download.hasher.finishHash(); actual != fileHash {
 		return download.byteCount, newVerificationError("download of file %s has hash %s", fileHash, actual)
 	}
-	c.knownFiles.addFiles(c.authorization, "", File{SHA256: fileHash, Content: bytes.NewReader(download.head), Size: download.byteCount})
 	return download.byteCount, nil
 }
 
@@ -180,7 +175,6 @@ type download struct {
 	offset      int64
 	length      int64 // -1 for the whole file
 	byteCount   int64
-	head        []byte // the first headSize bytes of a whole file
 }
 
 func (d *download) getRange() string {
@@ -202,7 +196,6 @@ func (d *download) Write(data []byte) (int, error) {
 	d.byteCount += int64(byteCount)
 	if d.hasher != nil {
 		d.hasher.addBytes(data[:byteCount])
-		d.head = append(d.head, data[:min(byteCount, headSize-len(d.head))]...)
 	}
 	if err != nil {
 		return byteCount, &callbackError{fmt.Errorf("write downloaded bytes: %w", err)}

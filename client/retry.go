@@ -32,7 +32,7 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	var firstFailureTime time.Time
 	for failureCount := 0; ; failureCount++ {
 		err := c.runAttempt(ctx, route.selectNode(c.sites), call)
-		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || call.needsWholeFiles(err) || (call.canRetry != nil && !call.canRetry()) {
+		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || (call.canRetry != nil && !call.canRetry()) {
 			return err
 		}
 		if failureCount == 0 || call.hasAdvanced {

@@ -25,14 +25,11 @@ const (
 type node struct {
 	site    *sitePool
 	baseURL *url.URL
-	// isAvoided is set by a network error, DegradedHeaderName or a failed or slow probe, and cleared by a successful probe.
+	// isAvoided is set by a network error or a failed probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
 	isSilent     atomic.Bool
 	responseTime timestamp
-	meanLatency  atomic.Int64
-	// lateProbeCount counts the consecutive probes that the node answered much later than its site.
-	lateProbeCount atomic.Int64
 }
 
 // sitePool selects among the nodes of one site. It probes them after a failure or a stall, and at readinessInterval.
@@ -105,12 +102,11 @@ func (p *sitePool) probeNodes() {
 	defer cancel()
 	startTime := time.Now()
 	var probes sync.WaitGroup
-	var answerCount, medianLatency atomic.Int64
+	var answerCount atomic.Int64
 	for _, target := range p.nodes {
 		probes.Go(func() {
-			if target.probeReadiness(ctx, &medianLatency) && int(answerCount.Add(1)) == (len(p.nodes)+1)/2 {
+			if target.probeReadiness(ctx) && int(answerCount.Add(1)) == (len(p.nodes)+1)/2 {
 				latency := time.Since(startTime)
-				medianLatency.Store(int64(latency))
 				time.AfterFunc(max(probeLatencyFactor*latency, p.probeTimeout/probeLatencyFactor)-latency, cancel)
 			}
 		})
@@ -123,7 +119,7 @@ func (p *sitePool) probeNodes() {
 	close(p.probeDone)
 }
 
-func (n *node) probeReadiness(ctx context.Context, medianLatency *atomic.Int64) (isAnswered bool) {
+func (n *node) probeReadiness(ctx context.Context) (isAnswered bool) {
 	startTime := time.Now()
 	response, err := n.site.transport.RoundTrip(n.newRequest(ctx, http.MethodGet, "/readyz", ""))
 	if err != nil {
@@ -135,8 +131,7 @@ func (n *node) probeReadiness(ctx context.Context, medianLatency *atomic.Int64) 
 	}
 	n.responseTime.setToNow()
 	n.isSilent.Store(false)
-	isSlow := n.recordProbeLatency(time.Since(startTime), time.Duration(medianLatency.Load()))
-	n.isAvoided.Store(isSlow || response.StatusCode >= http.StatusInternalServerError)
+	n.isAvoided.Store(response.StatusCode >= http.StatusInternalServerError)
 	_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.
 	_ = response.Body.Close()
 	return true

@@ -134,16 +134,9 @@ type PartyState struct {
 type File struct {
 	Name   string `json:"name"`
 	SHA256 Hash   `json:"sha256"`
-	// Replaces, in an action, is the hash of the envelope's file from which this one was made. Unless it is zero,
-	// the action fails with CodeVersionConflict if another step has replaced that file.
-	Replaces Hash `json:"replaces,omitzero"`
 	// Content holds Size bytes. It is read again on every attempt.
 	Content io.ReaderAt `json:"-"`
 	Size    int64       `json:"-"`
-	// Base, unless it is zero, is a stored file whose bytes are the start of Content, such as the PDF before a
-	// signature. Only the remaining bytes are then sent, or all if the cluster cannot use the base. Without Base, the
-	// Client tries Replaces, or else the files that it has recently sent or downloaded.
-	Base BaseFile `json:"-"`
 }
 
 // StoredFile is a file in a record.
