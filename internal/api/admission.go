@@ -6,7 +6,6 @@ import (
 
 	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/progress"
-	"serafin.example/store/internal/timing"
 )
 
 // runAdmitted runs handle for a tenant's request, unless admission refuses it before its body is read.
@@ -19,13 +18,12 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 	if err := c.addReservation(reservation{c.slots.requests, c.account, 1}); err != nil {
 		return err
 	}
-	span := timing.StartSpan(c.ctx)
-	err := c.ticket.AdmitRequest(c.ctx, c.Admission, demand)
-	if span.EndSpan(timing.StageAdmission, 0); err != nil {
+	if err := c.ticket.AdmitRequest(c.ctx, c.Admission, demand); err != nil {
 		return err
 	}
 	progress.AddQueueTime(c.ctx, time.Since(c.startTime))
-	if err = handle(c); c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
+	err := handle(c)
+	if c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
 		c.ticket.RecordWrite()
 	}
 	return err
@@ -70,7 +68,6 @@ func estimateBodyBytes(contentLength int64, hasFiles bool) int64 {
 
 // finishBody may wait, if the client was slow and other requests have taken its turn.
 func (c *call) finishBody() {
-	defer timing.StartSpan(c.ctx).EndSpan(timing.StageAdmission, 0)
 	c.ticket.FinishBody(c.ctx)
 }
 

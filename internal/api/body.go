@@ -4,12 +4,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
-	"serafin.example/store/internal/timing"
 )
 
 // initialBufferSize is the first capacity for a body of unknown length.
@@ -21,6 +21,8 @@ const initialBufferSize = 2048
 type bodyReader struct {
 	call       *call
 	readLength int64
+	// waitDuration is the total time in Read.
+	waitDuration time.Duration
 	// err is the result of every further Read.
 	err error
 }
@@ -30,11 +32,11 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, r.err
 	}
 	c := r.call
-	span := timing.StartSpan(c.ctx)
+	startTime := time.Now()
 	pause := progress.StartPause(c.ctx)
 	length, err := c.exchange.ReadBody(buffer)
 	pause.EndPause()
-	span.EndSpan(timing.StageBody, 0)
+	r.waitDuration += time.Since(startTime)
 	if r.readLength += int64(length); length > 0 {
 		// A small body may have arrived long before the store reads it, so only the wait for it extends the timeout.
 		progress.ReportFile(c.ctx, max(r.readLength, c.request.ContentLength))

@@ -11,13 +11,12 @@ import (
 	"time"
 
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/timing"
 )
 
 const (
 	requestIDHeaderName = "X-Request-Id"
 	degradedHeaderName  = "Serafin-Degraded"
-	// slowRequestDuration applies to the time until the response begins, without the wait for the client's bytes.
+	// slowRequestDuration applies to requestTrace.serverDuration.
 	slowRequestDuration    = 250 * time.Millisecond
 	slowRequestLogInterval = time.Second
 )
@@ -29,9 +28,8 @@ type Observation struct {
 	Status        int
 	// RefusalCause may be set with status 429.
 	RefusalCause problem.Reason
-	// Duration ends with the response's body, and Stages with its header.
+	// Duration ends with the response's body.
 	Duration time.Duration
-	Stages   timing.Breakdown
 }
 
 // RequestObserver is called after each response, from the request's goroutine.
@@ -39,11 +37,11 @@ type RequestObserver func(Observation)
 
 // requestTrace is the part of callState that identifies and times the request.
 type requestTrace struct {
-	recorder *timing.Recorder
-	// requestID and stages are set with the response's header.
-	requestID    string
-	stages       timing.Breakdown
-	refusalCause problem.Reason
+	// requestID and serverDuration are set with the response's header.
+	requestID string
+	// serverDuration is the time until the response begins, without the wait for the client's bytes.
+	serverDuration time.Duration
+	refusalCause   problem.Reason
 	// isLongRunning exempts a request that waits on purpose from the log of slow requests.
 	isLongRunning bool
 }
@@ -51,14 +49,9 @@ type requestTrace struct {
 // addTraceHeaders uses a random id, because a counter would reveal the traffic of other tenants.
 func (c *call) addTraceHeaders() {
 	var random [8]byte
-	var buffer [320]byte
 	binary.BigEndian.PutUint64(random[:], rand.Uint64())
-	c.trace.stages = c.trace.recorder.GetBreakdown(time.Since(c.startTime))
-	// Both values share one allocation.
-	values, idLength := string(c.trace.stages.AppendHeader(hex.AppendEncode(buffer[:0], random[:]))), hex.EncodedLen(len(random))
-	c.trace.requestID = values[:idLength]
+	c.trace.requestID, c.trace.serverDuration = hex.EncodeToString(random[:]), time.Since(c.startTime)-c.body.waitDuration
 	c.exchange.AddHeader(requestIDHeaderName, c.trace.requestID)
-	c.exchange.AddHeader(timing.HeaderName, values[idLength:])
 	if c.GetDegradedReason != nil {
 		if reason := c.GetDegradedReason(); reason != "" {
 			c.exchange.AddHeader(degradedHeaderName, reason)
@@ -70,7 +63,7 @@ func (c *call) reportRequest() {
 	// Only a handler that panicked has set no status.
 	observed := Observation{
 		Route: c.route.pattern, Method: c.request.Method, Status: cmp.Or(c.status, http.StatusInternalServerError),
-		Duration: time.Since(c.startTime), Stages: c.trace.stages, RefusalCause: c.trace.refusalCause,
+		Duration: time.Since(c.startTime), RefusalCause: c.trace.refusalCause,
 	}
 	switch observed.Method {
 	case http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete, http.MethodOptions:
@@ -81,7 +74,7 @@ func (c *call) reportRequest() {
 		c.ObserveRequest(observed)
 	}
 	if !c.trace.isLongRunning {
-		c.slowRequests.logIfSlow(slog.Default(), c.startTime.Add(observed.Duration), c.trace.requestID, &observed)
+		c.slowRequests.logIfSlow(slog.Default(), c.startTime.Add(observed.Duration), &c.trace, &observed)
 	}
 }
 
@@ -92,24 +85,16 @@ type slowRequestLog struct {
 	suppressedCount int
 }
 
-func (l *slowRequestLog) logIfSlow(logger *slog.Logger, now time.Time, requestID string, observed *Observation) {
-	own := observed.Stages
-	own.Total, own.Durations[timing.StageBody] = own.Total-own.Durations[timing.StageBody], 0
-	if own.Total < slowRequestDuration {
+func (l *slowRequestLog) logIfSlow(logger *slog.Logger, now time.Time, trace *requestTrace, observed *Observation) {
+	if trace.serverDuration < slowRequestDuration {
 		return
 	}
 	suppressedCount, isAllowed := l.reserveLine(now)
 	if !isAllowed {
 		return
 	}
-	stageName, nodeName := timing.UnattributedName, ""
-	if stage := own.FindLongestStage(); own.Durations[stage] >= own.GetUnattributed() {
-		if stageName = stage.String(); own.Nodes[stage] != 0 {
-			nodeName = own.Nodes[stage].String()
-		}
-	}
-	logger.Warn("slow request", "request_id", requestID, "method", observed.Method, "route", observed.Route, "status", observed.Status,
-		"stage", stageName, "stage_node", nodeName, "timing", string(observed.Stages.AppendHeader(nil)), "suppressed", suppressedCount)
+	logger.Warn("slow request", "request_id", trace.requestID, "method", observed.Method, "route", observed.Route, "status", observed.Status,
+		"duration", trace.serverDuration, "suppressed", suppressedCount)
 }
 
 // reserveLine returns the number of lines that were refused since the previous allowed one.

@@ -17,7 +17,6 @@ import (
 	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
-	"serafin.example/store/internal/timing"
 )
 
 const (
@@ -118,8 +117,7 @@ func (s *server) serveExchange(exchange httpserver.Exchange) {
 	c := s.calls.Get().(*call)
 	c.exchange, c.request, c.startTime, c.body.call = exchange, exchange.GetRequest(), time.Now(), c
 	c.route, c.pathValue = matchRoute(s.routes, c.request.Path)
-	c.trace.recorder = timing.NewRecorder(c.baseContext)
-	c.ctx = c.watchdog.StartOperation(c.trace.recorder, s.limits.progressTimeout)
+	c.ctx = c.watchdog.StartOperation(c.baseContext, s.limits.progressTimeout)
 	defer c.finishRequest()
 	// A handler returns an error only if it has written nothing.
 	if err := c.dispatchRequest(); err != nil {

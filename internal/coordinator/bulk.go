@@ -128,9 +128,7 @@ func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batc
 }
 
 func (c *Coordinator) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []service.RowResult {
-	var results []*shard.Result
-	var err error
-	permit.runBatch(ctx, func(ctx context.Context) { results, err = c.submitOperations(ctx, batch.shard, batch.operations) })
+	results, err := permit.runBatch(ctx, func() ([]*shard.Result, error) { return c.submitOperations(ctx, batch.shard, batch.operations) })
 	rows := make([]service.RowResult, len(batch.rowIndexes))
 	for index, rowIndex := range batch.rowIndexes {
 		rows[index] = service.RowResult{RowIndex: rowIndex, Err: err}

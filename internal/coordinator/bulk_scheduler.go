@@ -2,20 +2,17 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/timing"
+	"serafin.example/store/internal/shard"
 )
 
-const (
-	// maxBatchHoldTime is how long a batch counts against the window.
-	maxBatchHoldTime = 500 * time.Millisecond
-	// minLinkWait separates the batches that have waited for the peer site from the others.
-	minLinkWait = 2 * time.Millisecond
-)
+// maxBatchHoldTime is how long a batch counts against the window.
+const maxBatchHoldTime = 500 * time.Millisecond
 
 // bulkScheduler shares one bulkWindow among a node's bulk sends, by tenant. The zero value is ready for use.
 type bulkScheduler struct {
@@ -57,14 +54,13 @@ func (s *bulkScheduler) waitForPermit(ctx context.Context, tenant ids.Tenant, co
 	return batchPermit{s, cost, releaseCost}, nil
 }
 
-func (p batchPermit) runBatch(ctx context.Context, submit func(context.Context)) {
+func (p batchPermit) runBatch(ctx context.Context, submit func() ([]*shard.Result, error)) ([]*shard.Result, error) {
 	defer p.releaseCost()
-	recorder, startTime := timing.NewRecorder(ctx), time.Now()
-	submit(recorder)
-	stages := recorder.GetBreakdown(time.Since(startTime))
+	startTime := time.Now()
+	results, err := submit()
 	if ctx.Err() == nil {
-		p.scheduler.updateWindow(func(now time.Time) {
-			p.scheduler.window.recordLatency(now, p.cost, stages.Total, stages.Durations[timing.StageConfirmation] >= minLinkWait)
-		})
+		hasCrossedLink := slices.ContainsFunc(results, (*shard.Result).GetHasCrossedLink)
+		p.scheduler.updateWindow(func(now time.Time) { p.scheduler.window.recordLatency(now, p.cost, now.Sub(startTime), hasCrossedLink) })
 	}
+	return results, err
 }

@@ -18,7 +18,6 @@ import (
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/shardhost"
 	"serafin.example/store/internal/sitemap"
-	"serafin.example/store/internal/timing"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/witness"
 )
@@ -155,11 +154,10 @@ func (c *Coordinator) callLeader(ctx context.Context, id ids.Shard, operations [
 		reply *shard.Reply
 		err   error
 	}
-	outcomes, span := make(chan outcome, 1), timing.StartSpan(ctx)
+	outcomes := make(chan outcome, 1)
 	call := &shard.Call{Operations: &shard.Operations{Operations: operations, TimeoutMilliseconds: uint32(max(timeout.Milliseconds(), 0))}}
 	c.options.Shards.StartCall(id, call, timeout+replyMargin, func(reply *shard.Reply, err error) { outcomes <- outcome{reply, err} })
 	var result outcome
-	defer func() { c.recordLeaderCall(ctx, span, id, result.reply) }()
 	select {
 	case result = <-outcomes:
 	case <-ctx.Done():

@@ -226,27 +226,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.PeerLeader != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerLeader))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.ConfirmationMicroseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmationMicroseconds))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.GateMicroseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GateMicroseconds))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Sources != nil {
 		if vtmsg, ok := interface{}(m.Sources).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1015,6 +994,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCrossedLink {
+		i--
+		if m.HasCrossedLink {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MergeResult != nil {
 		size, err := m.MergeResult.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1396,13 +1387,6 @@ func (m *Shipment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.GateMicroseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GateMicroseconds))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
@@ -2437,15 +2421,6 @@ func (m *Reply) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.GateMicroseconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GateMicroseconds))
-	}
-	if m.ConfirmationMicroseconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmationMicroseconds))
-	}
-	if m.PeerLeader != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerLeader))
-	}
 	if m.HasOnlyBulkSteps {
 		n += 3
 	}
@@ -2694,6 +2669,9 @@ func (m *Result) SizeVT() (n int) {
 		l = m.MergeResult.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasCrossedLink {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2822,9 +2800,6 @@ func (m *Shipment) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.GateMicroseconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GateMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4115,63 +4090,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateMicroseconds", wireType)
-			}
-			m.GateMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GateMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationMicroseconds", wireType)
-			}
-			m.ConfirmationMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConfirmationMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 132:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeerLeader", wireType)
-			}
-			m.PeerLeader = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeerLeader |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 133:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyBulkSteps", wireType)
@@ -5793,6 +5711,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCrossedLink", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCrossedLink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6564,25 +6502,6 @@ func (m *Shipment) UnmarshalVT(dAtA []byte) error {
 			m.Records = append(m.Records, make([]byte, postIndex-iNdEx))
 			copy(m.Records[len(m.Records)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateMicroseconds", wireType)
-			}
-			m.GateMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GateMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9795,63 +9714,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateMicroseconds", wireType)
-			}
-			m.GateMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GateMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationMicroseconds", wireType)
-			}
-			m.ConfirmationMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConfirmationMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 132:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeerLeader", wireType)
-			}
-			m.PeerLeader = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeerLeader |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 133:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyBulkSteps", wireType)
@@ -11465,6 +11327,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCrossedLink", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCrossedLink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12240,25 +12122,6 @@ func (m *Shipment) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Records = append(m.Records, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateMicroseconds", wireType)
-			}
-			m.GateMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GateMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

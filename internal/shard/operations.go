@@ -58,7 +58,6 @@ type operationCall struct {
 	results         []*Result
 	unfinishedCount int
 	reply           func(*Reply)
-	times           callTimes
 }
 
 // suspension is one wait of an operation.
@@ -128,7 +127,7 @@ func (s *operationScheduler) startOperations(requested *Operations, isForwarded 
 		reply(&Reply{IsRefused: true})
 		return
 	}
-	call := &operationCall{results: make([]*Result, count), unfinishedCount: count, reply: reply, times: callTimes{arrivalTime: s.now}}
+	call := &operationCall{results: make([]*Result, count), unfinishedCount: count, reply: reply}
 	deadline := s.now.Add(time.Duration(requested.TimeoutMilliseconds) * time.Millisecond)
 	isOverloaded := s.activeCount+count > maxActiveOperations
 	s.lease.lastUseTime = s.now
@@ -275,12 +274,14 @@ func (s *operationScheduler) finishOperation(o *operation, result *Result) {
 	o.isFinished = true
 	s.forwarder.stopWatchingMirror(o)
 	s.activeCount--
+	if o.Request.GetIsBulk() && result.GetReceipt().GetIsTwoSite() {
+		result.HasCrossedLink = o.hasBeenProposed || o.isCreateForPeer
+	}
 	call := o.call
 	o.Operation, o.call = nil, nil
 	call.results[o.index] = result
 	if call.unfinishedCount--; call.unfinishedCount == 0 {
-		reply := &Reply{Results: call.results, HasOnlyBulkSteps: s.now.Sub(s.individualStepTime) > individualStepTimeout}
-		call.reply(call.times.describeWaits(reply, s.now, &s.gateWaits))
+		call.reply(&Reply{Results: call.results, HasOnlyBulkSteps: s.now.Sub(s.individualStepTime) > individualStepTimeout})
 	}
 }
 

@@ -192,7 +192,6 @@ func (e *operationEvaluator) evaluateUpload(o *operation) {
 
 func (e *operationEvaluator) queueAppend(o *operation) {
 	o.isProposed, o.hasBeenProposed = true, true
-	o.call.times.recordQueued(e.now)
 	e.operations.appendQueue = append(e.operations.appendQueue, o)
 }
 
@@ -247,7 +246,6 @@ func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
 			case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD && result.isAppended[index]:
 				e.operations.finishOperation(o, &Result{})
 			default:
-				o.call.times.recordApplied(e.now, o.isForwarded, &e.gateWaits)
 				// An appended request now finds its own step, as any repeat would.
 				e.operations.evaluateOperation(o)
 			}
