@@ -26,19 +26,21 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check the hash chain, the seal and the files of an export offline",
 		Long: `Check the hash chain, the seal and the files of an export, or of a directory into which it was extracted.
 
-Only --keys proves the origin: the exit status is then 0 only for an envelope that one of those keys has sealed.
-Without it the keys in the export are used, and anyone can make an export that passes.`,
+The exit status is 0 only for an envelope that one of the keys in --keys has sealed.
+With --integrity-only the keys in the export are used, and anyone can make an export that passes.`,
 		Example: "  serafin public-keys --json > keys.json\n  serafin verify lease.zip --keys keys.json",
 		Args:    requireArguments(1, 1),
 	}
 	keysPath := command.Flags().String("keys", "", "JWK set with the public keys that you trust")
+	isIntegrityOnly := command.Flags().Bool("integrity-only", false, "exit with 0 for a consistent export of unknown origin, which may be forged")
+	command.MarkFlagsMutuallyExclusive("keys", "integrity-only")
 	cobra.CheckErr(command.MarkFlagFilename("keys", "json"))
 	setPrinterRun(command, func(ctx context.Context, printer *cli.Printer, arguments []string) error {
 		// An unset shell variable must not turn the check of the origin off.
 		if command.Flags().Changed("keys") && *keysPath == "" {
 			return errors.New("--keys is empty")
 		}
-		return printer.VerifyExport(ctx, arguments[0], *keysPath)
+		return printer.VerifyExport(ctx, arguments[0], *keysPath, *isIntegrityOnly)
 	})
 	return command
 }

@@ -86,13 +86,18 @@ type testEntry struct {
 	mode          fs.FileMode
 }
 
-func buildExport(t testing.TB, key jose.JSONWebKey, isSigned bool) (listed []testEntry) {
+func encodeExport(t testing.TB, key jose.JSONWebKey, isSigned bool) []byte {
 	var output bytes.Buffer
 	require.NoError(t, WriteExport(&output, newRecord(t, key, isSigned), newKeySet(key), func(file File, destination io.Writer) error {
 		_, err := io.WriteString(destination, file.Name)
 		return err
 	}))
-	reader, err := zip.NewReader(bytes.NewReader(output.Bytes()), int64(output.Len()))
+	return output.Bytes()
+}
+
+func buildExport(t testing.TB, key jose.JSONWebKey, isSigned bool) (listed []testEntry) {
+	data := encodeExport(t, key, isSigned)
+	reader, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	require.NoError(t, err)
 	for _, file := range reader.File {
 		content, err := fs.ReadFile(reader, file.Name)

@@ -3,6 +3,7 @@ package archive
 
 import (
 	"archive/zip"
+	"compress/flate"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -48,9 +49,11 @@ func WriteExport(output io.Writer, record *client.Record, keys *client.KeySet, c
 			return fmt.Errorf("write %s: %w", member.path, err)
 		}
 	}
+	// PDF files and images are compressed already. Unlike zip.Store, uncompressed Deflate blocks mark their own end,
+	// so a reader that streams the export cannot take a file's content for further entries.
+	writer.RegisterCompressor(zip.Deflate, func(entry io.Writer) (io.WriteCloser, error) { return flate.NewWriter(entry, flate.NoCompression) })
 	for _, file := range ListFiles(record) {
-		// PDF files and images are compressed already.
-		entry, err := writer.CreateHeader(&zip.FileHeader{Name: filesDirectory + file.GetLocalName(), Method: zip.Store, Modified: file.stepTime})
+		entry, err := writer.CreateHeader(&zip.FileHeader{Name: filesDirectory + file.GetLocalName(), Method: zip.Deflate, Modified: file.stepTime})
 		if err == nil {
 			err = copyFile(file, entry)
 		}

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"crypto"
 	"crypto/sha256"
@@ -15,21 +14,14 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/unicode/norm"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/service"
 )
 
-// These limits bound the memory and time that an export can cost, however well it compresses.
-const (
-	// maxRecordSize exceeds 2,000 steps with full metadata, which take 205 MB.
-	maxRecordSize = 256 << 20
-	// maxRecordTokenCount exceeds the 270,000 tokens of those steps. An empty object of 2 tokens becomes a step of 300 bytes.
-	maxRecordTokenCount = 400_000
-	maxSmallFileSize    = 1 << 20
-)
+// maxSmallFileSize is the limit for the manifest and the keys.
+const maxSmallFileSize = 1 << 20
 
 // KeySource says where the key that verified the seal came from.
 type KeySource string
@@ -129,28 +121,14 @@ func (e entries) takeRecord() (*client.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(data))
-	for tokenCount := 0; ; tokenCount++ {
-		if _, err := decoder.ReadToken(); err != nil {
-			break // ParseRecord reports a syntax error.
-		}
-		if tokenCount == maxRecordTokenCount {
-			return nil, fmt.Errorf("%s has more than %d JSON tokens", recordPath, maxRecordTokenCount)
-		}
-	}
-	record, err := client.ParseRecord(data)
+	record, err := parseRecord(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", recordPath, err)
-	}
-	hasTooManyParties := func(step client.Step) bool { return len(step.Parties) > envelope.MaxPartyCount }
-	if len(record.Steps) > envelope.MaxStepCount || slices.ContainsFunc(record.Steps, hasTooManyParties) || len(ListFiles(record)) > envelope.MaxFileCount {
-		return nil, fmt.Errorf("%s has more steps, parties or files than an envelope can have", recordPath)
 	}
 	return record, nil
 }
 
 // verifyFiles reports every file that is missing or changed, and every entry that the record does not list.
-// An entry is matched by its number alone, because extraction can change the spelling of a name.
 func (e entries) verifyFiles(ctx context.Context, files []File) error {
 	paths := slices.Sorted(maps.Keys(e))
 	var errs []error
@@ -175,7 +153,10 @@ func (e entries) verifyFiles(ctx context.Context, files []File) error {
 }
 
 func (e entries) verifyEntry(path string, file File) error {
-	reader, err := e[path]()
+	if expected := filesDirectory + file.GetLocalName(); !e[path].isExtracted && norm.NFC.String(path) != norm.NFC.String(expected) {
+		return fmt.Errorf("the record has the name %q", expected)
+	}
+	reader, err := e[path].open()
 	if err != nil {
 		return err
 	}

@@ -113,8 +113,9 @@ type verifyResult struct {
 	Files            []archive.File        `json:"files"`
 }
 
-// VerifyExport checks an export offline. keysPath, unless empty, is a JWK set that the user trusts.
-func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string) error {
+// VerifyExport checks an export offline. keysPath, unless empty, is a JWK set that the user trusts. An export whose
+// origin is not proved is an error after its report, unless allowsUnverifiedOrigin.
+func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string, allowsUnverifiedOrigin bool) error {
 	var trustedKeys *client.KeySet
 	if keysPath != "" {
 		data, err := os.ReadFile(keysPath)
@@ -129,13 +130,21 @@ func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string)
 	if err != nil {
 		return fmt.Errorf("%s is NOT verified:\n%w", exportPath, err)
 	}
+	p.printReport(report)
+	if report.KeySource != archive.KeysTrusted && !allowsUnverifiedOrigin {
+		return fmt.Errorf("the origin of %s is NOT verified; pass --keys, or --integrity-only to check only for accidental damage", exportPath)
+	}
+	return nil
+}
+
+func (p *Printer) printReport(report *archive.Report) {
 	record := report.Record
 	if p.isJSON {
 		p.printJSON(verifyResult{
 			EnvelopeID: record.ID, Version: record.Version, Status: record.Status, IsOriginVerified: report.KeySource == archive.KeysTrusted,
 			KeySource: report.KeySource, KeyID: report.KeyID, KeyThumbprint: report.KeyThumbprint, Files: report.Files,
 		})
-		return nil
+		return
 	}
 	// The verdict comes last, below everything that the export's author can influence.
 	p.printRecord(record)
@@ -150,5 +159,4 @@ func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string)
 	default:
 		p.printLine("ORIGIN NOT VERIFIED: the envelope has no seal. Anyone can make such an export.")
 	}
-	return nil
 }

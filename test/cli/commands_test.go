@@ -113,14 +113,20 @@ func testExportAndVerify(t *testing.T, w *workspace) {
 	id := w.sendEnvelope()
 	w.writeFile("keys.json", offline.runText("public-keys", "--json", "--url", w.cluster.File.Nodes[0].URL))
 	require.Equal(t, false, w.runJSON("export", id, "--output", "open.zip")["sealed"])
-	require.Contains(t, offline.runText("verify", "open.zip"), "ORIGIN NOT VERIFIED: the envelope has no seal")
+	require.Contains(t, offline.runText("verify", "open.zip", "--integrity-only"), "ORIGIN NOT VERIFIED: the envelope has no seal")
 	offline.requireFailure("no seal", "verify", "open.zip", "--keys", "keys.json")
 
 	w.runText("sign", id, "p1", "--file", "keys.json")
 	w.requireFailure("exists", "export", id, "--output", "open.zip")
 	path := strings.TrimSpace(w.runText("export", id, "--site", "b"))
-	require.Contains(t, offline.runText("verify", path), "ORIGIN NOT VERIFIED: the seal matches a key that came with the export")
-	require.Equal(t, false, offline.runJSON("verify", path)["origin_verified"])
+	require.Contains(t, offline.runText("verify", path, "--integrity-only"), "ORIGIN NOT VERIFIED: the seal matches a key that came with the export")
+	require.Equal(t, false, offline.runJSON("verify", path, "--integrity-only")["origin_verified"])
+	for _, unprovedPath := range []string{path, "open.zip"} {
+		output, _ := offline.runCommand(1, "verify", unprovedPath)
+		require.Contains(t, output, "ORIGIN NOT VERIFIED")
+		output, _ = offline.runCommand(1, "verify", unprovedPath, "--json")
+		require.Contains(t, decodeLines(t, output)[1], "error")
+	}
 	require.Contains(t, offline.runText("verify", path, "--keys", "keys.json"), "\nORIGIN VERIFIED")
 	report := offline.runJSON("verify", path, "--keys", "keys.json")
 	require.Equal(t, true, report["origin_verified"])
@@ -147,7 +153,7 @@ func testUntrustedNames(t *testing.T, w *workspace) {
 	require.NoError(t, err)
 	id := receipt.EnvelopeID
 	w.runText("export", id, "--output", "export.zip")
-	for _, arguments := range [][]string{{"get", id}, {"list", "--external-id", "untrusted"}, {"download", id, "--output-dir", "output"}, {"verify", "export.zip"}} {
+	for _, arguments := range [][]string{{"get", id}, {"list", "--external-id", "untrusted"}, {"download", id, "--output-dir", "output"}, {"verify", "export.zip", "--integrity-only"}} {
 		for _, output := range []string{w.runText(arguments...), w.runText(append(arguments, "--json")...)} {
 			require.False(t, strings.ContainsAny(output, "\x1b\u009b\u202e\r"), "%q", arguments)
 			require.NotContains(t, output, "\nORIGIN VERIFIED")

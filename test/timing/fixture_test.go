@@ -180,6 +180,6 @@ func (f *fixture) compareExport(b *testing.B, name, envelopeID string) {
 	compareInterfaces(b, "verify/"+name, interfaces{cli: func(b *testing.B) func() {
 		path := filepath.Join(b.TempDir(), "export.zip")
 		f.prepareCommand("export", envelopeID, "--output", path)(b)()
-		return prepareProcess(nil, "verify", path)(b)
+		return prepareProcess(nil, "verify", path, "--integrity-only")(b)
 	}})
 }
