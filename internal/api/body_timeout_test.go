@@ -13,33 +13,23 @@ import (
 	"serafin.example/store/internal/service"
 )
 
-// lateReadingStore runs intercept before it reads a part, as the search for a base does. It then
-// reports the part as the suffix of a base of baseSize bytes.
-type lateReadingStore struct {
-	*fakeStore
-	baseSize int64
-}
+// lateReadingStore runs intercept before it reads a part.
+type lateReadingStore struct{ *fakeStore }
 
 func (s lateReadingStore) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, file service.FileContent) (service.StagedFile, error) {
 	if err := s.intercept(ctx); err != nil {
 		return service.StagedFile{}, err
 	}
 	undelayed := &fakeStore{files: map[ids.FileKey][]byte{}}
-	staged, err := undelayed.StageFile(ctx, tenant, target, file)
-	staged.Size, staged.Form.BaseSize = staged.Size+s.baseSize, s.baseSize
-	return staged, err
+	return undelayed.StageFile(ctx, tenant, target, file)
 }
 
 func TestLateReadOfSmallBodyDoesNotRestartTimeout(t *testing.T) {
-	for name, baseSize := range map[string]int64{"whole file": 0, "suffix of a large base": 2 << 20} {
-		t.Run(name, func(t *testing.T) {
-			f := newTimeoutFixture(t)
-			f.options.Store = lateReadingStore{f.store, baseSize}
-			f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
-			content := strings.Repeat("x", 100<<10)
-			body := encodeMultipart(testPart{"request", newCreateJSON(computeHash(content))}, testPart{content: content})
-			failure := f.startServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders).requireProblem(503, problem.Unavailable)
-			require.Equal(t, problem.ReasonTimeout, failure.Reason)
-		})
-	}
+	f := newTimeoutFixture(t)
+	f.options.Store = lateReadingStore{f.store}
+	f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
+	content := strings.Repeat("x", 100<<10)
+	body := encodeMultipart(testPart{"request", newCreateJSON(computeHash(content))}, testPart{content: content})
+	failure := f.startServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders).requireProblem(503, problem.Unavailable)
+	require.Equal(t, problem.ReasonTimeout, failure.Reason)
 }

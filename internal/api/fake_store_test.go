@@ -60,9 +60,6 @@ func (s *fakeStore) getCounts() (fileCount, envelopeCount int) {
 }
 
 func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file service.FileContent) (receipt service.FileReceipt, err error) {
-	if file.BaseHash != nil {
-		return receipt, problem.Errorf(problem.FileNotFound, "the base does not exist")
-	}
 	content, err := io.ReadAll(file.Body)
 	if err != nil {
 		return receipt, err

@@ -6,8 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,8 +26,6 @@ type partStager struct {
 	target service.StageTarget
 	// group is nil if the request lists only one hash, which is then staged directly.
 	group *errgroup.Group
-	// background counts the running goroutines of group, whose Wait would cancel ctx.
-	background sync.WaitGroup
 	// references has one entry for each distinct hash in the request.
 	references []fileReference
 	// staged never grows beyond its capacity, so goroutines can hold pointers into it.
@@ -79,20 +75,17 @@ func (s *partStager) readParts(parts *partReader) error {
 		if err != nil || !found {
 			return err
 		}
-		content, err := parsePartName(name)
-		reference := s.findReference(*content.ExpectedHash)
+		hash, err := ids.ParseHash(name)
+		reference := s.findReference(hash)
 		if err != nil || reference == nil {
-			return problem.Errorf(problem.InvalidRequest, "part name %.140q is not the sha256 of a file in the request, optionally followed by +BASE", name)
+			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
 		}
-		if content.Body = (&fileReader{source: parts}); content.BaseHash != nil && s.findReference(*content.BaseHash) != nil {
-			// The base may be an earlier part.
-			s.background.Wait()
-		}
+		content := service.FileContent{ExpectedHash: &hash, Body: &fileReader{source: parts}}
 		switch reference.partCount++; {
 		case reference.partCount == 1:
 			err = s.stagePart(content)
 		case reference.partCount <= reference.referenceCount:
-			err = s.verifyRepeatedPart(content)
+			err = verifyRepeatedPart(content)
 		default:
 			err = problem.Errorf(problem.InvalidRequest, "part %q occurs more often than the request lists that file", name)
 		}
@@ -101,17 +94,6 @@ func (s *partStager) readParts(parts *partReader) error {
 		}
 	}
 	return s.ctx.Err()
-}
-
-// parsePartName parses SHA256 or SHA256+BASE. It sets ExpectedHash even if it fails.
-func parsePartName(name string) (service.FileContent, error) {
-	hashText, baseText, hasBase := strings.Cut(name, "+")
-	hash, err := ids.ParseHash(hashText)
-	if err != nil || !hasBase {
-		return service.FileContent{ExpectedHash: &hash}, err
-	}
-	baseHash, err := ids.ParseHash(baseText)
-	return service.FileContent{ExpectedHash: &hash, BaseHash: &baseHash}, err
 }
 
 // stagePart reads the part to its end. It buffers a small part and stages it in the background, so
@@ -132,9 +114,7 @@ func (s *partStager) stagePart(content service.FileContent) error {
 	prefix, err := iobuffer.AppendToCapacity(buffer[:0], content.Body)
 	if err == nil && len(prefix) < cap(prefix) {
 		content.Body = bytes.NewReader(prefix)
-		s.background.Add(1)
 		s.group.Go(func() error {
-			defer s.background.Done()
 			defer releaseBuffer()
 			return s.stageFile(content, result)
 		})
@@ -150,17 +130,13 @@ func (s *partStager) stagePart(content service.FileContent) error {
 
 func (s *partStager) stageFile(content service.FileContent, result *service.StagedFile) (err error) {
 	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, content); err == nil {
-		progress.ReportFile(s.ctx, result.Size-result.Form.BaseSize)
+		progress.ReportFile(s.ctx, result.Size)
 	}
 	return err
 }
 
 // verifyRepeatedPart checks a further part for a file that the request lists under several names.
-func (s *partStager) verifyRepeatedPart(content service.FileContent) error {
-	if content.BaseHash != nil {
-		// Only the store can compute the hash.
-		return s.stageFile(content, new(service.StagedFile))
-	}
+func verifyRepeatedPart(content service.FileContent) error {
 	hasher, expected := sha256.New(), *content.ExpectedHash
 	if _, err := io.Copy(hasher, content.Body); err != nil {
 		return err

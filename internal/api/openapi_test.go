@@ -196,7 +196,7 @@ func TestServerMatchesDocument(t *testing.T) {
 	checkAll(409, action)
 	tooLong := strings.Repeat(" ", maxJSONLength+1)
 	checkAll(413, create.withBody(tooLong), action.withBody(tooLong), mode.withBody(tooLong), bulk.withBody(`{`+newMetadataJSON("k", 51)+`}`))
-	checkAll(422, put.withPath(put.path+"?base="+unknownHash), create.withBody(createJSON), action.withHeaders(headers{"Idempotency-Key": "sign"}),
+	checkAll(422, create.withBody(createJSON), action.withHeaders(headers{"Idempotency-Key": "sign"}),
 		bulk.withBody(strings.Replace(bulk.body, documentHash, unknownHash, 1)))
 	for _, request := range slices.Concat(tenantRequests, operatorRequests, []testRequest{status}) {
 		checkAll(401, request.withHeaders(headers{"Authorization": ""}))

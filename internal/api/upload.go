@@ -2,9 +2,7 @@ package api
 
 import (
 	"net/http"
-	"net/url"
 	"strconv"
-	"strings"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -16,33 +14,13 @@ func (c *call) putFile() error {
 	if err != nil {
 		return err
 	}
-	baseHash, err := parseBaseQuery(c.request.RawQuery)
-	if err != nil {
-		return err
-	}
-	return c.storeFile(service.FileContent{ExpectedHash: &hash, BaseHash: baseHash})
-}
-
-// parseBaseQuery returns nil if the query has no parameter base.
-func parseBaseQuery(rawQuery string) (*ids.Hash, error) {
-	values, _ := url.ParseQuery(rawQuery) // A dropped malformed base ends in a hash mismatch.
-	if !values.Has("base") {
-		return nil, nil
-	}
-	hash, err := ids.ParseHash(values.Get("base"))
-	if err != nil || len(values["base"]) > 1 {
-		return nil, problem.Errorf(problem.InvalidRequest, "parameter base is %.80q; expected one sha256", strings.Join(values["base"], ","))
-	}
-	return &hash, nil
+	return c.storeFile(service.FileContent{ExpectedHash: &hash})
 }
 
 // postFile refuses a form, whose framing would be stored as the file. In putFile the hash rules that out.
 func (c *call) postFile() error {
 	if isMultipart(c.exchange.GetHeader("Content-Type")) {
 		return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %s; with curl, use --data-binary @FILE instead of -F", multipartMediaType)
-	}
-	if baseHash, err := parseBaseQuery(c.request.RawQuery); baseHash != nil || err != nil {
-		return problem.Errorf(problem.InvalidRequest, "parameter base requires PUT /v1/files/{sha256}")
 	}
 	return c.storeFile(service.FileContent{})
 }

@@ -97,9 +97,7 @@ func (r *LocalReplica) waitForArrivals(request lookup, answers []answer, done fu
 	}
 	timeout := time.Duration(request.waitMilliseconds) * time.Millisecond
 	request.waitMilliseconds = 0
-	r.arrivals.addWaiter(pendingKeys, timeout, func() {
-		r.bases.runAfterPrefetches(pendingKeys, func() { r.startLocalLookup(request, done) })
-	})
+	r.arrivals.addWaiter(pendingKeys, timeout, func() { r.startLocalLookup(request, done) })
 	for _, key := range pendingKeys {
 		// The file may have arrived between the lookup and addWaiter.
 		if _, err := r.options.Packs.Stat(key); err == nil {

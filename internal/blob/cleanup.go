@@ -21,8 +21,6 @@ type cleanupState struct {
 	collected collectedSet
 	lostFiles lostFileSet
 	losses    lossTable
-	// suspectBases holds the bases of this node's derived copies that wait for the baseAudit.
-	suspectBases lostFileSet
 }
 
 func (s *Service) startCleanup() error {

@@ -38,14 +38,10 @@ type Records interface {
 	OweFiles(context.Context, []ids.FileInfo) error
 }
 
-// BaseFinder reports for each key whether a derived copy at this site is known to have it as its base.
-type BaseFinder func([]ids.FileKey) []bool
-
 // comparer is the state of the goroutine of RunComparisons.
 type comparer struct {
 	*Service
 	records     Records
-	findBases   BaseFinder
 	gracePeriod time.Duration
 	view        *coverageView
 	// isWaiting is set while differences are left to a catch-up.
@@ -64,17 +60,14 @@ type groupComparison struct {
 }
 
 // RunComparisons compares with the peer site until ctx ends. It must return before Service.Close is called.
-func (c *Coverage) RunComparisons(ctx context.Context, records Records, findBases BaseFinder, gracePeriod time.Duration) {
+func (c *Coverage) RunComparisons(ctx context.Context, records Records, gracePeriod time.Duration) {
 	s := c.service
 	viewRefreshed := make(chan struct{}, 1)
 	var refreshes sync.WaitGroup
 	defer refreshes.Wait()
 	refreshes.Go(func() { c.runRefreshes(ctx, viewRefreshed) })
 	refreshes.Go(func() { c.runAnnouncements(ctx) })
-	refreshes.Go(func() {
-		(&baseAudit{Service: s, records: records, findBases: findBases, gracePeriod: gracePeriod}).runAudits(ctx)
-	})
-	worker := &comparer{Service: s, records: records, findBases: findBases, gracePeriod: gracePeriod, view: c.view.Load()}
+	worker := &comparer{Service: s, records: records, gracePeriod: gracePeriod, view: c.view.Load()}
 	for routineTime := time.Now().Add(routineInterval); ctx.Err() == nil; {
 		startTime := time.Now()
 		isRoutineDue := startTime.After(routineTime)

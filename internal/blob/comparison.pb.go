@@ -31,8 +31,6 @@ type CoverageReport struct {
 	Certificates []*Certificate `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// A bitmap of the groups of which the node holds files without being a member.
 	StrayGroups []byte `protobuf:"bytes,3,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
-	// A bitmap of the groups that lack the base of one of the node's derived copies.
-	IncompleteGroups []byte `protobuf:"bytes,4,opt,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
 	// The part of stray_groups that no move is known to have copied.
 	UncopiedGroups []byte `protobuf:"bytes,5,opt,name=uncopied_groups,json=uncopiedGroups,proto3" json:"uncopied_groups,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -86,13 +84,6 @@ func (x *CoverageReport) GetCertificates() []*Certificate {
 func (x *CoverageReport) GetStrayGroups() []byte {
 	if x != nil {
 		return x.StrayGroups
-	}
-	return nil
-}
-
-func (x *CoverageReport) GetIncompleteGroups() []byte {
-	if x != nil {
-		return x.IncompleteGroups
 	}
 	return nil
 }
@@ -474,12 +465,11 @@ var File_internal_blob_comparison_proto protoreflect.FileDescriptor
 
 const file_internal_blob_comparison_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a\x1ainternal/blob/repair.proto\"\xe1\x01\n" +
+	"\x1einternal/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a\x1ainternal/blob/repair.proto\"\xb4\x01\n" +
 	"\x0eCoverageReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.serafin.blob.v1.CertificateR\fcertificates\x12!\n" +
-	"\fstray_groups\x18\x03 \x01(\fR\vstrayGroups\x12+\n" +
-	"\x11incomplete_groups\x18\x04 \x01(\fR\x10incompleteGroups\x12'\n" +
+	"\fstray_groups\x18\x03 \x01(\fR\vstrayGroups\x12'\n" +
 	"\x0funcopied_groups\x18\x05 \x01(\fR\x0euncopiedGroups\"\xa2\x01\n" +
 	"\vCertificate\x12@\n" +
 	"\x06tokens\x18\x01 \x03(\v2(.serafin.blob.v1.Certificate.TokensEntryR\x06tokens\x12\x16\n" +

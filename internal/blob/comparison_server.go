@@ -163,7 +163,7 @@ func (s comparisonServer) listBuckets(group ids.FileGroup, start ids.FileKey, di
 			continue
 		}
 		first, last := pack.GetBucketRange(group, index)
-		files, err := s.Local.listUsableCopies(slices.MaxFunc([]ids.FileKey{first, start}, ids.CompareFileKeys), last, comparisonPageSize-len(difference.Files))
+		files, err := packs.ListCopies(slices.MaxFunc([]ids.FileKey{first, start}, ids.CompareFileKeys), last, comparisonPageSize-len(difference.Files))
 		if err != nil {
 			return err
 		}

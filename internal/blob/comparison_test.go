@@ -46,15 +46,13 @@ func (r *testRecords) listOwed() (files []ids.FileInfo) {
 	return files
 }
 
-func findNoBases(keys []ids.FileKey) []bool { return make([]bool, len(keys)) }
-
 func (c *testCluster) startComparisons(records Records, gracePeriod time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	for _, id := range c.siteNodes[ids.SiteB] {
 		node := c.nodes[id]
 		require.NoError(c.tb, node.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))
-		running.Go(func() { node.Coverage.RunComparisons(ctx, records, findNoBases, gracePeriod) })
+		running.Go(func() { node.Coverage.RunComparisons(ctx, records, gracePeriod) })
 	}
 	stop = func() {
 		cancel()

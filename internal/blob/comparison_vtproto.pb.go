@@ -56,13 +56,6 @@ func (m *CoverageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.IncompleteGroups) > 0 {
-		i -= len(m.IncompleteGroups)
-		copy(dAtA[i:], m.IncompleteGroups)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncompleteGroups)))
-		i--
-		dAtA[i] = 0x22
-	}
 	if len(m.StrayGroups) > 0 {
 		i -= len(m.StrayGroups)
 		copy(dAtA[i:], m.StrayGroups)
@@ -454,10 +447,6 @@ func (m *CoverageReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IncompleteGroups)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	l = len(m.UncopiedGroups)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -704,40 +693,6 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 			m.StrayGroups = append(m.StrayGroups[:0], dAtA[iNdEx:postIndex]...)
 			if m.StrayGroups == nil {
 				m.StrayGroups = []byte{}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteGroups", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.IncompleteGroups = append(m.IncompleteGroups[:0], dAtA[iNdEx:postIndex]...)
-			if m.IncompleteGroups == nil {
-				m.IncompleteGroups = []byte{}
 			}
 			iNdEx = postIndex
 		case 5:

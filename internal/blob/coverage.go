@@ -40,9 +40,7 @@ type Coverage struct {
 	strayGroups  groupSet
 	// uncopiedGroups is the result of selectUncopiedGroups for strayGroups.
 	uncopiedGroups groupSet
-	// incompleteGroups is the result of the baseAudit.
-	incompleteGroups groupSet
-	isRunning        bool
+	isRunning      bool
 }
 
 func newCoverage(s *Service) *Coverage {
@@ -80,13 +78,6 @@ func (c *Coverage) setCertificate(group ids.FileGroup, view *coverageView) {
 	c.certificates[group] = view
 }
 
-func (c *Coverage) setIncompleteGroups(groups groupSet) {
-	defer wakeup.Notify(c.changed)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.incompleteGroups = groups
-}
-
 func (c *Coverage) getCertificate(group ids.FileGroup) *coverageView {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -96,7 +87,7 @@ func (c *Coverage) getCertificate(group ids.FileGroup) *coverageView {
 func (c *Coverage) buildReport() *CoverageReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	report := &CoverageReport{IncompleteGroups: new(c.incompleteGroups)[:]}
+	report := &CoverageReport{}
 	if c.isRunning {
 		report.StrayGroups, report.UncopiedGroups = new(c.strayGroups)[:], new(c.uncopiedGroups)[:]
 	}

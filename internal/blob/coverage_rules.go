@@ -78,11 +78,6 @@ func computeCoverage(reports map[ids.NodeID]*CoverageReport, files *placement.Fi
 			}
 		}
 	}
-	for _, report := range reports {
-		for index, incomplete := range decodeGroupSet(report.IncompleteGroups) {
-			view.covered[index] &^= incomplete
-		}
-	}
 	view.uncoveredCount = ids.FileGroupCount - len(view.covered.listGroups())
 	return view
 }

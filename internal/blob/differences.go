@@ -20,8 +20,6 @@ const (
 type missingFile struct {
 	age          time.Duration
 	isReferenced bool
-	// isBase means that a derived copy at this site needs the file. That copy may itself wait for cleanup.
-	isBase bool
 	// isGroupCovered means that the file was never acknowledged as being at this site.
 	isGroupCovered bool
 }
@@ -38,8 +36,6 @@ const (
 
 func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
 	switch {
-	case !f.isReferenced && f.age >= gracePeriod && f.isBase:
-		return remedyFetch
 	case !f.isReferenced && f.age >= gracePeriod:
 		return remedyCollect
 	case !f.isGroupCovered || f.isReferenced && f.age >= maxInFlightAge:
@@ -126,9 +122,8 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 func (c *comparer) chooseRemedies(ctx context.Context, group ids.FileGroup, files []*ListedFile) map[remedy][]ids.FileInfo {
 	byRemedy := map[remedy][]ids.FileInfo{}
 	isReferenced, err := c.records.FindReferenced(ctx, getListedKeys(files))
-	isBase := c.findBases(getListedKeys(files))
 	for index, file := range files {
-		missing := missingFile{age: file.getAge(), isBase: isBase[index], isReferenced: err != nil || isReferenced[index], isGroupCovered: c.view.covered.hasGroup(group)}
+		missing := missingFile{age: file.getAge(), isReferenced: err != nil || isReferenced[index], isGroupCovered: c.view.covered.hasGroup(group)}
 		chosen := missing.chooseRemedy(c.gracePeriod)
 		byRemedy[chosen] = append(byRemedy[chosen], ids.FileInfo{Key: ids.FileKey(file.Key), Size: file.Size})
 	}

@@ -10,7 +10,6 @@ import (
 
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/pack"
 )
 
 const (
@@ -38,12 +37,9 @@ func (d *Doubts) HasAny() bool {
 	return s.Coverage.isEnabled() && (!d.isInformed.Load() || s.Coverage.gate.view.Load().uncoveredCount > 0) || !s.cleanup.losses.isEmpty()
 }
 
-// IsDoubtful does not block. A file that is large enough to be derived may depend on any doubtful file.
+// IsDoubtful does not block.
 func (d *Doubts) IsDoubtful(file ids.FileInfo) bool {
 	s, key := d.service, file.Key
-	if file.Size > pack.MinBaseSize {
-		return d.HasAny()
-	}
 	return s.Coverage.isEnabled() && (!d.isInformed.Load() || !s.Coverage.gate.view.Load().covered.hasGroup(key.GetGroup())) || s.cleanup.losses.mayBeLost(key)
 }
 

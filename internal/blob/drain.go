@@ -179,7 +179,6 @@ func (f *BacklogFetcher) waitForThrottle(ctx context.Context, reserve func(time.
 
 // drainBatch returns the failed files.
 func (f *BacklogFetcher) drainBatch(ctx context.Context, batch []ids.FileInfo, source batchSource) (failed []ids.FileInfo) {
-	var derivedReads []*chunkRead
 	others := f.drainClaims.runClaimed(ctx, batch, func(claimed []ids.FileInfo) {
 		// The wait for drainBatches may have outlasted another batch with the same files.
 		epoch := f.options.GetEpoch()
@@ -188,10 +187,9 @@ func (f *BacklogFetcher) drainBatch(ctx context.Context, batch []ids.FileInfo, s
 			return isFound
 		})
 		if len(claimed) > 0 {
-			failed, derivedReads = f.copyBatchToSite(ctx, claimed, source)
+			failed = f.copyBatchToSite(ctx, claimed, source)
 		}
 	})
-	failed = append(failed, f.storeDerivedReads(ctx, derivedReads, source)...)
 	unpinned, _ := f.resolver.findUnpinned(ctx, others)
 	return append(failed, unpinned...)
 }
@@ -247,32 +245,24 @@ func getWriteCost(read *chunkRead) int64 {
 	return min(max(int64(len(read.data)), minWriteCost), maxDrainWriteBytes)
 }
 
-// copyBatchToSite writes a batch of splitBatches to this site at backlog priority. It returns the failed files,
-// and the reads in derived form, which it does not write.
-func (f *BacklogFetcher) copyBatchToSite(ctx context.Context, batch []ids.FileInfo, source batchSource) (failed []ids.FileInfo, derivedReads []*chunkRead) {
-	reads := newFirstChunkReads(batch)
-	for _, read := range reads {
-		read.acceptsDerived = f.SupportsDerivedFiles()
-	}
-	if source(ctx, reads) != nil {
-		return batch, nil
-	}
-	if file := batch[0]; file.Size > pack.ChunkSize && !reads[0].form.IsDerived() {
-		err := f.downloader.copyLargeFile(ctx, file, reuseFirstChunk(reads[0], source.readChunk), func() transfer.Sink {
-			return f.quorum.openVerifiedSiteWrite(transport.ChannelBulkBacklog, file.Key, ids.FileForm{})
+// copyBatchToSite writes a batch of splitBatches to this site at backlog priority. It returns the failed files.
+func (f *BacklogFetcher) copyBatchToSite(ctx context.Context, batch []ids.FileInfo, source batchSource) []ids.FileInfo {
+	if file := batch[0]; file.Size > pack.ChunkSize {
+		err := f.downloader.copyLargeFile(ctx, file, source.readChunk, func() transfer.Sink {
+			return f.quorum.openVerifiedSiteWrite(transport.ChannelBulkBacklog, file.Key)
 		})
 		if err != nil {
-			return batch, nil
+			return batch
 		}
-		return nil, nil
+		return nil
+	}
+	reads := newFirstChunkReads(batch)
+	if source(ctx, reads) != nil {
+		return batch
 	}
 	var failures failureList
 	var writing sync.WaitGroup
 	for index, read := range reads {
-		if read.answer.isHeld() && read.form.IsDerived() {
-			derivedReads = append(derivedReads, read)
-			continue
-		}
 		cost := getWriteCost(read)
 		if !read.answer.isHeld() || sha256.Sum256(read.data) != read.key.GetHash() || f.drainWrites.Acquire(ctx, cost) != nil {
 			failures.addFiles(batch[index])
@@ -288,5 +278,5 @@ func (f *BacklogFetcher) copyBatchToSite(ctx context.Context, batch []ids.FileIn
 		})
 	}
 	writing.Wait()
-	return failures.files, derivedReads
+	return failures.files
 }

@@ -29,13 +29,7 @@ func getFetchCost(size int64) int64 {
 // site. The flight ends with errAbsent if neither has one.
 func (p *PeerReplicator) startFetch(file ids.FileInfo) *flight {
 	return p.startFlight(&p.fetches, file.Key, func(ctx context.Context, state *flight) error {
-		first, isAtPeer, err := p.fetchFirstChunk(ctx, file, state, p.SupportsDerivedFiles())
-		if err == nil && first.form.IsDerived() {
-			if p.storeFetchedBytes(ctx, file, first, state) {
-				return nil
-			}
-			first, isAtPeer, err = p.fetchFirstChunk(ctx, file, state, false)
-		}
+		first, isAtPeer, err := p.fetchFirstChunk(ctx, file, state)
 		if err != nil || first.answer <= pack.ChunkSize {
 			return err
 		}
@@ -51,14 +45,13 @@ func (p *PeerReplicator) startFetch(file ids.FileInfo) *flight {
 			}
 		}
 		return p.downloader.copyLargeFile(ctx, ids.FileInfo{Key: file.Key, Size: int64(first.answer)}, state.observeReads(source), func() transfer.Sink {
-			return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key, ids.FileForm{})
+			return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key)
 		})
 	})
 }
 
-// fetchFirstChunk publishes the first chunk in state, and stores it if it is the whole file. It does
-// neither with a read in derived form.
-func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo, state *flight, acceptsDerived bool) (read *chunkRead, isAtPeer bool, err error) {
+// fetchFirstChunk publishes the first chunk in state, and stores it if it is the whole file.
+func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo, state *flight) (read *chunkRead, isAtPeer bool, err error) {
 	cost := getFetchCost(file.Size)
 	if err := p.fetchBudget.Acquire(ctx, cost); err != nil {
 		return nil, false, err
@@ -68,9 +61,8 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 	p.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{read})
 	if isAtPeer = !read.answer.isHeld(); isAtPeer {
 		siteAnswer := read.answer
-		read.acceptsDerived = acceptsDerived
-		if err := p.readFromPeer(ctx, transport.ChannelBulk, read); err != nil || read.answer.isHeld() && read.form.IsDerived() {
-			return read, true, err
+		if err := p.readFromPeer(ctx, transport.ChannelBulk, read); err != nil {
+			return nil, false, err
 		}
 		if siteAnswer == answerAbsent && read.answer == answerAbsent {
 			return nil, false, errAbsent

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 )
@@ -22,7 +21,7 @@ const evictionDelay = queryTimeout + 500*time.Millisecond
 // handoff holds the files of one group that were seen on all replicas.
 type handoff struct {
 	replicas         []ids.NodeID
-	files            []pack.Copy
+	files            []ids.FileInfo
 	confirmationTime time.Time
 }
 
@@ -63,7 +62,7 @@ func (r *Repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff, sent stamp) error {
 	candidates := state.files
 	state.files = nil
-	for _, batch := range splitBatches(getStoredSizes(candidates)) {
+	for _, batch := range splitBatches(candidates) {
 		// An index entry is no proof of a copy. A copy that fails this check then fails the pin.
 		if _, err := r.quorum.callLookup(ctx, state.replicas[0], transport.ChannelBulkBacklog, lookup{mode: modeVerify, stamp: sent, keys: getKeys(batch)}); err != nil {
 			return err
@@ -74,16 +73,13 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 		return err
 	}
 	for _, file := range evictable {
-		if current, err := r.options.Packs.Stat(file.Key); err == nil && current.Form != file.Form {
-			continue
-		}
 		// A pin at a later epoch has not been passed on to the replicas, and keeps the copy for now.
 		if err := r.local.deleteLocal(file.Key, sent.epoch+1); err != nil {
 			return err
 		}
 	}
 	keys := getGroupRange(group)
-	files, err := r.options.Packs.ListCopies(keys.start, keys.end, maxBatchFiles)
+	files, err := r.options.Packs.List(keys.start, keys.end, maxBatchFiles)
 	if err != nil {
 		return err
 	}
@@ -94,9 +90,7 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if len(missing) == 0 {
 		state.files, state.confirmationTime = confirmed, time.Now()
 	}
-	// The replicas pull derived copies when they are offered.
-	missing = slices.DeleteFunc(missing, func(file pack.Copy) bool { return file.Form.IsDerived() })
-	selected, err := r.selectHandoffFiles(ctx, group, state.replicas, getStoredSizes(missing))
+	selected, err := r.selectHandoffFiles(ctx, group, state.replicas, missing)
 	if err != nil {
 		return err
 	}
@@ -114,28 +108,24 @@ func (r *Repairer) pullFromSelf(ctx context.Context, reads []*chunkRead) error {
 	return r.quorum.readFromNode(ctx, r.self, transport.ChannelBulkBacklog, reads)
 }
 
-// pinOnReplicas splits files into those that all replicas hold whole or in the same form, and the others.
-func (r *Repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []pack.Copy, sent stamp) (confirmed, missing []pack.Copy, err error) {
+// pinOnReplicas splits files into those that all replicas hold, and the others.
+func (r *Repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, sent stamp) (confirmed, missing []ids.FileInfo, err error) {
 	confirmed = files
 	for _, node := range replicas {
 		if len(confirmed) == 0 {
 			break
 		}
-		answers, err := r.quorum.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, stamp: sent, keys: getKeys(getStoredSizes(confirmed))})
+		answers, err := r.quorum.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, stamp: sent, keys: getKeys(confirmed)})
 		if err != nil {
 			return nil, nil, err
 		}
 		if slices.Contains(answers, answerOtherPlacement) {
 			return nil, nil, errPlacementChanged
 		}
-		isHeld, err := r.offerCopies(ctx, node, confirmed, answers)
-		if err != nil {
-			return nil, nil, err
-		}
 		candidates := confirmed
 		confirmed = nil
 		for index, file := range candidates {
-			if isHeld[index] {
+			if answers[index].isHeld() {
 				confirmed = append(confirmed, file)
 			} else {
 				missing = append(missing, file)

@@ -13,8 +13,6 @@ const (
 	requestOverheadBytes = 32 << 10
 	// A request is late after lateFactor times the median latency.
 	lateFactor = 3
-	// minHedgeDelay is above the usual scheduling delays, which would use up the credit.
-	minHedgeDelay = 5 * time.Millisecond
 	// medianStepDivisor sets the step by which each request moves the estimate of the median.
 	medianStepDivisor = 32
 )
@@ -50,11 +48,4 @@ func (h *hedger) tryHedge(size int64, elapsed time.Duration) bool {
 		h.creditBytes -= size + requestOverheadBytes
 	}
 	return isHedged
-}
-
-// getDelay returns the time after which a read or a lookup is late.
-func (h *hedger) getDelay() time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return max(lateFactor*h.medianLatency, minHedgeDelay)
 }

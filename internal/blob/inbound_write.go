@@ -18,11 +18,11 @@ func (s *requestServer) openSink(from ids.NodeID, message []byte) (transfer.Dest
 	}
 	write := &inboundWrite{memory: s.options.Admission.Memory, account: admission.Account{Tenant: header.key.GetTenant(), Class: admission.ClassReplica}}
 	if s.isPeer(from) {
-		write.target = s.quorum.openVerifiedSiteWrite(transport.ChannelBulk, header.key, header.form)
+		write.target = s.quorum.openVerifiedSiteWrite(transport.ChannelBulk, header.key)
 	} else {
 		write.target = &localSink{local: s.local, writeHeader: header}
 	}
-	return transfer.Destination{Sink: write, DescriptionLength: len(message) - len(rest), MayBlock: s.isPeer(from) && header.form.IsDerived()}, nil
+	return transfer.Destination{Sink: write, DescriptionLength: len(message) - len(rest)}, nil
 }
 
 // inboundWrite charges the memory that its target holds for another node.

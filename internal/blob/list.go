@@ -55,83 +55,36 @@ func (r *LocalReplica) serveList(payload []byte) ([]byte, error) {
 	start := ids.FileKey(request.Start)
 	// The list is as authoritative as the weaker of the answers before and after it.
 	answerBefore := r.groups.getNegativeAnswer(start.GetGroup())
-	listCopies := r.options.Packs.ListCopies
-	if request.NeedsBases {
-		listCopies = r.listUsableCopies
-	}
-	files, err := listCopies(start, ids.FileKey(request.End), int(request.Limit))
+	files, err := r.options.Packs.List(start, ids.FileKey(request.End), int(request.Limit))
 	if err != nil {
 		return nil, err
 	}
-	reply := encodeCopies(files)
-	reply.NegativeAnswer = int64(min(answerBefore, r.groups.getNegativeAnswer(start.GetGroup())))
+	reply := ListReply{NegativeAnswer: int64(min(answerBefore, r.groups.getNegativeAnswer(start.GetGroup())))}
 	if r.hasMovedSince(start.GetGroup(), stamp{placementVersion: request.PlacementVersion}) {
 		reply.NegativeAnswer = int64(answerOtherPlacement)
+	}
+	for _, file := range files {
+		reply.Keys, reply.Sizes = append(reply.Keys, file.Key[:]...), append(reply.Sizes, file.Size)
 	}
 	return reply.MarshalVT()
 }
 
-// listUsableCopies omits the derived copies whose base this site certainly lacks. The peer site would wait for them in vain.
-func (r *LocalReplica) listUsableCopies(start, end ids.FileKey, limit int) (usable []pack.Copy, err error) {
-	for keys := (keyRange{start, end}); ; {
-		pageSize := limit - len(usable)
-		copies, err := r.options.Packs.ListCopies(keys.start, keys.end, pageSize)
-		answers := make([]answer, len(copies))
-		var derived []derivedAnswer
-		for index, stored := range copies {
-			if stored.Form.IsDerived() {
-				derived = append(derived, derivedAnswer{stored.Key.GetGroup(), stored.Form.GetBase(stored.Key), &answers[index]})
-			}
-		}
-		r.quorum.checkBasesExist(r.ctx, derived)
-		for index, stored := range copies {
-			if answers[index] != answerAbsent {
-				usable = append(usable, stored)
-			}
-		}
-		if err != nil || len(copies) < pageSize || len(usable) == limit || !keys.skipThrough(copies[len(copies)-1].Key) {
-			return usable, err
-		}
-	}
-}
-
-func encodeCopies(copies []pack.Copy) *ListReply {
-	list := new(ListReply)
-	for _, stored := range copies {
-		list.Keys, list.Sizes = append(list.Keys, stored.Key[:]...), append(list.Sizes, stored.Size)
-		list.Forms = ids.AppendFileForm(list.Forms, stored.Form)
-	}
-	return list
-}
-
-func (x *ListReply) decodeCopies() (copies []pack.Copy, err error) {
-	if len(x.Keys) != len(x.Sizes)*ids.FileKeyLength {
-		return nil, fmt.Errorf("list has %d key bytes for %d sizes", len(x.Keys), len(x.Sizes))
-	}
-	copies, forms := make([]pack.Copy, len(x.Sizes)), x.Forms
-	for index, size := range x.Sizes {
-		if copies[index].Key, copies[index].Size = ids.FileKey(x.Keys[index*ids.FileKeyLength:]), size; len(x.Forms) == 0 {
-			continue
-		}
-		if copies[index].Form, forms, err = ids.CutFileForm(forms); err != nil {
-			return nil, err
-		}
-	}
-	return copies, nil
-}
-
-// listFromNode returns a node's files, and its answer for the keys that it does not list.
-func (c *QuorumClient) listFromNode(ctx context.Context, node ids.NodeID, keys keyRange, request *ListRequest) ([]pack.Copy, answer, error) {
+// listFromNode returns a node's files, and its answer for the keys that it does not list
+// under placementVersion.
+func (c *QuorumClient) listFromNode(ctx context.Context, node ids.NodeID, keys keyRange, limit int, placementVersion uint64) ([]ids.FileInfo, answer, error) {
 	var reply ListReply
-	request.Start, request.End = keys.start[:], keys.end[:]
+	request := &ListRequest{Start: keys.start[:], End: keys.end[:], Limit: uint32(limit), PlacementVersion: placementVersion}
 	if err := c.callNode(ctx, node, transport.ChannelBulkBacklog, methodList, request, &reply); err != nil {
 		return nil, answerUnknown, err
 	}
-	copies, err := reply.decodeCopies()
-	if err != nil {
-		return nil, answerUnknown, fmt.Errorf("node %s: %w", node, err)
+	if len(reply.Keys) != len(reply.Sizes)*ids.FileKeyLength {
+		return nil, answerUnknown, fmt.Errorf("node %s listed %d key bytes for %d sizes", node, len(reply.Keys), len(reply.Sizes))
 	}
-	return copies, answer(reply.NegativeAnswer), nil
+	files := make([]ids.FileInfo, len(reply.Sizes))
+	for index, size := range reply.Sizes {
+		files[index] = ids.FileInfo{Key: ids.FileKey(reply.Keys[index*ids.FileKeyLength:]), Size: size}
+	}
+	return files, answer(reply.NegativeAnswer), nil
 }
 
 // ListGroup returns, in ascending order, the first limit files of group at this site whose keys are
@@ -152,12 +105,10 @@ func (c *QuorumClient) ListGroup(ctx context.Context, group ids.FileGroup, after
 	var running sync.WaitGroup
 	for _, node := range order.nodes[:order.upCount] {
 		running.Go(func() {
-			files, negativeAnswer, _ := c.listFromNode(ctx, node, keys, &ListRequest{Limit: uint32(limit), PlacementVersion: current.Version, NeedsBases: true})
+			files, negativeAnswer, _ := c.listFromNode(ctx, node, keys, limit, current.Version)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, file := range files {
-				union = append(union, ids.FileInfo{Key: file.Key, Size: file.Size})
-			}
+			union = append(union, files...)
 			unlisted.addAnswer(node, negativeAnswer)
 		})
 	}

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"fmt"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/iobuffer"
@@ -30,9 +29,6 @@ func (l *localSink) WriteSegment(_ context.Context, segment iobuffer.Shared) (er
 }
 
 func (l *localSink) writeChunk(length int) error {
-	if l.form.IsDerived() {
-		return fmt.Errorf("a derived copy has over %d appended bytes", pack.ChunkSize)
-	}
 	if l.writer == nil {
 		l.writer = l.local.options.Packs.NewWriter(l.key)
 	}
@@ -46,7 +42,7 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 	err := l.WriteSegment(ctx, last)
 	if err == nil && l.writer == nil {
 		file := l.pending.TakePrefix(l.pending.Size)
-		l.local.putForm(l.key, l.form, file.Data, l.stamp, func(isNew bool, err error) {
+		l.local.putLocal(l.key, file.Data, l.stamp, func(isNew bool, err error) {
 			file.Release()
 			done(encodeWriteResult(isNew, err))
 		})

@@ -81,7 +81,7 @@ func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdv
 				continue
 			}
 			hasAdvanced = true
-			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || found.remote.hasSameCopies(found.local) {
+			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || found.remote.hasSameFiles(found.local) {
 				r.groups.recordCopy(pass.group, pass.placement.Version, source)
 			} else {
 				pull.sources = append(pull.sources, source)

@@ -38,14 +38,14 @@ type PeerReplicator struct {
 }
 
 // openPeerWrite first waits for a congested link. It sends no stamp, since partner uses that of its own site.
-func (p *PeerReplicator) openPeerWrite(ctx context.Context, partner ids.NodeID, key ids.FileKey, form ids.FileForm) (*transfer.Stream, error) {
+func (p *PeerReplicator) openPeerWrite(ctx context.Context, partner ids.NodeID, key ids.FileKey) (*transfer.Stream, error) {
 	switch err := p.links.WaitForAdmission(ctx, partner, maxAdmissionWait); {
 	case errors.Is(err, transfer.ErrCongested):
 		return nil, problem.Errorf(problem.Overloaded, "the link to the other site has been saturated for %s", maxAdmissionWait)
 	case err != nil:
 		return nil, err
 	}
-	stream := p.links.OpenStream(partner, transport.ChannelBulk, writeHeader{key: key, form: form}.encodeHeader())
+	stream := p.links.OpenStream(partner, transport.ChannelBulk, writeHeader{key: key}.encodeHeader())
 	stream.AdmitSegment = (&admission.SegmentGate{Controller: p.options.Admission, Tenant: key.GetTenant()}).AdmitSegment
 	return stream, nil
 }
@@ -85,15 +85,11 @@ func (p *PeerReplicator) startPush(file ids.FileInfo) *flight { return p.startPu
 
 func (p *PeerReplicator) startPushAvoiding(file ids.FileInfo, latePartner ids.NodeID) *flight {
 	return p.startFlight(&p.pushes, file.Key, func(ctx context.Context, state *flight) error {
-		acceptsDerived := p.SupportsDerivedFiles()
 		err := pushRelay{p}.pushOrRelay(ctx, file, func(partner ids.NodeID) error {
 			if partner == latePartner {
 				return transfer.ErrSuperseded
 			}
-			err := p.pushFile(ctx, partner, file, state, acceptsDerived)
-			// A partner that refuses the file may be unable to get its base.
-			acceptsDerived = acceptsDerived && errors.Is(err, transfer.ErrUnresponsive)
-			return err
+			return p.pushFile(ctx, partner, file, state)
 		})
 		if err == nil {
 			p.peerPins.addFile(file, 0)
@@ -102,7 +98,7 @@ func (p *PeerReplicator) startPushAvoiding(file ids.FileInfo, latePartner ids.No
 	})
 }
 
-func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, acceptsDerived bool) error {
+func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight) error {
 	cost := getFetchCost(file.Size)
 	if file.Size > pack.ChunkSize {
 		// The lookup costs a round trip, but may save many. The window limits the bytes of the transfer.
@@ -119,7 +115,6 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 		return nil
 	}
 	first := newChunkRead(file.Key, 0)
-	first.acceptsDerived = acceptsDerived
 	if p.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first}); !first.answer.isHeld() {
 		// This site may itself be owed the file.
 		if isDurable, err := p.isDurableAtPeer(ctx, partner, file.Key); isDurable || err != nil {
@@ -127,10 +122,7 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 		}
 		return newFileUnavailableError(file.Key, nil)
 	}
-	if first.form.IsDerived() {
-		return p.pushAppendedBytes(ctx, partner, first)
-	}
-	stream, err := p.openPeerWrite(ctx, partner, file.Key, ids.FileForm{})
+	stream, err := p.openPeerWrite(ctx, partner, file.Key)
 	if err != nil {
 		return err
 	}

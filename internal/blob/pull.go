@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ctxtime"
@@ -31,7 +32,7 @@ func findDifferingRanges(group ids.FileGroup, local, remote []*SetSummary) (rang
 	for index, bucket := range remote {
 		switch {
 		case bucket.FileCount == 0:
-		case bucket.hasSameCopies(local[index]):
+		case bucket.hasSameFiles(local[index]):
 			runStart = -1
 		case runStart < 0:
 			runStart, ranges = index, append(ranges, getBucketRange(group, index, index))
@@ -55,31 +56,29 @@ func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.F
 		return false, fmt.Errorf("node %s has %d buckets per group, expected %d", source, len(remote.Summaries), len(local))
 	}
 	var surplusCount int64
-	var derivedErr error
 	for index, bucket := range remote.Summaries {
 		surplusCount += local[index].FileCount - bucket.FileCount
 	}
 	for _, keys := range findDifferingRanges(group, local, remote.Summaries) {
 		for hasMore := true; hasMore; {
-			files, _, err := r.quorum.listFromNode(ctx, source, keys, &ListRequest{Limit: maxBatchFiles})
+			files, _, err := r.quorum.listFromNode(ctx, source, keys, maxBatchFiles, 0)
 			if err != nil {
 				return false, err
 			}
 			hasMore = len(files) == maxBatchFiles && keys.skipThrough(files[len(files)-1].Key)
-			plan := planPull(files, r.options.Packs.Stat)
-			surplusCount, isSourceBehind = surplusCount+plan.missingCount, isSourceBehind || plan.hasBetterForm
-			if err := r.pullDerived(ctx, source, plan.derived); err != nil {
-				// A base that cannot be reached must not hold up the whole files.
-				derivedErr = err
-			}
-			for _, batch := range splitBatches(getStoredSizes(plan.whole)) {
+			missing := slices.DeleteFunc(files, func(file ids.FileInfo) bool {
+				_, err := r.options.Packs.Stat(file.Key)
+				return err == nil
+			})
+			surplusCount += int64(len(missing))
+			for _, batch := range splitBatches(missing) {
 				if err := r.pullBatch(ctx, source, batch); err != nil {
 					return false, err
 				}
 			}
 		}
 	}
-	return isSourceBehind || surplusCount > 0, derivedErr
+	return surplusCount > 0, nil
 }
 
 // pullBatch copies a batch of splitBatches from source to this node. If source has lost some files,

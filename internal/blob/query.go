@@ -29,10 +29,6 @@ type queryOptions struct {
 	isBlocking bool
 	// repeatedFor is the time spent on earlier attempts that met another placement.
 	repeatedFor time.Duration
-	// minEpoch is the least epoch of the pins, if this node's own is lower.
-	minEpoch uint64
-	// assumedBases is as in lookup.
-	assumedBases []ids.FileKey
 }
 
 // location is the state of the search for one file.
@@ -44,8 +40,7 @@ type location struct {
 }
 
 // query asks the fewest nodes that can satisfy it, with one message per node. It turns to the rest of
-// a file's list after a negative answer, or when transfer.CheckInterval has passed. A search for one copy
-// does so earlier if the hedger allows it.
+// a file's list after a negative answer, or when transfer.CheckInterval has passed.
 type query struct {
 	queryOptions
 	quorum    *QuorumClient
@@ -75,11 +70,9 @@ type QuorumClient struct {
 	local      *LocalReplica
 	selector   *NodeSelector
 	downloader *Downloader
-	derived    *derivedWriter
-	live       *liveReader
 
-	writes                    siteWriteTable
-	writeHedger, lookupHedger hedger
+	writes      siteWriteTable
+	writeHedger hedger
 	// sitePins holds the files that were recently confirmed as durable and pinned on a quorum.
 	sitePins recentTable
 	// readSlots maps a connectionKey to its *semaphore.Weighted.
@@ -89,7 +82,6 @@ type QuorumClient struct {
 // startQuery calls done once, within about queryTimeout plus arrivalWait, unless the placement changes. done must not block.
 func (c *QuorumClient) startQuery(options queryOptions, done func([]location)) {
 	sent, files := c.getStamp()
-	sent.epoch = max(sent.epoch, options.minEpoch)
 	q := &query{
 		queryOptions: options, quorum: c, stamp: sent, startTime: time.Now(), done: done,
 		locations: make([]location, len(options.keys)),
@@ -187,7 +179,7 @@ func (q *query) advanceAndUnlock(mayBlock bool) {
 		localIndex = slices.IndexFunc(planned, func(batch *queryBatch) bool { return batch.node == q.quorum.self })
 	}
 	if q.timer == nil && (localIndex < 0 || len(planned) > 1) {
-		q.timer = time.AfterFunc(q.getFirstCheckDelay(), q.checkBatches)
+		q.timer = time.AfterFunc(transfer.CheckInterval, q.checkBatches)
 	}
 	q.mutex.Unlock()
 	for index, batch := range planned {
@@ -200,20 +192,10 @@ func (q *query) advanceAndUnlock(mayBlock bool) {
 	}
 }
 
-func (q *query) getFirstCheckDelay() time.Duration {
-	if q.mode == modePin {
-		return transfer.CheckInterval
-	}
-	return min(q.quorum.lookupHedger.getDelay(), transfer.CheckInterval)
-}
-
 func (q *query) finishAndUnlock() {
 	q.isFinished = true
 	if q.timer != nil {
 		q.timer.Stop()
-		if q.mode != modePin {
-			q.quorum.lookupHedger.recordCompletion(0, time.Since(q.startTime))
-		}
 	}
 	q.mutex.Unlock()
 	for index := range q.locations {
@@ -230,7 +212,7 @@ func (q *query) finishAndUnlock() {
 }
 
 func (q *query) buildLookup(batch *queryBatch) lookup {
-	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys, assumedBases: q.assumedBases}
+	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys}
 	request.waitMilliseconds = uint16(max(q.arrivalWait-batch.startTime.Sub(q.startTime), 0).Milliseconds())
 	if len(batch.keyIndexes) < len(q.keys) {
 		request.keys = make([]ids.FileKey, len(batch.keyIndexes))
@@ -292,8 +274,7 @@ func (q *query) checkBatches() {
 		q.finishAndUnlock()
 		return
 	}
-	elapsed := time.Since(q.startTime)
-	q.isLate = q.isLate || elapsed >= transfer.CheckInterval || q.quorum.lookupHedger.tryHedge(0, elapsed)
+	q.isLate = true
 	q.batches = slices.DeleteFunc(q.batches, func(batch *queryBatch) bool { return batch.isAnswered })
 	for _, batch := range q.batches {
 		if q.quorum.links.IsUnresponsive(batch.node, batch.startTime) && (q.isOnlyFailure(batch) || !q.quorum.isUp(batch.node)) {

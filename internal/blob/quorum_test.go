@@ -99,7 +99,7 @@ func TestRevocationVoidsRunningComparison(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	file := newTestFile(1, 10)
 	f.Add(append(writeHeader{key: file.Key, stamp: stamp{1, 2}}.encodeHeader(), file.data...))
-	f.Add(writeHeader{key: file.Key, form: ids.FileForm{BaseSize: 1}}.encodeHeader())
+	f.Add(writeHeader{key: file.Key}.encodeHeader())
 	f.Add(encodeLookup(lookup{mode: modePin, stamp: stamp{2, 3}, waitMilliseconds: 3, keys: []ids.FileKey{file.Key}}))
 	f.Add(encodeReads(transport.ChannelBulk, []*chunkRead{newChunkRead(file.Key, 4)}))
 	f.Add(append(encodeAnswers(answerAbsent, answer(file.Size)), file.data...))

@@ -53,8 +53,8 @@ func (c *QuorumClient) acquireReadSlot(ctx context.Context, node ids.NodeID, cha
 	return func() { slots.Release(1) }, nil
 }
 
-// readStoredBytes is readFromNode, but neither reads nor checks the bases of derived copies.
-func (c *QuorumClient) readStoredBytes(ctx context.Context, node ids.NodeID, channel transport.Channel, reads []*chunkRead) error {
+// readFromNode sets the results of reads from one node's copies, or from its site if that is the peer site.
+func (c *QuorumClient) readFromNode(ctx context.Context, node ids.NodeID, channel transport.Channel, reads []*chunkRead) error {
 	for _, read := range reads {
 		read.answer = answerUnknown
 	}
@@ -157,13 +157,7 @@ func (c *QuorumClient) executeReads(ctx context.Context, channel transport.Chann
 	var running sync.WaitGroup
 	for node, reads := range plan {
 		readBatch := func() {
-			var err error
-			if node != c.self && isLiveRead(channel, reads) {
-				err = c.live.readHedged(ctx, node, channel, reads[0])
-			} else {
-				err = c.readFromNode(ctx, node, channel, reads)
-			}
-			if errors.Is(err, transfer.ErrUnresponsive) {
+			if err := c.readFromNode(ctx, node, channel, reads); errors.Is(err, transfer.ErrUnresponsive) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				silentNodes = append(silentNodes, node)
@@ -182,7 +176,7 @@ func (c *QuorumClient) executeReads(ctx context.Context, channel transport.Chann
 // readLiveChunk reads a chunk of a large file from this site. If only the peer site has a good copy
 // it reads from there, and restores this site's copies in the background.
 func (d *Downloader) readLiveChunk(ctx context.Context, read *chunkRead) error {
-	d.quorum.live.readCached(ctx, transport.ChannelBulkStream, read)
+	d.quorum.readFromSite(ctx, transport.ChannelBulkStream, []*chunkRead{read})
 	if read.answer.isHeld() {
 		return nil
 	}

@@ -1,12 +1,12 @@
 package blob
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/transport"
 )
 
 // typicalFileSize stands for the size of a file that has not been read yet.
@@ -25,6 +25,11 @@ func (l *readLoad) getCounter(node ids.NodeID) *atomic.Int64 {
 	return found.(*atomic.Int64)
 }
 
+// isLiveRead reports whether reads is one chunk that a request waits for.
+func isLiveRead(channel transport.Channel, reads []*chunkRead) bool {
+	return len(reads) == 1 && channel != transport.ChannelBulkBacklog
+}
+
 func (r *chunkRead) estimateSize() int64 {
 	if r.index > 0 {
 		return pack.ChunkSize
@@ -41,12 +46,4 @@ func (s *NodeSelector) orderReadNodes(list []ids.NodeID) nodeOrder {
 		}
 	}
 	return order
-}
-
-// selectOtherReplica returns the best preferred replica of group besides excluded.
-func (s *NodeSelector) selectOtherReplica(group ids.FileGroup, excluded ids.NodeID) (node ids.NodeID, isFound bool) {
-	list := s.getFileNodes(group)
-	order := s.orderReadNodes(list)
-	index := slices.IndexFunc(order.nodes[:order.preferredCount], func(node ids.NodeID) bool { return node != excluded && isReplica(list, node) })
-	return order.nodes[max(index, 0)], index >= 0
 }

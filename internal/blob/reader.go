@@ -73,7 +73,7 @@ func (d *Downloader) reserveFirstChunk(ctx context.Context, key ids.FileKey) (re
 // readFirstChunk returns the source of the further chunks.
 func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chunkSource, error) {
 	requestTime := time.Now()
-	if d.quorum.live.readCached(ctx, transport.ChannelBulk, first); first.answer.isHeld() {
+	if d.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first}); first.answer.isHeld() {
 		return d.readLiveChunk, nil
 	}
 	if source := d.openCollected(ctx, first); source != nil {

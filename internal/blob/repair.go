@@ -199,7 +199,7 @@ func (c *comparison) settleAsReplica(samples map[sampleKey]sample) (settled node
 		switch member := nodeMask(1) << index; {
 		case !isSampled, c.audited&member != 0 && found.remote.FileCount < found.local.FileCount:
 			c.members &^= member
-		case found.remote.hasSameCopies(found.local), index >= replicaCount && found.remote.FileCount == 0:
+		case found.remote.hasSameFiles(found.local), index >= replicaCount && found.remote.FileCount == 0:
 			settled |= member
 		}
 	}

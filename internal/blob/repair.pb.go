@@ -125,10 +125,8 @@ type SetSummary struct {
 	NeedsRepair bool `protobuf:"varint,4,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`
 	// For a group: its version on the node, from before the files were counted.
 	PlacementVersion uint64 `protobuf:"varint,5,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	// The digest of the derived copies and their bases. The sites need not agree on it.
-	FormDigest    uint64 `protobuf:"fixed64,6,opt,name=form_digest,json=formDigest,proto3" json:"form_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetSummary) Reset() {
@@ -196,13 +194,6 @@ func (x *SetSummary) GetPlacementVersion() uint64 {
 	return 0
 }
 
-func (x *SetSummary) GetFormDigest() uint64 {
-	if x != nil {
-		return x.FormDigest
-	}
-	return 0
-}
-
 // ListRequest asks for the files with start <= key <= end, which lie in one group.
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -211,10 +202,8 @@ type ListRequest struct {
 	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The sender's placement, to which negative_answer refers.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	// Leaves out the derived copies whose base the site lacks.
-	NeedsBases    bool `protobuf:"varint,5,opt,name=needs_bases,json=needsBases,proto3" json:"needs_bases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -275,13 +264,6 @@ func (x *ListRequest) GetPlacementVersion() uint64 {
 	return 0
 }
 
-func (x *ListRequest) GetNeedsBases() bool {
-	if x != nil {
-		return x.NeedsBases
-	}
-	return false
-}
-
 // ListReply holds files in ascending order.
 type ListReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -290,10 +272,8 @@ type ListReply struct {
 	Sizes []int64 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	// What the node would answer for a key of the range that is not listed.
 	NegativeAnswer int64 `protobuf:"zigzag64,3,opt,name=negative_answer,json=negativeAnswer,proto3" json:"negative_answer,omitempty"`
-	// The concatenated ids.FileForm values. Empty from a program of cluster version 1.
-	Forms         []byte `protobuf:"bytes,4,opt,name=forms,proto3" json:"forms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListReply) Reset() {
@@ -347,13 +327,6 @@ func (x *ListReply) GetNegativeAnswer() int64 {
 	return 0
 }
 
-func (x *ListReply) GetForms() []byte {
-	if x != nil {
-		return x.Forms
-	}
-	return nil
-}
-
 var File_internal_blob_repair_proto protoreflect.FileDescriptor
 
 const file_internal_blob_repair_proto_rawDesc = "" +
@@ -362,7 +335,7 @@ const file_internal_blob_repair_proto_rawDesc = "" +
 	"\tGroupList\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"H\n" +
 	"\vSummaryList\x129\n" +
-	"\tsummaries\x18\x01 \x03(\v2\x1b.serafin.blob.v1.SetSummaryR\tsummaries\"\xdc\x01\n" +
+	"\tsummaries\x18\x01 \x03(\v2\x1b.serafin.blob.v1.SetSummaryR\tsummaries\"\xbb\x01\n" +
 	"\n" +
 	"SetSummary\x12\x1d\n" +
 	"\n" +
@@ -372,21 +345,16 @@ const file_internal_blob_repair_proto_rawDesc = "" +
 	"\n" +
 	"digest_low\x18\x03 \x01(\x06R\tdigestLow\x12!\n" +
 	"\fneeds_repair\x18\x04 \x01(\bR\vneedsRepair\x12+\n" +
-	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\x12\x1f\n" +
-	"\vform_digest\x18\x06 \x01(\x06R\n" +
-	"formDigest\"\x99\x01\n" +
+	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\"x\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12\x1f\n" +
-	"\vneeds_bases\x18\x05 \x01(\bR\n" +
-	"needsBases\"t\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"^\n" +
 	"\tListReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12'\n" +
-	"\x0fnegative_answer\x18\x03 \x01(\x12R\x0enegativeAnswer\x12\x14\n" +
-	"\x05forms\x18\x04 \x01(\fR\x05formsB%Z#serafin.example/store/internal/blobb\x06proto3"
+	"\x0fnegative_answer\x18\x03 \x01(\x12R\x0enegativeAnswerB%Z#serafin.example/store/internal/blobb\x06proto3"
 
 var (
 	file_internal_blob_repair_proto_rawDescOnce sync.Once

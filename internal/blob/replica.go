@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -20,7 +19,6 @@ import (
 type LocalReplica struct {
 	*environment
 	quorum *QuorumClient
-	bases  *baseChecker
 
 	arrivals arrivalTable
 	// localPins holds the files that were recently confirmed as durable and pinned on this node.
@@ -53,15 +51,14 @@ func (r *LocalReplica) recordArrival(key ids.FileKey, epoch uint64) error {
 
 func (r *LocalReplica) pinLocal(key ids.FileKey, epoch uint64) (pack.Info, error) {
 	info, err := r.options.Packs.Pin(key, epoch)
-	if err == nil && !info.Form.IsDerived() {
+	if err == nil {
 		r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, epoch)
 	}
 	return info, err
 }
 
-// lookUpLocal may read the disk, and asks other nodes about the bases of derived copies. It ignores request.waitMilliseconds.
+// lookUpLocal may read the disk. It ignores request.waitMilliseconds.
 func (r *LocalReplica) lookUpLocal(request lookup) []answer {
-	var derived, unverified []derivedAnswer
 	answers := make([]answer, len(request.keys))
 	for index, key := range request.keys {
 		var info pack.Info
@@ -77,16 +74,8 @@ func (r *LocalReplica) lookUpLocal(request lookup) []answer {
 				return err
 			})
 		}
-		if answers[index] = r.getAnswer(key, info, err); info.Form.IsDerived() && !slices.Contains(request.assumedBases, info.Form.GetBase(key).Key) {
-			derived = append(derived, derivedAnswer{key.GetGroup(), info.Form.GetBase(key), &answers[index]})
-			if request.mode == modePin && r.options.Packs.GetTime().Sub(info.UploadTime) < maxUnverifiedAge {
-				unverified = append(unverified, derived[len(derived)-1])
-			}
-		}
+		answers[index] = r.getAnswer(key, info, err)
 	}
-	applyVerifications := r.bases.verifyBasesOfNewCopies(unverified)
-	r.quorum.applyBaseAnswers(r.ctx, queryOptions{mode: request.mode, minEpoch: request.epoch}, derived, r.groups.getNegativeAnswer)
-	applyVerifications()
 	return r.checkAnswers(request, answers)
 }
 
@@ -145,22 +134,16 @@ func (r *LocalReplica) readLocal(reads []*chunkRead) {
 		}
 		var info pack.Info
 		err := r.readGuarded(read.key, func() (err error) {
-			if read.skipsWhole {
-				if info, err = r.options.Packs.Stat(read.key); !info.Form.IsDerived() {
-					return err
-				}
-			}
 			var chunk iobuffer.Shared
 			chunk, info, err = r.options.Packs.ReadChunk(read.key, read.index)
 			read.setShared(chunk)
-			if err == nil && info.Size <= pack.ChunkSize && !info.Form.IsDerived() && sha256.Sum256(read.data) != read.key.GetHash() {
+			if err == nil && info.Size <= pack.ChunkSize && sha256.Sum256(read.data) != read.key.GetHash() {
 				slog.Warn("file with valid checksums does not match its SHA-256", "group", read.key.GetGroup())
 				return cmp.Or(r.options.Packs.VerifyHash(read.key), errors.New("two reads of a file returned different bytes"))
 			}
 			return err
 		})
-		read.answer, read.form = r.getAnswer(read.key, info, err), info.Form
-		read.trimStoredBytes()
+		read.answer = r.getAnswer(read.key, info, err)
 		byteCount += len(read.data)
 	}
 }

@@ -63,9 +63,9 @@ func (p *PeerReplicator) resendLostWrites(dueTime time.Time) {
 			first.MarkSuperseded()
 		case first.IsFinished():
 			if upload.mayHedge() {
-				r.hedger.recordCompletion(upload.getSentSize(), first.GetLatency())
+				r.hedger.recordCompletion(upload.Size, first.GetLatency())
 			}
-		case canResend && canHedge && upload.mayHedge() && r.hedger.tryHedge(upload.getSentSize(), first.GetLatency()):
+		case canResend && canHedge && upload.mayHedge() && r.hedger.tryHedge(upload.Size, first.GetLatency()):
 			p.startPushAvoiding(upload.FileInfo, upload.peerStream.GetNode())
 			first.MarkSuperseded()
 		default:
@@ -91,6 +91,4 @@ func (p *PeerReplicator) prepareSecondPartner(first ids.NodeID) bool {
 	return err == nil && p.selector.isPreferred(second) && p.prepareWriteConnections(second)
 }
 
-func (u *Upload) getSentSize() int64 { return u.Size - u.Form.BaseSize }
-
-func (u *Upload) mayHedge() bool { return u.getSentSize() <= transfer.InitialWindow }
+func (u *Upload) mayHedge() bool { return u.Size <= transfer.InitialWindow }

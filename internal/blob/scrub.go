@@ -61,9 +61,6 @@ func (r *Repairer) startScrub() error {
 			// A restart may have interrupted the repair.
 			r.cleanup.lostFiles.addKey(key)
 		}
-		if info, _ := r.options.Packs.Stat(key); info.Form.IsDerived() {
-			r.cleanup.suspectBases.addKey(info.Form.GetBase(key).Key)
-		}
 		return err
 	}
 	return errors.Join(r.startTask(func(ctx context.Context) { r.options.Packs.RunScrub(ctx, guard) }), r.startTask(r.restoreLostFiles))

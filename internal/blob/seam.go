@@ -265,30 +265,11 @@ func (r *Resolver) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime
 	return locations[0].size, nil
 }
 
-// verifyCopies has one replica read each file. A base that is itself one of files is read once, and not again
-// for each derived copy. That holds only if all files are found, so after a miss the search is repeated.
-func (r *Resolver) verifyCopies(ctx context.Context, files []ids.FileInfo) ([]location, error) {
-	options := queryOptions{mode: modeVerify, keys: getKeys(files)}
-	if len(files) > 1 && r.SupportsDerivedFiles() {
-		for _, file := range files {
-			if file.Size >= pack.MinBaseSize && len(options.assumedBases) < maxAssumedBases {
-				options.assumedBases = append(options.assumedBases, file.Key)
-			}
-		}
-	}
-	locations, err := r.quorum.runQuery(ctx, options)
-	if len(options.assumedBases) == 0 || !slices.ContainsFunc(locations, func(found location) bool { return found.holderCount == 0 && found.isWorthFetching() }) {
-		return locations, err
-	}
-	options.assumedBases = nil
-	return r.quorum.runQuery(ctx, options)
-}
-
 // Check returns nil once a live node of this site has read and checked a copy of each file, or a
 // missing file has been fetched. It never returns problem.NotFound, but a *service.LostFilesError.
 func (r *Resolver) Check(ctx context.Context, files []ids.FileInfo) error {
 	startTime := time.Now()
-	locations, err := r.verifyCopies(ctx, files)
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
 	if err != nil {
 		return err
 	}

@@ -89,12 +89,9 @@ func connectComponents(shared *environment) *Service {
 		Backlog: new(BacklogFetcher), Repairer: new(Repairer), Uploader: new(Uploader), Downloader: new(Downloader),
 		Resolver: new(Resolver), Losses: new(LossTracker), server: new(requestServer),
 	}
-	*s.Local = LocalReplica{environment: shared, quorum: s.Quorum, bases: &baseChecker{environment: shared, quorum: s.Quorum, peer: s.Peer}}
+	*s.Local = LocalReplica{environment: shared, quorum: s.Quorum}
 	*s.selector = NodeSelector{environment: shared}
 	*s.Quorum = QuorumClient{environment: shared, local: s.Local, selector: s.selector, downloader: s.Downloader}
-	_, memoryCapacity := shared.options.Admission.Memory.GetUsage()
-	s.Quorum.live = &liveReader{quorum: s.Quorum, cache: newChunkCache(memoryCapacity / cacheDivisor)}
-	s.Quorum.derived = &derivedWriter{quorum: s.Quorum, resolver: s.Resolver, downloader: s.Downloader, describer: newDescriber(s)}
 	*s.Peer = PeerReplicator{
 		environment: shared, selector: s.selector, quorum: s.Quorum, downloader: s.Downloader,
 		fetchBudget: semaphore.NewWeighted(maxFetchBytes),
@@ -144,13 +141,11 @@ func New(options Options) (*Service, error) {
 	})
 	options.Transport.Handle(methodLookUp, transport.ScopeCluster, s.server.handleLookUp)
 	options.Transport.Handle(methodRead, transport.ScopeCluster, s.server.handleRead)
-	options.Transport.Handle(methodPrefetchBase, transport.ScopeCluster, s.Local.bases.handlePrefetch)
 	s.handleInTask(methodGetCoverage, transport.ScopeSite, s.Coverage.serveReport)
 	s.handleInTask(methodCompare, transport.ScopeCluster, comparisonServer{s}.serveComparison)
 	s.handleInTask(methodExchangeLosses, transport.ScopeCluster, s.Doubts.serveExchange)
 	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)
 	s.Repairer.registerRepairHandlers()
-	s.Quorum.derived.describer.registerHandlers()
 	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves), s.startTask(s.Doubts.runPulls))
 }
 

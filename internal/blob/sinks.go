@@ -57,11 +57,8 @@ type verifyingSink struct {
 }
 
 // openVerifiedSiteWrite is openSiteWrite for bytes from a client or from the peer site.
-func (c *QuorumClient) openVerifiedSiteWrite(channel transport.Channel, key ids.FileKey, form ids.FileForm) transfer.Sink {
-	if form.IsDerived() {
-		return &derivedSink{writer: c.derived, channel: channel, key: key, form: form, isBaseExpected: true}
-	}
-	return &verifyingSink{c.openSiteWrite(channel, key, form), newFileDigest()}
+func (c *QuorumClient) openVerifiedSiteWrite(channel transport.Channel, key ids.FileKey) transfer.Sink {
+	return &verifyingSink{c.openSiteWrite(channel, key), newFileDigest()}
 }
 
 func (v *verifyingSink) WriteSegment(ctx context.Context, segment iobuffer.Shared) error {
@@ -82,6 +79,5 @@ func (v *verifyingSink) Commit(ctx context.Context, last iobuffer.Shared, done f
 		done(nil, err)
 		return
 	}
-	v.quorum.derived.describer.publishDescription(v.key, &v.digest)
 	v.siteWrite.Commit(ctx, last, done)
 }

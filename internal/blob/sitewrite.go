@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -55,9 +54,6 @@ type siteWrite struct {
 	// states is parallel to order.nodes.
 	states  [maxListLength]targetState
 	outcome writeOutcome
-	// A derived write succeeds only once isBasePending is false and baseFailure is nil.
-	isBasePending bool
-	baseFailure   error
 	// holder is the last node that has stored the file.
 	holder                   ids.NodeID
 	isFinished, isRepetition bool
@@ -114,10 +110,10 @@ func (o *writeOutcome) getError(listLength int) error {
 }
 
 // openSiteWrite takes bytes whose hash the caller verifies before Commit.
-func (c *QuorumClient) openSiteWrite(channel transport.Channel, key ids.FileKey, form ids.FileForm) *siteWrite {
+func (c *QuorumClient) openSiteWrite(channel transport.Channel, key ids.FileKey) *siteWrite {
 	sent, files := c.getStamp()
 	order, targetCount := c.selector.selectWriteTargets(files.Groups[key.GetGroup()].Nodes, channel)
-	w := &siteWrite{quorum: c, channel: channel, writeHeader: writeHeader{key, sent, form}, order: order}
+	w := &siteWrite{quorum: c, channel: channel, writeHeader: writeHeader{key, sent}, order: order}
 	w.description, w.streams = w.encodeHeader(), make([]*transfer.Stream, targetCount)
 	for index := range w.streams {
 		w.streams[index], w.states[index] = c.links.OpenStream(w.order.nodes[index], channel, w.description), targetPending
@@ -129,7 +125,7 @@ func (c *QuorumClient) openSiteWrite(channel transport.Channel, key ids.FileKey,
 func (c *QuorumClient) startSiteWrite(channel transport.Channel, key ids.FileKey, data []byte, done func(error)) {
 	file := iobuffer.CopyShared(data)
 	defer file.Release()
-	c.openSiteWrite(channel, key, ids.FileForm{}).Commit(c.ctx, file, func(_ []byte, err error) { done(err) })
+	c.openSiteWrite(channel, key).Commit(c.ctx, file, func(_ []byte, err error) { done(err) })
 }
 
 // writeToSite is the blocking form of startSiteWrite, at live priority.
@@ -186,13 +182,9 @@ func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func(
 	if len(w.streams) < w.order.upCount && w.isRetained() {
 		w.timer = time.AfterFunc(substituteDelay, w.replaceLateNodes)
 	}
-	w.isBasePending = w.form.IsDerived()
 	w.mutex.Unlock()
 	for index, stream := range w.streams {
 		w.commitTarget(index, stream, last)
-	}
-	if w.form.IsDerived() {
-		w.startBaseCheck()
 	}
 }
 
@@ -259,13 +251,9 @@ func (w *siteWrite) stopAndUnlock() {
 }
 
 func (w *siteWrite) finishAndUnlock() {
-	err := cmp.Or(w.baseFailure, w.outcome.getError(w.order.length))
-	if err == nil && w.isBasePending {
-		w.mutex.Unlock()
-		return
-	}
+	err := w.outcome.getError(w.order.length)
 	if err == nil {
-		w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.form.BaseSize + w.size}, w.stamp.epoch)
+		w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.size}, w.stamp.epoch)
 	}
 	w.stopAndUnlock()
 	if err == nil && w.mayHedge() {

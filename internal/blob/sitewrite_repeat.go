@@ -19,7 +19,7 @@ func (w *siteWrite) repeatAndUnlock(isMoved bool) {
 		case w.isRetained():
 			file := w.retained.TakePrefix(w.retained.Size)
 			defer file.Release()
-			_, err := commitSink(ctx, w.quorum.openSiteWrite(w.channel, w.key, w.form), file)
+			_, err := commitSink(ctx, w.quorum.openSiteWrite(w.channel, w.key), file)
 			w.reportResult(err)
 		default:
 			w.reportResult(w.copyFromHolder(w.ctx))
@@ -39,8 +39,8 @@ func (w *siteWrite) copyFromHolder(ctx context.Context) error {
 	readChunk := func(ctx context.Context, read *chunkRead) error {
 		return w.quorum.readFromOnlyHolder(ctx, w.holder, read)
 	}
-	return w.quorum.downloader.copyLargeFile(ctx, ids.FileInfo{Key: w.key, Size: w.form.BaseSize + w.size}, readChunk, func() transfer.Sink {
-		repetition := w.quorum.openSiteWrite(w.channel, w.key, ids.FileForm{})
+	return w.quorum.downloader.copyLargeFile(ctx, ids.FileInfo{Key: w.key, Size: w.size}, readChunk, func() transfer.Sink {
+		repetition := w.quorum.openSiteWrite(w.channel, w.key)
 		repetition.isRepetition = true
 		return &verifyingSink{repetition, newFileDigest()}
 	})

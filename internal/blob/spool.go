@@ -14,7 +14,7 @@ import (
 	"serafin.example/store/internal/problem"
 )
 
-// spool holds an upload until its hash, which selects its nodes, or its base is known. The first chunk stays in memory.
+// spool holds an upload until its hash, which selects its nodes, is known. The first chunk stays in memory.
 type spool struct {
 	*environment
 	digest fileDigest
@@ -59,14 +59,13 @@ func (s *spool) appendSegment(segment iobuffer.Shared) (err error) {
 	return nil
 }
 
-func (s *spool) newReader(offset int64) io.Reader {
+func (s *spool) newReader() io.Reader {
 	var readers []io.Reader
 	for _, part := range s.head.Parts {
-		skippedLength := min(offset, int64(len(part.Data)))
-		readers, offset = append(readers, bytes.NewReader(part.Data[skippedLength:])), offset-skippedLength
+		readers = append(readers, bytes.NewReader(part.Data))
 	}
 	if s.tail != nil {
-		readers = append(readers, io.NewSectionReader(s.tail, offset, s.digest.size))
+		readers = append(readers, io.NewSectionReader(s.tail, 0, s.digest.size))
 	}
 	return io.MultiReader(readers...)
 }

@@ -16,7 +16,7 @@ const maxOverlappedSize = 4 << 20
 // CanOverlapStep reports whether the route to the peer site is fast enough that the step of a
 // file over shard.MaxGatedSize need not wait for its confirmation. See journal/file-before-record.md.
 func (u *Upload) CanOverlapStep() bool {
-	return u.peerWrite != nil && u.getSentSize() <= maxOverlappedSize && u.peerLag <= maxEstimatedLag &&
+	return u.peerWrite != nil && u.Size <= maxOverlappedSize && u.peerLag <= maxEstimatedLag &&
 		u.peerStream.HasFastRoute() && !u.peer.links.IsWriteStalled(u.peerStream.GetNode())
 }
 

@@ -37,7 +37,6 @@ func (r *Repairer) registerRepairHandlers() {
 		}
 		return &SummaryList{}
 	})
-	r.handleInTask(methodOfferCopies, transport.ScopeSite, r.serveOffer)
 	r.handleInTask(methodList, transport.ScopeSite, func(_ context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {
 		return r.local.serveList(payload)
 	})
@@ -71,17 +70,13 @@ func decodeGroups(payload []byte) ([]ids.FileGroup, error) {
 
 func newSetSummary(summary pack.Summary) *SetSummary {
 	return &SetSummary{
-		FileCount: summary.FileCount, FormDigest: summary.FormDigest,
+		FileCount:  summary.FileCount,
 		DigestHigh: binary.BigEndian.Uint64(summary.Digest[:8]), DigestLow: binary.BigEndian.Uint64(summary.Digest[8:]),
 	}
 }
 
 func (x *SetSummary) hasSameFiles(other *SetSummary) bool {
 	return x.FileCount == other.FileCount && x.DigestHigh == other.DigestHigh && x.DigestLow == other.DigestLow
-}
-
-func (x *SetSummary) hasSameCopies(other *SetSummary) bool {
-	return x.hasSameFiles(other) && x.FormDigest == other.FormDigest
 }
 
 func (r *LocalReplica) getLocalSummaries(groups []ids.FileGroup) *SummaryList {

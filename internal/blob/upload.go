@@ -21,8 +21,6 @@ type Upload struct {
 	ids.FileInfo
 	// IsNew is false if this site already held the file.
 	IsNew bool
-	// Form says which bytes of the file cross the link.
-	Form ids.FileForm
 
 	peer *PeerReplicator
 	// peerStream is the first attempt to write to the peer site, and peerWrite its commit. Both are nil if there is none.
@@ -37,15 +35,9 @@ type Upload struct {
 // UploadRequest is the input of Upload.
 type UploadRequest struct {
 	Tenant ids.Tenant
-	// ExpectedHash may be nil, unless Form is derived.
+	// ExpectedHash may be nil.
 	ExpectedHash *ids.Hash
-	// Form says which bytes of the file Body has.
-	Form ids.FileForm
-	Body io.Reader
-	// PrefixCandidates is a result of SelectPrefixCandidates for a whole file.
-	PrefixCandidates []ids.FileInfo
-	// base is set by SetLocalBase.
-	base *preparedBase
+	Body         io.Reader
 	// OnSent, unless nil, is called once the last byte is on its way to the peer site.
 	OnSent func(ids.FileInfo)
 }
@@ -62,27 +54,21 @@ type Uploader struct {
 // transfer to the peer site outlives ctx. A body with the wrong hash or over service.MaxFileSize stores nothing.
 // The caller accounts for the memory, which is that of the body's first chunk.
 func (u *Uploader) Upload(ctx context.Context, request UploadRequest) (*Upload, error) {
-	if len(request.PrefixCandidates) > 0 {
-		return u.uploadWithoutPrefix(ctx, request)
-	}
 	if request.ExpectedHash == nil {
 		spooled := u.newSpool()
 		defer spooled.discardBytes()
 		if err := spooled.appendBody(ctx, request.Body); err != nil {
 			return nil, err
 		}
-		request.ExpectedHash, request.Body = new(spooled.digest.getHash()), spooled.newReader(0)
+		request.ExpectedHash, request.Body = new(spooled.digest.getHash()), spooled.newReader()
 	}
-	upload := &Upload{FileInfo: ids.FileInfo{Key: ids.NewFileKey(request.Tenant, *request.ExpectedHash), Size: request.Form.BaseSize}, Form: request.Form, peer: u.peer}
+	upload := &Upload{FileInfo: ids.FileInfo{Key: ids.NewFileKey(request.Tenant, *request.ExpectedHash)}, peer: u.peer}
 	if partner, err := u.selector.selectUploadPartner(); err == nil {
-		if upload.peerStream, err = u.peer.openPeerWrite(ctx, partner, upload.Key, request.Form); err != nil && !errors.Is(err, transfer.ErrUnresponsive) {
+		if upload.peerStream, err = u.peer.openPeerWrite(ctx, partner, upload.Key); err != nil && !errors.Is(err, transfer.ErrUnresponsive) {
 			return nil, err
 		}
 	}
-	site := u.quorum.openVerifiedSiteWrite(transport.ChannelBulk, upload.Key, request.Form)
-	if derived, isDerived := site.(*derivedSink); isDerived {
-		derived.base = request.base
-	}
+	site := u.quorum.openVerifiedSiteWrite(transport.ChannelBulk, upload.Key)
 	if err := upload.writeBody(ctx, request, site); err != nil {
 		upload.Abandon()
 		return nil, err

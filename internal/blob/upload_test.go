@@ -96,7 +96,7 @@ func TestPartnerRejectsWrongBytes(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node, partner, file := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1), c.newFile(smallSize)
 	for _, leadingLength := range []int{0, 100} {
-		stream, err := node.Peer.openPeerWrite(c.ctx, partner, file.Key, ids.FileForm{})
+		stream, err := node.Peer.openPeerWrite(c.ctx, partner, file.Key)
 		require.NoError(t, err)
 		require.NoError(t, stream.WriteSegment(c.ctx, iobuffer.Shared{Data: file.data[:leadingLength]}))
 		_, err = commitSink(c.ctx, stream, iobuffer.Shared{Data: file.data[leadingLength+1:]})

@@ -29,14 +29,6 @@ const (
 	methodCompare
 	// methodExchangeLosses takes concatenated file keys, or for none returns an encoded lossTable.
 	methodExchangeLosses
-	// methodOfferCopies takes a ListReply of the sender's copies, and returns one of those that the receiver still needs.
-	methodOfferCopies
-	// methodDescribe takes a descriptionDetail and a file key, and returns a fileDescription.
-	methodDescribe
-	// methodCacheDescription takes a file key and its fileDescription.
-	methodCacheDescription
-	// methodPrefetchBase takes a writeHeader with a derived form, and has no reply.
-	methodPrefetchBase
 )
 
 const (
@@ -54,38 +46,22 @@ func decodeStamp(payload []byte) stamp {
 	return stamp{binary.BigEndian.Uint64(payload), binary.BigEndian.Uint64(payload[stampSize/2:])}
 }
 
-// hasFormFlag, in the encoded epoch of a write, says that a derived form follows the stamp.
-const hasFormFlag = 1 << 63
-
 // writeHeader is the description of a transfer.Stream.
 type writeHeader struct {
 	key   ids.FileKey
 	stamp stamp
-	form  ids.FileForm
 }
 
 func (h writeHeader) encodeHeader() []byte {
 	buffer := append(make([]byte, 0, writeHeaderSize), h.key[:]...)
-	if !h.form.IsDerived() {
-		return appendStamp(buffer, h.stamp)
-	}
-	h.stamp.epoch |= hasFormFlag
-	return ids.AppendFileForm(appendStamp(buffer, h.stamp), h.form)
+	return appendStamp(buffer, h.stamp)
 }
 
 func cutWriteHeader(message []byte) (header writeHeader, rest []byte, err error) {
 	if len(message) < writeHeaderSize {
 		return header, nil, fmt.Errorf("write has invalid length %d", len(message))
 	}
-	header, rest = writeHeader{key: ids.FileKey(message), stamp: decodeStamp(message[ids.FileKeyLength:])}, message[writeHeaderSize:]
-	if header.stamp.epoch&hasFormFlag == 0 {
-		return header, rest, nil
-	}
-	header.stamp.epoch &^= hasFormFlag
-	if header.form, rest, err = ids.CutFileForm(rest); err == nil && !header.form.IsDerived() {
-		err = errors.New("write announces a derived form, but has no base")
-	}
-	return header, rest, err
+	return writeHeader{key: ids.FileKey(message), stamp: decodeStamp(message[ids.FileKeyLength:])}, message[writeHeaderSize:], nil
 }
 
 // writeStatus is the reply to a write. Other failures are transport errors.
@@ -151,26 +127,15 @@ type lookup struct {
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
 	waitMilliseconds uint16
 	keys             []ids.FileKey
-	// assumedBases are up to maxAssumedBases files that the sender checks itself. They need cluster version 2.
-	assumedBases []ids.FileKey
 }
 
-const (
-	lookupHeaderSize = 1 + stampSize + 2
-	// The byte of the mode also holds the number of assumed bases, which follow the keys.
-	lookupModeBits  = 4
-	maxAssumedBases = 1<<(8-lookupModeBits) - 1
-)
+const lookupHeaderSize = 1 + stampSize + 2
 
 func encodeLookup(request lookup) []byte {
-	payload := append(make([]byte, 0, lookupHeaderSize+(len(request.keys)+len(request.assumedBases))*ids.FileKeyLength),
-		byte(request.mode)|byte(len(request.assumedBases))<<lookupModeBits)
+	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength), byte(request.mode))
 	payload = binary.BigEndian.AppendUint16(appendStamp(payload, request.stamp), request.waitMilliseconds)
 	for index := range request.keys {
 		payload = append(payload, request.keys[index][:]...)
-	}
-	for index := range request.assumedBases {
-		payload = append(payload, request.assumedBases[index][:]...)
 	}
 	return payload
 }
@@ -180,18 +145,16 @@ func decodeLookup(payload []byte) (lookup, error) {
 		return lookup{}, fmt.Errorf("lookup has invalid length %d", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0] & (1<<lookupModeBits - 1)), stamp: decodeStamp(payload[1:]),
+		mode: lookupMode(payload[0]), stamp: decodeStamp(payload[1:]),
 		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
 	}
 	for index := range request.keys {
 		request.keys[index] = ids.FileKey(payload[lookupHeaderSize+index*ids.FileKeyLength:])
 	}
-	keyCount := len(request.keys) - int(payload[0]>>lookupModeBits)
-	if keyCount < 1 || request.mode > modePin {
-		return lookup{}, fmt.Errorf("lookup has invalid mode %d or key count %d", request.mode, keyCount)
+	if len(request.keys) == 0 || request.mode > modePin {
+		return lookup{}, fmt.Errorf("lookup has invalid mode %d or key count %d", request.mode, len(request.keys))
 	}
-	request.keys, request.assumedBases = request.keys[:keyCount], request.keys[keyCount:]
 	return request, nil
 }
 
@@ -223,10 +186,6 @@ type chunkRead struct {
 	data   []byte
 	// buffer is the reference to the pooled buffer of data, if it has one.
 	buffer iobuffer.Shared
-	// acceptsDerived lets a derived copy answer with form, and all its appended bytes as data. With skipsWhole
-	// too, a whole copy answers without data, and no base is checked. Both need cluster version 2.
-	acceptsDerived, skipsWhole bool
-	form                       ids.FileForm
 }
 
 // setShared takes over the reference to chunk.
@@ -245,40 +204,6 @@ func (r *chunkRead) releaseData() {
 	r.setShared(iobuffer.Shared{})
 }
 
-// These flags share the fields of the chunk index and of a held answer.
-const (
-	acceptsDerivedFlag = 1 << 31
-	skipsWholeFlag     = 1 << 30
-	// derivedAnswerFlag means that a form precedes the data.
-	derivedAnswerFlag answer = 1 << 62
-)
-
-func (r *chunkRead) encodeIndex() uint32 {
-	encoded := uint32(r.index)
-	if r.acceptsDerived {
-		encoded |= acceptsDerivedFlag
-	}
-	if r.skipsWhole {
-		encoded |= skipsWholeFlag
-	}
-	return encoded
-}
-
-// getDataRange returns the offsets in the file of the bytes with which a copy of r.form answers.
-func (r *chunkRead) getDataRange(size int64) (start, end int64) {
-	start, end = int64(r.index)*pack.ChunkSize, min(size, int64(r.index+1)*pack.ChunkSize)
-	switch {
-	case r.form.IsDerived() && r.acceptsDerived:
-		return r.form.BaseSize, size
-	case r.form.IsDerived():
-		return max(start, r.form.BaseSize), max(end, r.form.BaseSize)
-	case r.skipsWhole:
-		return 0, 0
-	default:
-		return start, end
-	}
-}
-
 func newChunkRead(key ids.FileKey, index int) *chunkRead {
 	return &chunkRead{key: key, index: index, answer: answerUnknown}
 }
@@ -287,7 +212,7 @@ func newChunkRead(key ids.FileKey, index int) *chunkRead {
 func encodeReads(channel transport.Channel, reads []*chunkRead) []byte {
 	payload := append(make([]byte, 0, 1+len(reads)*(ids.FileKeyLength+chunkIndexSize)), byte(channel))
 	for _, read := range reads {
-		payload = binary.BigEndian.AppendUint32(append(payload, read.key[:]...), read.encodeIndex())
+		payload = binary.BigEndian.AppendUint32(append(payload, read.key[:]...), uint32(read.index))
 	}
 	return payload
 }
@@ -303,10 +228,7 @@ func decodeReads(payload []byte) (transport.Channel, []*chunkRead, error) {
 	}
 	reads := make([]*chunkRead, 0, len(payload)/entrySize)
 	for rest := payload[1:]; len(rest) > 0; rest = rest[entrySize:] {
-		encoded := binary.BigEndian.Uint32(rest[ids.FileKeyLength:])
-		read := newChunkRead(ids.FileKey(rest), int(encoded&^(acceptsDerivedFlag|skipsWholeFlag)))
-		read.acceptsDerived, read.skipsWhole = encoded&acceptsDerivedFlag != 0, encoded&skipsWholeFlag != 0
-		reads = append(reads, read)
+		reads = append(reads, newChunkRead(ids.FileKey(rest), int(binary.BigEndian.Uint32(rest[ids.FileKeyLength:]))))
 	}
 	return channel, reads, nil
 }
@@ -314,35 +236,23 @@ func decodeReads(payload []byte) (transport.Channel, []*chunkRead, error) {
 func encodeChunks(reads []*chunkRead) [][]byte {
 	parts := make([][]byte, 0, 2*len(reads))
 	for _, read := range reads {
-		switch {
-		case !read.answer.isHeld():
-			parts = append(parts, encodeAnswers(read.answer))
-		case read.form.IsDerived():
-			parts = append(parts, ids.AppendFileForm(encodeAnswers(read.answer|derivedAnswerFlag), read.form), read.data)
-		default:
-			parts = append(parts, encodeAnswers(read.answer), read.data)
+		if parts = append(parts, encodeAnswers(read.answer)); read.answer.isHeld() {
+			parts = append(parts, read.data)
 		}
 	}
 	return parts
 }
 
 // decodeChunks sets the results of reads to slices of payload.
-func decodeChunks(payload []byte, reads []*chunkRead) (err error) {
+func decodeChunks(payload []byte, reads []*chunkRead) error {
 	for _, read := range reads {
 		if len(payload) < answerSize {
 			return errors.New("read reply is truncated")
 		}
 		value := answer(binary.BigEndian.Uint64(payload))
-		payload, read.form = payload[answerSize:], ids.FileForm{}
-		if value >= derivedAnswerFlag {
-			value -= derivedAnswerFlag
-			if read.form, payload, err = ids.CutFileForm(payload); err != nil {
-				return err
-			}
-		}
+		payload = payload[answerSize:]
 		if value.isHeld() {
-			start, end := read.getDataRange(int64(value))
-			length := end - start
+			length := min(int64(value)-int64(read.index)*pack.ChunkSize, pack.ChunkSize)
 			if length < 0 || length > int64(len(payload)) {
 				return fmt.Errorf("read reply has %d bytes for chunk %d of a file of size %d", len(payload), read.index, value)
 			}

@@ -71,7 +71,6 @@ type Coordinator struct {
 	space                spaceGuard
 	rejoin               rejoinGuard
 	references           *referenceBatcher
-	prefixes             *prefixSearch
 }
 
 var _ service.Store = (*Coordinator)(nil)
@@ -80,7 +79,6 @@ var _ service.Store = (*Coordinator)(nil)
 func New(options Options) *Coordinator {
 	c := &Coordinator{options: options, site: options.Transport.GetSelf().GetSite()}
 	c.fanOuts.capacity, c.fanOutCalls.capacity = maxQueuedCallCount, maxFanOutCallCount
-	c.prefixes = &prefixSearch{shardCount: options.ShardCount, shards: options.Shards, uploader: options.Files.Uploader}
 	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
 	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
 	c.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, c.relaySiteSummary)

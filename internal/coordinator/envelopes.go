@@ -41,12 +41,7 @@ func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, requ
 	}
 	operation := newWriteOperation(key, request, pins)
 	for _, file := range staged {
-		if file.MissingBase == nil {
-			operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
-		}
-		if file.Form.IsDerived() {
-			operation.BaseFiles = append(operation.BaseFiles, shard.NewFileReference(file.Form.GetBase(file.Key), false))
-		}
+		operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
 	}
 	result, err := c.submitOperation(ctx, c.getShard(key), operation)
 	if err != nil {
@@ -91,11 +86,6 @@ type pinResult struct {
 
 // pinFiles makes sure that this site holds files, and sets their sizes.
 func (c *Coordinator) pinFiles(ctx context.Context, tenant ids.Tenant, files []*envelope.File, staged []service.StagedFile) (pinResult, error) {
-	for _, file := range staged {
-		if file.MissingBase != nil {
-			return pinResult{missingHash: file.MissingBase[:]}, nil
-		}
-	}
 	result := pinResult{epoch: c.options.SiteMap.GetMap().GetEpoch()}
 	var referenced []*envelope.File
 	var keys []ids.FileKey

@@ -27,14 +27,7 @@ func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target 
 	if target.Request != nil {
 		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
 	}
-	switch {
-	case content.BaseHash != nil:
-		return c.uploadDerivedFile(ctx, request, ids.NewFileKey(tenant, *content.BaseHash))
-	case target.Key != (ids.EnvelopeKey{}) && c.options.Files.SupportsDerivedFiles():
-		return c.prefixes.uploadFile(ctx, target, request)
-	default:
-		return c.options.Files.Uploader.Upload(ctx, request)
-	}
+	return c.options.Files.Uploader.Upload(ctx, request)
 }
 
 // minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
@@ -83,16 +76,13 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 	epoch := c.options.SiteMap.GetMap().GetEpoch()
 	c.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
 	upload, err := c.uploadFile(ctx, tenant, target, content)
-	if problem.HasCode(err, problem.FileNotFound) {
-		return service.StagedFile{MissingBase: content.BaseHash}, nil
-	}
 	if err != nil {
 		return service.StagedFile{}, err
 	}
-	if err := waitBeforeStep(ctx, upload, upload.Size-upload.Form.BaseSize); err != nil {
+	if err := waitBeforeStep(ctx, upload, upload.Size); err != nil {
 		return service.StagedFile{}, err
 	}
-	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Form: upload.Form, Transfer: upload}, nil
+	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: upload}, nil
 }
 
 // maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.

@@ -43,7 +43,7 @@ func (n *node) startFileComparison(records blob.Records) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var comparison sync.WaitGroup
 	comparison.Go(func() {
-		n.files.Coverage.RunComparisons(ctx, records, n.collector.FindBases, n.process.FileGracePeriod)
+		n.files.Coverage.RunComparisons(ctx, records, n.process.FileGracePeriod)
 	})
 	n.cleanups = append(n.cleanups, comparison.Wait, cancel)
 }

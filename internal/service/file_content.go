@@ -10,7 +10,5 @@ import (
 type FileContent struct {
 	// ExpectedHash is the SHA-256 of the whole file, or nil if the store must compute it.
 	ExpectedHash *ids.Hash
-	// BaseHash, unless nil, names the file whose bytes precede Body. It requires ExpectedHash.
-	BaseHash *ids.Hash
-	Body     io.Reader
+	Body         io.Reader
 }

@@ -87,10 +87,6 @@ type StagedFile struct {
 	IsNew bool
 	// PinEpoch is the cleanup epoch at or after which the file was pinned.
 	PinEpoch uint64
-	// Form says which bytes of the file cross the link.
-	Form ids.FileForm
-	// MissingBase, unless nil, is the unknown base that kept the file from being stored. Only the repeat of a step then succeeds.
-	MissingBase *ids.Hash
 	// Transfer, unless nil, carries the file to the other site.
 	Transfer interface{ Abandon() }
 }

@@ -879,10 +879,8 @@ type Operation struct {
 	PinEpoch  uint64     `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
 	ListQuery *ListQuery `protobuf:"bytes,8,opt,name=list_query,json=listQuery,proto3" json:"list_query,omitempty"`
 	// Lets a read answer with only some of the steps.
-	RecordRange  *RecordRange  `protobuf:"bytes,140,opt,name=record_range,json=recordRange,proto3" json:"record_range,omitempty"`
-	MergeRequest *MergeRequest `protobuf:"bytes,60,opt,name=merge_request,json=mergeRequest,proto3" json:"merge_request,omitempty"`
-	// The files without which the peer site cannot store the derived ones among staged_files.
-	BaseFiles     []*FileReference `protobuf:"bytes,130,rep,name=base_files,json=baseFiles,proto3" json:"base_files,omitempty"`
+	RecordRange   *RecordRange  `protobuf:"bytes,140,opt,name=record_range,json=recordRange,proto3" json:"record_range,omitempty"`
+	MergeRequest  *MergeRequest `protobuf:"bytes,60,opt,name=merge_request,json=mergeRequest,proto3" json:"merge_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,13 +981,6 @@ func (x *Operation) GetRecordRange() *RecordRange {
 func (x *Operation) GetMergeRequest() *MergeRequest {
 	if x != nil {
 		return x.MergeRequest
-	}
-	return nil
-}
-
-func (x *Operation) GetBaseFiles() []*FileReference {
-	if x != nil {
-		return x.BaseFiles
 	}
 	return nil
 }
@@ -2182,11 +2173,8 @@ func (x *FeedEvent) GetDuplicateOf() string {
 type FileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most MaxCleanupKeys.
-	Files        []*FileReference `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	IsDifference bool             `protobuf:"varint,2,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
-	// If set, the request asks which files of this envelope are probably a prefix of new_file. The answer may be stale.
-	EnvelopeKey   []byte         `protobuf:"bytes,3,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
-	NewFile       *envelope.File `protobuf:"bytes,4,opt,name=new_file,json=newFile,proto3" json:"new_file,omitempty"`
+	Files         []*FileReference `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	IsDifference  bool             `protobuf:"varint,2,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2235,25 +2223,10 @@ func (x *FileRequest) GetIsDifference() bool {
 	return false
 }
 
-func (x *FileRequest) GetEnvelopeKey() []byte {
-	if x != nil {
-		return x.EnvelopeKey
-	}
-	return nil
-}
-
-func (x *FileRequest) GetNewFile() *envelope.File {
-	if x != nil {
-		return x.NewFile
-	}
-	return nil
-}
-
 type FileReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per file.
-	IsReferenced []bool   `protobuf:"varint,1,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
-	BaseHashes   [][]byte `protobuf:"bytes,2,rep,name=base_hashes,json=baseHashes,proto3" json:"base_hashes,omitempty"`
+	IsReferenced []bool `protobuf:"varint,1,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
 	// In the reply of a whole site: the files of which an unreachable node may hold a stray copy.
 	UncertainIndexes []uint32 `protobuf:"varint,3,rep,packed,name=uncertain_indexes,json=uncertainIndexes,proto3" json:"uncertain_indexes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2293,13 +2266,6 @@ func (*FileReply) Descriptor() ([]byte, []int) {
 func (x *FileReply) GetIsReferenced() []bool {
 	if x != nil {
 		return x.IsReferenced
-	}
-	return nil
-}
-
-func (x *FileReply) GetBaseHashes() [][]byte {
-	if x != nil {
-		return x.BaseHashes
 	}
 	return nil
 }
@@ -2394,7 +2360,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1b.serafin.shard.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\xd0\x04\n" +
+	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\x8f\x04\n" +
 	"\tOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.OperationKindR\x04kind\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x126\n" +
@@ -2406,9 +2372,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"list_query\x18\b \x01(\v2\x1b.serafin.shard.v1.ListQueryR\tlistQuery\x12A\n" +
 	"\frecord_range\x18\x8c\x01 \x01(\v2\x1d.serafin.shard.v1.RecordRangeR\vrecordRange\x12C\n" +
-	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\x12?\n" +
-	"\n" +
-	"base_files\x18\x82\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\tbaseFiles\"\x8e\x03\n" +
+	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\"\x8e\x03\n" +
 	"\x06Result\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x19.serafin.shard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.serafin.shard.v1.RecordR\x06record\x123\n" +
@@ -2499,16 +2463,12 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x11pending_party_ids\x18\x05 \x03(\tR\x0fpendingPartyIds\x12\x1f\n" +
 	"\vexternal_id\x18\x06 \x01(\tR\n" +
 	"externalId\x12!\n" +
-	"\fduplicate_of\x18d \x01(\tR\vduplicateOf\"\xc2\x01\n" +
+	"\fduplicate_of\x18d \x01(\tR\vduplicateOf\"i\n" +
 	"\vFileRequest\x125\n" +
 	"\x05files\x18\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12#\n" +
-	"\ris_difference\x18\x02 \x01(\bR\fisDifference\x12!\n" +
-	"\fenvelope_key\x18\x03 \x01(\fR\venvelopeKey\x124\n" +
-	"\bnew_file\x18\x04 \x01(\v2\x19.serafin.envelope.v1.FileR\anewFile\"~\n" +
+	"\ris_difference\x18\x02 \x01(\bR\fisDifference\"]\n" +
 	"\tFileReply\x12#\n" +
-	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12\x1f\n" +
-	"\vbase_hashes\x18\x02 \x03(\fR\n" +
-	"baseHashes\x12+\n" +
+	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12+\n" +
 	"\x11uncertain_indexes\x18\x03 \x03(\rR\x10uncertainIndexes*\xf1\x01\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2580,7 +2540,6 @@ var file_internal_shard_call_proto_goTypes = []any{
 	(*ExpressCopy)(nil),            // 38: serafin.shard.v1.ExpressCopy
 	(*envelope.Summary)(nil),       // 39: serafin.envelope.v1.Summary
 	(*FeedRow)(nil),                // 40: serafin.shard.v1.FeedRow
-	(*envelope.File)(nil),          // 41: serafin.envelope.v1.File
 }
 var file_internal_shard_call_proto_depIdxs = []int32{
 	7,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
@@ -2611,31 +2570,29 @@ var file_internal_shard_call_proto_depIdxs = []int32{
 	21, // 25: serafin.shard.v1.Operation.list_query:type_name -> serafin.shard.v1.ListQuery
 	13, // 26: serafin.shard.v1.Operation.record_range:type_name -> serafin.shard.v1.RecordRange
 	35, // 27: serafin.shard.v1.Operation.merge_request:type_name -> serafin.shard.v1.MergeRequest
-	34, // 28: serafin.shard.v1.Operation.base_files:type_name -> serafin.shard.v1.FileReference
-	11, // 29: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
-	12, // 30: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
-	15, // 31: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
-	22, // 32: serafin.shard.v1.Result.list_page:type_name -> serafin.shard.v1.ListPage
-	36, // 33: serafin.shard.v1.Result.merge_result:type_name -> serafin.shard.v1.MergeResult
-	37, // 34: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
-	14, // 35: serafin.shard.v1.Record.remainder:type_name -> serafin.shard.v1.RecordRemainder
-	34, // 36: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
-	38, // 37: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
-	31, // 38: serafin.shard.v1.SeedRequest.sources:type_name -> serafin.crosssite.v1.Sources
-	29, // 39: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
-	37, // 40: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
-	23, // 41: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
-	39, // 42: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
-	1,  // 43: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
-	26, // 44: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
-	40, // 45: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
-	34, // 46: serafin.shard.v1.FileRequest.files:type_name -> serafin.shard.v1.FileReference
-	41, // 47: serafin.shard.v1.FileRequest.new_file:type_name -> serafin.envelope.v1.File
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	11, // 28: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
+	12, // 29: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
+	15, // 30: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
+	22, // 31: serafin.shard.v1.Result.list_page:type_name -> serafin.shard.v1.ListPage
+	36, // 32: serafin.shard.v1.Result.merge_result:type_name -> serafin.shard.v1.MergeResult
+	37, // 33: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
+	14, // 34: serafin.shard.v1.Record.remainder:type_name -> serafin.shard.v1.RecordRemainder
+	34, // 35: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
+	38, // 36: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
+	31, // 37: serafin.shard.v1.SeedRequest.sources:type_name -> serafin.crosssite.v1.Sources
+	29, // 38: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
+	37, // 39: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
+	23, // 40: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
+	39, // 41: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
+	1,  // 42: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
+	26, // 43: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
+	40, // 44: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
+	34, // 45: serafin.shard.v1.FileRequest.files:type_name -> serafin.shard.v1.FileReference
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_call_proto_init() }

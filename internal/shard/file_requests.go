@@ -2,7 +2,6 @@ package shard
 
 import (
 	"serafin.example/store/internal/clusterversion"
-	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 )
 
@@ -11,8 +10,6 @@ func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
 	switch {
 	case len(request.Files) > MaxCleanupKeys || !areValidReferences(request.Files):
 		reply(&Reply{IsRefused: true})
-	case len(request.EnvelopeKey) == ids.EnvelopeKeyLength:
-		reply(&Reply{FileReply: findProbableBases(l, ids.EnvelopeKey(request.EnvelopeKey), request.NewFile)})
 	case !request.IsDifference:
 		l.proposer.runAsLeader(func() { reply(findReferences(l, request.Files)) })
 	case !l.machine.isVersionActive(clusterversion.Recovery):
@@ -21,14 +18,6 @@ func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
 		differences := newFileReferences(getDistinctFiles(request.Files), true)
 		l.proposer.proposeCommand(&Command{FileDifferences: differences}, func(*outcome) { reply(&Reply{FileReply: &FileReply{}}) })
 	}
-}
-
-func findProbableBases(l *leader, key ids.EnvelopeKey, file *envelope.File) *FileReply {
-	target := l.machine.histories.findHistory(key)
-	if target == nil {
-		return &FileReply{}
-	}
-	return &FileReply{BaseHashes: target.state.ListProbableBases(file)}
 }
 
 // HasAllReferences reports whether this replica leads and, given a leader's lease, would answer a FileRequest.

@@ -11,7 +11,7 @@ import (
 // NewAttempt returns a copy of the operation. isAmbiguous says that the last attempt may still take effect.
 func (o *Operation) NewAttempt(isAmbiguous bool) *Operation {
 	return &Operation{
-		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, BaseFiles: o.BaseFiles, MissingFileHash: o.MissingFileHash,
+		Kind: o.Kind, EnvelopeKey: o.EnvelopeKey, Request: o.Request, StagedFiles: o.StagedFiles, MissingFileHash: o.MissingFileHash,
 		IsAmbiguous: o.IsAmbiguous || isAmbiguous && o.changesEnvelope(), PinEpoch: o.PinEpoch, ListQuery: o.ListQuery, MergeRequest: o.MergeRequest,
 		RecordRange: o.RecordRange,
 	}

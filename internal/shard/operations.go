@@ -154,7 +154,7 @@ func isMalformed(message *Operation) bool {
 	case OperationKind_OPERATION_KIND_READ, OperationKind_OPERATION_KIND_PURGE:
 		return !hasEnvelope
 	case OperationKind_OPERATION_KIND_WRITE, OperationKind_OPERATION_KIND_FIND_CREATE:
-		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles) || !areValidReferences(message.BaseFiles)
+		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles)
 	case OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 		return !areValidReferences(message.StagedFiles)
 	case OperationKind_OPERATION_KIND_LIST:

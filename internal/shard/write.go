@@ -120,7 +120,7 @@ func (e *operationEvaluator) pushOwedFiles(o *operation, target *history) bool {
 		return true
 	}
 	// A small referenced file is probably at the peer already, and cheap to fetch if it is not.
-	files := slices.DeleteFunc(append(o.Request.GetFileInfos(o.key.GetTenant()), getDistinctFiles(o.BaseFiles)...), func(file ids.FileInfo) bool {
+	files := slices.DeleteFunc(o.Request.GetFileInfos(o.key.GetTenant()), func(file ids.FileInfo) bool {
 		return file.Size <= MaxGatedSize || o.isStaged(file.Key)
 	})
 	if target != nil {

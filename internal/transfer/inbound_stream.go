@@ -26,10 +26,10 @@ type inboundStream struct {
 	receiver *Receiver
 	key      streamKey
 
-	mutex              sync.Mutex
-	idleTimer          *time.Timer
-	size               int64
-	mayBlock, hasEnded bool
+	mutex     sync.Mutex
+	idleTimer *time.Timer
+	size      int64
+	hasEnded  bool
 	// queue holds the messages that arrived while isProcessing.
 	queue        []inboundMessage
 	isProcessing bool
@@ -67,7 +67,7 @@ func (s *inboundStream) addMessage(message inboundMessage) {
 		return
 	}
 	s.isProcessing = true
-	mayBlock := s.mayBlock || s.size > InitialWindow
+	mayBlock := s.size > InitialWindow
 	s.mutex.Unlock()
 	if mayBlock {
 		s.processInTask(message)

@@ -25,8 +25,6 @@ type Destination struct {
 	Sink
 	// DescriptionLength is the length of the prefix of the message that describes the stream.
 	DescriptionLength int
-	// MayBlock lets Sink block within InitialWindow, at the cost of a goroutine.
-	MayBlock bool
 }
 
 // ReceiverOptions configures a Receiver.
@@ -93,7 +91,7 @@ func (r *Receiver) handleSingleSegment(request *transport.Request) error {
 		destination.Commit(ctx, segment, request.Answer)
 		segment.Release()
 	}
-	if !destination.MayBlock && len(segment.Data) <= InitialWindow {
+	if len(segment.Data) <= InitialWindow {
 		commit(r.ctx)
 	} else if err = r.options.StartTask(commit); err != nil {
 		destination.Abort()
@@ -125,7 +123,7 @@ func (r *Receiver) openStream(key streamKey, request *transport.Request) error {
 		return fmt.Errorf("%d inbound streams are open already", maxInboundStreams)
 	}
 	destination, err := r.openSink(key.from, request.Payload[streamHeaderSize:])
-	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, mayBlock: destination.MayBlock, failure: err}
+	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, failure: err}
 	stream.mutex.Lock()
 	stream.idleTimer = time.AfterFunc(r.options.IdleTimeout, stream.abortStream)
 	r.streamCount.Add(1)
