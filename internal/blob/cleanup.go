@@ -52,18 +52,6 @@ func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCond
 	return isDeleted, err
 }
 
-// FindSettledGroups reports for each group whether this node has lost no copy that it acknowledged and, if
-// it is a replica, has compared with all members except downNodes since those went down.
-func (r *LocalReplica) FindSettledGroups() (isSettled []bool, downNodes []ids.NodeID) {
-	downNodes = slices.DeleteFunc(slices.Clone(r.options.GetSiteNodes()), r.isUp)
-	arePacksChecked := r.options.Packs.ArePacksChecked()
-	for group := range ids.FileGroup(ids.FileGroupCount) {
-		state := r.groups.getState(group)
-		isSettled = append(isSettled, arePacksChecked && state.hasAuthority() && (!isReplica(state.list, r.self) || r.groups.isCurrent(&state)))
-	}
-	return isSettled, downNodes
-}
-
 // openCollected reads a file that cleanup has deleted at this site from the peer site, and does not
 // store it. The sites delete at different times, so downloads that stored it would copy it back and
 // forth forever. The reader is nil if the file is not such a file, or the peer site has no copy either.

@@ -16,7 +16,6 @@ const maxSilentNodes = 1
 type fileCopies struct {
 	nodeCount, absentCount, retainedCount int
 	deletableNodes                        []ids.NodeID
-	mayBeBase                             bool
 }
 
 // isRetained reports whether a node keeps the file, or too few have answered to rule that out.
@@ -38,7 +37,7 @@ func checkCopies(site site, lists *placement.Files, keys []ids.FileKey, epoch ui
 			targets[node] = append(targets[node], index)
 		}
 	}
-	replies, err := callForFiles(site, keys, targets, func(ids.NodeID) *Request {
+	return files, callForFiles(site, keys, targets, func(ids.NodeID) *Request {
 		return &Request{Action: Action_ACTION_CHECK, Epoch: epoch, PlacementVersion: lists.Version}
 	}, func(node ids.NodeID, index int, state FileState) {
 		switch file := &files[index]; state {
@@ -50,11 +49,6 @@ func checkCopies(site site, lists *placement.Files, keys []ids.FileKey, epoch ui
 			file.retainedCount++
 		}
 	})
-	possibleBases := collectKeys(replies, (*Reply).GetPossibleBaseKeys)
-	for index, key := range keys {
-		_, files[index].mayBeBase = slices.BinarySearchFunc(possibleBases, key, ids.CompareFileKeys)
-	}
-	return files, err
 }
 
 // findRetained serves a round of the peer site. It reports for each file whether it may be inside the
@@ -71,7 +65,7 @@ func findRetained(site site, keys []ids.FileKey) (isRetained []bool, err error) 
 // state in the replies to useState.
 func callForFiles(site site, keys []ids.FileKey, targets map[ids.NodeID][]int,
 	newRequest func(ids.NodeID) *Request, useState func(node ids.NodeID, index int, state FileState),
-) (map[ids.NodeID]*Reply, error) {
+) error {
 	requests := map[ids.NodeID]*Request{}
 	for node, indexes := range targets {
 		requests[node] = newRequest(node)
@@ -82,7 +76,7 @@ func callForFiles(site site, keys []ids.FileKey, targets map[ids.NodeID][]int,
 	replies := site.callNodes(requests)
 	for _, node := range slices.Sorted(maps.Keys(targets)) {
 		if replies[node].GetIsPlacementChanged() {
-			return nil, errPlacementChanged
+			return errPlacementChanged
 		}
 		if states := replies[node].GetStates(); len(states) == len(targets[node]) {
 			for position, state := range states {
@@ -90,14 +84,5 @@ func callForFiles(site site, keys []ids.FileKey, targets map[ids.NodeID][]int,
 			}
 		}
 	}
-	return replies, nil
-}
-
-// collectKeys returns the distinct keys in one field of all replies, in ascending order.
-func collectKeys(replies map[ids.NodeID]*Reply, getField func(*Reply) []byte) []ids.FileKey {
-	var encoded []byte
-	for _, reply := range replies {
-		encoded = append(encoded, getField(reply)...)
-	}
-	return ids.SplitFileKeySet(encoded)
+	return nil
 }

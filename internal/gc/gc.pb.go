@@ -32,8 +32,6 @@ const (
 	Action_ACTION_DELETE Action = 3
 	// Appends the files to the node's queue.
 	Action_ACTION_POSTPONE Action = 4
-	// Returns whether the node has a copy that is derived from each file. The node's site map must have the epoch.
-	Action_ACTION_FIND_DEPENDENTS Action = 5
 )
 
 // Enum value maps for Action.
@@ -44,15 +42,13 @@ var (
 		2: "ACTION_CHECK",
 		3: "ACTION_DELETE",
 		4: "ACTION_POSTPONE",
-		5: "ACTION_FIND_DEPENDENTS",
 	}
 	Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED":     0,
-		"ACTION_LIST":            1,
-		"ACTION_CHECK":           2,
-		"ACTION_DELETE":          3,
-		"ACTION_POSTPONE":        4,
-		"ACTION_FIND_DEPENDENTS": 5,
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_LIST":        1,
+		"ACTION_CHECK":       2,
+		"ACTION_DELETE":      3,
+		"ACTION_POSTPONE":    4,
 	}
 )
 
@@ -235,20 +231,15 @@ type Reply struct {
 	States []FileState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=serafin.gc.v1.FileState" json:"states,omitempty"`
 	// The node has another placement version, and did nothing.
 	IsPlacementChanged bool `protobuf:"varint,2,opt,name=is_placement_changed,json=isPlacementChanged,proto3" json:"is_placement_changed,omitempty"`
-	// Fields 3 to 7 answer ACTION_LIST.
+	// The other fields answer ACTION_LIST.
 	StartId       uint64 `protobuf:"fixed64,3,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	CandidateKeys []byte `protobuf:"bytes,4,opt,name=candidate_keys,json=candidateKeys,proto3" json:"candidate_keys,omitempty"`
 	Cursor        []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	HasMore       bool   `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// On the node's own clock. It stays fixed during a round, so the round ends under any load.
 	QueuedBeforeUnixMicro int64 `protobuf:"varint,7,opt,name=queued_before_unix_micro,json=queuedBeforeUnixMicro,proto3" json:"queued_before_unix_micro,omitempty"`
-	// For ACTION_CHECK: the concatenated keys of the deletable files that may be bases of derived copies.
-	PossibleBaseKeys []byte `protobuf:"bytes,8,opt,name=possible_base_keys,json=possibleBaseKeys,proto3" json:"possible_base_keys,omitempty"`
-	// For ACTION_DELETE: the concatenated keys of the bases of the deleted copies.
-	ReleasedBaseKeys []byte           `protobuf:"bytes,9,opt,name=released_base_keys,json=releasedBaseKeys,proto3" json:"released_base_keys,omitempty"`
-	Dependents       *DependentReport `protobuf:"bytes,10,opt,name=dependents,proto3" json:"dependents,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -330,100 +321,6 @@ func (x *Reply) GetQueuedBeforeUnixMicro() int64 {
 	return 0
 }
 
-func (x *Reply) GetPossibleBaseKeys() []byte {
-	if x != nil {
-		return x.PossibleBaseKeys
-	}
-	return nil
-}
-
-func (x *Reply) GetReleasedBaseKeys() []byte {
-	if x != nil {
-		return x.ReleasedBaseKeys
-	}
-	return nil
-}
-
-func (x *Reply) GetDependents() *DependentReport {
-	if x != nil {
-		return x.Dependents
-	}
-	return nil
-}
-
-// DependentReport answers ACTION_FIND_DEPENDENTS.
-type DependentReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per file.
-	HasDependent []bool `protobuf:"varint,1,rep,packed,name=has_dependent,json=hasDependent,proto3" json:"has_dependent,omitempty"`
-	// False if the node may have copies that it cannot list.
-	IsIndexComplete bool `protobuf:"varint,2,opt,name=is_index_complete,json=isIndexComplete,proto3" json:"is_index_complete,omitempty"`
-	// One per file group, or none under another placement version: the node has lost no copy that it
-	// acknowledged and, if it is a replica, has all copies of the other members except down_nodes.
-	IsGroupSettled []bool   `protobuf:"varint,3,rep,packed,name=is_group_settled,json=isGroupSettled,proto3" json:"is_group_settled,omitempty"`
-	DownNodes      []uint32 `protobuf:"varint,4,rep,packed,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *DependentReport) Reset() {
-	*x = DependentReport{}
-	mi := &file_internal_gc_gc_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DependentReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DependentReport) ProtoMessage() {}
-
-func (x *DependentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gc_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DependentReport.ProtoReflect.Descriptor instead.
-func (*DependentReport) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gc_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *DependentReport) GetHasDependent() []bool {
-	if x != nil {
-		return x.HasDependent
-	}
-	return nil
-}
-
-func (x *DependentReport) GetIsIndexComplete() bool {
-	if x != nil {
-		return x.IsIndexComplete
-	}
-	return false
-}
-
-func (x *DependentReport) GetIsGroupSettled() []bool {
-	if x != nil {
-		return x.IsGroupSettled
-	}
-	return nil
-}
-
-func (x *DependentReport) GetDownNodes() []uint32 {
-	if x != nil {
-		return x.DownNodes
-	}
-	return nil
-}
-
 var File_internal_gc_gc_proto protoreflect.FileDescriptor
 
 const file_internal_gc_gc_proto_rawDesc = "" +
@@ -437,7 +334,7 @@ const file_internal_gc_gc_proto_rawDesc = "" +
 	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\x12%\n" +
 	"\x0esettled_cursor\x18\x06 \x01(\fR\rsettledCursor\x12<\n" +
 	"\x18queued_before_unix_micro\x18\a \x01(\x03H\x00R\x15queuedBeforeUnixMicro\x88\x01\x01B\x1b\n" +
-	"\x19_queued_before_unix_micro\"\xb5\x03\n" +
+	"\x19_queued_before_unix_micro\"\x99\x02\n" +
 	"\x05Reply\x120\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x18.serafin.gc.v1.FileStateR\x06states\x120\n" +
 	"\x14is_placement_changed\x18\x02 \x01(\bR\x12isPlacementChanged\x12\x19\n" +
@@ -445,26 +342,13 @@ const file_internal_gc_gc_proto_rawDesc = "" +
 	"\x0ecandidate_keys\x18\x04 \x01(\fR\rcandidateKeys\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x127\n" +
-	"\x18queued_before_unix_micro\x18\a \x01(\x03R\x15queuedBeforeUnixMicro\x12,\n" +
-	"\x12possible_base_keys\x18\b \x01(\fR\x10possibleBaseKeys\x12,\n" +
-	"\x12released_base_keys\x18\t \x01(\fR\x10releasedBaseKeys\x12>\n" +
-	"\n" +
-	"dependents\x18\n" +
-	" \x01(\v2\x1e.serafin.gc.v1.DependentReportR\n" +
-	"dependents\"\xab\x01\n" +
-	"\x0fDependentReport\x12#\n" +
-	"\rhas_dependent\x18\x01 \x03(\bR\fhasDependent\x12*\n" +
-	"\x11is_index_complete\x18\x02 \x01(\bR\x0fisIndexComplete\x12(\n" +
-	"\x10is_group_settled\x18\x03 \x03(\bR\x0eisGroupSettled\x12\x1d\n" +
-	"\n" +
-	"down_nodes\x18\x04 \x03(\rR\tdownNodes*\x87\x01\n" +
+	"\x18queued_before_unix_micro\x18\a \x01(\x03R\x15queuedBeforeUnixMicro*k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_LIST\x10\x01\x12\x10\n" +
 	"\fACTION_CHECK\x10\x02\x12\x11\n" +
 	"\rACTION_DELETE\x10\x03\x12\x13\n" +
-	"\x0fACTION_POSTPONE\x10\x04\x12\x1a\n" +
-	"\x16ACTION_FIND_DEPENDENTS\x10\x05*U\n" +
+	"\x0fACTION_POSTPONE\x10\x04*U\n" +
 	"\tFileState\x12\x17\n" +
 	"\x13FILE_STATE_RETAINED\x10\x00\x12\x18\n" +
 	"\x14FILE_STATE_DELETABLE\x10\x01\x12\x15\n" +
@@ -483,23 +367,21 @@ func file_internal_gc_gc_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gc_gc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gc_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_gc_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_gc_gc_proto_goTypes = []any{
-	(Action)(0),             // 0: serafin.gc.v1.Action
-	(FileState)(0),          // 1: serafin.gc.v1.FileState
-	(*Request)(nil),         // 2: serafin.gc.v1.Request
-	(*Reply)(nil),           // 3: serafin.gc.v1.Reply
-	(*DependentReport)(nil), // 4: serafin.gc.v1.DependentReport
+	(Action)(0),     // 0: serafin.gc.v1.Action
+	(FileState)(0),  // 1: serafin.gc.v1.FileState
+	(*Request)(nil), // 2: serafin.gc.v1.Request
+	(*Reply)(nil),   // 3: serafin.gc.v1.Reply
 }
 var file_internal_gc_gc_proto_depIdxs = []int32{
 	0, // 0: serafin.gc.v1.Request.action:type_name -> serafin.gc.v1.Action
 	1, // 1: serafin.gc.v1.Reply.states:type_name -> serafin.gc.v1.FileState
-	4, // 2: serafin.gc.v1.Reply.dependents:type_name -> serafin.gc.v1.DependentReport
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_gc_gc_proto_init() }
@@ -514,7 +396,7 @@ func file_internal_gc_gc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gc_gc_proto_rawDesc), len(file_internal_gc_gc_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

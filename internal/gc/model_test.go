@@ -34,7 +34,6 @@ type modelNode struct {
 	clockOffset time.Duration
 	replica     *replica
 	isDown      bool
-	derivedState
 }
 
 func (n *modelNode) GetTime() time.Time {
@@ -62,7 +61,7 @@ func (n *modelNode) restartNode() {
 	n.replica = &replica{
 		store: n, startID: w.random.Uint64() | 1, gracePeriod: w.gracePeriod,
 		getPlacementVersion: func() uint64 { return n.site.files.Version },
-		getEpoch:            func() uint64 { return n.epoch }, allowsDerived: func() bool { return true },
+		allowsLargeBatches:  func() bool { return true },
 	}
 }
 
@@ -73,7 +72,7 @@ func (n *modelNode) holdsFile(key ids.FileKey) bool {
 
 func (n *modelNode) putFile(key ids.FileKey, uploadTime time.Time) {
 	results := make(chan error, 1)
-	n.Put(key, n.site.world.getContent(key), uploadTime, func(_ bool, err error) { results <- err })
+	n.Put(key, key[:], uploadTime, func(_ bool, err error) { results <- err })
 	require.NoError(n.site.world.t, <-results)
 }
 
@@ -88,16 +87,11 @@ func (n *modelNode) serveRequest(request *Request) *Reply {
 	if n.isDown {
 		return nil
 	}
-	if request.Action == Action_ACTION_FIND_DEPENDENTS {
-		return n.reportDependents(request)
-	}
 	switch rule := n.site.world.removedRule; {
 	case rule == ruleStartID:
 		request.StartId = n.replica.startID
 	case rule == rulePlacementVersion:
 		request.PlacementVersion = n.site.files.Version
-	case rule == rulePostponeBase && request.Action == Action_ACTION_POSTPONE:
-		request.FileKeys = ids.JoinFileKeys(slices.DeleteFunc(ids.SplitFileKeySet(request.FileKeys), n.site.hasDependent))
 	case rule == rulePostpone && request.Action == Action_ACTION_POSTPONE:
 		return &Reply{}
 	}
@@ -160,12 +154,10 @@ type modelSite struct {
 	files  *placement.Files
 	// graceEnds holds the time until which each acknowledged upload must be kept.
 	graceEnds map[ids.FileKey]time.Duration
-	// lostBases holds the bases whose copies were all damaged, until they are fetched again.
-	lostBases map[ids.FileKey]bool
 }
 
 func newModelSite(w *world) *modelSite {
-	s := &modelSite{world: w, nodes: map[ids.NodeID]*modelNode{}, epoch: 1, graceEnds: map[ids.FileKey]time.Duration{}, lostBases: map[ids.FileKey]bool{}}
+	s := &modelSite{world: w, nodes: map[ids.NodeID]*modelNode{}, epoch: 1, graceEnds: map[ids.FileKey]time.Duration{}}
 	for id := ids.NodeID(1); id <= modelNodeCount; id++ {
 		s.nodes[id] = &modelNode{site: s, id: id, fs: vfs.NewMem(), clockOffset: time.Duration(w.random.IntN(24)-12) * time.Hour}
 		s.nodes[id].restartNode()
@@ -200,8 +192,6 @@ func (s *modelSite) callNodes(requests map[ids.NodeID]*Request) map[ids.NodeID]*
 	for _, id := range slices.Sorted(maps.Keys(requests)) {
 		if reply := sendRequest(s.world, func() *Reply { return s.nodes[id].serveRequest(requests[id]) }, requests[id].Action == Action_ACTION_DELETE); reply != nil {
 			replies[id] = reply
-		} else if s.world.removedRule == ruleEveryNode && requests[id].Action == Action_ACTION_FIND_DEPENDENTS {
-			replies[id] = &Reply{Dependents: &DependentReport{IsIndexComplete: true, HasDependent: make([]bool, len(requests[id].FileKeys)/ids.FileKeyLength)}}
 		}
 	}
 	return replies
@@ -241,9 +231,8 @@ func (s *modelSite) isReferenced(key ids.FileKey) bool {
 
 func (s *modelSite) checkInvariants(keys ...ids.FileKey) {
 	for _, key := range keys {
-		s.checkDependents(key)
 		switch copyCount := len(s.getHolders(key)); {
-		case copyCount >= writeQuorum, s.world.isDerived(key), s.lostBases[key]:
+		case copyCount >= writeQuorum:
 		case s.isReferenced(key):
 			s.world.reportViolation(errReferencedFileLost, key, copyCount)
 		case s.world.now < s.graceEnds[key]:
@@ -255,7 +244,6 @@ func (s *modelSite) checkInvariants(keys ...ids.FileKey) {
 // pinOnQuorum pins a file on two live nodes of its list, after writing it if shouldWrite is set.
 func (s *modelSite) pinOnQuorum(key ids.FileKey, epoch uint64, shouldWrite bool) (isDurable bool) {
 	files, holderCount := s.files, 0
-	pinCopy, finishWrite := s.newCopyPinner(key, epoch, shouldWrite)
 	for _, index := range s.world.random.Perm(modelListLength) {
 		if s.world.yield(); s.files != files {
 			return false
@@ -264,9 +252,12 @@ func (s *modelSite) pinOnQuorum(key ids.FileKey, epoch uint64, shouldWrite bool)
 		if node.isDown {
 			continue
 		}
-		if pinCopy(node) && s.files == files {
+		if shouldWrite {
+			node.putFile(key, node.GetTime())
+		}
+		if node.pinFile(key, epoch) {
 			if holderCount++; holderCount == writeQuorum {
-				return finishWrite()
+				return true
 			}
 		}
 	}
@@ -276,7 +267,6 @@ func (s *modelSite) pinOnQuorum(key ids.FileKey, epoch uint64, shouldWrite bool)
 func (s *modelSite) uploadFile(key ids.FileKey) {
 	if startTime := s.world.now; s.pinOnQuorum(key, s.getCachedEpoch(), true) {
 		s.graceEnds[key] = max(s.graceEnds[key], startTime+s.world.gracePeriod)
-		s.checkDependents(key)
 	}
 }
 
@@ -333,10 +323,6 @@ func (s *modelSite) recoverSiteMap() {
 
 // repairFile copies a file to the live nodes of its list that lack it.
 func (s *modelSite) repairFile(key ids.FileKey) {
-	if s.world.isDerived(key) {
-		s.repairDerivedFile(key)
-		return
-	}
 	if !slices.ContainsFunc(s.getHolders(key), func(node *modelNode) bool { return !node.isDown }) {
 		return
 	}
@@ -357,15 +343,11 @@ func (s *modelSite) replaceDisk(node *modelNode) {
 	// Postponed candidates that are lost with a disk can leak files. The model keeps them, to check for other leaks.
 	queued, err := node.ListCandidates(node.GetTime().Add(time.Hour), math.MaxInt32)
 	require.NoError(s.world.t, err)
-	forms := map[ids.FileKey]ids.FileForm{}
-	for _, key := range keys {
-		forms[key] = node.getForm(key)
-	}
 	node.fs = vfs.NewMem()
 	node.restartNode()
 	require.NoError(s.world.t, node.AddCandidates(queued.Keys, node.GetTime()))
 	for _, key := range keys {
-		node.putForm(key, forms[key], node.GetTime())
+		node.putFile(key, node.GetTime())
 	}
 }
 
@@ -380,7 +362,6 @@ func (s *modelSite) moveFiles() {
 		if len(holders) == 0 {
 			continue
 		}
-		form := s.joinForms(key, holders)
 		for _, node := range holders {
 			info, _ := node.Stat(key)
 			if age = min(age, node.GetTime().Sub(info.UploadTime)); !slices.Contains(replicas, node.id) {
@@ -389,8 +370,8 @@ func (s *modelSite) moveFiles() {
 			}
 		}
 		for _, id := range replicas {
-			if node := s.nodes[id]; age < s.world.gracePeriod || !node.holdsFile(key) || node.getForm(key) != form {
-				node.putForm(key, form, node.GetTime().Add(-age))
+			if node := s.nodes[id]; age < s.world.gracePeriod || !node.holdsFile(key) {
+				node.putFile(key, node.GetTime().Add(-age))
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"serafin.example/store/internal/pack"
 )
 
-// Store is one node's files. The methods are those of pack.Store and blob.LocalReplica.
+// Store is one node's files. The methods are those of pack.Store.
 type Store interface {
 	GetTime() time.Time
 	ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error)
@@ -18,10 +18,6 @@ type Store interface {
 	AddCandidates(keys []ids.FileKey, queueTime time.Time) error
 	CanDelete(key ids.FileKey, condition pack.DeleteCondition) (bool, error)
 	DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error)
-	StatCopy(key ids.FileKey) (pack.Info, error)
-	ListDependents(base ids.FileKey, limit int) ([]ids.FileKey, error)
-	IsIndexComplete() bool
-	FindSettledGroups() (isSettled []bool, downNodes []ids.NodeID)
 }
 
 // replica is a node's side of a round. It keeps no state between requests.
@@ -33,10 +29,8 @@ type replica struct {
 	startID             uint64
 	gracePeriod         time.Duration
 	getPlacementVersion func() uint64
-	// getEpoch returns the epoch of the site map on the node's disk, at which it pins the bases of new derived copies.
-	getEpoch func() uint64
-	// allowsDerived is false under a cluster version without derived copies, whose nodes do not know ACTION_FIND_DEPENDENTS.
-	allowsDerived func() bool
+	// allowsLargeBatches is false under cluster version 1, whose nodes decode at most maxRequestKeys keys.
+	allowsLargeBatches func() bool
 }
 
 // getGraceCutoff uses the clock that has stamped this node's files. No time crosses between nodes.
@@ -55,8 +49,6 @@ func (r *replica) serveRequest(request *Request) (*Reply, error) {
 		return r.listCandidates(request)
 	case Action_ACTION_POSTPONE:
 		return &Reply{}, r.store.AddCandidates(keys, r.store.GetTime())
-	case Action_ACTION_FIND_DEPENDENTS:
-		return r.reportDependents(request, keys)
 	case Action_ACTION_CHECK, Action_ACTION_DELETE:
 		condition := pack.DeleteCondition{Epoch: request.Epoch, UploadedBefore: r.getGraceCutoff()}
 		if request.PlacementVersion != r.getPlacementVersion() {
@@ -82,8 +74,8 @@ func (r *replica) listCandidates(request *Request) (*Reply, error) {
 		queuedBefore = time.UnixMicro(*request.QueuedBeforeUnixMicro)
 	}
 	limit := maxRequestKeys
-	if r.allowsDerived() {
-		limit = keysPerNode // The same cluster version has raised the limit of decodeKeys.
+	if r.allowsLargeBatches() {
+		limit = keysPerNode
 	}
 	page, err := r.store.ListCandidates(queuedBefore, limit)
 	if err == nil && len(page.Keys) == 0 {
@@ -106,19 +98,12 @@ func (r *replica) checkFiles(keys []ids.FileKey, condition pack.DeleteCondition)
 			return nil, err
 		case canDelete:
 			reply.States[index] = FileState_FILE_STATE_DELETABLE
-			if info, err := r.store.StatCopy(key); r.allowsDerived() && (err != nil || info.Size >= pack.MinBaseSize) {
-				reply.PossibleBaseKeys = append(reply.PossibleBaseKeys, key[:]...)
-			}
 		}
 	}
 	return reply, nil
 }
 
 func (r *replica) deleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (*Reply, error) {
-	infos := make([]pack.Info, len(keys))
-	for index, key := range keys {
-		infos[index], _ = r.store.StatCopy(key) // An absent copy releases no base.
-	}
 	var results []bool
 	for page := range slices.Chunk(keys, maxRequestKeys) {
 		pageResults, err := r.store.DeleteFiles(page, condition)
@@ -131,9 +116,6 @@ func (r *replica) deleteFiles(keys []ids.FileKey, condition pack.DeleteCondition
 	for index, isDeleted := range results {
 		if isDeleted {
 			reply.States[index] = FileState_FILE_STATE_ABSENT
-		}
-		if base := infos[index].Form.GetBase(keys[index]); isDeleted && base.Size > 0 {
-			reply.ReleasedBaseKeys = append(reply.ReleasedBaseKeys, base.Key[:]...)
 		}
 	}
 	return reply, nil

@@ -1,6 +1,6 @@
 // Package gc deletes the files of a site that no envelope references. docs/cleanup.md has the rules.
 //
-// round.go, sources.go, copies.go, dependents.go and replica.go hold the decisions. They have no I/O, goroutine or
+// round.go, sources.go, copies.go and replica.go hold the decisions. They have no I/O, goroutine or
 // wall clock, so a simulation can run them under any schedule. service.go connects them to a node.
 package gc
 
@@ -73,31 +73,24 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 	if err != nil {
 		return err
 	}
-	var releasedBases []ids.FileKey
 	for keys := range slices.Chunk(unreferenced, r.deleteBatchSize) {
-		remaining, bases, err := r.deleteFiles(keys)
+		remaining, err := r.deleteFiles(keys)
 		if err != nil {
 			return err
 		}
 		if err := r.postponeFiles(remaining); err != nil {
 			return err
 		}
-		releasedBases = append(releasedBases, bases...)
 	}
-	if len(releasedBases) == 0 {
-		return nil
-	}
-	// These are referenced or queued in any case. Without this, a purge would free them one grace period late.
-	slices.SortFunc(releasedBases, ids.CompareFileKeys)
-	return r.settleCandidates(slices.Compact(releasedBases))
+	return nil
 }
 
 func newShardError(id ids.Shard) error {
 	return fmt.Errorf("shard %d did not answer, or is not in sync with the peer site", id)
 }
 
-// checkFiles counts every reason to keep an unreferenced file as a node that retains it.
-func (r *round) checkFiles(keys []ids.FileKey) ([]fileCopies, error) {
+// deleteFiles deletes unreferenced files, and returns those that a node may still hold.
+func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err error) {
 	if r.site.getPlacement().Version != r.placement.Version {
 		return nil, errPlacementChanged
 	}
@@ -106,33 +99,21 @@ func (r *round) checkFiles(keys []ids.FileKey) ([]fileCopies, error) {
 	if err != nil {
 		return nil, err
 	}
-	retainBases(r.site, r.placement, keys, files, r.epoch)
 	// The peer's upload time counts too: an upload during an outage renews only one site's.
 	isRetainedAtPeer, err := r.site.checkPeerSite(keys)
-	for index, isRetained := range isRetainedAtPeer {
-		if isRetained {
-			files[index].retainedCount++
-		}
-	}
-	return files, err
-}
-
-// deleteFiles deletes unreferenced files. It returns those that a node may still hold, and the bases of the deleted copies.
-func (r *round) deleteFiles(keys []ids.FileKey) (remaining, releasedBases []ids.FileKey, err error) {
-	files, err := r.checkFiles(keys)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	targets := map[ids.NodeID][]int{}
 	for index, file := range files {
-		if !file.isRetained() {
+		if !file.isRetained() && !isRetainedAtPeer[index] {
 			for _, node := range file.deletableNodes {
 				targets[node] = append(targets[node], index)
 			}
 		}
 	}
 	deletedCounts := make([]int, len(keys))
-	replies, err := callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
+	err = callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
 		return &Request{Action: Action_ACTION_DELETE, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
 	}, func(_ ids.NodeID, index int, state FileState) {
 		if state == FileState_FILE_STATE_ABSENT {
@@ -146,7 +127,7 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining, releasedBases []ids.
 			r.totals.deletedCount++
 		}
 	}
-	return remaining, collectKeys(replies, (*Reply).GetReleasedBaseKeys), err
+	return remaining, err
 }
 
 // postponeFiles moves candidates to the end of this node's queue, so that they hold up no source.

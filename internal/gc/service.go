@@ -36,9 +36,6 @@ const (
 	maxRetryDelay = 10 * time.Second
 	// maxHandlerCount leaves room for overlapping rounds of both sites.
 	maxHandlerCount = 16
-	// A node waits for epochTimeout for the site map with a round's epoch.
-	epochTimeout      = time.Second
-	epochPollInterval = 5 * time.Millisecond
 )
 
 // Options configures a Service.
@@ -71,11 +68,10 @@ func New(options Options) *Service {
 	s.replica = replica{
 		store: options.Store, startID: rand.Uint64() | 1, gracePeriod: options.GracePeriod,
 		getPlacementVersion: func() uint64 { return s.getPlacement().Version },
-		getEpoch:            func() uint64 { return options.SiteMap.GetMap().GetEpoch() },
-		allowsDerived:       func() bool { return options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) },
+		allowsLargeBatches:  func() bool { return options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) },
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.registerHandler(methodCallNode, transport.ScopeSite, s.serveNodeRequest)
+	s.registerHandler(methodCallNode, transport.ScopeSite, s.replica.serveRequest)
 	s.registerHandler(methodCheckSite, transport.ScopeCluster, s.serveSiteCheck)
 	s.runner.Go(s.runRounds)
 	return s
@@ -144,24 +140,6 @@ func (s *Service) registerHandler(method transport.Method, scope transport.Scope
 			request.Answer(serveEncoded(request.Payload))
 		}()
 	})
-}
-
-func (s *Service) serveNodeRequest(request *Request) (*Reply, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, epochTimeout)
-	defer cancel()
-	for request.Action == Action_ACTION_FIND_DEPENDENTS && s.replica.getEpoch() < request.Epoch && ctx.Err() == nil {
-		_ = ctxtime.Sleep(ctx, epochPollInterval) // The replica refuses the request after the timeout.
-	}
-	return s.replica.serveRequest(request)
-}
-
-// FindBases reports for each key whether a node that answers has a copy which is derived from it.
-func (s *Service) FindBases(keys []ids.FileKey) (isBase []bool) {
-	for page := range slices.Chunk(keys, maxRequestKeys) {
-		hasDependent, _ := findDependents(s, s.getPlacement(), page, 0)
-		isBase = append(isBase, hasDependent...)
-	}
-	return isBase
 }
 
 func (s *Service) serveSiteCheck(request *Request) (*Reply, error) {

@@ -50,8 +50,6 @@ const (
 	faultRestart
 	faultMove
 	faultRecovery
-	// faultDerived adds derived files, and the faults of derived_model_test.go.
-	faultDerived
 	allFaults = faultNetwork | faultRestart | faultMove | faultRecovery
 )
 
@@ -80,10 +78,6 @@ type world struct {
 	now         time.Duration
 	sites       [2]*modelSite
 	keys        []ids.FileKey
-	// bases maps each derived file to the files from which a writer may derive it.
-	bases map[ids.FileKey][]ids.FileKey
-	// inactiveCount counts the files at the start of keys that only one task uses.
-	inactiveCount int
 
 	faults    faultSet
 	isLinkCut bool
@@ -231,8 +225,6 @@ func (w *world) applyRandomEvent() {
 	node := s.nodes[s.getNodes()[w.random.IntN(modelNodeCount)]]
 	isDrawn := func(permille int) bool { return w.random.IntN(1000) < permille }
 	switch {
-	case w.hasFault(faultDerived, 3):
-		s.applyDerivedEvent(node, key)
 	case isDrawn(150) && len(w.tasks) < maxTaskCount:
 		w.startRandomWork(s, key)
 	case isDrawn(50) && len(w.lateRequests) > 0:
@@ -240,7 +232,7 @@ func (w *world) applyRandomEvent() {
 	case isDrawn(20):
 		s.repairFile(key)
 	case isDrawn(10):
-		node.setDown(w.hasFault(faultNetwork, 8))
+		node.isDown = w.hasFault(faultNetwork, 8)
 	case isDrawn(2):
 		w.isLinkCut = w.hasFault(faultNetwork, 15)
 	case isDrawn(1) && w.hasFault(faultRestart, 100):
@@ -259,7 +251,7 @@ func (w *world) endFaults() {
 	w.faults, w.isLinkCut = 0, false
 	for _, s := range w.sites {
 		for _, node := range s.nodes {
-			node.isDown, node.hasUnreadPack = false, false
+			node.isDown = false
 		}
 	}
 	for len(w.tasks) > 0 {
@@ -287,7 +279,7 @@ func (w *world) collectAndCheck() {
 	for _, s := range w.sites {
 		s.checkInvariants(w.keys...)
 		for _, key := range w.keys {
-			if copyCount := len(s.getHolders(key)); copyCount > 0 && !s.isReferenced(key) && !s.hasDependent(key) {
+			if copyCount := len(s.getHolders(key)); copyCount > 0 && !s.isReferenced(key) {
 				w.reportViolation(errFileLeaked, key, copyCount)
 			}
 		}
@@ -298,13 +290,9 @@ func (w *world) collectAndCheck() {
 func runSimulation(t *testing.T, seed uint64, faults faultSet, removedRule rule) *world {
 	w := newWorld(t, seed, []time.Duration{0, 50 * stepDuration, 300 * stepDuration}[seed%3], removedRule)
 	w.faults = faults
-	lastStep := stepCount
-	if faults&faultDerived != 0 {
-		w.bases, lastStep = map[ids.FileKey][]ids.FileKey{}, derivedStepCount
-	}
-	for step := 0; step < lastStep && w.violation == nil; step++ {
-		for len(w.keys)-w.inactiveCount < activeFileCount+step/stepsPerFile {
-			w.drawBases(w.addFile())
+	for step := 0; step < stepCount && w.violation == nil; step++ {
+		for len(w.keys) < activeFileCount+step/stepsPerFile {
+			w.addFile()
 		}
 		w.applyRandomEvent()
 		w.resumeRandomTask()
@@ -344,17 +332,6 @@ func TestSimulationFailsWithoutEachRule(t *testing.T) {
 		ruleGraceAtDelete:    {0, errUploadLost},
 		rulePostpone:         {0, errFileLeaked},
 		ruleReleasedList:     {0, errFileLeaked},
-
-		ruleDependents:     {faultDerived, errBaseLost},
-		ruleEveryNode:      {faultDerived, errBaseLost},
-		ruleSettledGroup:   {faultDerived, errBaseLost},
-		ruleCompleteIndex:  {faultDerived, errBaseLost},
-		ruleReportEpoch:    {faultDerived, errBaseLost},
-		ruleWritePinsBase:  {faultDerived, errBaseLost},
-		ruleSecondBasePin:  {faultDerived, errBaseLost},
-		ruleCopyPinsBase:   {faultDerived, errBaseLost},
-		ruleLookupPinsBase: {faultDerived, errBaseLost},
-		rulePostponeBase:   {faultDerived, errFileLeaked},
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			t.Parallel()

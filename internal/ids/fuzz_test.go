@@ -26,13 +26,3 @@ func FuzzParseIDs(f *testing.F) {
 		}
 	})
 }
-
-func FuzzCutFileForm(f *testing.F) {
-	f.Add(AppendFileForm(nil, FileForm{}))
-	f.Add(append(AppendFileForm(nil, FileForm{BaseHash: Hash{1}, BaseSize: 7}), "appended"...))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if form, rest, err := CutFileForm(data); err == nil {
-			require.Equal(t, data, append(AppendFileForm(nil, form), rest...))
-		}
-	})
-}

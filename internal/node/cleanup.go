@@ -20,10 +20,6 @@ func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondi
 	return s.files.Local.DeleteFiles(keys, condition)
 }
 
-func (s cleanupStore) FindSettledGroups() ([]bool, []ids.NodeID) {
-	return s.files.Local.FindSettledGroups()
-}
-
 // startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.
 func (n *node) startFileCleanup() {
 	process := n.process

@@ -39,7 +39,7 @@ func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page Candidat
 		if h, cursor, err = s.findNextRecord(cursor); err != nil {
 			return CandidatePage{}, err
 		}
-		isQueued := h != nil && !h.isExamined && h.kind != kindDelete && h.kind != kindObsolete && h.kind != kindSuperseded
+		isQueued := h != nil && !h.isExamined && h.kind != kindDelete && h.kind != kindObsolete
 		if h == nil || isQueued && h.uploadUnixMicro >= queuedBefore.UnixMicro() {
 			break
 		}
@@ -63,7 +63,7 @@ func (s *Store) findNextRecord(start location) (*header, location, error) {
 	for {
 		state, _ := s.index.packs.getState(start.pack)
 		if int64(start.offset) < state.length {
-			h, offset, err := s.findHeader(start, state.length)
+			h, offset, err := s.findHeader(start)
 			if err != nil || h != nil && offset < state.length {
 				return h, location{pack: start.pack, offset: uint32(offset)}, err
 			}
@@ -80,9 +80,9 @@ func (s *Store) findNextRecord(start location) (*header, location, error) {
 	}
 }
 
-func (s *Store) readHeader(start location, packLength int64) (h header, isValid bool) {
+func (s *Store) readHeader(start location) (h header, isValid bool) {
 	offset := int64(start.offset)
-	data, err := s.files.readBytes(start.pack, ids.FileKey{}, offset, int(min(int64(derivedHeaderLength), packLength-offset)))
+	data, err := s.files.readBytes(start.pack, ids.FileKey{}, offset, headerLength)
 	if err != nil {
 		return h, false
 	}
@@ -90,8 +90,8 @@ func (s *Store) readHeader(start location, packLength int64) (h header, isValid 
 }
 
 // findHeader returns nil if the pack is missing or has no intact record from start on.
-func (s *Store) findHeader(start location, packLength int64) (found *header, foundOffset int64, err error) {
-	if h, isValid := s.readHeader(start, packLength); isValid {
+func (s *Store) findHeader(start location) (found *header, foundOffset int64, err error) {
+	if h, isValid := s.readHeader(start); isValid {
 		return &h, int64(start.offset), nil
 	}
 	file, err := s.disk.openFile(s.disk.getPackPath(start.pack, ids.FileKey{}))

@@ -28,8 +28,8 @@ type committer struct {
 	// The state of the current batch.
 	batch, accepted, tasks []*request
 	records                []*logRecord
-	// batchEntries holds the form and the upload time that each accepted upload leaves.
-	batchEntries map[ids.FileKey]entry
+	// uploadTimes holds the upload time, in Unix microseconds, of each accepted upload.
+	uploadTimes map[ids.FileKey]int64
 }
 
 // runOnce finishes the current batch and starts the next. Once the queue is closed and empty, it makes
@@ -97,46 +97,28 @@ func (c *committer) finishBatch(err error) {
 	clear(c.accepted)
 	clear(c.records)
 	clear(c.tasks)
-	clear(c.batchEntries)
+	clear(c.uploadTimes)
 	c.accepted, c.records, c.tasks = c.accepted[:0], c.records[:0], c.tasks[:0]
 }
 
 func (c *committer) planUpload(r *request) {
-	held, isInBatch := c.batchEntries[r.key]
-	if !isInBatch {
-		held = r.previous
-	}
-	isHeld := isInBatch || held.isPresent()
-	replacesDerived := held.form.IsDerived() && !r.form.IsDerived()
-	if replacesDerived && isInBatch {
-		// The derived copy has no location yet, so no record could name it.
-		c.store.queue.requeueRequest(r)
-		return
-	}
-	next := entry{form: r.form}
-	if r.kind == kindFile && isHeld && !replacesDerived {
+	batchUploadTime, isInBatch := c.uploadTimes[r.key]
+	if r.kind == kindFile && (isInBatch || r.previous.isPresent()) {
 		if !isInBatch && r.verifiedLocation != r.previous.location {
 			c.verifiers.Go(func() { c.verifyHeldCopy(r) })
 			return
 		}
-		if held.form.IsDerived() && held.form != r.form {
-			c.store.queue.completeRequests(ErrOtherBase, r)
-			return
-		}
-		r.kind, r.form, next.form = kindRenewal, ids.FileForm{}, held.form
+		r.kind = kindRenewal
 	}
-	r.result = !isHeld
+	r.result = !isInBatch && !r.previous.isPresent()
 	// Each record carries the latest upload time, so that replay needs no superseded record.
-	if isHeld {
-		r.uploadUnixMicro = max(r.uploadUnixMicro, held.uploadUnixMicro)
+	if r.previous.isPresent() {
+		r.uploadUnixMicro = max(r.uploadUnixMicro, r.previous.uploadUnixMicro)
 	}
-	if replacesDerived {
-		record := &logRecord{header: header{kind: kindSuperseded, key: r.key}}
-		record.setDeletedCopy(held.location)
-		c.records = append(c.records, record)
+	if isInBatch {
+		r.uploadUnixMicro = max(r.uploadUnixMicro, batchUploadTime)
 	}
-	next.uploadUnixMicro = r.uploadUnixMicro
-	c.batchEntries[r.key] = next
+	c.uploadTimes[r.key] = r.uploadUnixMicro
 	c.accepted = append(c.accepted, r)
 }
 
@@ -155,7 +137,7 @@ func (c *committer) verifyHeldCopy(r *request) {
 // planDelete removes the entry before the tombstone is written, and does not restore it if the write
 // fails. A tombstone may reach the disk despite an error, so no later Pin may rely on the file.
 func (c *committer) planDelete(r *request) {
-	_, isInBatch := c.batchEntries[r.key]
+	_, isInBatch := c.uploadTimes[r.key]
 	r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition) &&
 		c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
 	if r.result {

@@ -138,12 +138,6 @@ func (s *Store) isRecordNeeded(record *logRecord, current entry) bool {
 		return current.pack == packID{marker: record.streamedMarker}
 	case kindRenewal:
 		return current.hasCopy() && record.uploadUnixMicro >= current.uploadUnixMicro
-	case kindSuperseded:
-		// A crash may have torn the whole copy off the batch.
-		if current.location == record.getDeletedCopy() {
-			return false
-		}
-		fallthrough
 	case kindDelete, kindObsolete:
 		target := record.getDeletedCopy().pack
 		_, isOnDisk := s.index.packs.getState(target)
@@ -167,7 +161,7 @@ func (c *committer) copyRecords(records []*logRecord) error {
 			continue
 		}
 		record.isExamined = record.isExamined || record.location.isBefore(s.index.progress.getCleanupCursor())
-		if record.kind == kindDelete || record.kind == kindSuperseded {
+		if record.kind == kindDelete {
 			// The file may have been uploaded again.
 			record.kind = kindObsolete
 		}

@@ -27,7 +27,7 @@ type packCopier struct {
 // copyByHeaders reads no dead payload. It returns packLength, or the offset of the first damage, where a scan must continue.
 func (c *packCopier) copyByHeaders(packLength int64) (offset int64, err error) {
 	for offset = preambleLength; offset < packLength; {
-		h, isValid := c.store.readHeader(location{pack: c.id, offset: uint32(offset)}, packLength)
+		h, isValid := c.store.readHeader(location{pack: c.id, offset: uint32(offset)})
 		if !isValid {
 			break
 		}
@@ -45,7 +45,7 @@ func (c *packCopier) readPayload(h *header, offset int64) (payload iobuffer.Shar
 	if h.getPayloadLength() == 0 {
 		return payload, nil
 	}
-	payload, err = c.store.files.readBytes(c.id, h.key, offset+int64(getHeaderLength(h.form)), h.getPayloadLength())
+	payload, err = c.store.files.readBytes(c.id, h.key, offset+headerLength, h.getPayloadLength())
 	if err != nil || !h.matchesPayload(payload.Data) {
 		err = errScanStopped
 	}

@@ -179,7 +179,7 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	s := openTestStore(t, vfs.Default, t.TempDir(), defaultLimits)
 	path, _ := getRecordPosition(t, s, storeNewFiles(t, s, 0, 100)[0])
 	require.NoError(t, s.Close())
-	preamble := appendPreamble(nil, packID{}, derivedVersion)[:preambleLength-checksumLength]
+	preamble := appendPreamble(nil, packID{})[:preambleLength-checksumLength]
 	preamble[len(preambleMagic)]++
 	require.NoError(t, os.WriteFile(path, binary.LittleEndian.AppendUint64(preamble, xxh3.Hash(preamble)), 0o600))
 	_, err := Open(Options{Directory: s.disk.directory})

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
-
-	"serafin.example/store/internal/ids"
 )
 
 // location is a position in a pack.
@@ -41,9 +39,7 @@ func parseLocation(data []byte) location {
 // entry is the index's value for one file. The zero value means that the file is absent.
 type entry struct {
 	location
-	// size is the number of stored bytes, which follow the base if form is derived.
 	size            int64
-	form            ids.FileForm
 	uploadUnixMicro int64
 	// isDamaged marks a copy whose last read failed. It counts as absent, but its bytes stay on disk.
 	isDamaged bool
@@ -61,7 +57,7 @@ func (e entry) getPresentSize() int64 {
 }
 
 func (e entry) getInfo() Info {
-	return Info{Size: e.form.BaseSize + e.size, Form: e.form, UploadTime: time.UnixMicro(e.uploadUnixMicro)}
+	return Info{Size: e.size, UploadTime: time.UnixMicro(e.uploadUnixMicro)}
 }
 
 // applyRecord returns the entry that results from the log record h at recordLocation.
@@ -72,12 +68,12 @@ func (e entry) applyRecord(h *header, recordLocation location) entry {
 	}
 	switch {
 	case h.kind == kindFile:
-		next.location, next.form = recordLocation, h.form
+		next.location = recordLocation
 	case h.kind == kindStreamed:
 		next.pack.marker = h.streamedMarker
 	case h.kind == kindRenewal && e.hasCopy():
-		next.location, next.size, next.form, next.isDamaged = e.location, e.size, e.form, e.isDamaged
-	case h.kind == kindCandidate, h.kind == kindSuperseded, h.kind == kindObsolete && e.location != h.getDeletedCopy():
+		next.location, next.size, next.isDamaged = e.location, e.size, e.isDamaged
+	case h.kind == kindCandidate, h.kind == kindObsolete && e.location != h.getDeletedCopy():
 		return e
 	default:
 		return entry{}
@@ -89,9 +85,6 @@ func appendEntry(buffer []byte, e entry) []byte {
 	buffer = appendLocation(buffer, e.location)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.size))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.uploadUnixMicro))
-	if e.form.IsDerived() {
-		buffer = ids.AppendFileForm(buffer, e.form)
-	}
 	if e.isDamaged {
 		buffer = append(buffer, 1)
 	}
@@ -99,21 +92,13 @@ func appendEntry(buffer []byte, e entry) []byte {
 }
 
 func parseEntry(data []byte) (entry, error) {
-	length := entryLength
-	var form ids.FileForm
-	if len(data) >= entryLength+ids.MaxFileFormLength {
-		if form, _, _ = ids.CutFileForm(data[entryLength:]); form.IsDerived() {
-			length += ids.MaxFileFormLength
-		}
-	}
-	if len(data) != length && len(data) != length+1 {
-		return entry{}, fmt.Errorf("index entry has %d bytes, expected %d", len(data), length)
+	if len(data) != entryLength && len(data) != entryLength+1 {
+		return entry{}, fmt.Errorf("index entry has %d bytes, expected %d", len(data), entryLength)
 	}
 	return entry{
 		location:        parseLocation(data),
 		size:            int64(binary.LittleEndian.Uint64(data[locationLength:])),
 		uploadUnixMicro: int64(binary.LittleEndian.Uint64(data[locationLength+8:])),
-		isDamaged:       len(data) > length,
-		form:            form,
+		isDamaged:       len(data) > entryLength,
 	}, nil
 }

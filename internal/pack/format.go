@@ -13,15 +13,11 @@ import (
 
 // docs/pack-format.md describes the layouts in this file.
 const (
-	formatVersion = 1
-	// derivedVersion is that of a header with a form, and of a pack or an index that may hold one.
-	derivedVersion = 2
+	formatVersion  = 1
 	preambleMagic  = "SRFNPACK"
 	checksumLength = 8
 	preambleLength = 32
 	headerLength   = 102
-	// derivedHeaderLength includes the form.
-	derivedHeaderLength = headerLength + ids.MaxFileFormLength
 )
 
 var errUnsupportedVersion = errors.New("unsupported format version")
@@ -44,14 +40,13 @@ func comparePacks(a, b packID) int {
 type recordKind uint8
 
 const (
-	kindFile       recordKind = iota + 1 // a whole file follows the header
-	kindChunk                            // one chunk of a streamed file follows the header
-	kindStreamed                         // commits the streamed file in the pack streamedMarker
-	kindRenewal                          // raises the upload time
-	kindDelete                           // tombstone for whichever copy is current; names the copy that it deleted
-	kindObsolete                         // tombstone for the named copy only, so it is valid anywhere later in the log
-	kindCandidate                        // queues the key for cleanup, whether or not the file is held
-	kindSuperseded                       // names the derived copy that a whole one in the same batch replaces; a replay ignores it
+	kindFile      recordKind = iota + 1 // a whole file follows the header
+	kindChunk                           // one chunk of a streamed file follows the header
+	kindStreamed                        // commits the streamed file in the pack streamedMarker
+	kindRenewal                         // raises the upload time
+	kindDelete                          // tombstone for whichever copy is current; names the copy that it deleted
+	kindObsolete                        // tombstone for the named copy only, so it is valid anywhere later in the log
+	kindCandidate                       // queues the key for cleanup, whether or not the file is held
 )
 
 // examinedFlag is set in the kind byte if header.isExamined is true.
@@ -71,22 +66,6 @@ type header struct {
 	syncedLength    uint32
 	streamedMarker  uint64
 	payloadChecksum uint64
-	// form is derived if the payload of a kindFile record holds only the bytes that follow a base.
-	form ids.FileForm
-}
-
-func getHeaderLength(form ids.FileForm) int {
-	if form.IsDerived() {
-		return derivedHeaderLength
-	}
-	return headerLength
-}
-
-func getVersion(hasDerived bool) byte {
-	if hasDerived {
-		return derivedVersion
-	}
-	return formatVersion
 }
 
 func (h *header) getPayloadLength() int {
@@ -96,9 +75,7 @@ func (h *header) getPayloadLength() int {
 	return 0
 }
 
-func (h *header) getRecordLength() int64 {
-	return int64(getHeaderLength(h.form) + h.getPayloadLength())
-}
+func (h *header) getRecordLength() int64 { return int64(headerLength + h.getPayloadLength()) }
 
 // getDeletedCopy returns the location that a tombstone names. It is zero if the file was not held.
 func (h *header) getDeletedCopy() location {
@@ -111,10 +88,10 @@ func (h *header) setDeletedCopy(deleted location) {
 
 func (h *header) matchesPayload(payload []byte) bool { return xxh3.Hash(payload) == h.payloadChecksum }
 
-func appendPreamble(buffer []byte, id packID, version byte) []byte {
+func appendPreamble(buffer []byte, id packID) []byte {
 	start := len(buffer)
 	buffer = append(buffer, preambleMagic...)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(version))
+	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
 	buffer = binary.LittleEndian.AppendUint32(buffer, id.number)
 	buffer = binary.LittleEndian.AppendUint64(buffer, id.marker)
 	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer[start:]))
@@ -125,8 +102,8 @@ func appendPreamble(buffer []byte, id packID, version byte) []byte {
 func checkPreamble(preamble [preambleLength]byte) error {
 	body, checksum := preamble[:preambleLength-checksumLength], preamble[preambleLength-checksumLength:]
 	version := binary.LittleEndian.Uint32(body[len(preambleMagic):])
-	if xxh3.Hash(body) == binary.LittleEndian.Uint64(checksum) && version != formatVersion && version != derivedVersion {
-		return fmt.Errorf("%w: pack has version %d, expected %d or %d", errUnsupportedVersion, version, formatVersion, derivedVersion)
+	if xxh3.Hash(body) == binary.LittleEndian.Uint64(checksum) && version != formatVersion {
+		return fmt.Errorf("%w: pack has version %d, expected %d", errUnsupportedVersion, version, formatVersion)
 	}
 	return nil
 }
@@ -139,30 +116,20 @@ func appendHeader(buffer []byte, marker uint64, offset int64, h *header, payload
 	if h.isExamined {
 		kindByte |= examinedFlag
 	}
-	buffer = append(buffer, getVersion(h.form.IsDerived()), kindByte)
+	buffer = append(buffer, formatVersion, kindByte)
 	buffer = append(buffer, h.key[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.size))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.uploadUnixMicro))
 	buffer = binary.LittleEndian.AppendUint32(buffer, h.syncedLength)
 	buffer = binary.LittleEndian.AppendUint64(buffer, h.streamedMarker)
 	buffer = binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(payload))
-	if h.form.IsDerived() {
-		buffer = ids.AppendFileForm(buffer, h.form)
-	}
 	return binary.LittleEndian.AppendUint64(buffer, xxh3.HashSeed(buffer[start:], uint64(offset)))
 }
 
 // parseHeader decodes the header at the start of data, which was read at offset.
 func parseHeader(data []byte, marker uint64, offset int64) (h header, isValid bool) {
-	const formOffset = headerLength - checksumLength
-	if len(data) < headerLength || binary.LittleEndian.Uint64(data) != marker {
-		return header{}, false
-	}
-	var form ids.FileForm
-	if data[8] == derivedVersion && len(data) >= derivedHeaderLength {
-		form, _, _ = ids.CutFileForm(data[formOffset:]) // An invalid form fails the comparison of the version.
-	}
-	if bodyLength := getHeaderLength(form) - checksumLength; data[8] != getVersion(form.IsDerived()) ||
+	const bodyLength = headerLength - checksumLength
+	if len(data) < headerLength || binary.LittleEndian.Uint64(data) != marker || data[8] != formatVersion ||
 		binary.LittleEndian.Uint64(data[bodyLength:]) != xxh3.HashSeed(data[:bodyLength], uint64(offset)) {
 		return header{}, false
 	}
@@ -175,10 +142,8 @@ func parseHeader(data []byte, marker uint64, offset int64) (h header, isValid bo
 		syncedLength:    binary.LittleEndian.Uint32(data[74:]),
 		streamedMarker:  binary.LittleEndian.Uint64(data[78:]),
 		payloadChecksum: binary.LittleEndian.Uint64(data[86:]),
-		form:            form,
 	}
-	isKnownKind := h.kind == kindFile || h.kind > kindFile && h.kind <= kindSuperseded && !form.IsDerived()
-	return h, isKnownKind && h.size >= 0 && h.getPayloadLength() <= ChunkSize
+	return h, h.kind >= kindFile && h.kind <= kindCandidate && h.size >= 0 && h.getPayloadLength() <= ChunkSize
 }
 
 // GetChunkCount returns the number of chunks in a file of size bytes. An empty file has one.

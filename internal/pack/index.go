@@ -13,11 +13,10 @@ import (
 // then, in memory. One goroutine, the replay or the committer, applies records and starts
 // checkpoints; any goroutine may read, pin and call setDamaged.
 type index struct {
-	db         *indexDB
-	groups     [ids.FileGroupCount]indexGroup
-	packs      *packTable
-	progress   *progress
-	dependents *dependentTable
+	db       *indexDB
+	groups   [ids.FileGroupCount]indexGroup
+	packs    *packTable
+	progress *progress
 	// freezeMutex keeps the change of setDamaged from reaching a checkpoint in packs but not in its group.
 	freezeMutex sync.RWMutex
 	// changeCount counts the changes since the last call of freezeChanges.
@@ -43,7 +42,7 @@ type indexedFile struct {
 }
 
 func newIndex(db *indexDB) *index {
-	return &index{db: db, packs: newPackTable(db), progress: newProgress(), dependents: &dependentTable{db: db}}
+	return &index{db: db, packs: newPackTable(db), progress: newProgress()}
 }
 
 func (x *index) lockGroup(group ids.FileGroup) *indexGroup {
@@ -85,7 +84,6 @@ func (x *index) setEntry(g *indexGroup, key ids.FileKey, previous, next entry) {
 	g.changed[key] = next
 	g.buckets.replaceEntry(key, previous, next)
 	x.packs.replaceEntry(previous, next)
-	x.dependents.replaceForm(key, previous.form, next.form)
 	x.changeCount.Add(1)
 }
 
@@ -218,7 +216,6 @@ func (x *index) freezeChanges(logEnd location) *checkpoint {
 	defer x.freezeMutex.Unlock()
 	x.changeCount.Store(0)
 	result := &checkpoint{logEnd: logEnd, progress: x.progress.encodeState(), packs: x.packs.freezeChanges(), finished: make(chan struct{})}
-	result.dependents, result.version = x.dependents.freezeChanges()
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		g := x.lockGroup(group)
 		g.frozen, g.changed = g.changed, nil

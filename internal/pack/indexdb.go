@@ -23,7 +23,6 @@ import (
 // Key prefixes of the index, in sort order.
 const (
 	checkpointPrefix = 'c' // format version, the end of the indexed log and the progress
-	dependentPrefix  = 'd' // followed by the key of a base and the hash of a derived copy
 	entryPrefix      = 'f' // followed by the file key
 	packPrefix       = 'p' // followed by the number and the marker of a log pack
 	summaryPrefix    = 's' // followed by the file group
@@ -38,11 +37,9 @@ const (
 
 // checkpoint is the set of index changes that the log up to logEnd has caused since the previous one.
 type checkpoint struct {
-	logEnd     location
-	progress   []byte
-	groups     []groupCheckpoint
-	dependents dependentChanges
-	version    byte
+	logEnd   location
+	progress []byte
+	groups   []groupCheckpoint
 	// packs holds nil for a removed pack.
 	packs map[packID]*packState
 	// finished is closed once the first attempt to write the checkpoint has set err.
@@ -172,10 +169,9 @@ func (x *indexDB) loadCheckpoint(target *index) (logEnd location, err error) {
 		if !bytes.Equal(iterator.Key(), []byte{checkpointPrefix}) {
 			return fmt.Errorf("the first key %x is not that of a checkpoint", iterator.Key())
 		}
-		if len(value) != 1+locationLength+progressLength || value[0] != formatVersion && value[0] != derivedVersion {
-			return fmt.Errorf("%w: checkpoint %x is not of version %d or %d", errUnsupportedVersion, value, formatVersion, derivedVersion)
+		if len(value) != 1+locationLength+progressLength || value[0] != formatVersion {
+			return fmt.Errorf("%w: checkpoint %x is not of version %d", errUnsupportedVersion, value, formatVersion)
 		}
-		target.dependents.wasUsed = value[0] == derivedVersion
 		logEnd = parseLocation(value[1:])
 		target.progress.restoreState(value[1+locationLength:])
 		for isValid := iterator.SeekGE([]byte{summaryPrefix}); isValid && err == nil; isValid = iterator.Next() {
@@ -215,10 +211,7 @@ func (x *indexDB) writeTable(path string, c *checkpoint) (err error) {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackLength})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.db.TableFormat()))
 	defer func() { err = errors.Join(err, table.Close()) }()
-	if err := table.Set([]byte{checkpointPrefix}, append(appendLocation([]byte{c.version}, c.logEnd), c.progress...)); err != nil {
-		return err
-	}
-	if err := writeDependents(table, c.dependents); err != nil {
+	if err := table.Set([]byte{checkpointPrefix}, append(appendLocation([]byte{formatVersion}, c.logEnd), c.progress...)); err != nil {
 		return err
 	}
 	for _, group := range c.groups {

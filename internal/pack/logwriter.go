@@ -3,7 +3,6 @@ package pack
 import (
 	"errors"
 	"log/slog"
-	"slices"
 
 	"serafin.example/store/internal/ids"
 )
@@ -42,8 +41,6 @@ type logWriter struct {
 	syncedLength int64
 	buffer       []byte
 	redoRecord   []byte
-	// hasDerived is set from the first derived record on, which starts a pack of derivedVersion.
-	hasDerived bool
 }
 
 // appendBatch makes records durable with one sync. It returns the end of the log and the number of
@@ -84,7 +81,7 @@ func (w *logWriter) canLogBatch(records []*logRecord) bool {
 	for _, record := range records {
 		length += record.getRecordLength()
 	}
-	return w.file != nil && !w.needsNewVersion(records) && length <= maxLoggedBatchLength && w.syncedLength+length < w.packBytes
+	return w.file != nil && length <= maxLoggedBatchLength && w.syncedLength+length < w.packBytes
 }
 
 // beginLoggedBatch writes records without a sync, and returns the record for the write-ahead log.
@@ -120,15 +117,7 @@ func (w *logWriter) retryIfDetached(records []*logRecord, err error) (logEnd loc
 	return location{}, 0, err
 }
 
-func (w *logWriter) needsNewVersion(records []*logRecord) bool {
-	return !w.hasDerived && slices.ContainsFunc(records, func(record *logRecord) bool { return record.form.IsDerived() })
-}
-
 func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error) {
-	if w.needsNewVersion(records) {
-		w.sealPack()
-		w.hasDerived = true
-	}
 	w.buffer = w.buffer[:0]
 	if w.file == nil {
 		w.id = packID{number: w.id.number + 1, marker: newMarker()}
@@ -137,7 +126,7 @@ func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error
 		}
 		w.publishFile(w.file)
 		w.syncedLength = 0
-		w.buffer = appendPreamble(w.buffer, w.id, getVersion(w.hasDerived))
+		w.buffer = appendPreamble(w.buffer, w.id)
 	}
 	endOffset, err := w.writeRecords(records)
 	if err != nil {

@@ -12,11 +12,10 @@ import (
 // Pebble takes a damaged last record of its manifest for a torn write.
 func TestDamagedManifestLosesNoLaterChange(t *testing.T) {
 	const offsetStep = 5
-	fs, base := vfs.NewMem(), newTestFile(0, MinBaseSize)
-	kept, deleted, added := newDerivedFile(base, 1, 100), newDerivedFile(base, 2, 100), newDerivedFile(base, 3, 100)
+	fs := vfs.NewMem()
 	s := openTestStore(t, fs, testDirectory, defaultLimits)
-	require.NoError(t, storeDerived(s, kept))
-	require.NoError(t, storeDerived(s, deleted))
+	files := storeNewFiles(t, s, 1, 100, 100)
+	kept, deleted := files[0], files[1]
 	s = reopenStore(t, s)
 	require.NoError(t, s.Close())
 	path := slices.Max(slices.DeleteFunc(listPaths(t, s, indexDirectory), func(path string) bool { return !strings.Contains(path, "/MANIFEST-") }))
@@ -28,12 +27,12 @@ func TestDamagedManifestLosesNoLaterChange(t *testing.T) {
 		require.NoError(t, err)
 		flipBit(t, damaged, path, offset)
 		s = openTestStore(t, damaged, testDirectory, defaultLimits)
-		requireDelete(t, s, deleted.testFile, 1, afterAllUploads, true)
-		require.NoError(t, storeDerived(s, added))
+		requireDelete(t, s, deleted, 1, afterAllUploads, true)
+		added := storeNewFiles(t, s, 3, 100)[0]
 		s = reopenStore(t, s)
 		require.NoError(t, s.index.db.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-		requireAbsent(t, s, deleted.testFile)
-		requireDependents(t, s, base, kept.key, added.key)
+		requireAbsent(t, s, deleted)
+		requireFiles(t, s, kept, added)
 		require.NoError(t, s.Close())
 	}
 }

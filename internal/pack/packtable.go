@@ -159,13 +159,12 @@ func (t *packTable) replaceEntry(previous, next entry) {
 		return
 	}
 	t.updateState(previous.pack, func(state *packState) {
-		state.liveBytes -= int64(getHeaderLength(previous.form)) + previous.size
-		isNamedAsSuperseded := previous.form.IsDerived() && !next.form.IsDerived()
-		if state.flags |= flagHasDeadFile; next.isPresent() && !isNamedAsSuperseded {
+		state.liveBytes -= headerLength + previous.size
+		if state.flags |= flagHasDeadFile; next.isPresent() {
 			state.flags |= flagHasUntrackedCopy
 		}
 	})
-	t.updateState(next.pack, func(state *packState) { state.liveBytes += int64(getHeaderLength(next.form)) + next.size })
+	t.updateState(next.pack, func(state *packState) { state.liveBytes += headerLength + next.size })
 }
 
 func (t *packTable) markUntrackedCopy(id packID) {

@@ -34,12 +34,11 @@ func (s *Store) Verify(key ids.FileKey) (Info, error) {
 }
 
 // ReadChunk returns the checked bytes of one chunk, which the caller may release. An empty file has one empty chunk.
-// Of a derived copy it returns all appended bytes, for any chunk of the file.
 // A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
 func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Info, error) {
 	var result iobuffer.Shared
 	e, err := s.readCopy(key, func(e entry) error {
-		if chunkCount := GetChunkCount(e.getInfo().Size); chunkIndex < 0 || chunkIndex >= chunkCount {
+		if chunkCount := GetChunkCount(e.size); chunkIndex < 0 || chunkIndex >= chunkCount {
 			return fmt.Errorf("chunkIndex %d is out of range for a file of %d chunks", chunkIndex, chunkCount)
 		}
 		return s.readChunkRecord(key, e, chunkIndex, func(chunk iobuffer.Shared) { result = chunk.Retain() })
@@ -82,21 +81,21 @@ func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
 
 // readChunkRecord passes the checked chunk to use.
 func (s *Store) readChunkRecord(key ids.FileKey, e entry, chunkIndex int, use func(chunk iobuffer.Shared)) error {
-	offset, chunkLength := int64(e.offset), int(e.size)
+	offset := int64(e.offset)
 	if e.pack.isStreamed() {
-		offset, chunkLength = getChunkOffset(chunkIndex), int(min(ChunkSize, e.size-int64(chunkIndex)*ChunkSize))
+		offset = getChunkOffset(chunkIndex)
 	}
-	payloadOffset := getHeaderLength(e.form)
-	buffer, err := s.files.readBytes(e.pack, key, offset, payloadOffset+chunkLength)
+	chunkLength := int(min(ChunkSize, e.size-int64(chunkIndex)*ChunkSize))
+	buffer, err := s.files.readBytes(e.pack, key, offset, headerLength+chunkLength)
 	if err != nil {
 		return err
 	}
 	defer buffer.Release()
 	record := buffer.Data
 	h, isValid := parseHeader(record, e.pack.marker, offset)
-	if !isValid || h.key != key || h.form != e.form || h.getPayloadLength() != chunkLength || !h.matchesPayload(record[payloadOffset:]) {
+	if !isValid || h.key != key || h.getPayloadLength() != chunkLength || !h.matchesPayload(record[headerLength:]) {
 		return fmt.Errorf("record at offset %d: %w", offset, errChecksum)
 	}
-	use(buffer.GetRange(payloadOffset, len(record)))
+	use(buffer.GetRange(headerLength, len(record)))
 	return nil
 }

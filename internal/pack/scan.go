@@ -60,7 +60,7 @@ func scanPack(file io.ReaderAt, marker uint64, startOffset int64, visit recordVi
 		onSkip:       onSkip,
 	}
 	for {
-		data, err := s.peekBytes(derivedHeaderLength)
+		data, err := s.peekBytes(headerLength)
 		if err != nil || len(data) == 0 {
 			s.reportUnparsed()
 			s.result.hasUnreadRange = sectors.hasUnreadRange
@@ -93,19 +93,19 @@ func (s *scanner) readRecord(h *header, visit recordVisitor) error {
 			s.damageOffset = -1
 		}
 	}
-	length, payloadOffset := int(h.getRecordLength()), getHeaderLength(h.form)
+	length := headerLength + h.getPayloadLength()
 	data, err := s.peekBytes(length)
 	if err != nil {
 		return err
 	}
-	if len(data) < length || !h.matchesPayload(data[payloadOffset:]) {
+	if len(data) < length || !h.matchesPayload(data[headerLength:]) {
 		s.onSkip(skippedRange{header: new(*h), offset: s.result.endOffset, endOffset: s.result.endOffset + int64(length), hasData: true})
 		s.skipDamage(data)
 		return nil
 	}
 	offset := s.result.endOffset
 	s.discardBytes(length)
-	return visit(h, offset, data[payloadOffset:])
+	return visit(h, offset, data[headerLength:])
 }
 
 // skipToMarker skips at least one byte, and stops where the next record might start.

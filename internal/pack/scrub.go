@@ -129,7 +129,7 @@ func (s *scrubber) scrubFile(key ids.FileKey) error {
 	return err
 }
 
-// VerifyHash is Verify with a check of the SHA-256, and relies on no recent check. A derived copy has only its checksums.
+// VerifyHash is Verify with a check of the SHA-256, and relies on no recent check.
 func (s *Store) VerifyHash(key ids.FileKey) error {
 	_, err := s.readCopy(key, func(e entry) error { return s.verifyHash(key, e) })
 	return err
@@ -142,7 +142,7 @@ func (s *Store) verifyHash(key ids.FileKey, e entry) error {
 			return err
 		}
 	}
-	if actual := ids.Hash(hasher.Sum(nil)); actual != key.GetHash() && !e.form.IsDerived() {
+	if actual := ids.Hash(hasher.Sum(nil)); actual != key.GetHash() {
 		return fmt.Errorf("content has SHA-256 %s: %w", actual, errChecksum)
 	}
 	return nil

@@ -59,9 +59,7 @@ type Options struct {
 
 // Info describes a stored file.
 type Info struct {
-	// Size is that of the whole file.
 	Size int64
-	Form ids.FileForm
 	// UploadTime is the latest upload time, truncated to microseconds.
 	UploadTime time.Time
 }
@@ -176,7 +174,7 @@ func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Lo
 			publishFile: s.activePack.Store, id: checkpointer.logEnd.pack,
 		},
 		checkpointer:  checkpointer,
-		batchEntries:  make(map[ids.FileKey]entry),
+		uploadTimes:   make(map[ids.FileKey]int64),
 		writeAheadLog: writeAheadLog,
 		logResults:    make(chan error, 1),
 		result:        make(chan error, 1),
@@ -196,29 +194,21 @@ func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Lo
 func (s *Store) Close() error { return s.closeOnce() }
 
 // Put stores a file of at most ChunkSize bytes, whose hash the caller has verified. For a file held
-// with an intact copy it only renews the upload time; a corrupt or derived copy is replaced.
+// with an intact copy it only renews the upload time; a corrupt copy is replaced.
 //
 // Put does not block. done runs once the change is durable, or before Put returns if the request is
 // refused, and must not block. data is never modified, and not retained after done.
 func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, done func(isNew bool, err error)) {
-	r, err := newPutRequest(key, data, uploadTime)
-	if err == nil {
-		r.done = done
-		err = s.queue.addRequest(r)
-	}
-	if err != nil {
-		done(false, err)
-	}
-}
-
-func newPutRequest(key ids.FileKey, data []byte, uploadTime time.Time) (*request, error) {
 	if len(data) > ChunkSize {
-		return nil, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize)
+		done(false, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize))
+		return
 	}
-	r := new(request)
+	r := &request{done: done}
 	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro()}
 	r.payload = data
-	return r, nil
+	if err := s.queue.addRequest(r); err != nil {
+		done(false, err)
+	}
 }
 
 // Stat consults the index only, which holds only durable files.
@@ -259,9 +249,24 @@ func (s *Store) GetBucketSummaries(group ids.FileGroup, excluded ...ids.FileKey)
 func (s *Store) List(start, end ids.FileKey, limit int) (files []ids.FileInfo, err error) {
 	indexed, err := s.index.listFiles(start, end, limit, entry.isPresent)
 	for _, file := range indexed {
-		files = append(files, ids.FileInfo{Key: file.key, Size: file.getInfo().Size})
+		files = append(files, ids.FileInfo{Key: file.key, Size: file.size})
 	}
 	return files, err
+}
+
+// Copy is the key of a stored file and its description.
+type Copy struct {
+	Key ids.FileKey
+	Info
+}
+
+// ListCopies is List with the upload times.
+func (s *Store) ListCopies(start, end ids.FileKey, limit int) (copies []Copy, err error) {
+	files, err := s.index.listFiles(start, end, limit, entry.isPresent)
+	for _, file := range files {
+		copies = append(copies, Copy{file.key, file.getInfo()})
+	}
+	return copies, err
 }
 
 // getCopyEntry also returns the entry of a damaged copy.

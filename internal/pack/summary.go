@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,18 +14,13 @@ import (
 // are the first 16 bits of a key.
 const BucketCount = 1 << 16 / ids.FileGroupCount
 
-const (
-	summaryLength    = 32
-	formDigestLength = 8
-)
+const summaryLength = 32
 
 // Summary describes a set of files. Equal sets have equal summaries.
 type Summary struct {
 	FileCount, ByteCount int64
 	// Digest is the XOR of the 128-bit hashes of the keys.
 	Digest [16]byte
-	// FormDigest is the XOR of the hashes of each derived copy's key and base.
-	FormDigest uint64
 }
 
 // GetBucketRange returns the first and the last key of a bucket, as arguments for List.
@@ -43,7 +37,6 @@ func GetBucketRange(group ids.FileGroup, bucketIndex int) (start, end ids.FileKe
 func (s *Summary) addSummary(other Summary) {
 	s.FileCount += other.FileCount
 	s.ByteCount += other.ByteCount
-	s.FormDigest ^= other.FormDigest
 	subtle.XORBytes(s.Digest[:], s.Digest[:], other.Digest[:])
 }
 
@@ -51,7 +44,7 @@ type bucketSummaries [BucketCount]Summary
 
 // replaceEntry accounts for the change of key's entry from previous to next.
 func (b *bucketSummaries) replaceEntry(key ids.FileKey, previous, next entry) {
-	change := Summary{ByteCount: next.getPresentSize() - previous.getPresentSize(), FormDigest: hashForm(key, previous) ^ hashForm(key, next)}
+	change := Summary{ByteCount: next.getPresentSize() - previous.getPresentSize()}
 	if previous.isPresent() != next.isPresent() {
 		// The whole key is hashed: the plain XOR of keys would cancel for files shared by tenants.
 		change.Digest = xxh3.Hash128(key[:]).Bytes()
@@ -63,31 +56,17 @@ func (b *bucketSummaries) replaceEntry(key ids.FileKey, previous, next entry) {
 	b[binary.BigEndian.Uint16(key[:])%BucketCount].addSummary(change)
 }
 
-func hashForm(key ids.FileKey, e entry) uint64 {
-	if !e.isPresent() || !e.form.IsDerived() {
-		return 0
-	}
-	return xxh3.HashSeed(key[:], xxh3.Hash(e.form.BaseHash[:]))
-}
-
-// appendBucketSummaries omits the form digests if all are 0, which is the encoding of formatVersion.
 func appendBucketSummaries(buffer []byte, buckets *bucketSummaries) []byte {
 	for _, bucket := range buckets {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(bucket.FileCount))
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(bucket.ByteCount))
 		buffer = append(buffer, bucket.Digest[:]...)
 	}
-	if slices.ContainsFunc(buckets[:], func(bucket Summary) bool { return bucket.FormDigest != 0 }) {
-		for _, bucket := range buckets {
-			buffer = binary.LittleEndian.AppendUint64(buffer, bucket.FormDigest)
-		}
-	}
 	return buffer
 }
 
 func parseBucketSummaries(data []byte) (*bucketSummaries, error) {
-	hasForms := len(data) == BucketCount*(summaryLength+formDigestLength)
-	if len(data) != BucketCount*summaryLength && !hasForms {
+	if len(data) != BucketCount*summaryLength {
 		return nil, fmt.Errorf("group summary has %d bytes, expected %d", len(data), BucketCount*summaryLength)
 	}
 	buckets := new(bucketSummaries)
@@ -97,9 +76,6 @@ func parseBucketSummaries(data []byte) (*bucketSummaries, error) {
 			FileCount: int64(binary.LittleEndian.Uint64(field)),
 			ByteCount: int64(binary.LittleEndian.Uint64(field[8:])),
 			Digest:    [16]byte(field[16:]),
-		}
-		if hasForms {
-			buckets[index].FormDigest = binary.LittleEndian.Uint64(data[BucketCount*summaryLength+index*formDigestLength:])
 		}
 	}
 	return buckets, nil

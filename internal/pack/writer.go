@@ -77,7 +77,7 @@ func (w *Writer) writeChunk(chunk []byte) error {
 		if err := w.createPack(); err != nil {
 			return err
 		}
-		prefix = appendPreamble(prefix, w.id, formatVersion)
+		prefix = appendPreamble(prefix, w.id)
 	}
 	offset := getChunkOffset(w.chunkCount)
 	prefix = appendHeader(prefix, w.id.marker, offset, &header{kind: kindChunk, key: w.key, size: int64(len(chunk))}, chunk)
