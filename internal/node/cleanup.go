@@ -23,7 +23,7 @@ func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondi
 // startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.
 func (n *node) startFileCleanup() {
 	process := n.process
-	n.collector = gc.New(gc.Options{
+	collector := gc.New(gc.Options{
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Store: cleanupStore{n.packs, n.files},
 		GetPeerNodes: n.getPeerNodes, ShardCount: process.ShardCount,
 		GracePeriod: process.FileGracePeriod, Interval: process.GCInterval, CheckQuarantinesEmpty: n.merge.CheckQuarantinesEmpty,
@@ -31,7 +31,7 @@ func (n *node) startFileCleanup() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var compaction sync.WaitGroup
 	compaction.Go(func() { n.packs.RunCompaction(ctx) })
-	n.cleanups = append(n.cleanups, compaction.Wait, cancel, n.collector.Close)
+	n.cleanups = append(n.cleanups, compaction.Wait, cancel, collector.Close)
 }
 
 // startFileComparison starts the search for files that only the peer site has.

@@ -25,7 +25,6 @@ import (
 	"serafin.example/store/internal/coverage"
 	"serafin.example/store/internal/datadir"
 	"serafin.example/store/internal/evidence"
-	"serafin.example/store/internal/gc"
 	"serafin.example/store/internal/health"
 	"serafin.example/store/internal/httpserver"
 	"serafin.example/store/internal/ids"
@@ -88,7 +87,6 @@ type node struct {
 	raft        *multiraft.Host
 	siteMap     *sitemap.Manager
 	files       *blob.Service
-	collector   *gc.Service
 	shards      *shardhost.Host
 	declaration *shardhost.PeerDeclaration
 	witness     *witness.Client
