@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
 )
 
 // resendInterval is the period at which unanswered writes to the peer site are checked.
@@ -83,6 +84,12 @@ func (p *PeerReplicator) resendLostWrites(dueTime time.Time) {
 
 func (p *PeerReplicator) waitsForDegradedPartner(upload *Upload, nextPartner ids.NodeID) bool {
 	return !upload.peerWrite.IsFinished() && p.isDegraded(upload.peerStream.GetNode()) && !p.isDegraded(nextPartner)
+}
+
+// prepareWriteConnections reports whether a write to node would need no handshake.
+func (e *environment) prepareWriteConnections(node ids.NodeID) bool {
+	isEstablished := e.options.Transport.PrepareConnection(node, transport.ChannelBulk)
+	return e.options.Transport.PrepareConnection(node, transport.ChannelBulkWrite) && isEstablished
 }
 
 // prepareSecondPartner reports whether a hedged write would find a healthy node and need no handshake.

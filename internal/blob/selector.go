@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/ctxtime"
@@ -18,8 +17,6 @@ import (
 type NodeSelector struct {
 	*environment
 	readLoad readLoad
-	// rotationCount counts the uploads whose usual partner was not preferred.
-	rotationCount atomic.Uint64
 }
 
 // orderNodes puts healthy replicas before healthy substitutes, and this node first among the
@@ -60,6 +57,11 @@ func (s *NodeSelector) orderNodes(list []ids.NodeID) (order nodeOrder) {
 // isPreferred reports whether node answers and is not degraded.
 func (s *NodeSelector) isPreferred(node ids.NodeID) bool {
 	return !s.links.IsSuspect(node) && !s.isDegraded(node)
+}
+
+// getPartnerAt returns the peer node offset positions after the one with this node's number.
+func (e *environment) getPartnerAt(partners []ids.NodeID, offset int) ids.NodeID {
+	return partners[(int(e.self.GetNumber())-1+offset)%len(partners)]
 }
 
 // selectPartner returns the first preferred partner that is not excluded, or else the first other one.

@@ -63,7 +63,7 @@ func (u *Uploader) Upload(ctx context.Context, request UploadRequest) (*Upload, 
 		request.ExpectedHash, request.Body = new(spooled.digest.getHash()), spooled.newReader()
 	}
 	upload := &Upload{FileInfo: ids.FileInfo{Key: ids.NewFileKey(request.Tenant, *request.ExpectedHash)}, peer: u.peer}
-	if partner, err := u.selector.selectUploadPartner(); err == nil {
+	if partner, err := u.selector.selectPartner(nil); err == nil {
 		if upload.peerStream, err = u.peer.openPeerWrite(ctx, partner, upload.Key); err != nil && !errors.Is(err, transfer.ErrUnresponsive) {
 			return nil, err
 		}

@@ -70,9 +70,7 @@ type Links struct {
 	self    ids.NodeID
 	links   sync.Map // ids.NodeID to *link
 
-	peerBaseLatency baseLatency
-	lateWrites      lateWriteTable
-	warmUpCredit    atomic.Int64
+	lateWrites lateWriteTable
 }
 
 // link is the state of one destination.
@@ -83,7 +81,6 @@ type link struct {
 	laneBytes           [transport.WriteLaneCount]atomic.Int64
 	// admission holds one element while a write waits in WaitForAdmission, and writeEnded wakes that write.
 	admission, writeEnded chan struct{}
-	isWarm                atomic.Bool
 
 	mutex     sync.Mutex
 	replyTime time.Time
@@ -98,7 +95,6 @@ type link struct {
 	// writeProgressTime is the last write reply, or the moment when pendingWriteCount left 0.
 	writeProgressTime time.Time
 	writeLatency      time.Duration
-	meanWriteLatency  time.Duration
 	// lastStartTime is the start of the newest write, and isLastWritePending is true until that one ends.
 	lastStartTime      time.Time
 	isLastWritePending bool
@@ -159,9 +155,6 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 	l.options.Transport.StartBodyCall(message.Node, message.Channel, message.Method, message.Timeout, func(reply []byte, err error) {
 		message.addLoad(-message.Load)
 		state.recordOutcome(err, startTime, byteCount)
-		if message.IsWrite && err == nil && message.Node.GetSite() != l.self.GetSite() {
-			l.recordPeerWrite(message, time.Since(startTime), byteCount)
-		}
 		if message.IsWrite && err == nil && message.Node.GetSite() == l.self.GetSite() {
 			now := time.Now()
 			l.RecordSiteWrite(now, message.Node, now.Sub(startTime))
@@ -195,8 +188,6 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 	k.isFailed = err != nil && !isRemote
 	if !k.isFailed {
 		k.replyTime = now
-	} else {
-		k.isWarm.Store(false)
 	}
 	if !writeStartTime.IsZero() {
 		k.pendingWriteCount--
@@ -204,7 +195,6 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 		k.isLastWritePending = k.isLastWritePending && writeStartTime.Before(k.lastStartTime)
 		wakeup.Notify(k.writeEnded)
 		if !k.isFailed {
-			k.updateMeanLatencyLocked(now, writeStartTime)
 			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
 		}
 	}
