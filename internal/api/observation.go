@@ -15,7 +15,6 @@ import (
 
 const (
 	requestIDHeaderName = "X-Request-Id"
-	degradedHeaderName  = "Serafin-Degraded"
 	// slowRequestDuration applies to requestTrace.serverDuration.
 	slowRequestDuration    = 250 * time.Millisecond
 	slowRequestLogInterval = time.Second
@@ -52,11 +51,6 @@ func (c *call) addTraceHeaders() {
 	binary.BigEndian.PutUint64(random[:], rand.Uint64())
 	c.trace.requestID, c.trace.serverDuration = hex.EncodeToString(random[:]), time.Since(c.startTime)-c.body.waitDuration
 	c.exchange.AddHeader(requestIDHeaderName, c.trace.requestID)
-	if c.GetDegradedReason != nil {
-		if reason := c.GetDegradedReason(); reason != "" {
-			c.exchange.AddHeader(degradedHeaderName, reason)
-		}
-	}
 }
 
 func (c *call) reportRequest() {

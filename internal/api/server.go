@@ -39,8 +39,6 @@ type Options struct {
 	Routes []Route
 	// CheckDisks, unless nil, fails if this site's disks are too old for it to give up on the other site.
 	CheckDisks func() error
-	// GetDegradedReason, unless nil, returns why this node is degraded, or "".
-	GetDegradedReason func() string
 	// Admission is shared with the store. If it is nil, the server has its own.
 	Admission *admission.Controller
 	// ObserveRequest may be nil.

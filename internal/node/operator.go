@@ -47,7 +47,6 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	registry := metrics.New(metrics.Options{Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.CheckDisks = n.checkShardDisks
-	options.GetDegradedReason = func() string { return string(n.health.GetReason(n.process.Self)) }
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), statuspage.NewRoute())
 	return options
 }

@@ -30,7 +30,7 @@ func TestDegradedNodeIsReported(t *testing.T) {
 		return status.NodesDegraded == 1 && slices.Equal(status.DegradedNodes, []string{"a1"})
 	})
 	f.waitForText("peer_unreachable", func() string {
-		return f.sendRequest("a1", http.MethodGet, "/healthz", "", "").header.Get("Serafin-Degraded")
+		return f.sendRequest("a1", http.MethodGet, "/readyz", "", "").body
 	})
 	f.waitForText(`serafin_degraded{node="a1",site="a"} 1`, func() string {
 		return f.sendRequest("a1", http.MethodGet, "/metrics", f.File.OperatorToken, "").body
