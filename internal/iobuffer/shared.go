@@ -43,14 +43,6 @@ func (s Shared) Release() {
 	}
 }
 
-// GetCapacity returns the bytes that s keeps in memory.
-func (s Shared) GetCapacity() int {
-	if s.owner == nil {
-		return cap(s.Data)
-	}
-	return cap(s.owner.buffer)
-}
-
 // GetRange returns Data[start:end] under the same reference.
 func (s Shared) GetRange(start, end int) Shared { return Shared{s.Data[start:end], s.owner} }
 
