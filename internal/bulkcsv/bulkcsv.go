@@ -128,7 +128,7 @@ func Parse(input io.Reader, options Options) (*Table, error) {
 		return nil, err
 	}
 	table := &Table{HeaderRow: header.number, Separator: string(header.reader.csv.Comma), Columns: layout.columns}
-	parser := newRowParser(layout, options)
+	parser := newRowParser(layout, table.Separator, options)
 	for len(parser.errors) < maxErrorCount {
 		record, err := header.reader.readRecord()
 		if errors.Is(err, io.EOF) {

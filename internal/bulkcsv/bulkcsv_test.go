@@ -167,6 +167,55 @@ func TestErrorsNameTheCause(t *testing.T) {
 	}
 }
 
+func TestMisreadableFilesAreRefused(t *testing.T) {
+	cases := map[string]string{
+		"Name,Surname,Email\nAda,Lovelace,a@example.com":                  `column A ("Name"): the name "Ada" lacks "Lovelace"`,
+		"Name;First Name;Email\nJohnson;John;a@example.com":               `lacks "John"`,
+		"First Name,Email\nAda,Ada Lovelace <a@example.com>":              `lacks "Ada Lovelace"`,
+		"Email,Emergency Contact 1 Email\n":                               "--column B=emergency_contact_1::email",
+		"Parent 1 Email,Parent 2 Email\n":                                 "ambiguous",
+		"Email,Manager: Email\n":                                          "ambiguous",
+		"Name,Email\n\"A,a@example.com\nB\",b@example.com":                "stray quotes",
+		"Email,Note\na@example.com,\"x\nb@example.com,5\"\nc@example.com": "stray quotes",
+		"Email\n'a@example.com'":                                          "not one email address",
+		"Email\n'a@example.com":                                           "not one email address",
+	}
+	for _, id := range []string{"1E+11", "1.23457e+11", "1,23457E+011", "1.23E+08", "1.23457E11"} {
+		cases["Email;External ID\na@example.com;"+id] = "digits the spreadsheet has dropped"
+	}
+	for _, name := range []string{"#CALC!", "#NV", "#BEZUG!", "Err:502", "#¿NOMBRE?", "#ЗНАЧ!", "#N/D", "#Error", "########"} {
+		cases["Email;Name\na@example.com;"+name] = "formula error"
+	}
+	for _, header := range []string{"PIN Code", "PIN Number", "Passcode", "Password (temporary)", "TempPassword", "Signer::Access Code", "OTP"} {
+		cases["Email,"+header+"\na@example.com,4711"] = "does not authenticate"
+	}
+	for text, expected := range cases {
+		_, err := Parse(strings.NewReader(text), Options{})
+		require.ErrorContains(t, err, expected, "%q", text)
+	}
+}
+
+func TestUnambiguousFilesAreRead(t *testing.T) {
+	for text, expectedName := range map[string]string{
+		"Full Name;First Name;Last Name;Email\nLOVELACE, Ada A.;Ada;Lovelace;Ada <a@example.com>":     "LOVELACE, Ada A.",
+		"Name,First Name,Last Name,Email\n山田太郎,太郎,山田,a@example.com":                                   "山田太郎",
+		"Recipients by email\nEmail\nAda <a@example.com>":                                             "Ada",
+		"Name,Email,Shipping Code,Tag,Color,Count,External ID\nA,a@example.com,1,#NYC,#FFF,1E+06,1e5": "A",
+		"Name,Email,Address\nA,a@example.com,\"1 Main St, Leeds\nhome@example.com\"":                  "A",
+	} {
+		require.Equal(t, expectedName, parseRows(t, text, Options{})[0].Parties[0].Name)
+	}
+}
+
+func TestSequentialOrder(t *testing.T) {
+	rows := parseRows(t, "recipient_2_email,recipient_1_email,witness::email,witness::order\nb@example.com,a@example.com,c@example.com,10",
+		Options{IsSequential: true, FixedParties: []client.Party{{Email: "d@example.com"}}})
+	require.Equal(t, []client.Party{
+		newParty("recipient_1", "", "a@example.com", client.RoleSigner, 1), newParty("recipient_2", "", "b@example.com", client.RoleSigner, 2),
+		newParty("witness", "", "c@example.com", client.RoleSigner, 10), newParty("p4", "", "d@example.com", client.RoleSigner, 11),
+	}, rows[0].Parties)
+}
+
 func generateRows(rowCount int, emailFormat string) string {
 	var text strings.Builder
 	text.WriteString("Name,Email,Department\n")

@@ -2,6 +2,7 @@ package bulkcsv
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -44,11 +45,17 @@ var (
 		"lastname": fieldLastName, "familyname": fieldLastName, "surname": fieldLastName,
 		"role":  fieldRole,
 		"order": fieldOrder, "routingorder": fieldOrder, "signingorder": fieldOrder,
-		"pin": fieldAuthentication, "password": fieldAuthentication, "accesscode": fieldAuthentication,
-		"authtype": fieldAuthentication, "authvalue": fieldAuthentication,
+		"pin": fieldAuthentication, "authtype": fieldAuthentication, "authvalue": fieldAuthentication,
 	}
 	envelopeFields = map[string]Field{"externalid": fieldExternalID, "expiresat": fieldExpiresAt}
 	impliedRoles   = map[string]client.Role{"cc": client.RoleCC, "bcc": client.RoleCC, "carboncopy": client.RoleCC, "approver": client.RoleApprover}
+)
+
+// These patterns match the result of formatKey.
+var (
+	partyPrefixPattern = regexp.MustCompile(`^(recipient|signer|signatory|party|p|witness|approver|b?cc|carbon_?copy)_?\d*$`)
+	secretKeyPattern   = regexp.MustCompile(`(^|_)(pin(code|number|no|nr)?|otp|pwd|passwd|secret|kennwort|mot_de_passe|pass_?(wor[dt]|code|phrase|key)|` +
+		`(access|auth|authentication|security|verification|sms|one_?time)_?(code|pin))s?\d*(_|$)|password|passcode`)
 )
 
 // Column is a column of the sheet and its meaning.
@@ -59,11 +66,13 @@ type Column struct {
 	PartyID     string `json:"party_id,omitzero"`
 	MetadataKey string `json:"metadata_key,omitzero"`
 
-	// prefix holds the header's words before the field's name. It certainly names a party if
-	// isPartyExplicit: "Manager::Email" and "recipient_2_email" do, "Manager Email" and "Email 2" may not.
+	// prefix holds the header's words before the field's name. It is the party's id if isPartyExplicit, as in
+	// "Manager::Email" and "recipient_2_email", but not in "Manager Email" and "Email 2".
 	prefix          string
 	isPartyExplicit bool
-	partyIndex      int
+	// isPartyCertain also excludes prefixes that can be plain data, as in "Emergency Contact 1 Email" and "Manager: Email".
+	isPartyCertain bool
+	partyIndex     int
 }
 
 // getImpliedRole returns the role that a header such as "CC::Email" or "approver_2_email" names, or "".
@@ -125,7 +134,9 @@ func newColumn(index int, header string, options Options) Column {
 		column.Field = envelopeField
 	default:
 		column.Field, column.MetadataKey = fieldMetadata, formatKey(header)
-		column.matchPartyField(header, words)
+		if column.matchPartyField(header, words); column.Field == fieldMetadata && secretKeyPattern.MatchString(column.MetadataKey) {
+			column.Field = fieldAuthentication
+		}
 	}
 	return column
 }
@@ -145,6 +156,7 @@ func (c *Column) matchPartyField(header string, words []string) {
 			c.Field, c.prefix = field, strings.Join(slices.Concat(words[:start], numberSuffix), "_")
 			hasNumber := strings.TrimRightFunc(c.prefix, unicode.IsDigit) != c.prefix
 			c.isPartyExplicit = c.prefix != "" && numberSuffix == nil && (hasNumber || strings.Contains(strings.TrimRight(header, ": "), ":"))
+			c.isPartyCertain = c.isPartyExplicit && (strings.Contains(header, "::") || partyPrefixPattern.MatchString(c.prefix))
 			return
 		}
 	}

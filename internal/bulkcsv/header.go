@@ -19,7 +19,7 @@ var supportedSeparators = []rune{',', ';', '\t', '|'}
 type headerCandidate struct {
 	record
 	reader *recordReader
-	// score counts the columns that are not metadata. It is 0 if there is no candidate.
+	// score grows with the columns that are not metadata. It is 0 if there is no candidate.
 	score int
 }
 
@@ -90,6 +90,10 @@ func scoreHeader(header record, options Options) int {
 		column := newColumn(index, cell, options)
 		hasEmail = hasEmail || column.Field == fieldEmail
 		if column.Field != fieldMetadata && column.Field != fieldUnnamed {
+			score++
+		}
+		// The header "Email" must outscore a title such as "Recipients by email".
+		if column.Field == fieldEmail && (column.prefix == "" || column.isPartyCertain) {
 			score++
 		}
 	}

@@ -65,7 +65,7 @@ func (l *layout) nameParties() {
 		column := &l.columns[index]
 		column.PartyID = defaultPartyID
 		switch {
-		case column.isPartyExplicit:
+		case column.isPartyCertain || column.isPartyExplicit && len(l.emailIndexes) == 1:
 			column.PartyID = column.prefix
 		case column.prefix != "" && len(l.emailIndexes) > 1:
 			l.addError(column, "the file has several email columns, and this one is ambiguous; pass --column %[1]s=%[2]s::email "+
@@ -76,16 +76,22 @@ func (l *layout) nameParties() {
 
 // sortNumberedParties puts recipient_1 before recipient_2, wherever their columns are. Other parties keep their order.
 func (l *layout) sortNumberedParties() {
-	numbers := map[int]int{}
+	numbers, stems, indexesByStem := map[int]int{}, map[int]string{}, map[string][]int{}
 	for _, index := range l.emailIndexes {
-		id, firstID := l.columns[index].PartyID, l.columns[l.emailIndexes[0]].PartyID
-		number, err := strconv.Atoi(strings.TrimPrefix(id, strings.TrimRightFunc(firstID, unicode.IsDigit)))
-		if err != nil {
-			return
+		id := l.columns[index].PartyID
+		stem := strings.TrimRightFunc(id, unicode.IsDigit)
+		if number, err := strconv.Atoi(id[len(stem):]); err == nil {
+			numbers[index], stems[index], indexesByStem[stem] = number, stem, append(indexesByStem[stem], index)
 		}
-		numbers[index] = number
 	}
-	slices.SortStableFunc(l.emailIndexes, func(left, right int) int { return cmp.Compare(numbers[left], numbers[right]) })
+	for _, indexes := range indexesByStem {
+		slices.SortStableFunc(indexes, func(left, right int) int { return cmp.Compare(numbers[left], numbers[right]) })
+	}
+	for partyIndex, index := range l.emailIndexes {
+		if stem, isNumbered := stems[index]; isNumbered {
+			l.emailIndexes[partyIndex], indexesByStem[stem] = indexesByStem[stem][0], indexesByStem[stem][1:]
+		}
+	}
 }
 
 // assignPartyColumns gives each name, role and order column to the party with the same prefix. Without
@@ -111,6 +117,16 @@ func (l *layout) assignPartyColumns() {
 			column.Field, column.partyIndex = fieldMetadata, 0
 		}
 	}
+}
+
+// findNameColumn returns the column that has precedence for the name of a party.
+func (l *layout) findNameColumn(partyID string) *Column {
+	for _, field := range []Field{fieldName, fieldFirstName, fieldLastName} {
+		if index := slices.IndexFunc(l.columns, func(column Column) bool { return column.PartyID == partyID && column.Field == field }); index >= 0 {
+			return &l.columns[index]
+		}
+	}
+	return &Column{}
 }
 
 // checkColumns refuses two columns with one meaning, and keys that exceed the limits of the API.

@@ -18,15 +18,20 @@ import (
 )
 
 var (
-	formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#ERROR!"}
-	// roundedNumberPattern matches what Excel saves for an id of 12 or more digits.
-	roundedNumberPattern = regexp.MustCompile(`^\d[.,]\d+E\+(1[1-9]|[2-9]\d)$`)
+	// formulaErrorPattern matches the errors of Excel in its languages, of LibreOffice, and a number that did not fit its column.
+	formulaErrorPattern = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}_/. 0]+[!?]|Err:\d{3}|#{4,}|` +
+		`(?i:#(N/[ABDV]|NV|I/T|Н/Д|Δ/Υ|YOK|HIÁNYZIK|NEDOSTUPNÝ|NENÍ_K_DISPOZICI|GETTING_DATA|ERROR!?|NAME\?|(NUM|REF|VALUE|DIV/0)!)))$`)
+	// roundedNumberPattern matches what spreadsheets save for an id of 12 or more digits.
+	roundedNumberPattern = regexp.MustCompile(`^[-+]?\d([.,]\d+)?[Ee]\+0?(1[1-9]|[2-9]\d|[1-9]\d\d)$`)
+	// roundedIDPattern also matches a shorter id from a narrow column. In metadata, that could be a quantity.
+	roundedIDPattern = regexp.MustCompile(`^\d([.,]\d+[Ee]\+?|[Ee]\+)\d+$`)
 )
 
 // rowParser turns records into rows and collects their errors.
 type rowParser struct {
-	layout  *layout
-	options Options
+	layout    *layout
+	options   Options
+	separator string
 	// rowNumbers maps the digest of each row to its first occurrence.
 	rowNumbers map[[sha256.Size]byte]int
 	expiry     *expiryColumn
@@ -40,8 +45,25 @@ type partyCells struct {
 	hasEmailCell                       bool
 }
 
-func newRowParser(layout *layout, options Options) *rowParser {
-	return &rowParser{layout: layout, options: options, rowNumbers: map[[sha256.Size]byte]int{}, expiry: newExpiryColumn(options.DateOrder)}
+// findOmittedName returns a first name, last name or name in the address with a word that Name lacks, or "".
+func (c *partyCells) findOmittedName() string {
+	for _, part := range []string{c.firstName, c.lastName, c.nameInAddress} {
+		if part == "" || part == c.Email {
+			continue
+		}
+		words := splitWords(c.Name)
+		if c.Name == c.lastName+c.firstName { // Chinese, Japanese and Korean names have no space.
+			words = append(words, splitWords(c.lastName+" "+c.firstName)...)
+		}
+		if slices.ContainsFunc(splitWords(part), func(word string) bool { return !slices.Contains(words, word) }) {
+			return part
+		}
+	}
+	return ""
+}
+
+func newRowParser(layout *layout, separator string, options Options) *rowParser {
+	return &rowParser{layout: layout, options: options, separator: separator, rowNumbers: map[[sha256.Size]byte]int{}, expiry: newExpiryColumn(options.DateOrder)}
 }
 
 func (p *rowParser) addRowError(rowNumber int, err error) {
@@ -62,7 +84,9 @@ func (p *rowParser) parseRow(record record) Row {
 	}
 	parties := make([]partyCells, len(p.layout.emailIndexes))
 	for index, cell := range record.cells {
-		if column := &p.layout.columns[index]; cell != "" && column.Field != fieldIgnored {
+		if column := &p.layout.columns[index]; p.containsRow(cell, index) {
+			p.addCellError(row.Number, column, fmt.Errorf("%.80q spans several lines, of which one is a row with an email address; remove the stray quotes around it", cell))
+		} else if cell != "" && column.Field != fieldIgnored {
 			if err := p.parseCell(cell, column, &row, parties); err != nil {
 				p.addCellError(row.Number, column, err)
 			}
@@ -77,12 +101,29 @@ func (p *rowParser) parseRow(record record) Row {
 	return row
 }
 
+// containsRow reports whether a line of the cell at columnIndex would put an address into an email column if the cell had no quotes.
+func (p *rowParser) containsRow(cell string, columnIndex int) bool {
+	if !strings.Contains(cell, "\n") {
+		return false
+	}
+	for line := range strings.Lines(cell) {
+		cells := strings.Split(line, p.separator)
+		for _, emailIndex := range p.layout.emailIndexes {
+			if index := emailIndex - columnIndex; index >= 0 && max(index, 1) < len(cells) && isAddress(cells[index]) {
+				return true
+			}
+		}
+		columnIndex = 0
+	}
+	return false
+}
+
 // checkCell refuses values that a spreadsheet or a paste has damaged.
-func checkCell(cell string) error {
+func checkCell(cell string, field Field) error {
 	switch {
-	case slices.Contains(formulaErrors, cell):
+	case formulaErrorPattern.MatchString(cell):
 		return fmt.Errorf("the cell holds the formula error %s", cell)
-	case roundedNumberPattern.MatchString(cell):
+	case roundedNumberPattern.MatchString(cell) || field == fieldExternalID && roundedIDPattern.MatchString(cell):
 		return fmt.Errorf("%q is a number whose digits the spreadsheet has dropped; format the column as text and enter it again", cell)
 	case strings.ContainsFunc(cell, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) }):
 		return fmt.Errorf("%.80q has a control character", cell)
@@ -102,7 +143,7 @@ func (p *rowParser) parseCell(cell string, column *Column, row *Row, parties []p
 	}
 	party := &parties[column.partyIndex]
 	party.hasEmailCell = party.hasEmailCell || column.Field == fieldEmail
-	if err := checkCell(cell); err != nil {
+	if err := checkCell(cell, column.Field); err != nil {
 		return err
 	}
 	switch column.Field {
@@ -143,7 +184,10 @@ func (p *rowParser) addParties(row *Row, parties []partyCells) {
 		column := &p.layout.columns[p.layout.emailIndexes[index]]
 		party.ID, party.Role = column.PartyID, cmp.Or(party.Role, column.getImpliedRole())
 		party.Name = inputfield.NormalizeName(cmp.Or(party.Name, strings.TrimSpace(party.firstName+" "+party.lastName), party.nameInAddress))
-		switch {
+		switch omittedName := party.findOmittedName(); {
+		case omittedName != "":
+			p.addCellError(row.Number, p.layout.findNameColumn(party.ID), fmt.Errorf("the name %.80q lacks %.80q, which the row also gives for this party; "+
+				"pass --column COLUMN=first_name or COLUMN=last_name for a part of the name, or --ignore-column COLUMN", party.Name, omittedName))
 		case party.hasEmailCell:
 			row.Parties = append(row.Parties, party.Party)
 		case party.Name != "" || len(parties) == 1:

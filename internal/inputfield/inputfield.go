@@ -22,6 +22,7 @@ const maxYear = 9999
 var (
 	// composablePattern omits the CJK compatibility ideographs. NFC would replace them, and names depend on their form.
 	composablePattern = regexp.MustCompile(`[^\x{F900}-\x{FAFF}\x{2F800}-\x{2FA1F}]+`)
+	domainPattern     = regexp.MustCompile(`^[\pL\pM\pN_·-]+(\.[\pL\pM\pN_·-]+)+$`)
 	// quotedStringPattern and quotedPairPattern match the productions of RFC 5322.
 	quotedStringPattern = regexp.MustCompile(`^"((?:[^"\\]|\\.)*)"$`)
 	quotedPairPattern   = regexp.MustCompile(`\\(["\\])`)
@@ -73,9 +74,9 @@ func isEmail(text string) bool {
 	if err != nil || address.Address != text || !norm.NFKC.IsNormalString(text) {
 		return false
 	}
-	// net/mail also accepts invisible characters, and domains that no mail can reach.
+	// net/mail also accepts invisible characters, and domains that no mail can reach. A leading apostrophe is a spreadsheet's text marker.
 	domain := text[strings.LastIndexByte(text, '@')+1:]
-	return strings.Contains(domain, ".") && !strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) })
+	return domainPattern.MatchString(domain) && !strings.HasPrefix(text, "'") && !strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) })
 }
 
 // ParseRole ignores letter case.
@@ -109,9 +110,10 @@ func ParseTime(text string) (time.Time, error) {
 		"the year comes first and the UTC offset is required", text)
 }
 
-// CompleteParties fills in defaults: the id pN for the Nth party, the role signer, and the order 1, or N if isSequential.
+// CompleteParties fills in defaults: the id pN for the Nth party, the role signer, and the order 1. If isSequential,
+// the order is at least N, and follows that of all earlier parties.
 func CompleteParties(parties []client.Party, isSequential bool) error {
-	hasSigner := false
+	hasSigner, maxOrder := false, 0
 	for index := range parties {
 		party := &parties[index]
 		if party.ID == "" {
@@ -121,9 +123,10 @@ func CompleteParties(parties []client.Party, isSequential bool) error {
 			party.Role = client.RoleSigner
 		}
 		if party.Order == 0 && isSequential {
-			party.Order = index + 1
+			party.Order = max(index, maxOrder) + 1
 		}
 		party.Order = max(party.Order, 1)
+		maxOrder = max(maxOrder, party.Order)
 		if slices.ContainsFunc(parties[:index], func(other client.Party) bool { return other.ID == party.ID }) {
 			return fmt.Errorf("two parties have the id %.80q", party.ID)
 		}
