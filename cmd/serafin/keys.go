@@ -10,15 +10,16 @@ import (
 
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/keyadmin"
+	"serafin.example/store/internal/provision"
 )
 
 func newKeysCommand() *cobra.Command {
 	command := &cobra.Command{Use: "keys", Short: "List and rotate the keys that sign tokens and seals"}
 	command.AddCommand(
 		newKeysListCommand(),
-		newKeyProcedureCommand("rotate-seal-key", "Seal with a new key; old seals still verify", (*keyadmin.Administrator).RotateSealKey),
-		newKeyProcedureCommand("rotate-token-key", "Sign tokens with a new key; old tokens stay valid", (*keyadmin.Administrator).RotateTokenKey),
-		newKeyProcedureCommand("retire-token-keys", "Permanently reject the tokens of all keys but the current one", (*keyadmin.Administrator).RetireTokenKeys),
+		withDirectoryLock(newKeyProcedureCommand("rotate-seal-key", "Seal with a new key; old seals still verify", (*keyadmin.Administrator).RotateSealKey)),
+		withDirectoryLock(newKeyProcedureCommand("rotate-token-key", "Sign tokens with a new key; old tokens stay valid", (*keyadmin.Administrator).RotateTokenKey)),
+		withDirectoryLock(newKeyProcedureCommand("retire-token-keys", "Permanently reject the tokens of all keys but the current one", (*keyadmin.Administrator).RetireTokenKeys)),
 	)
 	return command
 }
@@ -38,6 +39,20 @@ func setAdministratorRun(command *cobra.Command, run func(context.Context, *keya
 		}
 		return run(command.Context(), administrator, arguments)
 	}
+}
+
+// withDirectoryLock makes command read and change the operator directory of --dir while no other command does.
+func withDirectoryLock(command *cobra.Command) *cobra.Command {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		lock, err := provision.LockOperatorDirectory(command.Context(), keyadmin.FindOperatorDirectory(command.Flag("dir").Value.String()))
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		return run(command, arguments)
+	}
+	return command
 }
 
 func newKeyProcedureCommand(name, summary string, run func(*keyadmin.Administrator, context.Context) error) *cobra.Command {

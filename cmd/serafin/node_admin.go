@@ -97,6 +97,11 @@ For a local cluster, omit HOST: the only option is rack=NAME, and the node is st
 			if err != nil {
 				return err
 			}
+			lock, err := provision.LockOperatorDirectory(command.Context(), f.GetDirectory())
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
 			operator, err := provision.OpenOperator(f.GetDirectory())
 			if err == nil {
 				err = operator.UseAPICertificate(certificatePath, keyPath)
@@ -158,6 +163,11 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 			if isLocal {
 				return devcluster.RemoveNode(command.Context(), f.GetDirectory(), node)
 			}
+			lock, err := provision.LockOperatorDirectory(command.Context(), f.GetDirectory())
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
 			operator, err := provision.OpenOperator(f.GetDirectory())
 			if err != nil {
 				return err

@@ -45,6 +45,11 @@ func (c *Cluster) addNode(site ids.Site, rack string) (ids.NodeID, error) {
 	defer c.additionMutex.Unlock()
 	ctx, cancel := context.WithTimeout(c.lifetime, membershipTimeout)
 	defer cancel()
+	lock, err := provision.LockOperatorDirectory(ctx, c.options.getConfigDirectory(provision.OperatorDirectoryName))
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
 	operator, err := provision.OpenOperator(c.options.getConfigDirectory(provision.OperatorDirectoryName))
 	if err != nil {
 		return 0, err
