@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,15 @@ func setPrinterRun(command *cobra.Command, run func(context.Context, *cli.Printe
 	isJSON := command.Flags().Bool("json", false, "print JSON, one object per line")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		printer := cli.NewPrinter(command.OutOrStdout(), command.ErrOrStderr(), *isJSON)
-		return printer.Finish(run(command.Context(), printer, arguments))
+		// A closed pipe or terminal must end the command with an error, so that it cleans up and names an unknown outcome.
+		signal.Ignore(syscall.SIGPIPE)
+		ctx := command.Context()
+		if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+			var stopSignals context.CancelFunc
+			ctx, stopSignals = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stopSignals()
+		}
+		return printer.Finish(run(ctx, printer, arguments))
 	}
 }
 

@@ -51,5 +51,6 @@ func newRootCommand() *cobra.Command {
 	)
 	addApplicationCommands(root)
 	refuseRepeatedFlags(root)
+	root.PersistentPreRunE = refuseEmptyFlags
 	return root
 }

@@ -58,7 +58,11 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 			bar.addProgress(file.Size)
 			return result, nil
 		}
-		return result, createFile(result.Path, func(output io.Writer) error { return s.copyFile(ctx, file, output, bar) })
+		err := createFile(result.Path, func(output io.Writer) error { return s.copyFile(ctx, file, output, bar) })
+		if err != nil && hasContent(result.Path, file) {
+			return result, nil // A concurrent command has written the same file.
+		}
+		return result, err
 	}) {
 		if err != nil {
 			return fmt.Errorf("file %d: %w", result.Number, err)

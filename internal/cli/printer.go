@@ -25,15 +25,17 @@ import (
 // Everything that it prints is escaped, because names in records come from other parties.
 type Printer struct {
 	results *bufio.Writer
-	notes   io.Writer
-	isJSON  bool
+	// output is the destination of results.
+	output io.Writer
+	notes  io.Writer
+	isJSON bool
 	// encodingErr is the first failure of printJSON. Write errors are kept by results.
 	encodingErr error
 }
 
 // NewPrinter returns a Printer. The caller must call Finish.
 func NewPrinter(results, notes io.Writer, isJSON bool) *Printer {
-	return &Printer{results: bufio.NewWriter(results), notes: notes, isJSON: isJSON}
+	return &Printer{results: bufio.NewWriter(results), output: results, notes: notes, isJSON: isJSON}
 }
 
 // isUnsafe reports whether a terminal could take character as a command, or reorder text because of it.

@@ -127,7 +127,7 @@ func (p *Printer) printSummaries(summaries []client.EnvelopeSummary, needsHeader
 type FeedOptions struct {
 	// Cursor is used unless the file at CursorPath exists.
 	Cursor string
-	// CursorPath is replaced after each page has been written, so an event can repeat but is never skipped.
+	// CursorPath is replaced after each page has been delivered, so an event can repeat but is never skipped.
 	CursorPath  string
 	IsFollowing bool
 }
@@ -147,6 +147,9 @@ func (s Session) PrintFeed(ctx context.Context, options FeedOptions) error {
 		}
 		if cursor = page.Cursor; options.CursorPath == "" {
 			return nil
+		}
+		if err := waitForDelivery(ctx, s.output); err != nil {
+			return fmt.Errorf("write output: %w", err)
 		}
 		return atomicfile.Write(options.CursorPath, []byte(cursor+"\n"), atomicfile.Sync)
 	}

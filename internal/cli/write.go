@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -125,16 +126,34 @@ func (s Session) ApplyAction(ctx context.Context, envelopeID string, request cli
 		if err != nil {
 			return err
 		}
-		if request.PartyID, err = findPartyID(record, request.PartyID); err != nil {
+		if request.PartyID, err = findPartyID(getPartiesBeforeAction(record, request.IdempotencyKey), request.PartyID); err != nil {
 			return err
 		}
 	}
 	return s.printReceipt(s.Client.ApplyAction(ctx, envelopeID, request))
 }
 
-func findPartyID(record *client.Record, idOrEmail string) (string, error) {
+// getPartiesBeforeAction returns the parties as the action with idempotencyKey found them, so that its repeat names
+// the same party. If the record has no such action, they are the current parties.
+func getPartiesBeforeAction(record *client.Record, idempotencyKey string) (parties []client.Party) {
+	for _, step := range record.Steps {
+		switch {
+		case step.Type == client.StepCreate:
+			parties = slices.Clone(step.Parties)
+		case idempotencyKey != "" && step.IdempotencyKey == idempotencyKey:
+			return parties
+		case step.Type == client.StepReassign:
+			if index := slices.IndexFunc(parties, func(party client.Party) bool { return party.ID == step.PartyID }); index >= 0 {
+				parties[index].Name, parties[index].Email = step.Name, step.Email
+			}
+		}
+	}
+	return parties
+}
+
+func findPartyID(parties []client.Party, idOrEmail string) (string, error) {
 	var allIDs, matchingIDs []string
-	for _, party := range record.Parties {
+	for _, party := range parties {
 		if party.ID == idOrEmail {
 			return party.ID, nil
 		}
@@ -174,7 +193,11 @@ func (s Session) printReceipt(receipt client.Receipt, err error) error {
 	if err != nil {
 		return removeKey(err)
 	}
-	s.printResult(receipt, "%s  version %d  %s  %s", receipt.EnvelopeID, receipt.Version, receipt.Status, receipt.Durability)
+	line := fmt.Sprintf("%s  version %d  %s  %s", receipt.EnvelopeID, receipt.Version, receipt.Status, receipt.Durability)
+	s.printResult(receipt, "%s", line)
+	if err := s.flushResults(); err != nil {
+		return fmt.Errorf("%w\nThe write has taken effect, so do not repeat it. Its receipt: %s", err, line)
+	}
 	return nil
 }
 

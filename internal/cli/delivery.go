@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// pipePollInterval applies because the kernel does not signal that a pipe has become empty.
+const pipePollInterval = 5 * time.Millisecond
+
+// outputFile is the part of *os.File that waitForDelivery needs.
+type outputFile interface {
+	Stat() (fs.FileInfo, error)
+	Sync() error
+	Fd() uintptr
+}
+
+// waitForDelivery returns once the bytes written to output are durable in its file, or have been read from its pipe.
+func waitForDelivery(ctx context.Context, output io.Writer) error {
+	file, isFile := output.(outputFile)
+	if !isFile {
+		return nil
+	}
+	switch info, err := file.Stat(); {
+	case err != nil:
+		return err
+	case info.Mode().IsRegular():
+		return file.Sync()
+	case info.Mode().Type() == fs.ModeNamedPipe:
+		return waitForEmptyPipe(ctx, int(file.Fd()))
+	}
+	return nil
+}
+
+func waitForEmptyPipe(ctx context.Context, descriptor int) error {
+	events := []unix.PollFd{{Fd: int32(descriptor)}}
+	for {
+		// The size is read after the other two conditions, so that a reader that took every byte before them counts.
+		ctxErr := ctx.Err()
+		switch unreadSize, err := unix.IoctlGetUint32(descriptor, unix.TIOCINQ); {
+		case err != nil || unreadSize == 0:
+			return err
+		case events[0].Revents&unix.POLLERR != 0:
+			return unix.EPIPE
+		case ctxErr != nil:
+			return ctxErr
+		}
+		if _, err := unix.Poll(events, int(pipePollInterval.Milliseconds())); err != nil && !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
