@@ -2,12 +2,15 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // maxBufferedBodySize is the largest body that is assembled in memory. net/http sends the headers of
@@ -16,6 +19,9 @@ const maxBufferedBodySize = 64 << 10
 
 // maxPartHeaderSize covers a boundary and a Content-Disposition field with a hash.
 const maxPartHeaderSize = 144
+
+// blockedReadTimeout lets a canceled call return although its content, such as an idle pipe, blocks in Read.
+const blockedReadTimeout = time.Second
 
 // segment is a part of a request body: literal bytes, then the content of file if it has any.
 type segment struct {
@@ -95,36 +101,56 @@ func selectInlineFiles(files []File) []File {
 	return inlineFiles
 }
 
-// singleUseStream hashes a stream that cannot be rewound. A transport may still read the body of a
-// failed attempt, so each attempt gets a reader that a retry invalidates.
+// requestStream is the streamed body of one attempt. A transport may go on reading it after it has returned a response.
+type requestStream struct {
+	watchedReader
+	isEnded atomic.Bool
+	// readSlot is full during a Read.
+	readSlot chan struct{}
+}
+
+func newRequestStream(content io.Reader, watchdog *watchdog) *requestStream {
+	return &requestStream{watchedReader: watchedReader{reader: content, watchdog: watchdog}, readSlot: make(chan struct{}, 1)}
+}
+
+func (s *requestStream) Read(buffer []byte) (int, error) {
+	s.readSlot <- struct{}{}
+	defer func() { <-s.readSlot }()
+	if s.isEnded.Load() {
+		return 0, errors.New("the upload attempt has ended")
+	}
+	return s.watchedReader.Read(buffer)
+}
+
+// endReads prevents further reads of the content, and waits until one in progress returns.
+// Once ctx has ended, it waits for at most blockedReadTimeout.
+func (s *requestStream) endReads(ctx context.Context) {
+	s.isEnded.Store(true)
+	select {
+	case s.readSlot <- struct{}{}:
+		<-s.readSlot
+	case <-ctx.Done():
+		select {
+		case s.readSlot <- struct{}{}:
+			<-s.readSlot
+		case <-time.After(blockedReadTimeout):
+		}
+	}
+}
+
+// singleUseStream hashes a stream that cannot be rewound.
 type singleUseStream struct {
 	content io.Reader
+	isRead  atomic.Bool
 
-	mutex        sync.Mutex
-	hasher       hash.Hash
-	size         int64
-	isRead       bool
-	attemptIndex int
+	mutex  sync.Mutex
+	hasher hash.Hash
+	size   int64
 }
 
-type streamAttempt struct {
-	stream *singleUseStream
-	index  int
-}
+func (s *singleUseStream) open() io.Reader { return s }
 
-func (s *singleUseStream) open() io.Reader {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return streamAttempt{stream: s, index: s.attemptIndex}
-}
-
-// detachIfUnread invalidates the current reader and reports whether content is still unread.
-func (s *singleUseStream) detachIfUnread() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.attemptIndex++
-	return !s.isRead
-}
+func (s *singleUseStream) isUnread() bool { return !s.isRead.Load() }
 
 func (s *singleUseStream) getDigest() (Hash, int64) {
 	s.mutex.Lock()
@@ -132,15 +158,8 @@ func (s *singleUseStream) getDigest() (Hash, int64) {
 	return Hash(s.hasher.Sum(nil)), s.size
 }
 
-func (a streamAttempt) Read(buffer []byte) (int, error) {
-	s := a.stream
-	s.mutex.Lock()
-	isCurrent := a.index == s.attemptIndex
-	s.isRead = s.isRead || isCurrent
-	s.mutex.Unlock()
-	if !isCurrent {
-		return 0, errors.New("the upload attempt was abandoned")
-	}
+func (s *singleUseStream) Read(buffer []byte) (int, error) {
+	s.isRead.Store(true)
 	byteCount, err := s.content.Read(buffer)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -45,7 +46,7 @@ type BulkResult struct {
 }
 
 // SendBulk creates one envelope per row, and calls handleResult once per row, in any order, as
-// results arrive. It repeats the request until no row is missing or has a retryable error. If it
+// results arrive. It repeats the request for the rows that have no result or a retryable error. If it
 // returns nil, every row was handled. An error from handleResult ends the call.
 func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult func(BulkResult) error) error {
 	idempotencyKey, err := resolveIdempotencyKey(request.IdempotencyKey)
@@ -67,14 +68,18 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 		body.openStream = func() io.Reader { return bytes.NewReader(data) }
 	}
 	send := &bulkSend{
-		client: c, handleResult: handleResult, isHandled: make([]bool, len(request.Rows)), missingCount: len(request.Rows),
-		call: call{method: http.MethodPost, path: "/v1/bulk-sends", idempotencyKey: idempotencyKey, body: body},
+		client: c, handleResult: handleResult, rows: newRowTracker(len(request.Rows)),
+		call: call{method: http.MethodPost, path: "/v1/bulk-sends", idempotencyKey: idempotencyKey, body: body, isCreate: true},
 	}
-	send.call.handleResponse = send.readResults
-	if err := c.send(ctx, &send.call); err != nil {
-		return &WriteError{IdempotencyKey: idempotencyKey, Err: err}
-	}
-	return nil
+	send.call.handleResponse, send.call.getRows = send.readResults, send.rows.startAttempt
+	return c.trackWrite(&send.call, func() (err error) {
+		for isFirst := true; err == nil && (isFirst || send.rows.missingCount > 0); isFirst = false {
+			err = c.send(ctx, &send.call)
+		}
+		// The caller must repeat a send that has made only some of its envelopes.
+		send.call.outcome.isUnknown = send.call.outcome.isUnknown || send.rows.missingCount < len(request.Rows)
+		return err
+	})
 }
 
 // bulkSend is the progress of a bulk send across attempts.
@@ -82,8 +87,7 @@ type bulkSend struct {
 	client       *Client
 	call         call
 	handleResult func(BulkResult) error
-	isHandled    []bool
-	missingCount int
+	rows         *rowTracker
 }
 
 type bulkLine struct {
@@ -93,8 +97,8 @@ type bulkLine struct {
 }
 
 func (s *bulkSend) readResults(response *http.Response) error {
-	// A stream that ends early is equivalent to a 503 for the missing rows.
-	retryCause := &Problem{Status: http.StatusServiceUnavailable, Code: CodeUnavailable, Retryable: true, Detail: "the response ended early"}
+	// retryCause is definite only if the errors of all rows are.
+	var retryCause *Problem
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(make([]byte, maxProblemSize), maxProblemSize)
 	lines.Split(scanCompleteLines)
@@ -104,25 +108,30 @@ func (s *bulkSend) readResults(response *http.Response) error {
 			return newVerificationError("bulk send result: %v", err)
 		}
 		switch {
-		case line.Row == nil || *line.Row < 0 || *line.Row >= len(s.isHandled):
-			return newVerificationError("bulk send result %s has no row index below %d", lines.Bytes(), len(s.isHandled))
-		case s.isHandled[*line.Row]:
+		case line.Row == nil || *line.Row < 0 || *line.Row >= len(s.rows.states):
+			return newVerificationError("bulk send result %s has no row index below %d", lines.Bytes(), len(s.rows.states))
+		case s.rows.states[*line.Row] == rowHandled:
 		case line.Error != nil && line.Error.Retryable:
-			retryCause = line.Error
+			s.rows.states[*line.Row] = rowMissing
+			if retryCause == nil || retryCause.isDefinite() {
+				retryCause = line.Error
+			}
 		default:
 			if err := s.deliverResult(BulkResult{RowIndex: *line.Row, Receipt: line.Receipt, Problem: line.Error}); err != nil {
 				return err
 			}
 		}
 	}
-	switch {
-	case s.missingCount == 0:
-		return nil
-	case lines.Err() != nil:
-		return fmt.Errorf("read bulk send results: %w", lines.Err())
-	default:
-		return fmt.Errorf("%d of %d rows have no result: %w", s.missingCount, len(s.isHandled), retryCause)
+	if slices.Contains(s.rows.states, rowRequested) {
+		if lines.Err() != nil {
+			return fmt.Errorf("read bulk send results: %w", lines.Err())
+		}
+		retryCause = &Problem{Status: http.StatusServiceUnavailable, Code: CodeUnavailable, Retryable: true, Detail: "the response ended early"}
 	}
+	if retryCause == nil || s.rows.missingCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d rows have no result: %w", s.rows.missingCount, len(s.rows.states), retryCause)
 }
 
 func (s *bulkSend) deliverResult(result BulkResult) error {
@@ -131,8 +140,8 @@ func (s *bulkSend) deliverResult(result BulkResult) error {
 			return err
 		}
 	}
-	s.isHandled[result.RowIndex], s.call.hasAdvanced = true, true
-	s.missingCount--
+	s.rows.markHandled(result.RowIndex)
+	s.call.hasAdvanced = true
 	if err := s.handleResult(result); err != nil {
 		return &callbackError{err}
 	}

@@ -3,9 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"time"
 
@@ -17,6 +19,11 @@ const (
 	baseIdleTimeout = 10 * time.Second
 	// idleTimeoutPerMiB allows for replication to the other site, which moves no bytes to the client.
 	idleTimeoutPerMiB = time.Second
+	// A tunnel or proxy may acknowledge up to maxRelayBufferSize bytes at once, and pass them on at minRelayBytesPerSecond.
+	maxRelayBufferSize     = 8 << 20
+	minRelayBytesPerSecond = 64 << 10
+	// maxStallDoublings bounds how often abandoned attempts double the timeouts of the next one.
+	maxStallDoublings = 6
 	// maxPreallocation limits the buffer that an unverified Content-Length can reserve.
 	maxPreallocation = 4 << 20
 )
@@ -36,6 +43,18 @@ type call struct {
 	handleResponse func(*http.Response) error
 	// hasAdvanced is set by handleResponse when it delivers new data, and restarts the retry timeout.
 	hasAdvanced bool
+	// isLongPoll means that a healthy node may wait for extraIdleTimeout before it answers.
+	isLongPoll bool
+	// isCreate is set for a create and a bulk send.
+	isCreate bool
+	// getRows returns the rowsHeaderName field of the next attempt, or "". It may be nil.
+	getRows func() string
+
+	outcome writeOutcome
+	// stallCount counts the attempts that ended with ErrStalled.
+	stallCount int
+	// uploadDuration is how long the body of the last attempt was moving.
+	uploadDuration time.Duration
 }
 
 // requestBody is either data in memory or a stream that is opened once per attempt.
@@ -52,20 +71,48 @@ type callbackError struct{ error }
 
 func (e *callbackError) Unwrap() error { return e.error }
 
-func (c *Client) runAttempt(parent context.Context, target *node, call *call) error {
-	ctx, cancel := context.WithCancelCause(parent)
-	defer cancel(nil)
-	idleTimeout := baseIdleTimeout + call.extraIdleTimeout + time.Duration(max(call.body.streamSize, 0)>>20)*idleTimeoutPerMiB
-	watchdog := startWatchdog(target, c.retryTimeout > 0 && call.canRetry == nil, idleTimeout, cancel)
-	defer watchdog.stop()
+func isCallbackError(err error) bool {
+	_, ok := errors.AsType[*callbackError](err)
+	return ok
+}
 
-	request := c.buildRequest(ctx, target, call)
-	var stream *watchedReader
+// getStallLimits returns the minStall and idleTimeout of the next attempt's watchdog. They grow after each stall, which
+// may have been a slow link whose progress the client cannot observe.
+func (c *call) getStallLimits(isRepeatable bool) (minStall, idleTimeout time.Duration) {
+	doublings, size := min(c.stallCount, maxStallDoublings), max(c.body.streamSize, 0)
+	relayDuration := time.Duration(min(size, maxRelayBufferSize)) * time.Second / minRelayBytesPerSecond
+	idleTimeout = baseIdleTimeout + c.extraIdleTimeout + time.Duration(size>>20)*idleTimeoutPerMiB + relayDuration<<min(doublings, 2)
+	if !isRepeatable || size > 0 && doublings > 0 {
+		return minFinalStall << min(doublings, 3), idleTimeout
+	}
+	return stallInterval << doublings, idleTimeout
+}
+
+func (c *Client) runAttempt(parent context.Context, target *node, call *call) (err error) {
+	ctx, cancel := context.WithCancelCause(parent)
+	startTime := time.Now()
+	minStall, idleTimeout := call.getStallLimits(c.retryTimeout > 0 && call.canRetry == nil)
+	watchdog := startWatchdog(target, minStall, idleTimeout, cancel)
+	request := c.buildRequest(httptrace.WithClientTrace(ctx, watchdog.connection.newTrace()), target, call)
+	var stream *requestStream
 	if call.body.openStream != nil {
-		stream = &watchedReader{reader: call.body.openStream(), watchdog: watchdog}
+		stream = newRequestStream(call.body.openStream(), watchdog)
 		request.Body, request.ContentLength = stream, call.body.streamSize
 	}
+	defer func() {
+		watchdog.stop()
+		cancel(nil)
+		if stream != nil {
+			stream.endReads(parent)
+		}
+		if err != nil && watchdog.connection.mayHaveSentRequest() {
+			call.outcome.recordFailure(target.site, err)
+		}
+	}()
 	response, err := c.transport.RoundTrip(request)
+	if stream != nil {
+		call.uploadDuration = time.Since(startTime) - watchdog.progressTime.getAge()
+	}
 	if err != nil {
 		if stream != nil && stream.getError() != nil {
 			return &callbackError{fmt.Errorf("read file content: %w", stream.getError())}
@@ -78,13 +125,16 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) er
 	watched := *response
 	watched.Body = body
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return readProblem(&watched)
+		problem := readProblem(&watched)
+		target.site.observeProblem(problem)
+		return problem
 	}
 	if call.handleResponse == nil {
 		return nil
 	}
-	if err = call.handleResponse(&watched); err != nil && body.getError() != nil {
-		return reportNetworkError(parent, ctx, target, body.getError())
+	err = call.handleResponse(&watched)
+	if readErr := body.getError(); readErr != nil && errors.Is(err, readErr) && !isCallbackError(err) {
+		return reportNetworkError(parent, ctx, target, readErr)
 	}
 	return err
 }
@@ -101,6 +151,12 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 	setHeader("Authorization", c.authorization)
 	setHeader("Idempotency-Key", call.idempotencyKey)
 	setHeader("Content-Type", call.body.contentType)
+	if call.isCreate && call.outcome.includesOtherSite(target.site) {
+		setHeader(otherSiteHeaderName, "true")
+	}
+	if call.getRows != nil {
+		setHeader(rowsHeaderName, call.getRows())
+	}
 	if call.getRange != nil {
 		setHeader("Range", call.getRange())
 	}

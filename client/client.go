@@ -9,12 +9,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
-	"serafin.example/store/internal/dialer"
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 	defaultVersionCacheSize = 10_000
 	// connectionBufferSize lets a request with a small inline file leave in one system call.
 	connectionBufferSize = 16 << 10
+	dialTimeout          = 5 * time.Second
 	maxIdleConnections   = 256
 )
 
@@ -44,7 +46,8 @@ type Options struct {
 	Token string
 	// Transport sends the requests. The default is like http.DefaultTransport with a larger pool.
 	Transport http.RoundTripper
-	// RetryTimeout limits how long after its first failure a call is retried. The default is 30 s.
+	// RetryTimeout limits how long after its first failure a call is retried. Time in which an upload moves or a
+	// long poll waits does not count. The default is 30 s.
 	RetryTimeout time.Duration
 	// DisableRetries makes every call return the result of its first attempt.
 	DisableRetries bool
@@ -67,6 +70,8 @@ type Client struct {
 	transport     http.RoundTripper
 	retryTimeout  time.Duration // 0 if retries are disabled
 	versions      *versionCache
+	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
+	unresolvedWrites *lru.Cache[writeID, writeOutcome]
 }
 
 // New validates options and returns a Client. It opens no connection.
@@ -77,9 +82,14 @@ func New(options Options) (*Client, error) {
 	if options.RetryTimeout < 0 || options.ProbeTimeout < 0 {
 		return nil, fmt.Errorf("client: RetryTimeout %v and ProbeTimeout %v must not be negative", options.RetryTimeout, options.ProbeTimeout)
 	}
+	unresolvedWrites, err := lru.New[writeID, writeOutcome](maxUnresolvedWriteCount)
+	if err != nil {
+		return nil, err
+	}
 	client := &Client{
-		transport: options.Transport,
-		versions:  newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
+		unresolvedWrites: unresolvedWrites,
+		transport:        options.Transport,
+		versions:         newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
 	}
 	if client.transport == nil {
 		client.transport = newDefaultTransport()
@@ -104,7 +114,7 @@ func New(options Options) (*Client, error) {
 func newDefaultTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dialer.DialContext,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     30 * time.Second,
 		TLSHandshakeTimeout: 10 * time.Second,

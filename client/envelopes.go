@@ -39,12 +39,16 @@ func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, req
 	if err != nil {
 		return Receipt{}, err
 	}
-	receipt, err := sendForJSON[Receipt](ctx, c, &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body})
-	if err == nil {
-		err = c.acceptReceipt(receipt)
-	}
+	var receipt Receipt
+	write := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body, isCreate: path == envelopesPath}
+	err = c.trackWrite(write, func() (err error) {
+		if receipt, err = sendForJSON[Receipt](ctx, c, write); err != nil {
+			return err
+		}
+		return c.acceptReceipt(receipt)
+	})
 	if err != nil {
-		return Receipt{}, &WriteError{IdempotencyKey: idempotencyKey, Err: err}
+		return Receipt{}, err
 	}
 	return receipt, nil
 }

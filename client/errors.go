@@ -29,15 +29,25 @@ const (
 	CodeInvalidRequest       Code = "invalid_request"
 	CodeHashMismatch         Code = "hash_mismatch"
 	CodeUnauthenticated      Code = "unauthenticated"
+	CodeForbidden            Code = "forbidden"
 	CodeNotFound             Code = "not_found"
+	CodeMethodNotAllowed     Code = "method_not_allowed"
 	CodeVersionConflict      Code = "version_conflict"
 	CodeInvalidTransition    Code = "invalid_transition"
 	CodePurged               Code = "purged"
 	CodeTooLarge             Code = "too_large"
+	CodeRangeNotSatisfiable  Code = "range_not_satisfiable"
 	CodeFileNotFound         Code = "file_not_found"
 	CodeIdempotencyKeyReused Code = "idempotency_key_reused"
 	CodeOverloaded           Code = "overloaded"
 	CodeUnavailable          Code = "unavailable"
+)
+
+// The reasons for a 503 that every node of a site would give.
+const (
+	reasonFenced          = "fenced"
+	reasonHomeUnreachable = "home_unreachable"
+	reasonKeyInDoubt      = "key_in_doubt"
 )
 
 // Problem is an error response (RFC 9457).
@@ -49,6 +59,8 @@ type Problem struct {
 	Detail    string `json:"detail"`
 	Reason    string `json:"reason"`
 	Retryable bool   `json:"retryable"`
+	// IsNotApplied is set on a 503 if the answering site has not applied this attempt and never will.
+	IsNotApplied bool `json:"not_applied,omitzero"`
 	// RetryAfter is the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }
@@ -85,14 +97,20 @@ func (e *NetworkError) Error() string { return "node " + e.URL + ": " + e.Err.Er
 // Unwrap returns the cause.
 func (e *NetworkError) Unwrap() error { return e.Err }
 
-// WriteError is a failed create, action or bulk send. If the cause is a NetworkError, a context
-// error or CodeUnavailable, the write may have taken effect: repeat it with IdempotencyKey.
+// WriteError is a failed create, action or bulk send.
 type WriteError struct {
 	IdempotencyKey string
-	Err            error
+	// Err is the failure of the last attempt.
+	Err error
+	// IsOutcomeUnknown means that an attempt may have taken effect, or still may, even if Err is a refusal
+	// such as a 409. Repeat the write with IdempotencyKey.
+	IsOutcomeUnknown bool
 }
 
 func (e *WriteError) Error() string {
+	if e.IsOutcomeUnknown {
+		return fmt.Sprintf("write with idempotency key %q has an unknown outcome: %v", e.IdempotencyKey, e.Err)
+	}
 	return fmt.Sprintf("write with idempotency key %q: %v", e.IdempotencyKey, e.Err)
 }
 

@@ -62,7 +62,7 @@ func (c *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, e
 	encoded := encodeQuery(map[string]string{
 		"cursor": query.Cursor, "limit": formatOptionalInteger(query.Limit), "wait_seconds": formatOptionalInteger(waitSeconds),
 	})
-	page, err := sendForJSON[EventPage](ctx, c, &call{method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait})
+	page, err := sendForJSON[EventPage](ctx, c, &call{method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait, isLongPoll: true})
 	if err == nil && page.Cursor == "" {
 		return EventPage{}, newVerificationError("event page has no cursor")
 	}

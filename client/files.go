@@ -93,10 +93,11 @@ func (c *Client) UploadFile(ctx context.Context, file File) (FileReceipt, error)
 
 // UploadStream stores the bytes of content, whose size and hash are not known in advance. It is
 // retried only until the first read from content; prefer UploadFile where the content is seekable.
+// It returns after its last read from content has, unless that read still blocks 1 s after ctx has ended.
 func (c *Client) UploadStream(ctx context.Context, content io.Reader) (FileReceipt, error) {
 	stream := &singleUseStream{content: content, hasher: sha256.New()}
 	receipt, err := sendForJSON[FileReceipt](ctx, c, &call{
-		method: http.MethodPost, path: filesPath, extraIdleTimeout: streamIdleTimeout, canRetry: stream.detachIfUnread,
+		method: http.MethodPost, path: filesPath, extraIdleTimeout: streamIdleTimeout, canRetry: stream.isUnread,
 		body: requestBody{contentType: "application/octet-stream", streamSize: -1, openStream: stream.open},
 	})
 	if err != nil {

@@ -24,6 +24,10 @@ const (
 	maxOverloadDoublings = 2
 	// attemptsPerSite is the number of nodes of a site that a call tries before the next site.
 	attemptsPerSite = 2
+	// minLongPollWait is the wait after which a long poll counts as a success for the retry timeout.
+	minLongPollWait = time.Second
+	// serverTimeout is how long a node may work on a request before it answers 503.
+	serverTimeout = 4 * time.Second
 )
 
 // send runs attempts of a call until one succeeds, one fails permanently, or time runs out.
@@ -31,9 +35,18 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	var route route
 	var firstFailureTime time.Time
 	for failureCount := 0; ; failureCount++ {
-		err := c.runAttempt(ctx, route.selectNode(c.sites), call)
+		target, startTime := route.selectNode(c.sites), time.Now()
+		err := c.runAttempt(ctx, target, call)
 		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || (call.canRetry != nil && !call.canRetry()) {
 			return err
+		}
+		route.observeFailure(err)
+		if errors.Is(err, ErrStalled) {
+			call.stallCount++
+		}
+		firstFailureTime = firstFailureTime.Add(call.uploadDuration)
+		if call.hasWaitedInLongPoll(err, time.Since(startTime), target.responseTime.getAge()) {
+			call.hasAdvanced, call.stallCount = true, 0
 		}
 		if failureCount == 0 || call.hasAdvanced {
 			firstFailureTime, failureCount, call.hasAdvanced = time.Now(), 0, false
@@ -51,8 +64,18 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	}
 }
 
+// hasWaitedInLongPoll reports whether an attempt was a healthy long poll before it failed with err after
+// duration. silence is the time since its node last answered any request.
+func (c *call) hasWaitedInLongPoll(err error, duration, silence time.Duration) bool {
+	minWait := minLongPollWait
+	if HasCode(err, CodeUnavailable) {
+		minWait += serverTimeout
+	}
+	return c.isLongPoll && duration-silence >= minWait && duration < c.extraIdleTimeout
+}
+
 func isRetryable(err error) bool {
-	if _, ok := errors.AsType[*callbackError](err); ok {
+	if isCallbackError(err) {
 		return false
 	}
 	if problem, ok := errors.AsType[*Problem](err); ok {
@@ -82,6 +105,7 @@ type route struct {
 	siteIndex        int
 	siteAttemptCount int
 	previousNode     *node
+	isRepeatingNode  bool
 }
 
 // selectNode returns the node for the next attempt: a healthy node of the current site, then of the
@@ -98,11 +122,19 @@ func (r *route) selectNode(sites []*sitePool) *node {
 		}
 		r.advanceSite(len(sites))
 	}
-	if r.previousNode != nil && !r.previousNode.isAvoided.Load() {
+	// The only healthy node alternates with the others, since an unready node may serve what it cannot.
+	if r.isRepeatingNode = !r.isRepeatingNode; r.isRepeatingNode && r.previousNode != nil && !r.previousNode.isAvoided.Load() {
 		return r.previousNode
 	}
-	r.previousNode = selectLastResortNode(sites)
+	r.previousNode = selectLastResortNode(sites, r.previousNode == nil)
 	return r.previousNode
+}
+
+// observeFailure skips the site's other nodes if they would give the same answer.
+func (r *route) observeFailure(err error) {
+	if problem, ok := errors.AsType[*Problem](err); ok && (problem.Reason == reasonHomeUnreachable || problem.Reason == reasonKeyInDoubt) {
+		r.siteAttemptCount = attemptsPerSite
+	}
 }
 
 func (r *route) advanceSite(siteCount int) {
@@ -110,13 +142,13 @@ func (r *route) advanceSite(siteCount int) {
 }
 
 // selectLastResortNode returns a random node, preferably one that answered its last probe: a
-// draining site is not ready, but still serves requests.
-func selectLastResortNode(sites []*sitePool) *node {
+// draining site is not ready, but still serves requests. Only a first attempt omits fenced sites, because a fence may have ended.
+func selectLastResortNode(sites []*sitePool, isFirstAttempt bool) *node {
 	var all, responsive []*node
 	for _, site := range sites {
 		for _, candidate := range site.nodes {
 			all = append(all, candidate)
-			if !candidate.isSilent.Load() {
+			if !candidate.isSilent.Load() && (!isFirstAttempt || !site.isFenced.Load()) {
 				responsive = append(responsive, candidate)
 			}
 		}

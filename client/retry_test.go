@@ -185,7 +185,7 @@ func TestIdleTimeoutEndsAttemptAtResponsiveNode(t *testing.T) {
 	t.Parallel()
 	api := newTestClient(t, Options{}, []string{startNode(t, serveReceipt).URL})
 	ctx, cancel := context.WithCancelCause(t.Context())
-	defer startWatchdog(api.sites[0].nodes[0], true, time.Millisecond, cancel).stop()
+	defer startWatchdog(api.sites[0].nodes[0], stallInterval, time.Millisecond, cancel).stop()
 	<-ctx.Done()
 	require.ErrorIs(t, context.Cause(ctx), ErrStalled)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync"
@@ -19,17 +20,38 @@ const (
 	// Once half of a site has answered a probe, the other nodes have until probeLatencyFactor times that
 	// latency, which covers a new TLS connection, and at least the probe timeout divided by probeLatencyFactor.
 	probeLatencyFactor = 4
+	// A probe request outlives its timeout, and its node gets no other meanwhile, because net/http does not cancel a
+	// dial with its request. These bound its wait for the response and for the connection.
+	maxProbeResponseWait   = 3 * time.Second
+	maxProbeConnectionWait = 3 * time.Minute
 )
 
 // node is a base URL and its last known health.
 type node struct {
 	site    *sitePool
 	baseURL *url.URL
-	// isAvoided is set by a network error or a failed probe, and cleared by a successful probe.
+	// isAvoided is set by a network error, a fence or a failed probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
 	isSilent     atomic.Bool
 	responseTime timestamp
+	// probeRequest is the latest one, or nil. Only the site's running probe uses the field.
+	probeRequest *probeRequest
+}
+
+type probeRequest struct {
+	done chan struct{}
+	// isAnswered is valid once done is closed.
+	isAnswered bool
+}
+
+func (r *probeRequest) isFinished() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // sitePool selects among the nodes of one site. It probes them after a failure or a stall, and at readinessInterval.
@@ -39,6 +61,8 @@ type sitePool struct {
 	transport         http.RoundTripper
 	probeTimeout      time.Duration
 	readinessInterval time.Duration // 0 for none
+	// isFenced is set by a 503 with that reason, and cleared by a successful probe.
+	isFenced atomic.Bool
 
 	mutex        sync.Mutex
 	probeDone    chan struct{} // closed when the latest probe ends
@@ -83,6 +107,19 @@ func (p *sitePool) selectHealthyNode(excluded *node) *node {
 	return selected
 }
 
+// observeProblem lets later calls avoid the nodes that are not ready.
+func (p *sitePool) observeProblem(problem *Problem) {
+	if problem.Reason == reasonFenced {
+		p.isFenced.Store(true)
+		for _, fenced := range p.nodes {
+			fenced.isAvoided.Store(true)
+		}
+	}
+	if problem.Status >= http.StatusInternalServerError {
+		p.startProbe()
+	}
+}
+
 // startProbe probes all nodes unless a probe is running or recent, and returns a channel that is
 // closed when the results are stored. Probing all nodes at once lets one timeout reveal a silent site.
 func (p *sitePool) startProbe() <-chan struct{} { return p.startProbeIfOlder(probeInterval) }
@@ -120,18 +157,48 @@ func (p *sitePool) probeNodes() {
 }
 
 func (n *node) probeReadiness(ctx context.Context) (isAnswered bool) {
-	startTime := time.Now()
+	startTime, request := time.Now(), n.probeRequest
+	if request == nil || request.isFinished() {
+		request = &probeRequest{done: make(chan struct{})}
+		n.probeRequest = request
+		go func() {
+			defer close(request.done)
+			request.isAnswered = n.sendProbeRequest()
+		}()
+	}
+	select {
+	case <-request.done:
+		if request.isAnswered {
+			return true
+		}
+	case <-ctx.Done():
+	}
+	probeDuration := time.Since(startTime)
+	isSilent := n.responseTime.getAge() >= probeDuration
+	n.isSilent.Store(isSilent)
+	n.isAvoided.CompareAndSwap(false, isSilent)
+	return false
+}
+
+func (n *node) sendProbeRequest() (isAnswered bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	responseWait := max(maxProbeResponseWait, n.site.probeTimeout)
+	timer := time.AfterFunc(responseWait, cancel)
+	defer timer.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { timer.Reset(maxProbeConnectionWait) },
+		GotConn: func(httptrace.GotConnInfo) { timer.Reset(responseWait) },
+	})
 	response, err := n.site.transport.RoundTrip(n.newRequest(ctx, http.MethodGet, "/readyz", ""))
 	if err != nil {
-		probeDuration := time.Since(startTime)
-		isSilent := n.responseTime.getAge() >= probeDuration
-		n.isSilent.Store(isSilent)
-		n.isAvoided.CompareAndSwap(false, isSilent)
 		return false
 	}
+	isReady := response.StatusCode < http.StatusInternalServerError
 	n.responseTime.setToNow()
 	n.isSilent.Store(false)
-	n.isAvoided.Store(response.StatusCode >= http.StatusInternalServerError)
+	n.isAvoided.Store(!isReady)
+	n.site.isFenced.CompareAndSwap(isReady, false)
 	_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.
 	_ = response.Body.Close()
 	return true

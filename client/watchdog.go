@@ -23,7 +23,9 @@ var clockOrigin = time.Now()
 // timestamp is a monotonic time that is safe for concurrent use.
 type timestamp struct{ offset atomic.Int64 }
 
-func (t *timestamp) setToNow() { t.offset.Store(int64(time.Since(clockOrigin))) }
+func (t *timestamp) setToNow() { t.setAge(0) }
+
+func (t *timestamp) setAge(age time.Duration) { t.offset.Store(int64(time.Since(clockOrigin) - age)) }
 
 func (t *timestamp) getAge() time.Duration {
 	return time.Since(clockOrigin) - time.Duration(t.offset.Load())
@@ -38,16 +40,14 @@ type watchdog struct {
 	minStall, idleTimeout time.Duration
 	cancel                context.CancelCauseFunc
 	progressTime          timestamp
+	connection            connectionObserver
 
 	mutex sync.Mutex
 	timer *time.Timer // nil once stopped
 }
 
-func startWatchdog(target *node, isRepeatable bool, idleTimeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
-	w := &watchdog{node: target, minStall: minFinalStall, idleTimeout: idleTimeout, cancel: cancel}
-	if isRepeatable {
-		w.minStall = stallInterval
-	}
+func startWatchdog(target *node, minStall, idleTimeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
+	w := &watchdog{node: target, minStall: minStall, idleTimeout: idleTimeout, cancel: cancel}
 	w.progressTime.setToNow()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -55,18 +55,30 @@ func startWatchdog(target *node, isRepeatable bool, idleTimeout time.Duration, c
 	return w
 }
 
+// observeConnection counts the bytes that move below net/http, which reads no body while socket buffers drain.
+// It returns the connection's round-trip time, or 0.
+func (w *watchdog) observeConnection() time.Duration {
+	sample, hasMoved := w.connection.readProgress()
+	if hasMoved && sample.idleDuration < w.progressTime.getAge() {
+		w.progressTime.setAge(sample.idleDuration)
+	}
+	return sample.roundTripTime
+}
+
 func (w *watchdog) checkProgress() {
+	w.observeConnection()
 	// A node that answers other requests needs no probe.
 	if min(w.progressTime.getAge(), w.node.responseTime.getAge()) >= stallInterval {
 		<-w.node.site.startProbe()
 	}
+	minStall := max(w.minStall, probeLatencyFactor*w.observeConnection())
 	stall := w.progressTime.getAge()
 	silence := min(stall, w.node.responseTime.getAge())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
 	case w.timer == nil:
-	case silence >= w.minStall && w.node.isSilent.Load():
+	case silence >= minStall && w.node.isSilent.Load():
 		w.cancel(fmt.Errorf("%w: no response to any request or probe for %v", ErrStalled, silence.Round(time.Millisecond)))
 	case stall > w.idleTimeout:
 		w.cancel(fmt.Errorf("%w: no bytes moved for %v", ErrStalled, w.idleTimeout))

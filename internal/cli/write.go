@@ -173,9 +173,9 @@ func findPartyID(parties []client.Party, idOrEmail string) (string, error) {
 
 // isOutcomeUnknown reports whether a write that ended with err may have taken effect.
 func isOutcomeUnknown(err error) bool {
-	_, isSent := errors.AsType[*client.WriteError](err)
+	writeError, isSent := errors.AsType[*client.WriteError](err)
 	problem, isAnswered := errors.AsType[*client.Problem](err)
-	return isSent && (!isAnswered || problem.Retryable || problem.Status >= http.StatusInternalServerError)
+	return isSent && (writeError.IsOutcomeUnknown || !isAnswered || problem.Retryable || problem.Status >= http.StatusInternalServerError)
 }
 
 // removeKey drops the idempotency key from the error of a refused write, where it is of no use.

@@ -2,8 +2,10 @@
 package clusterclient
 
 import (
+	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterfile"
@@ -19,7 +21,10 @@ func NewOptions(cluster *clusterfile.File) (client.Options, error) {
 	if err != nil {
 		return client.Options{}, err
 	}
-	options := client.Options{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections}}
+	options := client.Options{Transport: &http.Transport{
+		TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
+		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, TLSHandshakeTimeout: 10 * time.Second,
+	}}
 	for _, node := range cluster.Nodes {
 		if !slices.ContainsFunc(options.Sites, func(site client.Site) bool { return site.Name == node.Site }) {
 			options.Sites = append(options.Sites, client.Site{Name: node.Site, URLs: cluster.GetURLs(node.Site)})

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+)
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestBulkSendReturnsTheCallbackErrorOfATruncatedResponse(t *testing.T) {
+	transport := transportFunc(func(*http.Request) (*http.Response, error) {
+		line := strings.NewReader(fmt.Sprintf("{\"row\":0,%s}\n", formatReceipt("e0", 1)))
+		body := iotest.DataErrReader(io.MultiReader(line, iotest.ErrReader(io.ErrUnexpectedEOF)))
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
+	})
+	api, failure := newTestClient(t, Options{Transport: transport}, []string{"http://a1.invalid"}), errors.New("planted")
+	require.ErrorIs(t, api.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 1)}, func(BulkResult) error { return failure }), failure)
+}
+
+func TestRepeatedBulkSendRequestsOnlyRowsWithoutAResult(t *testing.T) {
+	newHandler := func(rowIndexes ...int) requestHandler {
+		return func(_ int, writer http.ResponseWriter, _ *http.Request) {
+			for _, rowIndex := range rowIndexes {
+				fmt.Fprintf(writer, "{\"row\":%d,%s}\n", rowIndex, formatReceipt("e0", 1))
+			}
+		}
+	}
+	a1, b1 := startNode(t, newHandler(0, 4)), startNode(t, newHandler(1, 2, 3, 5))
+	api := newTestClient(t, Options{}, []string{a1.URL}, []string{b1.URL})
+	require.NoError(t, api.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 6)}, func(BulkResult) error { return nil }))
+	require.Empty(t, a1.getRequests()[0].Header.Get(rowsHeaderName))
+	require.Equal(t, "1-3,5", b1.getRequests()[0].Header.Get(rowsHeaderName))
+	require.Equal(t, "true", b1.getRequests()[0].Header.Get(otherSiteHeaderName))
+}
+
+func TestScatteredRowsAreRequestedInTurnWithinTheHeaderLimit(t *testing.T) {
+	const rowCount = 100_000
+	tracker, requestCounts := newRowTracker(rowCount), make([]int, rowCount)
+	for rowIndex := 0; rowIndex < rowCount; rowIndex += 2 {
+		tracker.markHandled(rowIndex)
+	}
+	for requestCounts[rowCount-1] == 0 {
+		require.Less(t, len(tracker.startAttempt()), 8000)
+		for rowIndex, state := range tracker.states {
+			if state == rowRequested {
+				requestCounts[rowIndex]++
+			}
+		}
+	}
+	require.Equal(t, slices.Repeat([]int{0, 1}, rowCount/2), requestCounts)
+	require.True(t, strings.HasPrefix(tracker.startAttempt(), "1,3,"))
+}

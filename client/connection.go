@@ -1,0 +1,54 @@
+package client
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+// connectionObserver follows the connection of one attempt.
+type connectionObserver struct {
+	isRequested atomic.Bool
+	connection  atomic.Pointer[net.Conn]
+	// segmentCount is that of the last readProgress.
+	segmentCount uint32
+}
+
+// tcpSample is the kernel's view of a connection.
+type tcpSample struct {
+	// segmentCount counts the data segments that either end has received.
+	segmentCount uint32
+	// idleDuration is the time since the last packet from the other end.
+	idleDuration, roundTripTime time.Duration
+}
+
+func (o *connectionObserver) newTrace() *httptrace.ClientTrace {
+	return &httptrace.ClientTrace{
+		GetConn: func(string) { o.isRequested.Store(true) },
+		GotConn: func(info httptrace.GotConnInfo) { o.connection.Store(&info.Conn) },
+	}
+}
+
+// mayHaveSentRequest is false only if the transport has asked for a connection and got none.
+func (o *connectionObserver) mayHaveSentRequest() bool {
+	return !o.isRequested.Load() || o.connection.Load() != nil
+}
+
+// readProgress reports whether data has arrived at either end since its last call. It is not safe for concurrent use.
+func (o *connectionObserver) readProgress() (sample tcpSample, hasMoved bool) {
+	stored := o.connection.Load()
+	if stored == nil {
+		return tcpSample{}, false
+	}
+	connection, isShared := *stored, false
+	if secured, ok := connection.(*tls.Conn); ok {
+		connection, isShared = secured.NetConn(), secured.ConnectionState().NegotiatedProtocol == "h2"
+	}
+	if tcp, ok := connection.(*net.TCPConn); ok {
+		sample = readTCPSample(tcp)
+	}
+	hasMoved, o.segmentCount = !isShared && sample.segmentCount > o.segmentCount, sample.segmentCount
+	return sample, hasMoved
+}

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+)
+
+const (
+	// otherSiteHeaderName tells a site that the other site may have created the request's envelopes.
+	otherSiteHeaderName     = "Serafin-Tried-Other-Site"
+	maxUnresolvedWriteCount = 10_000
+)
+
+type writeID struct{ path, idempotencyKey string }
+
+// writeOutcome is what the failed attempts of a write may have done.
+type writeOutcome struct {
+	isUnknown bool
+	// sites holds the sites that may have applied an attempt, or may still apply it.
+	sites []*sitePool
+}
+
+// recordFailure takes the error of an attempt that site may have received.
+func (o *writeOutcome) recordFailure(site *sitePool, err error) {
+	if problem, ok := errors.AsType[*Problem](err); ok && !isCallbackError(err) && problem.isDefinite() {
+		o.isUnknown = o.isUnknown || problem.Reason == reasonKeyInDoubt
+		return
+	}
+	o.isUnknown = true
+	if !slices.Contains(o.sites, site) {
+		o.sites = append(slices.Clip(o.sites), site)
+	}
+}
+
+func (o *writeOutcome) includesOtherSite(site *sitePool) bool {
+	return slices.ContainsFunc(o.sites, func(attempted *sitePool) bool { return attempted != site })
+}
+
+// isDefinite reports whether the answering site has not applied the attempt and never will.
+func (p *Problem) isDefinite() bool {
+	return p.IsNotApplied || p.Status < http.StatusInternalServerError
+}
+
+// trackWrite runs send, which sends write, and wraps its error in a *WriteError.
+func (c *Client) trackWrite(write *call, send func() error) error {
+	id := writeID{write.path, write.idempotencyKey}
+	write.outcome, _ = c.unresolvedWrites.Peek(id)
+	err := send()
+	switch {
+	case !write.outcome.isUnknown:
+	case err == nil:
+		c.unresolvedWrites.Remove(id)
+	default:
+		c.unresolvedWrites.Add(id, write.outcome)
+	}
+	if err == nil {
+		return nil
+	}
+	return &WriteError{IdempotencyKey: write.idempotencyKey, Err: err, IsOutcomeUnknown: write.outcome.isUnknown || errors.Is(err, ErrVerification)}
+}
