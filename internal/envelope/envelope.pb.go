@@ -248,12 +248,10 @@ func (SealMode) EnumDescriptor() ([]byte, []int) {
 }
 
 type File struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Sha256 []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Size   int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	// The hash of the envelope's file that this one succeeds, or empty. Like expected_version, it is outside the step's hash.
-	Replaces      []byte `protobuf:"bytes,110,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,13 +305,6 @@ func (x *File) GetSize() int64 {
 		return x.Size
 	}
 	return 0
-}
-
-func (x *File) GetReplaces() []byte {
-	if x != nil {
-		return x.Replaces
-	}
-	return nil
 }
 
 type Party struct {
@@ -922,12 +913,11 @@ var File_internal_envelope_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_envelope_envelope_proto_rawDesc = "" +
 	"\n" +
-	" internal/envelope/envelope.proto\x12\x13serafin.envelope.v1\"b\n" +
+	" internal/envelope/envelope.proto\x12\x13serafin.envelope.v1\"F\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breplaces\x18n \x01(\fR\breplaces\"\x86\x01\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x86\x01\n" +
 	"\x05Party\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

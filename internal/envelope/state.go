@@ -17,7 +17,6 @@ import (
 // value means that the envelope does not exist. A copy made by assignment is independent.
 type State struct {
 	routing       routing
-	files         fileVersions
 	lastHash      ids.Hash
 	lastTimeMicro int64
 	version       uint32
@@ -108,9 +107,6 @@ func (s *State) CheckRequest(request *Request, limits *Limits) *problem.Error {
 		return err
 	}
 	if err := s.checkTransition(request.Type, partyIndex); err != nil {
-		return err
-	}
-	if err := s.files.checkPreconditions(request.Files); err != nil {
 		return err
 	}
 	return s.checkLimits(request, cmp.Or(limits, initialLimits))
@@ -269,7 +265,6 @@ func (s *State) ApplyStep(step *Step) error {
 	s.lastTimeMicro = step.TimeUnixMicro
 	s.version = step.Version
 	s.status = step.Status
-	s.files = s.files.applyFiles(request.Files, step.Version)
 	s.fileCount += len(request.Files)
 	s.requestBytes += request.SizeVT()
 	return nil
