@@ -12,7 +12,6 @@ import (
 	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/timing"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -45,7 +44,6 @@ type siteWrite struct {
 	// The fields below are set by Commit.
 	ctx       context.Context
 	done      func([]byte, error)
-	span      timing.Span
 	startTime time.Time
 
 	mutex sync.Mutex
@@ -172,7 +170,7 @@ func (w *siteWrite) Abort() {
 // Commit never blocks. It continues after ctx has ended, except to copy a large file again.
 func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
 	w.retainSegment(last)
-	w.ctx, w.done, w.span, w.startTime = ctx, done, timing.StartSpan(ctx), time.Now()
+	w.ctx, w.done, w.startTime = ctx, done, time.Now()
 	w.quorum.writes[getSlotIndex(w.key)].Store(w)
 	w.mutex.Lock()
 	if len(w.streams) == 0 {
@@ -270,7 +268,7 @@ func (w *siteWrite) finishAndUnlock() {
 
 func (w *siteWrite) reportResult(err error) {
 	w.retained.Release()
-	if w.span.EndSpan(timing.StageLocalCopies, w.holder); err != nil {
+	if err != nil {
 		w.done(nil, err)
 	} else {
 		w.done(encodeWriteResult(!w.outcome.isRenewal, nil))

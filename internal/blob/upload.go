@@ -11,7 +11,6 @@ import (
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/iobuffer"
-	"serafin.example/store/internal/timing"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -82,9 +81,7 @@ func (u *Upload) writeBody(ctx context.Context, request UploadRequest, site tran
 	u.startTime = time.Now()
 	last, err := u.peer.writeLeadingSegments(ctx, request.Body, func(segment iobuffer.Shared) error {
 		if u.Size += int64(len(segment.Data)); u.peerStream != nil {
-			span := timing.StartSpan(ctx)
 			_ = u.peerStream.WriteSegment(ctx, segment) // The commit reports the failure.
-			span.EndSpan(timing.StagePeerCopies, u.peerStream.GetNode())
 		}
 		return cmp.Or(site.WriteSegment(ctx, segment), ctx.Err())
 	})
@@ -116,9 +113,8 @@ func (u *Upload) WaitForPeer(ctx context.Context) error {
 	if u.peerWrite == nil {
 		return u.pushUntilDurable(ctx)
 	}
-	span := timing.StartSpan(ctx)
 	err := u.waitForFirstWrite(ctx)
-	if span.EndSpan(timing.StagePeerCopies, u.peerStream.GetNode()); err == nil {
+	if err == nil {
 		return nil
 	}
 	if !errors.Is(err, transfer.ErrUnresponsive) && !errors.Is(err, transfer.ErrSuperseded) {

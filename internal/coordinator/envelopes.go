@@ -10,7 +10,6 @@ import (
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
-	"serafin.example/store/internal/timing"
 )
 
 // newCreateKey derives the key of a new envelope. A request with no idempotency key uses its random
@@ -171,6 +170,5 @@ func (c *Coordinator) checkStepFiles(ctx context.Context, key ids.EnvelopeKey, s
 	for _, step := range steps {
 		files = append(files, step.Request.GetFileInfos(key.GetTenant())...)
 	}
-	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	return c.options.Files.Resolver.Check(ctx, files)
 }

@@ -14,7 +14,6 @@ import (
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
-	"serafin.example/store/internal/timing"
 )
 
 // uploadFile takes the zero target for a file that arrives without a step.
@@ -22,7 +21,6 @@ func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target 
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
-	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
 	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body}
 	if target.Request != nil {
 		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
@@ -50,7 +48,6 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content se
 	if err != nil {
 		return service.FileReceipt{}, err
 	}
-	defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
 	receipt := service.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: service.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
@@ -108,7 +105,6 @@ func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.Fi
 		return nil, 0, err
 	}
 	ctx, lookups := c.prepareReferenceLookups(ctx)
-	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	reader, size, err := c.options.Files.Downloader.Open(ctx, key)
 	if !problem.HasCode(err, problem.NotFound) {
 		return reader, size, err
@@ -150,7 +146,6 @@ func (c *Coordinator) checkAbsentFile(ctx context.Context, lookups *referenceLoo
 
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
 func (c *Coordinator) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
-	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	ctx, lookups := c.prepareReferenceLookups(ctx)
 	for {
 		sizes, err := c.options.Files.Resolver.Resolve(ctx, keys)

@@ -6,7 +6,6 @@ import (
 
 	"serafin.example/store/internal/blob"
 	"serafin.example/store/internal/shard"
-	"serafin.example/store/internal/timing"
 )
 
 // peerTransfer is the part of blob.Upload that concerns the peer site.
@@ -29,7 +28,6 @@ func waitForPeerCopy(ctx context.Context, upload peerTransfer) error {
 // waitBeforeStep returns when a step may reference upload, of which byteCount bytes cross the link. It abandons upload if it fails.
 func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) error {
 	if byteCount > shard.MaxGatedSize && !upload.CanOverlapStep() {
-		defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return err
 		}

@@ -31,6 +31,16 @@ func TestAmbiguousBulkRowIsNotRejectedForItsKey(t *testing.T) {
 	}
 }
 
+func TestOnlyANewBulkRowCrossesTheLink(t *testing.T) {
+	pair, row := newSitePair(t), newLifecycleAppend(0, 0)
+	row.Request.IsBulk = true
+	for _, isNew := range []bool{true, false} {
+		result := pair.submitCall(ids.SiteA, encodeWriteCall(row))[0]
+		require.True(t, result.Receipt.GetIsTwoSite())
+		require.Equal(t, isNew, result.HasCrossedLink)
+	}
+}
+
 func TestCreateWithoutLeaseAsksThePeerOnlyForAnIdempotencyKey(t *testing.T) {
 	for key, expectedQueuedCount := range map[string]int{"": 1, "key": 0} {
 		l, create := newSitePair(t).groups[ids.SiteA].replicas[0].leader, newLifecycleAppend(0, 0)

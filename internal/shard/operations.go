@@ -41,6 +41,7 @@ type operation struct {
 	isCreateForPeer bool
 
 	hasBeenProposed       bool
+	hasBeenAppended       bool
 	isLeadershipConfirmed bool
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
 	probeResult      *crosssite.Confirmation
@@ -275,7 +276,7 @@ func (s *operationScheduler) finishOperation(o *operation, result *Result) {
 	s.forwarder.stopWatchingMirror(o)
 	s.activeCount--
 	if o.Request.GetIsBulk() && result.GetReceipt().GetIsTwoSite() {
-		result.HasCrossedLink = o.hasBeenProposed || o.isCreateForPeer
+		result.HasCrossedLink = o.hasBeenAppended || o.isCreateForPeer
 	}
 	call := o.call
 	o.Operation, o.call = nil, nil

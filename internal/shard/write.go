@@ -246,6 +246,7 @@ func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
 			case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD && result.isAppended[index]:
 				e.operations.finishOperation(o, &Result{})
 			default:
+				o.hasBeenAppended = result.isAppended[index]
 				// An appended request now finds its own step, as any repeat would.
 				e.operations.evaluateOperation(o)
 			}
