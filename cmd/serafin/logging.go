@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/logqueue"
 )
 
 // The variables supply the defaults of the flags, and reach the processes that `serafin dev` starts.
@@ -24,6 +28,9 @@ func addLogFlags(command *cobra.Command) {
 		if level.UnmarshalText([]byte(*levelName)) != nil {
 			return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", *levelName)
 		}
+		// A server outlives its terminal and the reader of its log, and never waits for them.
+		signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+		command.SetErr(logqueue.GetStderr())
 		switch options := (&slog.HandlerOptions{Level: level}); *format {
 		case "text":
 			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)))

@@ -9,16 +9,19 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"serafin.example/store/internal/logqueue"
 )
 
 func main() {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. A second one has its default effect.
 	context.AfterFunc(ctx, stopSignals)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "serafin:", err)
-		os.Exit(1)
+	if command, err := newRootCommand().ExecuteContextC(ctx); err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "serafin:", err)
+		logqueue.ExitProcess()
 	}
+	logqueue.GetStderr().Flush()
 }
 
 // newRootCommand returns the command tree. Cobra adds the help and completion commands.

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/logqueue"
 	"serafin.example/store/internal/node"
 )
 
@@ -33,6 +34,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			slog.Warn("restarting", "reason", node.ErrRestartNeeded)
+			logqueue.GetStderr().Flush()
 			return syscall.Exec("/proc/self/exe", os.Args, os.Environ())
 		},
 	}

@@ -15,6 +15,7 @@ import (
 
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/logqueue"
 	"serafin.example/store/internal/pacing"
 	"serafin.example/store/internal/transport"
 )
@@ -205,7 +206,7 @@ func (p *Process) OpenClusterVersion(dataDirectory string) (err error) {
 		ClusterID: p.ID, Directories: []string{p.Directory, dataDirectory},
 		OnUnsupported: func(err error) {
 			slog.Error("stopping", "error", err)
-			os.Exit(1)
+			logqueue.ExitProcess()
 		},
 	})
 	return err

@@ -21,7 +21,7 @@ const (
 	// pauseTimeout allows for a thread that is inside a long fsync, which a signal does not interrupt.
 	pauseTimeout = 30 * time.Second
 	// stopTimeout exceeds the time for which a node drains its requests.
-	stopTimeout = 15 * time.Second
+	stopTimeout = 30 * time.Second
 	// listenTimeout bounds the wait for a started process to open its port.
 	listenTimeout      = time.Second
 	listenPollInterval = 5 * time.Millisecond

@@ -83,7 +83,7 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 		return nil, err
 	}
 	defer logFile.Close()
-	logOffset, err := logFile.Seek(0, io.SeekEnd)
+	logInfo, err := logFile.Stat()
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 	command.Env, command.Stdout, command.Stderr, command.ExtraFiles = environment, logFile, logFile, []*os.File{lock}
 	// In its own process group, a child does not receive the terminal's SIGINT.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	child := &process{command: command, logOffset: logOffset, exited: make(chan struct{})}
+	child := &process{command: command, logOffset: logInfo.Size(), exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// The kernel sends Pdeathsig when the forking thread exits, so that thread must outlive the child.

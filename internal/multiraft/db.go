@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/admission"
+	"serafin.example/store/internal/logqueue"
 )
 
 const (
@@ -82,7 +82,7 @@ func (pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf must not return: Pebble would report the failed commit as successful.
 func (pebbleLogger) Fatalf(format string, arguments ...any) {
 	slog.Error("records DB failed, so the node stops", "error", fmt.Sprintf(format, arguments...))
-	os.Exit(1)
+	logqueue.ExitProcess()
 }
 
 // record is a protobuf message that is stored as a value.

@@ -35,7 +35,7 @@ func (s *apiSocket) replaceServer(server *httpserver.Server) error {
 	s.stopServer = sync.OnceFunc(func() {
 		// A running status request must not delay the next server.
 		_ = listener.Close()
-		go shutDownServer(server)
+		go shutDownServer(server, shutdownTimeout)
 	})
 	return nil
 }

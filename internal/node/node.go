@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/keyring"
 	"serafin.example/store/internal/liveness"
+	"serafin.example/store/internal/logqueue"
 	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/merge"
 	"serafin.example/store/internal/monotime"
@@ -56,6 +56,9 @@ const (
 	maxFewShardsCount = 64
 	leaseIdleTimeout  = 5 * time.Second
 
+	// plannedShutdownTimeout and handOverTimeout fit into TimeoutStopSec of the systemd unit.
+	plannedShutdownTimeout = 25 * time.Second
+	// shutdownTimeout applies if the node stops because of its disk.
 	shutdownTimeout = 5 * time.Second
 	handOverTimeout = time.Second
 )
@@ -144,7 +147,7 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) (er
 // stopProcess exits without cleanup: after a failed fsync, no further write may be acknowledged.
 func stopProcess(err error) {
 	slog.Error("stopping after a storage failure", "error", err)
-	os.Exit(1)
+	logqueue.ExitProcess()
 }
 
 func (n *node) closeOnStop(closer io.Closer) {
@@ -355,12 +358,16 @@ func (n *node) serveAPI(ctx context.Context) error {
 		return fmt.Errorf("serve the API: %w", err)
 	case <-ctx.Done():
 	}
-	n.stopServing(server)
+	timeout := plannedShutdownTimeout
+	if cause := context.Cause(ctx); errors.Is(cause, errFileLost) || errors.Is(cause, ErrRestartNeeded) {
+		timeout = shutdownTimeout
+	}
+	n.stopServing(server, timeout)
 	return nil
 }
 
-func shutDownServer(server *httpserver.Server) {
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+func shutDownServer(server *httpserver.Server, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if err := server.Shutdown(ctx); err != nil {
 		slog.Warn("requests were still running at shutdown", "error", errors.Join(err, server.Close()))
@@ -368,8 +375,8 @@ func shutDownServer(server *httpserver.Server) {
 }
 
 // stopServing lets requests finish and moves leadership away, so that a planned stop delays no client.
-func (n *node) stopServing(server *httpserver.Server) {
-	shutDownServer(server)
+func (n *node) stopServing(server *httpserver.Server, timeout time.Duration) {
+	shutDownServer(server, timeout)
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	if err := n.siteMap.HandOverLeadership(ctx); err != nil {

@@ -1,0 +1,95 @@
+package operator_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/client"
+	"serafin.example/store/test/testcluster"
+)
+
+// restartWithLogPipe restarts a1 with a named pipe as its standard error, and returns the pipe's only reader.
+func (f *fixture) restartWithLogPipe() *os.File {
+	f.ApplyFaults("stop a1")
+	path := filepath.Join(f.Directory, "logs", "a1.log")
+	require.NoError(f.t, errors.Join(os.Remove(path), unix.Mkfifo(path, 0o600)))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { pipe.Close() })
+	defer os.Remove(path)
+	f.ApplyFaults("start a1")
+	f.WaitUntilHealthy()
+	return pipe
+}
+
+// requireSurvival makes a1 log by a restart of a3, and requires that all nodes and the witness work afterwards.
+func (f *fixture) requireSurvival() {
+	f.ApplyFaults("stop a3")
+	f.WaitForStatus("a", "only a3 is down", func(status client.SiteStatus) bool { return status.NodesUp == 2 })
+	completeEnvelope(f.t, f.NewSiteClient("a"))
+	f.ApplyFaults("start a3")
+	f.WaitUntilHealthy()
+	f.WaitForStatus("a", "the witness is reachable", func(status client.SiteStatus) bool { return status.WitnessReachable })
+}
+
+func TestNodeSurvivesClosedLog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	require.NoError(t, f.restartWithLogPipe().Close())
+	f.requireSurvival()
+}
+
+func TestNodeSurvivesBlockedLog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	descriptor := int(f.restartWithLogPipe().Fd())
+	err := unix.SetNonblock(descriptor, true)
+	for err == nil {
+		_, err = unix.Write(descriptor, []byte("\n"))
+	}
+	require.ErrorIs(t, err, unix.EAGAIN)
+	f.requireSurvival()
+}
+
+func TestNodeSurvivesHangupSignal(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	require.NoError(t, syscall.Kill(f.GetNode("a1").PID, syscall.SIGHUP))
+	f.requireSurvival()
+}
+
+func TestStopFinishesSlowUpload(t *testing.T) {
+	t.Parallel()
+	const chunkCount, chunkInterval = 70, 100 * time.Millisecond
+	f := startFixture(t, testcluster.Options{})
+	node := f.GetNode("a1")
+	body, bodyWriter := io.Pipe()
+	// "100 Continue" shows that the handler is running.
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() {
+		go func() {
+			err := syscall.Kill(node.PID, syscall.SIGTERM)
+			for index := 0; index < chunkCount && err == nil; index++ {
+				time.Sleep(chunkInterval)
+				_, err = bodyWriter.Write(make([]byte, 8<<10))
+			}
+			bodyWriter.CloseWithError(err)
+		}()
+	}})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node.URL+"/v1/files", body)
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + f.File.Tokens[testcluster.Tenant]}, "Expect": {"100-continue"}}
+	answer, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer answer.Body.Close()
+	require.Equal(t, http.StatusCreated, answer.StatusCode)
+}
