@@ -1,5 +1,7 @@
 # Sending only the bytes that a signature adds
 
+This feature is [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 ## Problem
 
 A signed PDF starts with its previous version, yet every version crossed the client's connection and the link whole: 1.0 link bytes

@@ -1,5 +1,7 @@
 # Degraded nodes
 
+The verdicts on slow nodes, but not that on a lost route, are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 ## The problem
 
 An action touches about eight machines, and waited for the slowest. On `05315de`, one of 20 VMs capped at 200 Mbit/s gave a p99 of 3.6 s, and a

@@ -1,5 +1,7 @@
 # Storing only the bytes that a signature appends
 
+This feature is [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 ## Problem
 
 Each signed PDF begins with the previous version, and the release wrote every version six times. The packs held 6.0 times the bytes of the files as

@@ -1,5 +1,7 @@
 # An independent check of the file path
 
+Derived files, the download cache and hedged reads are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 The streaming writes, derived files, download cache and hedged reads were checked by someone who wrote none of them.
 
 ## Promises

@@ -1,5 +1,7 @@
 # The precondition on a signed file
 
+This feature is [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 ## Problem
 
 Two parallel signers could each sign the original PDF. Both steps were accepted, and the last PDF had one signature.

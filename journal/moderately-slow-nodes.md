@@ -1,5 +1,7 @@
 # Moderately slow nodes
 
+This verdict and the choice of partners are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 ## Problem
 
 One run on 2 x 40 VMs, at 3,000 actions/s with 400 KB files, had a p50 of 103 ms and a p99 of 586. A node's network carries about 150 MB/s

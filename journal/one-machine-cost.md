@@ -1,5 +1,7 @@
 # The cost of an action on one machine
 
+The workloads of these measurements are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 **Problem.** At 600 actions/s of 400 KB, the goals are a p99 of 42 ms and about 5 ms of CPU per action. **Both are missed.**
 
 ## Roofline

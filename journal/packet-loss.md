@@ -1,5 +1,7 @@
 # Packet loss between the sites
 
+These socket options are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 **Problem.** Most connections across the link are idle between messages. No later packet reveals the loss of a message's last one, so TCP
 repeats it after the round trip plus 200 ms. A lost packet of a file also delays every file behind it, and through the gate their shards.
 

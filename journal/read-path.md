@@ -1,5 +1,7 @@
 # The read path
 
+The cache, the hedged reads and the shared bases are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 ## Problem
 
 2,160 downloads/s of one document on 2 x 20 machines had a p99 of 126 to 309 ms, against 42 to 99 ms for 160 documents: three replicas sent all the bytes.

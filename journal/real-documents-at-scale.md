@@ -1,5 +1,7 @@
 # Real documents on separate machines
 
+The workloads and the stage timing of these measurements are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 [docs/scale.md](../docs/scale.md) has the set-up and the current figures. Pairs are p50 / p99 of creates and signatures in ms.
 
 ## What the machines allow

@@ -1,5 +1,7 @@
 # Where a request's time goes
 
+The stage timing and the workloads are [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 Every bottleneck so far was first supposed and then tested, because a node reported only the total duration of a request. With eight machines on an
 action's path, a p99 named none of them.
 

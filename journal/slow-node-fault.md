@@ -1,5 +1,7 @@
 # Slowing one node of a local cluster
 
+This fault is [removed](removed-features.md). The last commit with that code is 423ab7f.
+
 `serafin fault slow NODE` must slow all that a node sends and receives, on established connections too, without root and without a
 hook in the server. Only traffic between sites passed through the proxy. Every local benchmark runs on this cluster, so a healthy
 one must not pay for the fault.
