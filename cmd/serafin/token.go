@@ -22,7 +22,7 @@ func newTokenCommand() *cobra.Command {
 	var claims auth.Claims
 	var lifetime time.Duration
 	command := &cobra.Command{
-		Use:   "token --dir OPERATOR_DIR (--tenant NAME | --operator)",
+		Use:   "token --dir OPERATOR_DIR (--tenant NAME | --operator [--read-only])",
 		Short: "Issue, inspect or revoke a bearer token",
 		Long:  "Prints a new bearer token for a tenant or an operator. Its id, which revokes it, goes to standard error.",
 		Args:  cobra.NoArgs,
@@ -43,6 +43,7 @@ func newTokenCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&claims.TenantName, "tenant", "", "name of the tenant")
 	flags.BoolVar(&claims.IsOperator, "operator", false, "issue a token for the operator endpoints")
+	flags.BoolVar(&claims.IsReadOnly, "read-only", false, "restrict an operator token to the metrics, the status and diagnostics")
 	flags.DurationVar(&lifetime, "lifetime", defaultTokenLifetime, "time until the token expires")
 	command.MarkFlagsOneRequired("tenant", "operator")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator")
@@ -70,10 +71,15 @@ func printTokenInfo(output io.Writer, token string, isJSON bool) error {
 	}
 	expiryTime, bearer := info.ExpiresAt.UTC().Format(time.RFC3339), "tenant="+strconv.Quote(info.TenantName)
 	if isJSON {
-		return printJSONLine(output, map[string]any{"id": info.ID, "key_id": info.KeyID, "tenant": info.TenantName, "operator": info.IsOperator, "expires_at": expiryTime})
+		return printJSONLine(output, map[string]any{
+			"id": info.ID, "key_id": info.KeyID, "tenant": info.TenantName, "operator": info.IsOperator, "read_only": info.IsReadOnly, "expires_at": expiryTime,
+		})
 	}
 	if info.IsOperator {
 		bearer = "operator=true"
+	}
+	if info.IsReadOnly {
+		bearer += " read_only=true"
 	}
 	_, err = fmt.Fprintf(output, "id=%s %s expires_at=%s key_id=%s\n", info.ID, bearer, expiryTime, info.KeyID)
 	return err
@@ -81,6 +87,10 @@ func printTokenInfo(output io.Writer, token string, isJSON bool) error {
 
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke TOKEN_ID --dir OPERATOR_DIR", Short: "Permanently reject one token at both sites", Args: cobra.ExactArgs(1)}
+	command.Long = command.Short + `.
+
+The exit status is 0 only once a majority of each site has stored the revocation. Otherwise the nodes that were
+reached reject the token, and the error names the site that may still accept it.`
 	setAdministratorRun(command, func(ctx context.Context, administrator *keyadmin.Administrator, arguments []string) error {
 		return administrator.RevokeToken(ctx, arguments[0])
 	})

@@ -13,7 +13,7 @@ scrape_configs:
     tls_config:
       ca_file: ca.pem
     authorization:
-      credentials_file: operator-token
+      credentials_file: operator-token # From `serafin token --operator --read-only`.
     static_configs:
       - targets:
           - 10.0.1.1:7100

@@ -37,7 +37,10 @@ func New(cluster *clusterfile.File, token string) (*Client, error) {
 	return &Client{http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: token}, nil
 }
 
-type refusalError struct{ detail string }
+type refusalError struct {
+	status int
+	detail string
+}
 
 func (e *refusalError) Error() string { return e.detail }
 
@@ -45,6 +48,12 @@ func (e *refusalError) Error() string { return e.detail }
 func IsRefusal(err error) bool {
 	_, isRefusal := errors.AsType[*refusalError](err)
 	return isRefusal
+}
+
+// IsTokenRejected reports whether err wraps a 401.
+func IsTokenRejected(err error) bool {
+	refusal, isRefusal := errors.AsType[*refusalError](err)
+	return isRefusal && refusal.status == http.StatusUnauthorized
 }
 
 // CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
@@ -79,7 +88,7 @@ func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body 
 		IsRetryable bool   `json:"retryable"`
 	}
 	if json.NewDecoder(response.Body).Decode(&document) == nil && !document.IsRetryable && document.Detail != "" {
-		return nil, &refusalError{document.Detail}
+		return nil, &refusalError{response.StatusCode, document.Detail}
 	}
 	return nil, fmt.Errorf("%s answered %s: %s", baseURL, response.Status, document.Detail)
 }
@@ -90,6 +99,7 @@ func GetFromAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, pa
 }
 
 // CallAnyNode returns the first response or refusal. It asks the next node when one fails or, without a body, is slow.
+// It returns a 401 only if no node accepts the token, because a node may have missed a rotation of the token key.
 func CallAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, path string, body any) (*T, error) {
 	type outcome struct {
 		result *T
@@ -110,12 +120,17 @@ func CallAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, path 
 		}
 		select {
 		case finished := <-outcomes:
-			if finished.err == nil || IsRefusal(finished.err) {
+			if finished.err == nil || IsRefusal(finished.err) && !IsTokenRejected(finished.err) {
 				return finished.result, finished.err
 			}
-			failedCount, lastErr = failedCount+1, finished.err
+			if failedCount++; !IsTokenRejected(lastErr) {
+				lastErr = finished.err
+			}
 		case <-time.After(hedgeDelay):
 		}
+	}
+	if IsTokenRejected(lastErr) {
+		return nil, lastErr
 	}
 	return nil, fmt.Errorf("none of %d nodes answered: %w", len(baseURLs), lastErr)
 }

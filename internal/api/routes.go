@@ -148,5 +148,5 @@ func (c *call) authorizeToken(accepted Access) (err error) {
 	case !c.identity.IsOperator && accepted&AccessTenant == 0:
 		return problem.Errorf(codeForbidden, "this operation requires an operator's token, not a tenant's")
 	}
-	return nil
+	return checkOperatorScope(c.identity, c.request.Method, c.route.pattern)
 }

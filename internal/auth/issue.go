@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	audience            = "serafin"
-	roleTenant          = "tenant"
-	roleOperator        = "operator"
+	audience     = "serafin"
+	roleTenant   = "tenant"
+	roleOperator = "operator"
+	// roleReadOnly is a role of its own, so that a program that does not know it rejects the token.
+	roleReadOnly        = "operator_read_only"
 	maxTenantNameLength = 255
 )
 
@@ -33,6 +35,8 @@ func IsTokenID(text string) bool { return tokenIDPattern.MatchString(text) }
 type Claims struct {
 	TenantName string
 	IsOperator bool
+	// IsReadOnly restricts an operator to monitoring.
+	IsReadOnly bool
 	ExpiresAt  time.Time
 }
 
@@ -43,13 +47,25 @@ type payload struct {
 }
 
 func (p payload) getClaims() Claims {
-	return Claims{TenantName: p.Subject, IsOperator: p.Role == roleOperator, ExpiresAt: p.Expiry.Time()}
+	return Claims{TenantName: p.Subject, IsOperator: p.Role == roleOperator || p.Role == roleReadOnly, IsReadOnly: p.Role == roleReadOnly, ExpiresAt: p.Expiry.Time()}
+}
+
+func (c Claims) getRole() string {
+	switch {
+	case c.IsReadOnly:
+		return roleReadOnly
+	case c.IsOperator:
+		return roleOperator
+	}
+	return roleTenant
 }
 
 func (c Claims) validate() error {
 	switch {
 	case c.IsOperator && c.TenantName != "":
 		return fmt.Errorf("an operator token cannot name tenant %q", c.TenantName)
+	case !c.IsOperator && c.IsReadOnly:
+		return errors.New("only an operator token can be read-only")
 	case !c.IsOperator && c.TenantName == "":
 		return errors.New("tenant name is empty")
 	case len(c.TenantName) > maxTenantNameLength || !utf8.ValidString(c.TenantName):
@@ -77,19 +93,26 @@ func NewSigningKey() (jose.JSONWebKey, error) {
 
 // IssueToken signs claims with the private key. The token gets a random id, by which it can be revoked.
 func IssueToken(key jose.JSONWebKey, claims Claims) (string, error) {
+	return signClaims(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, claims)
+}
+
+// IssueAuthorityToken signs an operator token with the P-256 key of the certificate authority. It lets a key command
+// reach a node that has missed a rotation of the token key.
+func IssueAuthorityToken(authorityKey crypto.PrivateKey, expiresAt time.Time) (string, error) {
+	return signClaims(jose.SigningKey{Algorithm: jose.ES256, Key: authorityKey}, Claims{IsOperator: true, ExpiresAt: expiresAt})
+}
+
+func signClaims(key jose.SigningKey, claims Claims) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
 	}
-	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, new(jose.SignerOptions).WithType("JWT"))
+	signer, err := jose.NewSigner(key, new(jose.SignerOptions).WithType("JWT"))
 	if err != nil {
-		return "", fmt.Errorf("create signer for key %q: %w", key.KeyID, err)
+		return "", fmt.Errorf("create signer for algorithm %s: %w", key.Algorithm, err)
 	}
 	content := payload{
 		Claims: jwt.Claims{ID: rand.Text(), Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
-		Role:   roleTenant,
-	}
-	if claims.IsOperator {
-		content.Role = roleOperator
+		Role:   claims.getRole(),
 	}
 	return jwt.Signed(signer).Claims(content).Serialize()
 }

@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,8 @@ const (
 type Identity struct {
 	Tenant     ids.Tenant
 	IsOperator bool
+	// IsReadOnly restricts an operator to monitoring, and IsAuthority to the changes of keys.
+	IsReadOnly, IsAuthority bool
 }
 
 type verifiedToken struct {
@@ -33,8 +37,9 @@ type verifiedToken struct {
 
 // Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
 type Verifier struct {
-	policy  atomic.Pointer[policy]
-	getTime func() time.Time
+	policy        atomic.Pointer[policy]
+	getTime       func() time.Time
+	authorityKeys []crypto.PublicKey
 }
 
 // policy is replaced together with its cache, so a cache hit needs no check for revocation.
@@ -45,9 +50,9 @@ type policy struct {
 	cache *lru.Cache[string, verifiedToken]
 }
 
-// NewVerifier returns a Verifier that accepts tokens signed by any of keys.
-func NewVerifier(keys jose.JSONWebKeySet) *Verifier {
-	v := &Verifier{getTime: time.Now}
+// NewVerifier returns a Verifier that accepts tokens signed by any of keys, and those of IssueAuthorityToken by any of authorityKeys.
+func NewVerifier(keys jose.JSONWebKeySet, authorityKeys ...crypto.PublicKey) *Verifier {
+	v := &Verifier{getTime: time.Now, authorityKeys: authorityKeys}
 	v.SetPolicy(keys, nil)
 	return v
 }
@@ -68,7 +73,7 @@ func (v *Verifier) VerifyToken(token string) (Identity, error) {
 	verified, isCached := current.cache.Peek(token)
 	if !isCached {
 		var err error
-		if verified, err = current.checkToken(token); err != nil {
+		if verified, err = current.checkToken(token, v.authorityKeys); err != nil {
 			return Identity{}, err
 		}
 		current.cache.Add(strings.Clone(token), verified)
@@ -83,7 +88,7 @@ func parseToken(token string) (*jwt.JSONWebToken, error) {
 	if len(token) > maxTokenLength {
 		return nil, fmt.Errorf("token length %d exceeds %d", len(token), maxTokenLength)
 	}
-	parsed, err := jwt.ParseSigned(token, []jose.SignatureAlgorithm{jose.EdDSA})
+	parsed, err := jwt.ParseSigned(token, []jose.SignatureAlgorithm{jose.EdDSA, jose.ES256})
 	if err != nil {
 		return nil, errors.New("token is not a JWT signed with EdDSA")
 	}
@@ -91,30 +96,34 @@ func parseToken(token string) (*jwt.JSONWebToken, error) {
 }
 
 // checkToken checks everything except the expiry time.
-func (p *policy) checkToken(token string) (verifiedToken, error) {
+func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (verifiedToken, error) {
 	parsed, err := parseToken(token)
 	if err != nil {
 		return verifiedToken{}, err
 	}
-	keys := p.keys.Key(parsed.Headers[0].KeyID)
-	if len(keys) == 0 {
-		return verifiedToken{}, errors.New("token was signed with a key that this cluster does not have, or has retired")
+	isAuthority, publicKeys := parsed.Headers[0].Algorithm == string(jose.ES256), authorityKeys
+	if !isAuthority {
+		keys := p.keys.Key(parsed.Headers[0].KeyID)
+		if len(keys) == 0 {
+			return verifiedToken{}, errors.New("token was signed with a key that this cluster does not have, or has retired")
+		}
+		publicKeys = []crypto.PublicKey{keys[0].Public()}
 	}
 	var content payload
-	if err := parsed.Claims(keys[0].Public(), &content); err != nil {
+	if !slices.ContainsFunc(publicKeys, func(key crypto.PublicKey) bool { return parsed.Claims(key, &content) == nil }) {
 		return verifiedToken{}, errors.New("token has an invalid signature or claims set")
 	}
-	if !content.Audience.Contains(audience) || content.Role != roleTenant && content.Role != roleOperator {
-		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q or %q", audience, roleTenant, roleOperator)
+	claims := content.getClaims()
+	if !content.Audience.Contains(audience) || content.Role != claims.getRole() {
+		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q, %q or %q", audience, roleTenant, roleOperator, roleReadOnly)
 	}
 	if p.revokedIDs[content.ID] {
 		return verifiedToken{}, fmt.Errorf("token with id %s is revoked", content.ID)
 	}
-	claims := content.getClaims()
 	if err := claims.validate(); err != nil {
 		return verifiedToken{}, err
 	}
-	identity := Identity{IsOperator: claims.IsOperator}
+	identity := Identity{IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority}
 	if !claims.IsOperator {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}

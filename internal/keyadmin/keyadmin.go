@@ -2,6 +2,7 @@
 package keyadmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,12 +35,13 @@ const commandTokenLifetime = 10 * time.Minute
 
 // Administrator runs procedures with the keys of an operator directory, and prints their results.
 type Administrator struct {
-	directory  string
-	operator   *provision.Operator
-	nodes      []clusterfile.Node
-	client     *adminclient.Client
-	tokenKeyID string
-	output     io.Writer
+	directory string
+	operator  *provision.Operator
+	nodes     []clusterfile.Node
+	// client sends a token of tokenKey, which is public, and authorityClient one of the certificate authority.
+	client, authorityClient *adminclient.Client
+	tokenKey                jose.JSONWebKey
+	output                  io.Writer
 }
 
 // FindOperatorDirectory returns the operator directory of the local cluster in directory, or else directory itself.
@@ -57,21 +59,26 @@ func Open(directory string, cluster *clusterfile.File, output io.Writer) (_ *Adm
 	if a.operator, err = provision.OpenOperator(a.directory); err != nil {
 		return nil, err
 	}
-	token, err := provision.IssueToken(a.directory, auth.Claims{IsOperator: true}, commandTokenLifetime)
+	key, err := provision.ReadTokenKey(a.directory)
 	if err != nil {
 		return nil, err
 	}
-	info, err := auth.InspectToken(token)
-	if err != nil {
+	a.nodes, a.tokenKey = cluster.Nodes, key.Public()
+	expiresAt := time.Now().Add(commandTokenLifetime)
+	token, tokenErr := auth.IssueToken(key, auth.Claims{IsOperator: true, ExpiresAt: expiresAt})
+	authorityToken, err := auth.IssueAuthorityToken(a.operator.GetAuthorityKey(), expiresAt)
+	if err = errors.Join(tokenErr, err); err != nil {
 		return nil, err
 	}
-	a.nodes, a.tokenKeyID = cluster.Nodes, info.KeyID
-	a.client, err = adminclient.New(cluster, token)
+	if a.client, err = adminclient.New(cluster, token); err != nil {
+		return nil, err
+	}
+	a.authorityClient, err = adminclient.New(cluster, authorityToken)
 	return a, err
 }
 
 // GetTokenKeyID returns the id of the key with which the operator directory signs tokens.
-func (a *Administrator) GetTokenKeyID() string { return a.tokenKeyID }
+func (a *Administrator) GetTokenKeyID() string { return a.tokenKey.KeyID }
 
 // RevokeToken makes every node reject the token with the given id.
 func (a *Administrator) RevokeToken(ctx context.Context, tokenID string) error {
@@ -79,10 +86,11 @@ func (a *Administrator) RevokeToken(ctx context.Context, tokenID string) error {
 		return errors.New("the argument is not a token id of 26 capital letters and digits; 'serafin token inspect' prints the id of a token")
 	}
 	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.RevokeToken, ID: tokenID})
-	if err == nil {
-		a.printResult(result, "Token %s is revoked", tokenID)
+	if err != nil {
+		return err
 	}
-	return err
+	a.printResult(result, "Token %s is revoked", tokenID)
+	return result.checkBothSites("the token")
 }
 
 // RotateTokenKey adds a token key, and signs all further tokens with it. Earlier tokens stay valid.
@@ -93,6 +101,9 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 	}
 	known, err := a.QueryNodes(ctx)
 	if err != nil {
+		return err
+	}
+	if err := a.restoreTokenKey(ctx, known); err != nil {
 		return err
 	}
 	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: new(key.Public()), Sequence: known.getNextSequence()})
@@ -108,33 +119,44 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 	return os.Remove(filepath.Join(a.directory, pendingTokenKeyFileName))
 }
 
+// restoreTokenKey adds the key of the operator directory if no known node has heard of it, as after the loss of the only site that had.
+func (a *Administrator) restoreTokenKey(ctx context.Context, known *Result) error {
+	if slices.Contains(known.listTokenKeyIDs(), a.tokenKey.KeyID) {
+		return nil
+	}
+	_, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: &a.tokenKey})
+	return err
+}
+
 // RetireTokenKeys makes every node reject the tokens of all keys but that of the operator directory.
 func (a *Administrator) RetireTokenKeys(ctx context.Context) error {
 	known, err := a.QueryNodes(ctx)
 	if err != nil {
 		return err
 	}
-	if newestID := known.Newest.NewestTokenKeyID; newestID != "" && newestID != a.tokenKeyID {
+	if newestID := known.Newest.NewestTokenKeyID; newestID != "" && newestID != a.tokenKey.KeyID {
 		return fmt.Errorf("%s has token key %s, but the newest is %s: the directory is an outdated copy, or 'serafin keys rotate-token-key' must be repeated",
-			a.directory, a.tokenKeyID, newestID)
+			a.directory, a.tokenKey.KeyID, newestID)
 	}
-	// A key that only some nodes have retired is included, so that a repeat completes an interrupted run.
-	var keyIDs []string
-	for _, summary := range known.Summaries {
-		keyIDs = append(keyIDs, summary.TokenKeyIDs...)
+	if err := a.restoreTokenKey(ctx, known); err != nil {
+		return err
 	}
-	keyIDs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keyIDs))), func(id string) bool { return id == a.tokenKeyID })
-	if len(keyIDs) == 0 {
-		fmt.Fprintf(a.output, "Only the current token key %s is accepted.\n", a.tokenKeyID)
-	}
+	// Retired keys are included, so that a repeat completes an interrupted run.
+	keyIDs := slices.DeleteFunc(known.listTokenKeyIDs(), func(id string) bool { return id == a.tokenKey.KeyID })
+	const subject = "the tokens of older keys"
+	incompleteErr := known.checkBothSites(subject)
 	for _, keyID := range keyIDs {
 		result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.RetireTokenKey, ID: keyID})
 		if err != nil {
 			return err
 		}
 		a.printResult(result, "Token key %s is retired", keyID)
+		incompleteErr = cmp.Or(incompleteErr, result.checkBothSites(subject))
 	}
-	return nil
+	if incompleteErr == nil {
+		fmt.Fprintf(a.output, "Only the current token key %s is accepted.\n", a.tokenKey.KeyID)
+	}
+	return incompleteErr
 }
 
 // RotateSealKey distributes a new seal key, and activates it once every node has stored and published it.
@@ -143,13 +165,9 @@ func (a *Administrator) RotateSealKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddSealKey, Key: &key})
+	result, err := a.distributeSealKey(ctx, key)
 	if err != nil {
-		return err
-	}
-	if len(result.MissingNodes) > 0 {
-		return fmt.Errorf("seal key %s is not activated, because nodes %v have not confirmed it; repeat this command when they are up or decommissioned: %w",
-			key.KeyID, result.MissingNodes, result.Failure)
+		return fmt.Errorf("seal key %s is not activated: %w", key.KeyID, err)
 	}
 	if result, err = a.publishChange(ctx, keyring.Change{Kind: keyring.ActivateSealKey, ID: key.KeyID, Sequence: result.getNextSequence()}); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
@@ -24,7 +25,8 @@ const (
 	exchangeTimeout  = 5 * time.Second
 	exchangeInterval = 5 * time.Second
 	// fetchTimeout is how long a starting node waits for silent nodes, unless they are at a peer site that is up.
-	fetchTimeout = 1500 * time.Millisecond
+	fetchTimeout    = 1500 * time.Millisecond
+	fetchRetryDelay = 200 * time.Millisecond
 	// missingKeyTimeout is how long a replica waits for a seal key that its leader has used.
 	missingKeyTimeout    = 30 * time.Second
 	missingKeyRetryDelay = 100 * time.Millisecond
@@ -62,7 +64,10 @@ func StartExchanger(ring *Ring, options ExchangeOptions) *Exchanger {
 			request.Reply(ring.current.Load().encoded)
 		}()
 	})
+	options.Transport.MarkRecoveryMethod(methodGetDigest)
+	options.Transport.MarkRecoveryMethod(methodMerge)
 	e.loop.Go(e.runExchanges)
+	e.loop.Go(e.runWrites)
 	return e
 }
 
@@ -75,21 +80,39 @@ func (e *Exchanger) Close() {
 // NotifyLivenessChanged updates a returned node without waiting for the next interval. It does not block.
 func (e *Exchanger) NotifyLivenessChanged() { e.wakeExchanger() }
 
+// runWrites stores the changes, and repeats a failed write.
+func (e *Exchanger) runWrites() {
+	for {
+		var retry <-chan time.Time
+		if err := e.storeChanges(); err != nil {
+			slog.Warn("key changes are in effect but not durable", "error", err)
+			retry = time.After(exchangeInterval)
+		}
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.storeSignal:
+		case <-retry:
+		}
+	}
+}
+
 func (e *Exchanger) runExchanges() {
 	self := e.options.Transport.GetSelf()
-	for {
+	for roundCount := 0; ; roundCount++ {
 		var nextRound <-chan time.Time
 		if e.GetChangeCount() > 0 {
-			if err := e.storeChanges(); err != nil {
-				slog.Warn("key changes are in effect but not durable", "error", err)
-			}
-			var calls sync.WaitGroup
+			// No call is awaited, so a silent node does not delay the next change.
 			for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
-				if partner := choosePartner(self, e.options.GetNodes(site), e.options.IsUp); partner != 0 {
-					calls.Go(func() { e.exchangeChanges(partner) })
+				nodes := e.options.GetNodes(site)
+				if partner := choosePartner(self, nodes, e.options.IsUp); partner != 0 {
+					e.loop.Go(func() { e.exchangeChanges(partner) })
+				}
+				// A node that is fenced or not yet admitted counts as down, but verifies tokens.
+				if downNodes := slices.DeleteFunc(slices.Clone(nodes), e.options.IsUp); len(downNodes) > 0 {
+					e.loop.Go(func() { e.exchangeChanges(downNodes[(roundCount+int(self.GetNumber()))%len(downNodes)]) })
 				}
 			}
-			calls.Wait()
 			nextRound = time.After(exchangeInterval)
 		}
 		select {
@@ -136,18 +159,40 @@ func (e *Exchanger) mergeChanges(sender ids.NodeID, encoded []byte) {
 	}
 }
 
+// WaitForChanges returns true once this node has every change that a majority of its site has stored, or false if
+// ctx ends. It calls reportWait after each attempt that too few nodes answered. It also fetches the changes of the peer
+// site, unless that is unreachable.
+func (e *Exchanger) WaitForChanges(ctx context.Context, reportWait func()) bool {
+	self := e.options.Transport.GetSelf()
+	for {
+		nodes := e.options.GetNodes(self.GetSite())
+		sourceCount := e.fetchFromMajority(ctx, self.GetSite())
+		if slices.Contains(nodes, self) {
+			sourceCount++
+		}
+		// Half of the nodes include one of every majority.
+		if 2*sourceCount >= len(nodes) {
+			e.fetchFromMajority(ctx, self.GetSite().GetPeer())
+			return ctx.Err() == nil
+		}
+		if ctxtime.Sleep(ctx, fetchRetryDelay) != nil {
+			return false
+		}
+		reportWait()
+	}
+}
+
 // FetchChanges calls all nodes, and returns once a majority of each site has answered or cannot answer.
-// An operator's change is stored by a majority of one site, so a node that then starts to serve has it
-// unless that site is unreachable.
 func (e *Exchanger) FetchChanges() {
 	var sites sync.WaitGroup
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
-		sites.Go(func() { e.fetchFromMajority(site) })
+		sites.Go(func() { e.fetchFromMajority(e.ctx, site) })
 	}
 	sites.Wait()
 }
 
-func (e *Exchanger) fetchFromMajority(site ids.Site) {
+// fetchFromMajority returns the number of other nodes of site whose changes it has fetched.
+func (e *Exchanger) fetchFromMajority(ctx context.Context, site ids.Site) int {
 	type result struct {
 		node      ids.NodeID
 		isSuccess bool
@@ -177,22 +222,25 @@ func (e *Exchanger) fetchFromMajority(site ids.Site) {
 			if hasResult[received.node] = true; received.isSuccess {
 				succeeded[received.node] = true
 			}
+		case <-ctx.Done():
+			return len(succeeded)
 		case <-time.After(fetchTimeout):
 			if site == self.GetSite() || e.options.IsPeerSiteGone() {
-				return
+				return len(succeeded)
 			}
-			callSilentNodes() // A cut or a fence that has ended since may have dropped the earlier calls.
+			callSilentNodes() // A cut that has ended since may have dropped the earlier calls.
 		}
 	}
+	return len(succeeded)
 }
 
 // GetKeyID returns the id of the key for new seals.
-func (e *Exchanger) GetKeyID() string { return e.current.Load().sealer.GetKeyID() }
+func (e *Exchanger) GetKeyID() string { return e.stored.Load().sealer.GetKeyID() }
 
 // SelectKey returns the sealer of the named key. A node with an empty or outdated disk may lack a key
 // that its leader has used, and then fetches it. The result is nil if no node supplies it in time.
 func (e *Exchanger) SelectKey(keyID string) *envelope.Sealer {
-	findSealer := func() *envelope.Sealer { return e.current.Load().sealer.SelectKey(keyID) }
+	findSealer := func() *envelope.Sealer { return e.stored.Load().sealer.SelectKey(keyID) }
 	if sealer := findSealer(); sealer != nil {
 		return sealer
 	}

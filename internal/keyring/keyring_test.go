@@ -3,6 +3,7 @@ package keyring
 import (
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -92,6 +93,7 @@ func TestEitherCopySurvivesDamageToTheOther(t *testing.T) {
 		ring, first := f.openRing(directories[0], directories[1]), f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})
 		require.NoError(t, ring.applyChanges(first))
 		require.NoError(t, ring.applyChanges(f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})))
+		require.NoError(t, ring.storeChanges())
 		require.NoError(t, os.WriteFile(filepath.Join(directories[damagedIndex], FileName), append(first, "\ndamaged"...), 0o600))
 		require.Equal(t, 2, f.openRing(directories[0], directories[1]).GetChangeCount())
 	}
@@ -112,6 +114,48 @@ func TestRevocationAppliesAlthoughTheWriteFails(t *testing.T) {
 	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
 	require.NoError(t, ring.storeChanges())
 	require.Equal(t, 1, f.openRing(dataDirectory, absentDirectory).GetChangeCount())
+}
+
+func TestOnlySealKeysWaitForAHungWrite(t *testing.T) {
+	f, sealKey := newFixture(t), newKey(t)
+	ring := f.newRing()
+	exchanger := &Exchanger{Ring: ring}
+	token, err := auth.IssueToken(f.tokenKey, auth.Claims{IsOperator: true, ExpiresAt: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	info, err := auth.InspectToken(token)
+	require.NoError(t, err)
+
+	ring.storeMutex.Lock() // As a write that does not return holds it.
+	for _, change := range []Change{{Kind: AddSealKey, Key: &sealKey}, {Kind: ActivateSealKey, ID: sealKey.KeyID, Sequence: 1}, {Kind: RevokeToken, ID: info.ID}} {
+		require.NoError(t, ring.applyChanges(f.signChange(change)))
+	}
+	_, err = ring.GetVerifier().VerifyToken(token)
+	require.ErrorContains(t, err, "revoked")
+	require.NoFileExists(t, filepath.Join(ring.options.DataDirectory, FileName))
+	require.Equal(t, f.sealKey.KeyID, exchanger.GetKeyID())
+
+	ring.storeMutex.Unlock()
+	require.NoError(t, ring.storeChanges())
+	require.Equal(t, sealKey.KeyID, exchanger.GetKeyID())
+}
+
+func TestOnlyTheAuthorityIsTrusted(t *testing.T) {
+	f, foreign, node := newFixture(t), newFixture(t), ids.NewNodeID(ids.SiteA, 1)
+	roots := x509.NewCertPool()
+	roots.AddCert(f.authority.Leaf)
+	for issuer, isTrusted := range map[*fixture]bool{f: true, foreign: false} {
+		token, err := auth.IssueAuthorityToken(issuer.authority.PrivateKey, time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		identity, err := f.newRing().GetVerifier().VerifyToken(token)
+		require.Equal(t, []bool{isTrusted, isTrusted}, []bool{err == nil, identity.IsAuthority})
+
+		certificate, err := pki.IssueCertificate(issuer.authority, node.GetCertificateName())
+		require.NoError(t, err)
+		_, err = EncryptChange("change", &Summary{Node: node, Certificate: certificate.Certificate[0]}, roots)
+		require.Equal(t, isTrusted, err == nil)
+		_, err = EncryptChange("change", &Summary{Node: node + 1, Certificate: certificate.Certificate[0]}, roots)
+		require.Error(t, err)
+	}
 }
 
 func TestReplicaFetchesAMissingSealKey(t *testing.T) {
@@ -169,7 +213,9 @@ func BenchmarkOpen(b *testing.B) {
 			for range changeCount {
 				encoded = append(append(encoded, f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})...), '\n')
 			}
-			require.NoError(b, f.openRing(dataDirectory, configDirectory).applyChanges(encoded))
+			ring := f.openRing(dataDirectory, configDirectory)
+			require.NoError(b, ring.applyChanges(encoded))
+			require.NoError(b, ring.storeChanges())
 			for b.Loop() {
 				f.openRing(dataDirectory, configDirectory)
 			}

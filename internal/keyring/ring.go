@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"crypto"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -30,6 +31,8 @@ type Options struct {
 	InitialKeys
 	// AuthorityPEM holds the certificates whose keys may sign changes.
 	AuthorityPEM []byte
+	// Certificate is the node's. An operator encrypts private seal keys for its key.
+	Certificate tls.Certificate
 	// The changes are stored in both directories. The copy in ConfigDirectory outlives the loss of the
 	// data disk, and is omitted if that directory is read-only.
 	DataDirectory, ConfigDirectory string
@@ -40,31 +43,30 @@ type Ring struct {
 	options       Options
 	authorityKeys []crypto.PublicKey
 	verifier      *auth.Verifier
-	current       atomic.Pointer[state]
-	// wakeSignal makes the exchanger call its partners without delay.
-	wakeSignal chan struct{}
+	// current has all known changes. stored has those that are durable, and alone supplies the keys that seal.
+	current, stored atomic.Pointer[state]
+	// wakeSignal makes the exchanger call its partners without delay, and storeSignal makes it store the changes.
+	wakeSignal, storeSignal chan struct{}
 
-	// mutex serializes changes.
-	mutex sync.Mutex
-	// storedDigest differs from that of current after a failed write.
-	storedDigest digest
+	// mutex serializes the changes of current, and is never held during I/O. storeMutex serializes those of stored.
+	mutex, storeMutex sync.Mutex
 }
 
 // Open applies the stored changes. It skips damaged ones, which the other nodes then supply.
 func Open(options Options) (*Ring, error) {
-	r := &Ring{options: options, verifier: auth.NewVerifier(options.TokenKeys), wakeSignal: make(chan struct{}, 1)}
+	r := &Ring{options: options, wakeSignal: make(chan struct{}, 1), storeSignal: make(chan struct{}, 1)}
 	for block, rest := pem.Decode(options.AuthorityPEM); block != nil; block, rest = pem.Decode(rest) {
 		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
 			r.authorityKeys = append(r.authorityKeys, certificate.PublicKey)
 		}
 	}
+	r.verifier = auth.NewVerifier(options.TokenKeys, r.authorityKeys...)
 	empty, err := computeState(options.InitialKeys, map[digest]signedChange{})
 	if err != nil {
 		return nil, err
 	}
 	r.current.Store(empty)
-	r.storedDigest = empty.digest
-	// Applying changes overwrites both copies, so both are read first.
+	r.stored.Store(empty)
 	var stored []byte
 	for _, directory := range []string{options.DataDirectory, options.ConfigDirectory} {
 		content, err := os.ReadFile(filepath.Join(directory, FileName))
@@ -75,6 +77,10 @@ func Open(options Options) (*Ring, error) {
 	}
 	if err := r.applyChanges(stored); err != nil {
 		slog.Warn("skipped invalid key changes", "file", FileName, "error", err)
+	}
+	if err := r.storeChanges(); err != nil {
+		slog.Warn("cannot renew the copies of the key changes", "error", err)
+		r.stored.Store(r.current.Load()) // Each change was read from a disk.
 	}
 	return r, nil
 }
@@ -88,7 +94,8 @@ func (r *Ring) GetSealKeys() jose.JSONWebKeySet { return r.current.Load().sealKe
 // GetChangeCount returns the number of changes, which is equal on nodes that are up to date.
 func (r *Ring) GetChangeCount() int { return len(r.current.Load().changes) }
 
-// applyChanges applies the valid lines of encoded, and returns the error of the last invalid one.
+// applyChanges applies the valid lines of encoded, and returns the error of the last invalid one. It does not
+// store them, so a failed or hung disk cannot hold back a revocation.
 func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -114,26 +121,21 @@ func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 	if err != nil {
 		return err
 	}
-	// A seal key is written before its first use. A failed write does not hold back a revocation:
-	// storeChanges repeats and reports it.
-	_ = r.writeState(next)
 	r.verifier.SetPolicy(next.tokenKeys, next.revokedIDs)
 	r.current.Store(next)
 	slog.Info("keys changed", "change_count", len(changes), "seal_key_id", next.sealer.GetKeyID(),
 		"token_key_count", len(next.tokenKeys.Keys), "revoked_token_count", len(next.revokedIDs))
 	r.wakeExchanger()
+	wakeup.Notify(r.storeSignal)
 	return invalidErr
 }
 
 // storeChanges returns nil once all applied changes are durable.
 func (r *Ring) storeChanges() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.writeState(r.current.Load())
-}
-
-func (r *Ring) writeState(s *state) error {
-	if s.digest == r.storedDigest {
+	r.storeMutex.Lock()
+	defer r.storeMutex.Unlock()
+	s := r.current.Load()
+	if s == r.stored.Load() {
 		return nil
 	}
 	if err := atomicfile.Write(filepath.Join(r.options.ConfigDirectory, FileName), s.encoded, atomicfile.Sync); err != nil {
@@ -142,7 +144,7 @@ func (r *Ring) writeState(s *state) error {
 	if err := atomicfile.Write(filepath.Join(r.options.DataDirectory, FileName), s.encoded, atomicfile.Sync); err != nil {
 		return fmt.Errorf("store the key changes: %w", err)
 	}
-	r.storedDigest = s.digest
+	r.stored.Store(s)
 	return nil
 }
 

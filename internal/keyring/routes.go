@@ -15,14 +15,14 @@ import (
 )
 
 // Path returns a Summary. A POST first applies a Request.
-const Path = "/v1/admin/keys"
+const Path = api.KeysPattern
 
 // maxRevokedTokenCount bounds the file and the messages to about 3 MB. Key rotation is never refused.
 const maxRevokedTokenCount = 10000
 
 // Request is the body of a POST to Path.
 type Request struct {
-	// Change is the result of SignChange.
+	// Change is the result of SignChange or of EncryptChange.
 	Change string `json:"change"`
 }
 
@@ -39,6 +39,8 @@ type Summary struct {
 	RevokedTokenIDs    []string `json:"revoked_token_ids"`
 	SealKeyIDs         []string `json:"seal_key_ids"`
 	CurrentSealKeyID   string   `json:"current_seal_key_id"`
+	// Certificate is in DER form. A node without one cannot decrypt a change.
+	Certificate []byte `json:"certificate,omitempty"`
 }
 
 // GetRoute returns the operator's endpoint.
@@ -51,7 +53,11 @@ func (e *Exchanger) postChange(writer http.ResponseWriter, request *http.Request
 	if err := json.NewDecoder(io.LimitReader(request.Body, 2*maxChangeLength)).Decode(&body); err != nil {
 		return problem.Errorf(problem.InvalidRequest, `the body is not {"change": JWS} of at most %d bytes`, 2*maxChangeLength)
 	}
-	_, change, err := verifyChange(e.authorityKeys, body.Change)
+	signed, err := decryptChange(e.Ring.options.Certificate.PrivateKey, body.Change)
+	if err != nil {
+		return problem.Errorf(problem.InvalidRequest, "%v", err)
+	}
+	_, change, err := verifyChange(e.authorityKeys, signed)
 	if err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
@@ -73,7 +79,8 @@ func (e *Exchanger) getSummary(writer http.ResponseWriter, _ *http.Request) erro
 		Node: e.options.Transport.GetSelf(), Members: slices.Concat(e.options.GetNodes(ids.SiteA), e.options.GetNodes(ids.SiteB)),
 		ChangeCount: len(current.changes), TokenKeyIDs: listKeyIDs(current.tokenKeys), NewestTokenKeyID: current.newestTokenKeyID,
 		RetiredTokenKeyIDs: listMembers(current.retiredTokenKeyIDs),
-		RevokedTokenIDs:    listMembers(current.revokedIDs), SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: current.sealer.GetKeyID(),
+		RevokedTokenIDs:    listMembers(current.revokedIDs), SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: e.GetKeyID(),
+		Certificate: e.Ring.options.Certificate.Certificate[0],
 	})
 }
 

@@ -41,6 +41,7 @@ func (d *Directory) Serve(network *transport.Transport) {
 	d.Subscribe(func() {
 		network.SetRemovedNodes(slices.Concat(d.GetRoster(ids.SiteA).Removed, d.GetRoster(ids.SiteB).Removed))
 	})
+	network.MarkRecoveryMethod(methodExchange)
 	network.Handle(methodExchange, transport.ScopeFormerMembers, func(request *transport.Request) {
 		go func() {
 			if d.IsRemoved(request.From) {

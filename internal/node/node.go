@@ -136,7 +136,9 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) (er
 	n.connectToLiveNodes()
 	n.startMerging()
 	n.startFileCleanup()
-	n.keys.FetchChanges()
+	if !n.waitForKeyChanges(ctx) {
+		return nil
+	}
 	n.clock.WaitForFirstRound()
 	if err := n.serveAPI(ctx); err != nil || !errors.Is(context.Cause(ctx), ErrRestartNeeded) {
 		return err

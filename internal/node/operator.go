@@ -22,7 +22,7 @@ func (n *node) openKeys() error {
 	}
 	ring, err := keyring.Open(keyring.Options{
 		InitialKeys:  keyring.InitialKeys{TokenKeys: process.TokenKeys, SealKeys: process.SealKeys, SealKey: process.SealKey},
-		AuthorityPEM: authorityPEM, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
+		AuthorityPEM: authorityPEM, Certificate: process.Certificate, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
 	})
 	if err != nil {
 		return err

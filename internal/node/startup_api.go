@@ -17,7 +17,7 @@ import (
 	"serafin.example/store/internal/statuspage"
 )
 
-// startupAPIDelay lets the node fetch the revocations that it has missed before it verifies a token.
+// startupAPIDelay spares a node that is admitted at once a server and a fetch of the key changes.
 const startupAPIDelay = 1500 * time.Millisecond
 
 // serveHealth binds the API address before any slow part of the start.
@@ -27,6 +27,24 @@ func (n *node) serveHealth() (err error) {
 	}
 	n.cleanups = append(n.cleanups, n.apiSocket.closeSocket)
 	return n.apiSocket.replaceServer(api.NewHealthServer(n.process.APITLS, problem.Unavailablef(problem.ReasonStarting, "node %s is starting", n.process.Self)))
+}
+
+// waitForKeyChanges runs after the admission. It returns false if ctx ends first.
+func (n *node) waitForKeyChanges(ctx context.Context) bool {
+	return n.keys.WaitForChanges(ctx, sync.OnceFunc(func() {
+		n.stopStartupAPI()
+		n.reportKeyWait()
+	}))
+}
+
+// reportKeyWait makes the answers of serveHealth name the reason for which the node verifies no token yet.
+func (n *node) reportKeyWait() {
+	refusal := problem.Unavailablef(problem.ReasonStarting, "node %s is starting, and waits for the key changes that it may have missed; start at least half of the nodes %v",
+		n.process.Self, n.members.GetNodeIDs(n.process.Self.GetSite()))
+	slog.Warn("the API is closed", "reason", refusal)
+	if err := n.apiSocket.replaceServer(api.NewHealthServer(n.process.APITLS, refusal)); err != nil {
+		slog.Warn("cannot listen on the API address", "error", err)
+	}
 }
 
 // serveStartupAPI tells clients and operators why the node is not admitted, until stop is called.
@@ -43,14 +61,13 @@ func (n *node) serveStartupAPI(admission context.Context) (stop func()) {
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		go n.keys.FetchChanges()
-		if ctxtime.Sleep(admission, startupAPIDelay) != nil {
+		if ctxtime.Sleep(admission, startupAPIDelay) != nil || !n.keys.WaitForChanges(admission, sync.OnceFunc(n.reportKeyWait)) {
 			return
 		}
 		server := api.NewStartupServer(api.Options{
 			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS,
 			Routes: []api.Route{
-				n.getRecoveryRoute(), statusRoute, statuspage.NewRoute(),
+				n.getRecoveryRoute(), n.keys.GetRoute(), statusRoute, statuspage.NewRoute(),
 				{Pattern: "/v1/admin/site/declare-peer-destroyed", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: n.deferDeclaration}},
 				{Pattern: "/v1/admin/{path...}", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: refuse, http.MethodPost: refuse}},
 			},

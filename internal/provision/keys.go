@@ -2,6 +2,7 @@ package provision
 
 import (
 	"crypto"
+	"crypto/x509"
 	"path/filepath"
 
 	"github.com/go-jose/go-jose/v4"
@@ -13,6 +14,13 @@ import (
 
 // GetAuthorityKey returns the private key of the certificate authority, which also signs key changes.
 func (o *Operator) GetAuthorityKey() crypto.PrivateKey { return o.keys.authority.PrivateKey }
+
+// GetRoots returns a pool with the certificate authority.
+func (o *Operator) GetRoots() *x509.CertPool {
+	roots := x509.NewCertPool()
+	roots.AddCert(o.keys.authority.Leaf)
+	return roots
+}
 
 // ReplaceTokenKey makes key sign all further tokens. It signs the tokens of the cluster file again,
 // with the same claims and new ids, except for those that isRevoked reports.

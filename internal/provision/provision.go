@@ -115,11 +115,19 @@ func newClusterFile(layout *Layout, keys *secrets, options Options) (*clusterfil
 
 // IssueToken signs a token with the key in operatorDirectory. It expires after lifetime.
 func IssueToken(operatorDirectory string, claims auth.Claims, lifetime time.Duration) (string, error) {
-	var key jose.JSONWebKey
-	if err := config.ReadJSON(filepath.Join(operatorDirectory, tokenKeyFileName), &key); err != nil {
-		return "", fmt.Errorf("read the token key from operator directory %s: %w", operatorDirectory, err)
+	key, err := ReadTokenKey(operatorDirectory)
+	if err != nil {
+		return "", err
 	}
 	return signToken(key, claims, lifetime)
+}
+
+// ReadTokenKey returns the private key with which an operator directory signs tokens.
+func ReadTokenKey(operatorDirectory string) (key jose.JSONWebKey, err error) {
+	if err := config.ReadJSON(filepath.Join(operatorDirectory, tokenKeyFileName), &key); err != nil {
+		return key, fmt.Errorf("read the token key from operator directory %s: %w", operatorDirectory, err)
+	}
+	return key, nil
 }
 
 func signToken(key jose.JSONWebKey, claims auth.Claims, lifetime time.Duration) (string, error) {

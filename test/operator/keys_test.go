@@ -57,7 +57,9 @@ func TestTokenRevocationAndRotation(t *testing.T) {
 
 	t.Log("A site that was down rejects the token from its first response on.")
 	f.ApplyFaults("kill b")
-	require.Contains(t, f.runSerafin("token", "revoke", revokedID, "--dir", f.Directory), "on 3 of 6 nodes")
+	output, err := f.trySerafin("token", "revoke", revokedID, "--dir", f.Directory)
+	require.ErrorContains(t, err, "site b may still accept the token")
+	require.Contains(t, output, "on 3 of 6 nodes")
 	f.requireTokenStatus(http.StatusUnauthorized, revoked, siteANodes)
 	f.ApplyFaults("start b")
 	f.requireTokenStatus(http.StatusUnauthorized, revoked, siteBNodes)
@@ -87,7 +89,7 @@ func TestTokenRevocationAndRotation(t *testing.T) {
 	f.requireTokenStatus(http.StatusOK, old, allNodes)
 
 	t.Log("Only the directory with the newest key can retire the others.")
-	_, err := f.trySerafin("keys", "retire-token-keys", "--dir", outdatedDirectory)
+	_, err = f.trySerafin("keys", "retire-token-keys", "--dir", outdatedDirectory)
 	require.ErrorContains(t, err, "outdated copy")
 	f.wipeNode("a2")
 	f.runSerafin("keys", "retire-token-keys", "--dir", f.Directory)

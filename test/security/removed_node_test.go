@@ -1,0 +1,63 @@
+package security_test
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
+	"serafin.example/store/test/knownbug"
+	"serafin.example/store/test/testcluster"
+)
+
+const removalMessage = "node a4 has been decommissioned"
+
+func repeatCommand(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
+	cluster.WaitUntil(fmt.Sprintf("%q succeeds", arguments), func() error {
+		if output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+}
+
+// removeNode decommissions a4, and returns a transport with its certificate that is not subject to the cluster's link faults.
+func removeNode(t *testing.T, cluster *testcluster.Cluster) *transport.Transport {
+	process := loadProcess(t, cluster, "a4")
+	process.GatewayAddress = ""
+	repeatCommand(t, cluster, "node", "decommission", "a4", "--dir", cluster.Directory)
+	return startTransport(t, process)
+}
+
+func requestKeyDigest(t *testing.T, network *transport.Transport) error {
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	_, err := network.Call(ctx, ids.NewNodeID(ids.SiteB, 1), transport.ChannelRequest, transport.MethodBaseKeyring)
+	return err
+}
+
+func TestFencedSiteRefusesRemovedNode(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, NodesPerSite: 4})
+	repeatCommand(t, cluster, "site", "fence", "b", "--cluster", filepath.Join(cluster.Directory, clusterfile.Name))
+	network := removeNode(t, cluster)
+	cluster.WaitUntil("b1 refuses a4", func() error {
+		if answer := fmt.Sprint(requestKeyDigest(t, network)); !strings.Contains(answer, removalMessage) {
+			return fmt.Errorf("the answer is %s", answer)
+		}
+		return nil
+	})
+}
+
+func TestSiteThatMissedRemovalRefusesRemovedNode(t *testing.T) {
+	knownbug.ExpectFailure(t, "K43")
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, NodesPerSite: 4})
+	cluster.ApplyFaults("cut a b", "cut b witness")
+	require.ErrorContains(t, requestKeyDigest(t, removeNode(t, cluster)), removalMessage)
+}
