@@ -147,7 +147,7 @@ func (f *nodeFlags) newNamedNodeCommand(name, summary string, run func(command *
 }
 
 func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
-	var isRackLossAllowed, isCanceling bool
+	var isRackLossAllowed, isDataLossConfirmed, isCanceling bool
 	command := f.newNamedNodeCommand("decommission", "Move all replicas off a node, and then remove it",
 		func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, isLocal bool) error {
 			if isCanceling {
@@ -156,6 +156,11 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 					f.printResult(command, map[string]any{"node": node, "canceled": true}, "Node %s stays a member.\n", node)
 				}
 				return err
+			}
+			if isDataLossConfirmed {
+				if err := client.GiveUpFiles(command.Context(), node, isRackLossAllowed); err != nil {
+					return err
+				}
 			}
 			if err := client.DecommissionNode(command.Context(), node, isRackLossAllowed, f.newProgressPrinter(command)); err != nil {
 				return err
@@ -175,10 +180,13 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 			return operator.ForgetNode(node)
 		})
 	command.Long = command.Short + `. The node's process then exits with status 0.
-The site continues if this command is interrupted; repeat it to follow the progress.`
+The site continues if this command is interrupted; repeat it to follow the progress.
+A node that is down is removed only once each of its files is known to have another copy at this site.`
 	command.Flags().BoolVar(&isRackLossAllowed, "allow-rack-loss", false, "proceed although replicas would then be spread over fewer racks")
 	command.Flags().BoolVar(&isCanceling, "cancel", false, "end a decommission that has not completed")
+	command.Flags().BoolVar(&isDataLossConfirmed, "confirm-data-loss", false, "if the node is down, give up the files of which it has the only copies")
 	command.MarkFlagsMutuallyExclusive("allow-rack-loss", "cancel")
+	command.MarkFlagsMutuallyExclusive("confirm-data-loss", "cancel")
 	return command
 }
 
@@ -195,6 +203,14 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(nodeadmin.Pr
 			f.printResult(command, progress, remaining+" Nodes that are down: %v.\n", progress.Node, progress.ShardCount, progress.FileGroupCount, progress.DownNodes)
 		default:
 			f.printResult(command, progress, remaining+"\n", progress.Node, progress.ShardCount, progress.FileGroupCount)
+		}
+		if progress.AreFilesGivenUp && !previous.AreFilesGivenUp {
+			command.PrintErrf("Giving up the files that only node %s holds, in up to %d file groups. `serafin status` counts one in files_lost once a request or the other site needs it.\n",
+				progress.Node, cmp.Or(progress.FileGroupCount, ids.FileGroupCount))
+		}
+		if len(progress.DownNodes) > 0 && len(previous.DownNodes) == 0 && !progress.IsRemoved {
+			command.PrintErrln("If a node that is down may have the only copies of files, the removal waits until it returns or the other site has supplied them. " +
+				"If neither can happen, give them up with `serafin node decommission --confirm-data-loss NAME` for each lost node.")
 		}
 		previous = progress
 	}

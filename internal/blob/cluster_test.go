@@ -84,6 +84,8 @@ type testCluster struct {
 	// frozenPlacements maps a node to an earlier *placement.Files that it still uses.
 	frozenPlacements sync.Map
 	downNodes        sync.Map
+	// strayGroups maps a node to its last argument of Options.RecordStrayGroups.
+	strayGroups sync.Map
 	// degradedNode and cutNode are the verdicts of testHealth, or 0.
 	degradedNode, cutNode atomic.Uint32
 	// isPeerGone is the verdict of both sites.
@@ -174,6 +176,14 @@ func (c *testCluster) startNode(node ids.NodeID) {
 				return frozen.(*placement.Files)
 			}
 			return c.placement[node.GetSite()].Load()
+		},
+		RecordStrayGroups: func(_ context.Context, groups []byte) error {
+			c.strayGroups.Store(node, groups)
+			return nil
+		},
+		GetStrayGroups: func(holder ids.NodeID) []byte {
+			groups, _ := c.strayGroups.LoadOrStore(holder, []byte(nil))
+			return groups.([]byte)
 		},
 		RequestPlacement: func(ids.NodeID) { c.frozenPlacements.Delete(node) },
 		GetEpoch:         c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load, ReportFailure: func(ids.NodeID) {}, Health: testHealth{c, node},

@@ -96,8 +96,10 @@ func (c *Coverage) buildReport() *CoverageReport {
 	}
 	report.Token = c.token.Load()
 	sets := map[*coverageView]*groupSet{}
+	tokens, files := c.view.Load().tokens, c.service.options.GetPlacement()
 	for group, view := range &c.certificates {
-		if view == nil {
+		if view == nil || hasLostWriteQuorum(view, tokens, files, ids.FileGroup(group)) {
+			c.certificates[group] = nil
 			continue
 		}
 		if sets[view] == nil {
@@ -141,7 +143,7 @@ func (c *Coverage) runRefreshes(ctx context.Context, refreshed chan struct{}) {
 		if c.isEnabled() {
 			reports = c.refreshView(ctx, reports)
 			wakeup.Notify(refreshed)
-			isPolling = reports[s.self].GetToken() == 0 || c.view.Load().uncoveredCount > 0 && !s.options.IsPeerSiteGone()
+			isPolling = c.recordStrayGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.view.Load().uncoveredCount > 0 && !s.options.IsPeerSiteGone()
 		}
 		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
 	}

@@ -98,7 +98,7 @@ func (c *Coverage) markReturnedNodes(tokens tokenMap) {
 	replacements := map[*coverageView]*coverageView{nil: nil}
 	for group, view := range &c.certificates {
 		if _, isFound := replacements[view]; !isFound {
-			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens)}
+			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens), files: view.files}
 			for node, token := range tokens {
 				if token != 0 && view.tokens[node] == 0 {
 					replacements[view].tokens[node] = returnedToken

@@ -45,9 +45,22 @@ func countChangedTokens(before, after tokenMap, nodes []ids.NodeID) (count int) 
 	return count
 }
 
+// hasLostWriteQuorum reports whether a move has taken a node with a changed token out of a group, and a write
+// quorum of the earlier members has changed. Their files may not have been copied.
+func hasLostWriteQuorum(certificate *coverageView, tokens tokenMap, files *placement.Files, group ids.FileGroup) bool {
+	before, after := &certificate.files.Groups[group], &files.Groups[group]
+	if before.Version == after.Version {
+		return false
+	}
+	departed := slices.DeleteFunc(slices.Clone(before.GetMembers()), func(node ids.NodeID) bool { return isMember(after, node) })
+	return countChangedTokens(certificate.tokens, tokens, departed) > 0 && countChangedTokens(certificate.tokens, tokens, before.GetMembers()) >= writeQuorum
+}
+
 // coverageView is the immutable result of one collection of reports.
 type coverageView struct {
-	tokens         tokenMap
+	tokens tokenMap
+	// files is the placement under which the view was computed.
+	files          *placement.Files
 	covered        groupSet
 	uncoveredCount int
 	// strayHolders maps a group to the nodes that hold files of it without being members.
@@ -57,7 +70,7 @@ type coverageView struct {
 }
 
 func computeCoverage(reports map[ids.NodeID]*CoverageReport, files *placement.Files) *coverageView {
-	view := &coverageView{tokens: tokenMap{}, strayHolders: map[ids.FileGroup][]ids.NodeID{}, hasStrayReport: map[ids.NodeID]bool{}}
+	view := &coverageView{tokens: tokenMap{}, files: files, strayHolders: map[ids.FileGroup][]ids.NodeID{}, hasStrayReport: map[ids.NodeID]bool{}}
 	for node, report := range reports {
 		view.tokens[uint32(node)] = report.Token
 		view.hasStrayReport[node] = len(report.StrayGroups) > 0

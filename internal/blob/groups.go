@@ -98,7 +98,7 @@ func (t *groupTable) refreshLocked(group ids.FileGroup) *groupState {
 
 // changePlacementLocked keeps the authority of a node that has lost no copy which it acknowledged.
 func (t *groupTable) changePlacementLocked(state *groupState, current *placement.FileGroup) {
-	hasAuthority := state.placement != nil && state.hasAuthority() && (isMember(state.placement, t.self) || isJoining(current, t.self))
+	hasAuthority := isJoining(current, t.self) || state.placement != nil && state.hasAuthority() && isMember(state.placement, t.self)
 	state.placement, state.copiedFrom, state.wasMember = current, nil, state.wasMember || isMember(current, t.self) && !isJoining(current, t.self)
 	if !slices.Equal(state.list, current.Nodes) {
 		state.list, state.unverified, state.stale = current.Nodes, 0, 0

@@ -135,20 +135,20 @@ func (t *groupTable) recordCopy(group ids.FileGroup, version uint64, source ids.
 	}
 }
 
-// GetProgress describes the moving groups of which this node is a replica or a target replica, and
+// GetProgress describes the moving groups of which this node is a member, and
 // with isComplete all others of which it is a replica.
 func (r *Repairer) GetProgress(isComplete bool) (progress []placement.FileProgress) {
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		state := r.groups.getState(group)
-		holdsReplica := isReplica(state.list, r.self)
-		if !holdsReplica && !isReplica(state.placement.Next, r.self) || !isComplete && !state.placement.IsMoving() {
+		isDescribed := state.placement.IsMoving() && isMember(state.placement, r.self) || isComplete && isReplica(state.list, r.self)
+		if !isDescribed {
 			continue
 		}
 		// A second move that is announced before the last pass has ended leaves the outcome of that pass unknown.
 		isIncomplete := state.placement.IsSwitched && len(state.placement.Next) > 0
 		progress = append(progress, placement.FileProgress{
 			Group: group, Version: state.placement.Version, CopiedFrom: state.copiedFrom,
-			IsCurrent: r.groups.isCurrent(&state) && !isIncomplete,
+			IsCurrent: r.groups.isCurrent(&state) && !isIncomplete, MayHaveLostCopies: !state.hasAuthority(),
 		})
 	}
 	return progress

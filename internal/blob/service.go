@@ -49,10 +49,13 @@ type Options struct {
 	GetPlacement func() *placement.Files
 	// RequestPlacement asks to fetch the placement of a node that may have a newer one. It must not block.
 	RequestPlacement func(ids.NodeID)
-	GetEpoch         func() uint64
-	IsUp             func(ids.NodeID) bool
-	ReportFailure    func(ids.NodeID)
-	IsPeerSiteGone   func() bool
+	// RecordStrayGroups commits a bitmap of file groups, which GetStrayGroups then returns for this node on all nodes of the site.
+	RecordStrayGroups func(context.Context, []byte) error
+	GetStrayGroups    func(ids.NodeID) []byte
+	GetEpoch          func() uint64
+	IsUp              func(ids.NodeID) bool
+	ReportFailure     func(ids.NodeID)
+	IsPeerSiteGone    func() bool
 	// Health names the degraded nodes. It may be nil.
 	Health NodeHealth
 	// Admission holds the memory budget and the turns on the link. If it is nil, the Service has its own.

@@ -56,12 +56,29 @@ func (t *strayReportTable) hasGroup(node ids.NodeID, group ids.FileGroup) bool {
 	return isFound && new(groups.(groupSet)).hasGroup(group)
 }
 
+// recordStrayGroups keeps this node's uncopied groups in the site map, for the nodes that restart while it is
+// down. To save versions of the map, the recorded set shrinks only once it is empty.
+func (c *Coverage) recordStrayGroups(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, coverageTimeout)
+	defer cancel()
+	options, uncopied := &c.service.options, c.selectUncopiedGroups(findStrayGroups(c.service.environment))
+	switch recorded := decodeGroupSet(options.GetStrayGroups(c.service.self)); {
+	case slices.ContainsFunc(uncopied.listGroups(), func(group ids.FileGroup) bool { return !recorded.hasGroup(group) }):
+		return options.RecordStrayGroups(ctx, uncopied[:])
+	case uncopied == groupSet{} && recorded != uncopied:
+		return options.RecordStrayGroups(ctx, nil)
+	default:
+		return nil
+	}
+}
+
 // HasUnreachableStrayHolder reports whether a node that had uncopied stray files of the group of key is down, or has not
 // reported since its return. Searches skip a node that is down, so that it blocks neither a gate nor a catch-up.
 func (c *Coverage) HasUnreachableStrayHolder(key ids.FileKey) bool {
 	view := c.gate.view.Load()
 	return slices.ContainsFunc(c.service.options.GetSiteNodes(), func(node ids.NodeID) bool {
-		return (!c.service.isUp(node) || !view.hasStrayReport[node]) && c.strayReports.hasGroup(node, key.GetGroup())
+		return (!c.service.isUp(node) || !view.hasStrayReport[node]) &&
+			(c.strayReports.hasGroup(node, key.GetGroup()) || new(decodeGroupSet(c.service.options.GetStrayGroups(node))).hasGroup(key.GetGroup()))
 	})
 }
 

@@ -47,6 +47,29 @@ func TestStrayFileIsFoundBeforeItsHolderHasReported(t *testing.T) {
 	c.requireDownloads(reader, file)
 }
 
+func TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteB, file)
+	holder := c.getOtherNode(ids.SiteB, list...).self
+	c.downNodes.Store(list[0], true) // stops the handoff
+	c.putCopies(file, holder)
+	require.NoError(t, c.nodes[holder].Coverage.recordStrayGroups(c.ctx))
+	c.killNode(holder)
+	c.wipeNode(list[1])
+	require.True(t, c.nodes[list[1]].Coverage.HasUnreachableStrayHolder(file.Key))
+
+	c.downNodes.Delete(list[0])
+	c.startNode(holder)
+	c.epoch.Add(1)
+	c.waitForReplicas(ids.SiteB, file)
+	require.NoError(t, c.nodes[holder].Coverage.recordStrayGroups(c.ctx))
+	c.killNode(holder)
+	require.False(t, c.nodes[list[1]].Coverage.HasUnreachableStrayHolder(file.Key))
+}
+
 func TestLastReportOfAStrayHolderOutlastsItsFailure(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 6)

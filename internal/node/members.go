@@ -6,6 +6,7 @@ import (
 	"serafin.example/store/internal/api"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 )
@@ -18,6 +19,14 @@ func (n *node) getMembershipRoutes() []api.Route {
 // HasUnmergedData is true until the node is up, because r.files may not exist before.
 func (r diskRecovery) HasUnmergedData() bool {
 	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedStrays()
+}
+
+// collectFileEvidence has no evidence until the node serves.
+func (n *node) collectFileEvidence() placement.FileEvidence {
+	if store := n.coordinator.Load(); store != nil {
+		return store.CollectFileEvidence()
+	}
+	return placement.FileEvidence{}
 }
 
 // memberStore adapts the answers about a node to its decommission.

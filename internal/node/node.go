@@ -93,6 +93,7 @@ type node struct {
 	shards      *shardhost.Host
 	declaration *shardhost.PeerDeclaration
 	witness     *witness.Client
+	coordinator atomic.Pointer[coordinator.Coordinator]
 }
 
 // Run serves until ctx ends or the node is decommissioned, and then stops gracefully. A storage failure ends the process.
@@ -213,9 +214,9 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	n.declaration = shardhost.NewPeerDeclaration(n.transport)
 	n.siteMap, err = sitemap.New(sitemap.Options{
 		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Members: n.members, ShardCount: process.ShardCount,
-		ReplaceAfter:     process.ReplaceAfter,
-		Recovery:         diskRecovery{n},
-		IsDegraded:       n.health.IsDegraded,
+		ReplaceAfter: process.ReplaceAfter,
+		Recovery:     diskRecovery{n},
+		IsDegraded:   n.health.IsDegraded, CollectFileEvidence: n.collectFileEvidence,
 		IsShardConfirmed: func(id ids.Shard) bool { return startServices() == nil && n.shards.IsShardConfirmed(id) },
 		GetFileProgress: func(isComplete bool) []placement.FileProgress {
 			if startServices() != nil {
@@ -274,6 +275,7 @@ func (n *node) startServices() (err error) {
 		GetSiteNodes: func() []ids.NodeID { return n.siteMap.GetMap().GetNodes() },
 		LossPath:     filepath.Join(n.dataDirectory, "lost-files"),
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
+		GetStrayGroups: func(node ids.NodeID) []byte { return n.siteMap.GetMap().GetStrayGroups(node) }, RecordStrayGroups: n.siteMap.RecordStrayGroups,
 		GetEpoch: func() uint64 { return n.siteMap.GetMap().GetEpoch() },
 		IsUp:     n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
 		Health: n.health, Admission: n.admission, Pacing: process.Backlog, Throttle: throttle,
@@ -343,6 +345,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		HasUnmergedReplicas: func() bool { return n.merge.GetInventory().UnmergedCount > 0 },
 		CheckFreeSpace:      n.packs.CheckFreeSpace,
 	})
+	n.coordinator.Store(store)
 	go store.RunFenceMonitor(ctx)
 	n.startFileComparison(store.GetFileRecords())
 	n.stopStartupAPI()

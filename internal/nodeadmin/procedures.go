@@ -64,12 +64,14 @@ type Progress struct {
 	FileGroupCount int `json:"file_groups"`
 	// DownNodes may be what the decommission waits for.
 	DownNodes []ids.NodeID `json:"down_nodes"`
+	// AreFilesGivenUp is true if the node is removed without the files that only it holds.
+	AreFilesGivenUp bool `json:"files_given_up,omitempty"`
 }
 
 func (s *SiteNodes) getProgress(id ids.NodeID) Progress {
 	progress := Progress{Node: id, IsRemoved: slices.Contains(s.Removed, id), DownNodes: []ids.NodeID{}}
 	if node := s.FindNode(id); node != nil {
-		progress.ShardCount, progress.FileGroupCount = node.ShardCount, node.FileGroupCount
+		progress.ShardCount, progress.FileGroupCount, progress.AreFilesGivenUp = node.ShardCount, node.FileGroupCount, node.AreFilesGivenUp
 	}
 	for _, node := range s.Nodes {
 		if !node.IsUp && node.State != sitemap.StateInvited {
@@ -82,7 +84,7 @@ func (s *SiteNodes) getProgress(id ids.NodeID) Progress {
 // DecommissionNode starts the decommission of node, and returns once node is removed. It calls report
 // after each poll. If ctx ends first, the site continues by itself.
 func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(Progress)) error {
-	site, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{isRackLossAllowed})
+	site, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{IsRackLossAllowed: isRackLossAllowed})
 	if err != nil {
 		return err
 	}
@@ -101,6 +103,13 @@ func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLo
 		}
 	}
 	return fmt.Errorf("the site continues to decommission node %s; repeat the command to follow it: %w", node, err)
+}
+
+// GiveUpFiles starts the decommission of node, and lets it complete without the files that only node holds.
+// It gives up nothing if node is up or has been removed.
+func (c *Client) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLossAllowed bool) error {
+	_, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
+	return err
 }
 
 // WaitUntilJoined returns once node is a member of its site and up.

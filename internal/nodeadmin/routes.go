@@ -57,7 +57,8 @@ type StopVerdict struct {
 }
 
 type decommissionRequest struct {
-	IsRackLossAllowed bool `json:"allow_rack_loss"`
+	IsRackLossAllowed   bool `json:"allow_rack_loss"`
+	IsDataLossConfirmed bool `json:"confirm_data_loss,omitempty"`
 }
 
 // Server serves the endpoints on one node.
@@ -180,7 +181,11 @@ func (s *Server) startDecommission(writer http.ResponseWriter, request *http.Req
 	if err := readJSON(writer, request, &body); err != nil {
 		return err
 	}
-	return s.confirmChange(writer, s.SiteMap.StartDecommission(request.Context(), node, body.IsRackLossAllowed))
+	err := s.SiteMap.StartDecommission(request.Context(), node, body.IsRackLossAllowed)
+	if err == nil && body.IsDataLossConfirmed {
+		err = s.SiteMap.GiveUpFiles(request.Context(), node)
+	}
+	return s.confirmChange(writer, err)
 }
 
 func (s *Server) cancelDecommission(writer http.ResponseWriter, request *http.Request, node ids.NodeID) error {

@@ -66,7 +66,7 @@ func (g *FileGroup) GetMembers() []ids.NodeID {
 	return members
 }
 
-// FileProgress is what a replica, or a target replica, reports about one file group.
+// FileProgress is what a replica, or any member of a moving group, reports about one file group.
 type FileProgress struct {
 	Group ids.FileGroup
 	// Version is the FileGroup.Version that the report refers to.
@@ -75,4 +75,14 @@ type FileProgress struct {
 	IsCurrent bool
 	// CopiedFrom lists the members whose files a target replica has copied, after they had installed Version.
 	CopiedFrom []ids.NodeID
+	// MayHaveLostCopies is true from a start or the loss of a copy until the node has compared with every other member.
+	MayHaveLostCopies bool
+}
+
+// FileEvidence tells which sites are known to need no file from a node that has failed.
+type FileEvidence struct {
+	// IsPeerComplete means that the peer site holds every file that this site has acknowledged.
+	IsPeerComplete bool
+	// IsSiteComplete means that this site has compared every file group with the peer site, and is owed no file.
+	IsSiteComplete bool
 }

@@ -35,10 +35,10 @@ func encodeFileGroup(group *placement.FileGroup) *FileGroupRecord {
 	}
 }
 
-// getCopyingNodes returns the target replicas of the file groups that are moving.
+// getCopyingNodes returns the members of the file groups that are moving.
 func (r *MapRecord) getCopyingNodes() (nodes []ids.NodeID) {
 	for _, group := range r.Files.decode().Groups {
-		for _, node := range placement.GetReplicas(group.GetTarget()) {
+		for _, node := range group.GetMembers() {
 			if group.IsMoving() && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
@@ -47,27 +47,37 @@ func (r *MapRecord) getCopyingNodes() (nodes []ids.NodeID) {
 	return nodes
 }
 
+// needsFileEvidence reports whether a move or a removal may depend on repairInput.fileEvidence.
+func (r *MapRecord) needsFileEvidence(expiredNodes []ids.NodeID) bool {
+	return countNodesIn(r.getCopyingNodes(), expiredNodes) > 0 || slices.ContainsFunc(r.Members, func(member *MemberRecord) bool {
+		return member.HasUncopiedFiles || member.IsDecommissioning && len(member.StrayGroups) > 0
+	})
+}
+
+// mayHaveOnlyCopies reports whether the removal of a member that has no role could lose files that the operator has not given up.
+func (r *MemberRecord) mayHaveOnlyCopies(evidence placement.FileEvidence) bool {
+	return !r.AreFilesGivenUp && (r.HasUncopiedFiles || len(r.StrayGroups) > 0 && (!evidence.IsSiteComplete || !evidence.IsPeerComplete))
+}
+
 // fileMover computes the next version of the file placement.
 type fileMover struct {
-	site    placement.Site
-	upNodes []ids.NodeID
-	// lostNodes have failed and are being decommissioned: the operator has given up their files.
-	lostNodes []ids.NodeID
-	files     *placement.Files
+	record   *MapRecord
+	site     placement.Site
+	upNodes  []ids.NodeID
+	reports  reports
+	evidence placement.FileEvidence
+	files    *placement.Files
 }
 
 // moveFileGroups advances the moves whose phase is complete, and announces further ones.
 func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (hasChanged bool) {
-	m := &fileMover{site: site, upNodes: input.upNodes, files: record.Files.decode()}
-	for _, node := range site.Failed {
-		if record.findMember(node).GetIsDecommissioning() {
-			m.lostNodes = append(m.lostNodes, node)
-		}
-	}
+	m := &fileMover{record: record, site: site, upNodes: input.upNodes, reports: input.reports, evidence: input.fileEvidence, files: record.Files.decode()}
+	// The evidence is older than the moves that complete below, so it must not clear their marks.
+	hasChanged = m.clearMemberMarks()
 	m.files.Version++
 	for index := range m.files.Groups {
-		if group := &m.files.Groups[index]; group.IsMoving() && m.isPhaseComplete(group, input.reports.findCopiedSources(ids.FileGroup(index), group)) {
-			*group = advanceMove(group, m.files.Version)
+		if m.files.Groups[index].IsMoving() {
+			m.advanceIfComplete(ids.FileGroup(index))
 		}
 	}
 	m.announceMoves()
@@ -79,21 +89,55 @@ func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (
 	return hasChanged
 }
 
-// isPhaseComplete takes the members from which all target replicas have copied. Only a failed node
-// may be missing there, and only as many as the phase can do without.
-func (m *fileMover) isPhaseComplete(group *placement.FileGroup, copiedSources []ids.NodeID) bool {
-	missing := slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(copiedSources, node) })
-	return len(copiedSources) > 0 && areAllIn(missing, m.site.Failed) && m.canCompleteWithout(group, missing)
+func (m *fileMover) clearMemberMarks() (hasChanged bool) {
+	for _, member := range m.record.Members {
+		if member.HasUncopiedFiles && m.evidence.IsSiteComplete {
+			member.HasUncopiedFiles, hasChanged = false, true
+		}
+		if member.AreFilesGivenUp && slices.Contains(m.upNodes, ids.NodeID(member.Node)) {
+			member.AreFilesGivenUp, hasChanged = false, true
+		}
+	}
+	return hasChanged
 }
 
-func (m *fileMover) canCompleteWithout(group *placement.FileGroup, missing []ids.NodeID) bool {
-	missing = slices.DeleteFunc(slices.Clone(missing), func(node ids.NodeID) bool { return slices.Contains(m.lostNodes, node) })
-	if len(group.Next) > 0 {
-		// A search of the old list alone can report absence with one answer missing, so two must refuse it.
-		return len(group.Nodes)-countNodesIn(group.Nodes, missing) >= fileWriteQuorum
+// advanceIfComplete ends a phase once the target replicas have copied from all members, except failed ones that it can do without.
+func (m *fileMover) advanceIfComplete(id ids.FileGroup) {
+	group := &m.files.Groups[id]
+	copiedSources := m.reports.findCopiedSources(id, group)
+	missing := slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(copiedSources, node) })
+	if len(copiedSources) == 0 || !m.canCompleteWithout(id, missing) {
+		return
 	}
-	// Otherwise a file may be acknowledged by nodes that were not copied.
-	return len(missing) < fileWriteQuorum
+	if len(group.Next) == 0 && !m.areFilesOnOtherMembers(id, missing) {
+		for _, node := range missing {
+			m.record.findMember(node).HasUncopiedFiles = true
+		}
+	}
+	*group = advanceMove(group, m.files.Version)
+}
+
+func (m *fileMover) canCompleteWithout(id ids.FileGroup, missing []ids.NodeID) bool {
+	if !areAllIn(missing, m.site.Failed) {
+		return false
+	}
+	awaited := slices.DeleteFunc(slices.Clone(missing), func(node ids.NodeID) bool {
+		member := m.record.findMember(node)
+		return member.IsDecommissioning && (member.AreFilesGivenUp || m.evidence.IsPeerComplete)
+	})
+	if group := &m.files.Groups[id]; len(group.Next) > 0 {
+		// A search of the old list alone can report absence with one answer missing, so two must refuse it.
+		return len(group.Nodes)-countNodesIn(group.Nodes, awaited) >= fileWriteQuorum
+	}
+	return len(awaited) == 0 || len(awaited) < fileWriteQuorum && m.evidence.IsPeerComplete || m.areFilesOnOtherMembers(id, missing)
+}
+
+// areFilesOnOtherMembers reports whether each acknowledged file has a copy on a member that is not in missing.
+// A file's only other copy may have been on any member, so none may have lost one.
+func (m *fileMover) areFilesOnOtherMembers(id ids.FileGroup, missing []ids.NodeID) bool {
+	return len(missing) == 0 || len(missing) < fileWriteQuorum && !slices.ContainsFunc(m.files.Groups[id].GetMembers(), func(node ids.NodeID) bool {
+		return !slices.Contains(missing, node) && !m.reports.hasAllCopies(id, node)
+	})
 }
 
 // advanceMove switches an announced group, and completes a switched one.
@@ -113,7 +157,7 @@ func (m *fileMover) countRunningMoves() (count int) {
 			continue
 		}
 		down := slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(m.upNodes, node) })
-		if areAllIn(down, m.site.Failed) && m.canCompleteWithout(group, down) && areAllIn(placement.GetReplicas(group.GetTarget()), m.upNodes) {
+		if m.canCompleteWithout(ids.FileGroup(index), down) && areAllIn(placement.GetReplicas(group.GetTarget()), m.upNodes) {
 			count++
 		}
 	}

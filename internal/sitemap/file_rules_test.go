@@ -135,10 +135,6 @@ func (m *fileModel) runStep(hasFaults bool) {
 	case !m.down[node]:
 		_ = m.record.startDecommission(node, true) // It refuses to go below three nodes.
 	}
-	// The operator gives up no failed node, so no file may be lost.
-	for _, member := range m.record.Members {
-		member.IsDecommissioning = member.IsDecommissioning && !m.down[ids.NodeID(member.Node)]
-	}
 }
 
 func (m *fileModel) isAtRest() bool {
@@ -191,15 +187,74 @@ func TestMovesLoseNoFileAndConverge(t *testing.T) {
 	}
 }
 
-func TestTwoFailedNodesBlockTheEndOfAMoveUntilOneIsGivenUp(t *testing.T) {
-	group := &placement.FileGroup{Nodes: []ids.NodeID{1, 2, 3}, Former: []ids.NodeID{4, 5}, IsSwitched: true}
-	mover := &fileMover{site: placement.Site{Failed: []ids.NodeID{4}}}
-	require.True(t, mover.isPhaseComplete(group, []ids.NodeID{1, 2, 3, 5}))
-	require.False(t, mover.isPhaseComplete(group, []ids.NodeID{1, 2, 3, 4}), "node 5 has not failed")
-	mover.site.Failed = []ids.NodeID{4, 5}
-	require.False(t, mover.isPhaseComplete(group, group.Nodes))
-	mover.lostNodes = []ids.NodeID{5}
-	require.True(t, mover.isPhaseComplete(group, group.Nodes))
+// newCopiedMove returns the input for one moving group whose target replicas have copied from all members but failedNodes.
+func newCopiedMove(group placement.FileGroup, failedNodes ...ids.NodeID) *repairInput {
+	input := &repairInput{current: newInitialMap(newTestRoster(newTestRacks(6)), 1, nil, testBootstrapID, 1), reports: newReports(), expiredNodes: failedNodes}
+	input.current.Files.Groups = []*FileGroupRecord{encodeFileGroup(&group)}
+	input.current.Shards, input.current.MapGroup = nil, newGroup(1, group.GetTarget())
+	input.upNodes = slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(failedNodes, node) })
+	for _, node := range input.upNodes {
+		input.reports.files[fileReplica{0, node}] = &FileProgressRecord{CopiedFrom: convertNodes[uint32](input.upNodes)}
+	}
+	return input
+}
+
+// tryEndingPhase reports whether the phase of the group of newCopiedMove ends.
+func tryEndingPhase(input *repairInput) bool {
+	wasSwitched := input.current.Files.Groups[0].IsSwitched
+	moveFileGroups(input.current, input.getSite(), *input)
+	return input.current.Files.Groups[0].IsSwitched != wasSwitched
+}
+
+var switchedGroup = placement.FileGroup{Nodes: []ids.NodeID{1, 2, 3}, Former: []ids.NodeID{4, 5}, IsSwitched: true}
+
+func TestMoveSkipsAFailedNodeOnlyIfNoOtherMemberHasLostCopies(t *testing.T) {
+	input := newCopiedMove(switchedGroup, 4)
+	require.True(t, tryEndingPhase(input))
+	require.False(t, input.current.findMember(4).HasUncopiedFiles)
+
+	input = newCopiedMove(switchedGroup, 4)
+	input.expiredNodes = nil
+	require.False(t, tryEndingPhase(input), "node 4 has not failed")
+
+	for _, wipedNode := range []ids.NodeID{1, 5} {
+		input = newCopiedMove(switchedGroup, 4)
+		input.reports.files[fileReplica{0, wipedNode}].MayHaveLostCopies = true
+		require.False(t, tryEndingPhase(input))
+		input.fileEvidence.IsPeerComplete = true
+		require.True(t, tryEndingPhase(input))
+	}
+}
+
+func TestFailedNodesBlockTheEndOfAMoveUntilEachIsGivenUp(t *testing.T) {
+	input := newCopiedMove(switchedGroup, 4, 5)
+	for _, node := range input.expiredNodes {
+		require.False(t, tryEndingPhase(input))
+		input.current.findMember(node).IsDecommissioning = true
+	}
+	for _, node := range input.expiredNodes {
+		require.False(t, tryEndingPhase(input))
+		input.current.findMember(node).AreFilesGivenUp = true
+	}
+	require.True(t, tryEndingPhase(input))
+
+	input.upNodes, input.expiredNodes = append(input.upNodes, 5), []ids.NodeID{4}
+	tryEndingPhase(input)
+	input.current.removeVacatedNodes([]ids.NodeID{4, 5}, input.fileEvidence)
+	require.Equal(t, []uint32{4}, input.current.RemovedNodes, "node 5 has returned with its files")
+}
+
+func TestFailedNodesAreRemovedOnlyAfterThePeerSiteHasSuppliedTheirFiles(t *testing.T) {
+	input := newCopiedMove(switchedGroup, 4, 5)
+	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true}
+	require.False(t, tryEndingPhase(input), "no node is being decommissioned")
+	input.current.findMember(4).IsDecommissioning = true
+	require.True(t, tryEndingPhase(input))
+	require.False(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
+
+	input.fileEvidence.IsSiteComplete = true
+	tryEndingPhase(input)
+	require.True(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
 }
 
 func TestDecommissionKeepsRackSpread(t *testing.T) {

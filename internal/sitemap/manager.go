@@ -51,7 +51,9 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// GetFileProgress describes this node's file replicas, or only those that move. It is called after admission.
 	GetFileProgress func(isComplete bool) []placement.FileProgress
-	Recovery        Recovery
+	// CollectFileEvidence queries both sites. It is called after admission.
+	CollectFileEvidence func() placement.FileEvidence
+	Recovery            Recovery
 	// IsShardConfirmed reports whether this node's replica of a shard is known not to be an old copy. It must not block.
 	IsShardConfirmed func(ids.Shard) bool
 	// IsDegraded names the nodes that lead only if no other can. It may be nil. Call NotifyHealthChanged after a change.

@@ -96,7 +96,7 @@ func (r *MapRecord) cancelDecommission(node ids.NodeID) error {
 	if member == nil {
 		return newUnknownNodeError(node)
 	}
-	member.IsDecommissioning = false
+	member.IsDecommissioning, member.AreFilesGivenUp = false, false
 	return nil
 }
 
@@ -148,10 +148,10 @@ func (r *MapRecord) listVacatedNodes() (nodes []ids.NodeID) {
 	return nodes
 }
 
-// removeVacatedNodes removes those of listVacatedNodes that are among removableNodes.
-func (r *MapRecord) removeVacatedNodes(removableNodes []ids.NodeID) (hasChanged bool) {
+// removeVacatedNodes removes those of listVacatedNodes that are among removableNodes, and whose files are not needed.
+func (r *MapRecord) removeVacatedNodes(removableNodes []ids.NodeID, evidence placement.FileEvidence) (hasChanged bool) {
 	for _, node := range r.listVacatedNodes() {
-		if slices.Contains(removableNodes, node) {
+		if slices.Contains(removableNodes, node) && !r.findMember(node).mayHaveOnlyCopies(evidence) {
 			r.removeNode(node)
 			hasChanged = true
 		}

@@ -47,6 +47,33 @@ func (m *Manager) StartDecommission(ctx context.Context, node ids.NodeID, isRack
 	})
 }
 
+// GiveUpFiles lets the decommission of a node that is down complete without the files that only it holds.
+func (m *Manager) GiveUpFiles(ctx context.Context, node ids.NodeID) error {
+	return m.changeMap(ctx, "give up the files of node "+node.String(), func(successor *MapRecord) error {
+		if member := successor.findMember(node); member.GetIsDecommissioning() {
+			member.AreFilesGivenUp = !m.isUp(node)
+		}
+		return nil
+	})
+}
+
+// RecordStrayGroups sets the result of Map.GetStrayGroups for this node.
+func (m *Manager) RecordStrayGroups(ctx context.Context, groups []byte) error {
+	return m.changeMap(ctx, "record stray file groups", func(successor *MapRecord) error {
+		member := successor.findMember(m.self)
+		if member == nil {
+			return newUnknownNodeError(m.self)
+		}
+		member.StrayGroups = groups
+		return nil
+	})
+}
+
+// GetStrayGroups returns a bitmap of the file groups that do not list node, and of which it may have the only copies.
+func (m *Map) GetStrayGroups(node ids.NodeID) []byte {
+	return m.record.findMember(node).GetStrayGroups()
+}
+
 // CancelDecommission makes node an ordinary member again, unless it has been removed.
 func (m *Manager) CancelDecommission(ctx context.Context, node ids.NodeID) error {
 	return m.changeMap(ctx, "cancel the decommission of node "+node.String(), func(successor *MapRecord) error {
@@ -73,6 +100,8 @@ type Member struct {
 	// FileReplicaCount counts the file groups of which it is a replica, and FileGroupCount all in which it has a role.
 	FileReplicaCount int `json:"file_replicas"`
 	FileGroupCount   int `json:"file_groups"`
+	// AreFilesGivenUp is set by Manager.GiveUpFiles.
+	AreFilesGivenUp bool `json:"files_given_up,omitempty"`
 }
 
 // GetMembers returns the members, and then the invited nodes.
@@ -84,7 +113,7 @@ func (m *Map) GetMembers() (members []Member) {
 		case m.record.findMember(member.ID) == nil:
 			member.State = StateInvited
 		case record.IsDecommissioning:
-			member.State = StateDecommissioning
+			member.State, member.AreFilesGivenUp = StateDecommissioning, record.AreFilesGivenUp
 		default:
 			member.State = StateActive
 		}

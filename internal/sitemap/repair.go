@@ -12,11 +12,19 @@ import (
 // lossConfirmationDelay lets replicas apply configuration changes that they already know to be committed.
 const lossConfirmationDelay = time.Second
 
+// A query for file evidence calls every node of both sites. The pause after it is fileEvidenceIdleFactor
+// times its duration, and at least minFileEvidencePause.
+const (
+	fileEvidenceIdleFactor = 3
+	minFileEvidencePause   = 250 * time.Millisecond
+)
+
 // repairer runs on every node, and changes the map while the node leads the site map's group.
 type repairer struct {
 	*Manager
-	downSince map[ids.NodeID]time.Time
-	lostSince map[multiraft.GroupID]time.Time
+	downSince            map[ids.NodeID]time.Time
+	lostSince            map[multiraft.GroupID]time.Time
+	nextFileEvidenceTime time.Time
 }
 
 // repairMap is the step of a loop.
@@ -38,6 +46,11 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		}
 	}
 	input.states = r.queryReplicaStates(ctx, input.current.Version, unstable)
+	needsFileEvidence := input.current.needsFileEvidence(input.expiredNodes)
+	if startTime := time.Now(); needsFileEvidence && startTime.After(r.nextFileEvidenceTime) {
+		input.fileEvidence = r.options.CollectFileEvidence()
+		r.nextFileEvidenceTime = time.Now().Add(max(fileEvidenceIdleFactor*time.Since(startTime), minFileEvidencePause))
+	}
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, copyingNodes, false)
 	vacatedNodes := input.current.listVacatedNodes()
@@ -52,7 +65,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 			r.logRepairs(input.current, successor)
 		}
 	}
-	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 || len(vacatedNodes) > 0 {
+	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 || len(vacatedNodes) > 0 || needsFileEvidence {
 		return r.getRetryDelay()
 	}
 	return timeout
@@ -156,6 +169,9 @@ func (r *repairer) enterRestartEpoch(ctx context.Context, current *MapRecord) bo
 func (r *repairer) logRepairs(previous, current *MapRecord) {
 	for _, node := range current.RemovedNodes[len(previous.RemovedNodes):] {
 		r.logger.Info("removed a decommissioned node", "removed_node", ids.NodeID(node))
+		if previous.findMember(ids.NodeID(node)).GetAreFilesGivenUp() {
+			r.logger.Warn("the operator has given up the files that only the removed node held", "removed_node", ids.NodeID(node))
+		}
 	}
 	if isMoving := len(current.getCopyingNodes()) > 0; isMoving != (len(previous.getCopyingNodes()) > 0) {
 		r.logger.Info("file groups started or stopped moving", "is_moving", isMoving, "placement_version", current.Files.Version)

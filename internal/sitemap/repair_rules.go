@@ -76,9 +76,11 @@ type repairInput struct {
 	states map[multiraft.GroupID]replicaStates
 	// isLossConfirmed is true for the groups of which isMajorityLost has held for lossConfirmationDelay.
 	isLossConfirmed map[multiraft.GroupID]bool
-	// reports has the replies of the nodes that copy file groups.
+	// reports has the replies of the members of moving file groups.
 	reports reports
-	upNodes []ids.NodeID
+	// fileEvidence was collected after current and expiredNodes.
+	fileEvidence placement.FileEvidence
+	upNodes      []ids.NodeID
 	// removableNodes is the result of selectRemovableNodes.
 	removableNodes []ids.NodeID
 	// expiredNodes have been down for Options.ReplaceAfter.
@@ -112,7 +114,7 @@ func planRepair(input repairInput) *MapRecord {
 		resizeMapGroup(successor.MapGroup, site),
 		moveRaftReplicas(successor, site, input.upNodes),
 		moveFileGroups(successor, site, input),
-		successor.removeVacatedNodes(input.removableNodes),
+		successor.removeVacatedNodes(input.removableNodes, input.fileEvidence),
 		input.isRecoveryRequested && successor.endQuorumFence(),
 	}
 	if slices.Contains(changes, true) {

@@ -60,6 +60,12 @@ func (r reports) findCopiedSources(id ids.FileGroup, group *placement.FileGroup)
 	return sources
 }
 
+// hasAllCopies reports whether node is known to hold every file of a group that it has acknowledged.
+func (r reports) hasAllCopies(id ids.FileGroup, node ids.NodeID) bool {
+	progress := r.files[fileReplica{id, node}]
+	return progress != nil && !progress.MayHaveLostCopies
+}
+
 // collectReports asks those of nodes that are up.
 func (m *Manager) collectReports(ctx context.Context, nodes []ids.NodeID, isComplete bool) reports {
 	collected, payload := newReports(), encodeMessage(&ReportRequest{IsComplete: isComplete})
@@ -87,6 +93,7 @@ func (m *Manager) handleGetReport(ctx context.Context, request *transport.Reques
 	for _, progress := range m.options.GetFileProgress(query.IsComplete) {
 		report.Files = append(report.Files, &FileProgressRecord{
 			Group: uint32(progress.Group), Version: progress.Version, IsCurrent: progress.IsCurrent, CopiedFrom: convertNodes[uint32](progress.CopiedFrom),
+			MayHaveLostCopies: progress.MayHaveLostCopies,
 		})
 	}
 	if query.IsComplete {

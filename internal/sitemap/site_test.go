@@ -122,8 +122,9 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		node.manager, err = New(Options{
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
 			Recovery: s.getRecovery(id), IsShardConfirmed: func(ids.Shard) bool { return true },
-			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
-			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
+			GetFileProgress:     func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
+			CollectFileEvidence: func() placement.FileEvidence { return placement.FileEvidence{} },
+			ClusterID:           "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
 		})
 		require.NoError(s.t, err)
 		node.host, err = multiraft.NewHost(multiraft.Options{

@@ -268,8 +268,14 @@ type MemberRecord struct {
 	RemoteAddress string                 `protobuf:"bytes,6,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
 	// The node is removed once it has no replica.
 	IsDecommissioning bool `protobuf:"varint,7,opt,name=is_decommissioning,json=isDecommissioning,proto3" json:"is_decommissioning,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The operator has given up the files that only this node holds. It ends when the node returns.
+	AreFilesGivenUp bool `protobuf:"varint,12,opt,name=are_files_given_up,json=areFilesGivenUp,proto3" json:"are_files_given_up,omitempty"`
+	// A move has completed without this node because the peer site had all files. It ends once this site has them too.
+	HasUncopiedFiles bool `protobuf:"varint,13,opt,name=has_uncopied_files,json=hasUncopiedFiles,proto3" json:"has_uncopied_files,omitempty"`
+	// A bitmap of the file groups that do not list this node, and of which it may have the only copies.
+	StrayGroups   []byte `protobuf:"bytes,14,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -349,6 +355,27 @@ func (x *MemberRecord) GetIsDecommissioning() bool {
 		return x.IsDecommissioning
 	}
 	return false
+}
+
+func (x *MemberRecord) GetAreFilesGivenUp() bool {
+	if x != nil {
+		return x.AreFilesGivenUp
+	}
+	return false
+}
+
+func (x *MemberRecord) GetHasUncopiedFiles() bool {
+	if x != nil {
+		return x.HasUncopiedFiles
+	}
+	return false
+}
+
+func (x *MemberRecord) GetStrayGroups() []byte {
+	if x != nil {
+		return x.StrayGroups
+	}
+	return nil
 }
 
 // GroupRecord is the target configuration of a Raft group. A replica is listed only while its disk
@@ -1237,13 +1264,14 @@ func (x *Report) GetLedGroups() map[uint32]*LedGroup {
 
 // FileProgressRecord is a placement.FileProgress.
 type FileProgressRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	IsCurrent     bool                   `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	CopiedFrom    []uint32               `protobuf:"varint,4,rep,packed,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Group             uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version           uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	IsCurrent         bool                   `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	CopiedFrom        []uint32               `protobuf:"varint,4,rep,packed,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
+	MayHaveLostCopies bool                   `protobuf:"varint,5,opt,name=may_have_lost_copies,json=mayHaveLostCopies,proto3" json:"may_have_lost_copies,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileProgressRecord) Reset() {
@@ -1302,6 +1330,13 @@ func (x *FileProgressRecord) GetCopiedFrom() []uint32 {
 		return x.CopiedFrom
 	}
 	return nil
+}
+
+func (x *FileProgressRecord) GetMayHaveLostCopies() bool {
+	if x != nil {
+		return x.MayHaveLostCopies
+	}
+	return false
 }
 
 type LedGroup struct {
@@ -1425,7 +1460,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
 	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\x124\n" +
 	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
-	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xeb\x01\n" +
+	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xe9\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
@@ -1434,7 +1469,10 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"apiAddress\x12!\n" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eremote_address\x18\x06 \x01(\tR\rremoteAddress\x12-\n" +
-	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\"\x81\x03\n" +
+	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\x12+\n" +
+	"\x12are_files_given_up\x18\f \x01(\bR\x0fareFilesGivenUp\x12,\n" +
+	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12!\n" +
+	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroups\"\x81\x03\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1510,14 +1548,15 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"led_groups\x18\x02 \x03(\v2).serafin.sitemap.v1.Report.LedGroupsEntryR\tledGroups\x1aZ\n" +
 	"\x0eLedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\xb5\x01\n" +
 	"\x12FileProgressRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x03 \x01(\bR\tisCurrent\x12\x1f\n" +
 	"\vcopied_from\x18\x04 \x03(\rR\n" +
-	"copiedFrom\"I\n" +
+	"copiedFrom\x12/\n" +
+	"\x14may_have_lost_copies\x18\x05 \x01(\bR\x11mayHaveLostCopies\"I\n" +
 	"\bLedGroup\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12%\n" +
 	"\x0ecurrent_voters\x18\x02 \x03(\rR\rcurrentVoters\"&\n" +

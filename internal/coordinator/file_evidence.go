@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"sync"
+
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/placement"
+)
+
+// CollectFileEvidence queries both sites for sitemap.Options.
+func (c *Coordinator) CollectFileEvidence() placement.FileEvidence {
+	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
+		// The sites do not compare their files yet.
+		return placement.FileEvidence{}
+	}
+	var local, peer *Summary
+	var queries sync.WaitGroup
+	queries.Go(func() { local = c.collectStatusSummary(false) })
+	queries.Go(func() { peer = c.fetchPeerSummary() })
+	queries.Wait()
+	return computeFileEvidence(local, peer, c.options.ShardCount)
+}
+
+// computeFileEvidence takes a nil peer if that site cannot be reached.
+func computeFileEvidence(local, peer *Summary, shardCount int) placement.FileEvidence {
+	// A failed node may have the only copy of a lost file, or of a file that a quarantined step lists.
+	isPeerComplete := peer.lacksNoFile(shardCount) && len(local.LostFileKeys) == 0 && !local.HasUnmergedReplicas
+	localShards, peerShards := local.indexShards(), peer.indexShards()
+	for index := range uint32(shardCount) {
+		isPeerComplete = isPeerComplete && isMirroredLive(localShards[index].GetHeader(), peerShards[index].GetHeader())
+	}
+	return placement.FileEvidence{IsPeerComplete: isPeerComplete, IsSiteComplete: local.lacksNoFile(shardCount)}
+}
+
+// lacksNoFile reports whether a site holds every file that its shards and its comparisons know of. s may be nil.
+func (s *Summary) lacksNoFile(shardCount int) bool {
+	shards := s.indexShards()
+	for _, summary := range shards {
+		if summary.Header == nil || summary.Header.GetOwed().GetRecordCount() > 0 {
+			return false
+		}
+	}
+	return len(shards) == shardCount && s.UncoveredFileGroups == 0 && len(s.LostFileKeys) == 0
+}

@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+// startWithDeadHolder injects faults, stores files, and kills a4 as the last node of site a with intact copies of its files.
+func startWithDeadHolder(t *testing.T, faults ...string) (*fixture, []history.File) {
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
+	f.InjectFaults(faults...)
+	files := f.storeFiles(12)
+	f.WaitUntilRepaired("a")
+	f.InjectFaults("stop a4")
+	for _, file := range files {
+		if len(f.FindCopies("a4", file)) == 0 {
+			continue
+		}
+		for _, node := range []string{"a1", "a2", "a3"} {
+			for _, location := range f.FindCopies(node, file) {
+				require.NoError(t, scenario.CorruptCopy(location))
+			}
+		}
+		f.SendOnce("a1", f.NewDownload(file)) // finds the damage
+	}
+	return f, files
+}
+
+// removeHolder returns once a4 is removed.
+func (f *fixture) removeHolder(onProgress func(nodeadmin.Progress)) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
+	defer cancel()
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(f.t, err)
+	holder := ids.NewNodeID(ids.SiteA, 4)
+	require.NoError(f.t, admin.DecommissionNode(ctx, holder, false, onProgress))
+	require.NoError(f.t, devcluster.RemoveNode(ctx, f.Directory, holder))
+	cluster, err := clusterfile.Read(filepath.Join(f.Directory, clusterfile.Name))
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.Recorder.SetCluster(cluster))
+}
+
+func TestDecommissionWaitsForTheNodeWithTheOnlyCopies(t *testing.T) {
+	f, files := startWithDeadHolder(t, "kill b")
+	isStarted := false
+	f.removeHolder(func(progress nodeadmin.Progress) {
+		if !isStarted && progress.ShardCount == 0 && progress.FileGroupCount <= len(files) {
+			require.False(t, progress.IsRemoved, "a4 was removed with the only copies of files")
+			isStarted = true
+			f.InjectFaults("start a4")
+		}
+	})
+	f.SendConcurrently("a", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
+	f.requireRightAnswers()
+}
+
+func TestDecommissionOfADeadNodeTakesItsFilesFromThePeerSite(t *testing.T) {
+	f, files := startWithDeadHolder(t)
+	f.removeHolder(func(nodeadmin.Progress) {})
+	f.InjectFaults("kill b")
+	f.SendConcurrently("a", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
+	f.requireRightAnswers()
+}
+
+func TestConfirmedDataLossEndsTheDecommissionOfADeadNode(t *testing.T) {
+	f, _ := startWithDeadHolder(t, "kill b")
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(t, err)
+	f.WaitUntil("the replicas of a4 are being replaced", func() error {
+		if site, err := admin.ListNodes(t.Context(), ids.SiteA); err != nil || site.FindNode(ids.NewNodeID(ids.SiteA, 4)).ShardCount > 0 {
+			return errors.Join(err, errors.New("a4 may have shard replicas"))
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, testcluster.GetExecutable(t), "node", "decommission", "--dir", f.Directory, "--confirm-data-loss", "a4").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "Giving up the files that only node a4 holds")
+	require.Contains(t, string(output), "Node a4 is removed.")
+}
