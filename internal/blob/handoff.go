@@ -72,9 +72,13 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if err != nil {
 		return err
 	}
+	pushTime := r.options.Packs.GetTime()
+	if err := r.pushUploadTimes(ctx, state.replicas, evictable); err != nil {
+		return err
+	}
 	for _, file := range evictable {
-		// A pin at a later epoch has not been passed on to the replicas, and keeps the copy for now.
-		if err := r.local.deleteLocal(file.Key, sent.epoch+1); err != nil {
+		// A pin at a later epoch or a later upload has not been passed on to the replicas, and keeps the copy for now.
+		if err := r.local.deleteLocal(file.Key, sent.epoch+1, pushTime); err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,8 @@ func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdv
 				continue
 			}
 			hasAdvanced = true
-			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || found.remote.hasSameFiles(found.local) {
+			hasNothingNew := found.remote.hasSameFiles(found.local) && !slices.Contains(pass.placement.Former, source)
+			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || hasNothingNew {
 				r.groups.recordCopy(pass.group, pass.placement.Version, source)
 			} else {
 				pull.sources = append(pull.sources, source)
@@ -99,7 +100,11 @@ func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdv
 func (r *Repairer) pullSources(ctx context.Context, pass copyPass) {
 	for _, index := range rand.Perm(len(pass.sources)) {
 		source := pass.sources[index]
-		if _, err := r.pullGroup(ctx, source, pass.group); err != nil {
+		_, err := r.pullGroup(ctx, source, pass.group)
+		if err == nil {
+			err = r.pullUploadTimes(ctx, pass, source)
+		}
+		if err != nil {
 			slog.Debug("copy of a moving file group failed", "group", pass.group, "source", source, "error", err)
 			continue
 		}

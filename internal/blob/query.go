@@ -19,6 +19,8 @@ const queryTimeout = 2 * time.Second
 type queryOptions struct {
 	mode lookupMode
 	keys []ids.FileKey
+	// trustsIndex lets modePin count copies without reading them. No receipt may depend on its result.
+	trustsIndex bool
 	// arrivalWait is the time for which nodes wait for files that are in flight.
 	arrivalWait time.Duration
 	// extraAskCount is the number of nodes that are asked at once beyond the fewest.
@@ -200,7 +202,7 @@ func (q *query) finishAndUnlock() {
 	q.mutex.Unlock()
 	for index := range q.locations {
 		// A file that came from sitePins was not asked for, and must not extend its own entry.
-		if state := &q.locations[index]; q.mode == modePin && state.isDurable() && state.askedCount > 0 {
+		if state := &q.locations[index]; q.mode == modePin && !q.trustsIndex && state.isDurable() && state.askedCount > 0 {
 			q.quorum.sitePins.addFile(ids.FileInfo{Key: q.keys[index], Size: state.size}, q.stamp.epoch)
 		}
 	}
@@ -213,6 +215,7 @@ func (q *query) finishAndUnlock() {
 
 func (q *query) buildLookup(batch *queryBatch) lookup {
 	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys}
+	request.checksBytes = q.mode == modePin && !q.trustsIndex && q.quorum.Coverage.isEnabled()
 	request.waitMilliseconds = uint16(max(q.arrivalWait-batch.startTime.Sub(q.startTime), 0).Milliseconds())
 	if len(batch.keyIndexes) < len(q.keys) {
 		request.keys = make([]ids.FileKey, len(batch.keyIndexes))

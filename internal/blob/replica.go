@@ -30,9 +30,6 @@ func (r *LocalReplica) putLocal(key ids.FileKey, data []byte, sent stamp, done f
 	r.options.Packs.Put(key, data, r.options.Packs.GetTime(), func(isNew bool, err error) {
 		if err == nil {
 			err = r.checkPlacement(key, sent, r.recordArrival(key, sent.epoch))
-		} else if !errors.Is(err, pack.ErrBusy) {
-			// Put may have dropped a corrupt copy before it failed.
-			r.groups.revokeAuthority(key.GetGroup())
 		}
 		done(isNew, err)
 	})
@@ -41,25 +38,39 @@ func (r *LocalReplica) putLocal(key ids.FileKey, data []byte, sent stamp, done f
 // recordArrival pins a file that has just become durable, and wakes the lookups that wait for it.
 // The index entry is still in memory, so this does not wait for the disk.
 func (r *LocalReplica) recordArrival(key ids.FileKey, epoch uint64) error {
-	if _, err := r.pinLocal(key, epoch); err != nil {
+	info, err := r.options.Packs.Pin(key, epoch)
+	if err != nil {
 		return err
 	}
+	r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, epoch)
 	r.cleanup.collected.removeKey(key)
 	r.arrivals.notifyWaiters(key)
 	return nil
 }
 
-func (r *LocalReplica) pinLocal(key ids.FileKey, epoch uint64) (pack.Info, error) {
-	info, err := r.options.Packs.Pin(key, epoch)
-	if err == nil {
-		r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, epoch)
+// pinLocal does not read a copy that was written or checked within recentLifetime.
+func (r *LocalReplica) pinLocal(key ids.FileKey, request lookup, startTime time.Time) (pack.Info, error) {
+	info, err := r.options.Packs.Pin(key, request.epoch)
+	if _, isRecent := r.localPins.getSize(key, 0); err != nil || !request.checksBytes || isRecent {
+		return info, err
 	}
+	if info, err = r.verifyLocal(key, startTime); err == nil {
+		r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, request.epoch)
+	}
+	return info, err
+}
+
+func (r *LocalReplica) verifyLocal(key ids.FileKey, startTime time.Time) (info pack.Info, err error) {
+	err = r.readGuarded(key, func() (err error) {
+		info, err = r.options.Packs.VerifyForRequest(key, startTime)
+		return err
+	})
 	return info, err
 }
 
 // lookUpLocal may read the disk. It ignores request.waitMilliseconds.
 func (r *LocalReplica) lookUpLocal(request lookup) []answer {
-	answers := make([]answer, len(request.keys))
+	answers, startTime := make([]answer, len(request.keys)), time.Now()
 	for index, key := range request.keys {
 		var info pack.Info
 		var err error
@@ -67,12 +78,9 @@ func (r *LocalReplica) lookUpLocal(request lookup) []answer {
 		case modeStat:
 			info, err = r.options.Packs.Stat(key)
 		case modePin:
-			info, err = r.pinLocal(key, request.epoch)
+			info, err = r.pinLocal(key, request, startTime)
 		case modeVerify:
-			err = r.readGuarded(key, func() (err error) {
-				info, err = r.options.Packs.Verify(key)
-				return err
-			})
+			info, err = r.verifyLocal(key, startTime)
 		}
 		answers[index] = r.getAnswer(key, info, err)
 	}
@@ -148,9 +156,9 @@ func (r *LocalReplica) readLocal(reads []*chunkRead) {
 	}
 }
 
-// deleteLocal removes this node's copy whatever its upload time, unless it is pinned at epoch or later.
-func (r *LocalReplica) deleteLocal(key ids.FileKey, epoch uint64) error {
-	_, err := r.options.Packs.Delete(key, epoch, r.options.Packs.GetTime().Add(time.Hour))
+// deleteLocal removes this node's copy under the conditions of pack.DeleteCondition.
+func (r *LocalReplica) deleteLocal(key ids.FileKey, epoch uint64, uploadedBefore time.Time) error {
+	_, err := r.options.Packs.Delete(key, epoch, uploadedBefore)
 	r.localPins.removeFile(key)
 	return err
 }

@@ -121,6 +121,6 @@ func (r *Repairer) releaseSurplusDamage(key ids.FileKey) {
 	sent, files := r.getStamp()
 	group := &files.Groups[key.GetGroup()]
 	if _, err := r.options.Packs.Stat(key); errors.Is(err, pack.ErrNotFound) && !group.IsMoving() && !isReplica(group.Nodes, r.self) {
-		_ = r.local.deleteLocal(key, sent.epoch)
+		_ = r.local.deleteLocal(key, sent.epoch, r.options.Packs.GetTime())
 	}
 }

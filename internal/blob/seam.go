@@ -112,7 +112,7 @@ func lacksQuorum(found *location) bool { return !found.isDurable() }
 
 // findUnpinned pins files and returns those that are not on a write quorum, or all with an error.
 func (r *Resolver) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]ids.FileInfo, error) {
-	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: getKeys(files)})
+	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modePin, trustsIndex: true, keys: getKeys(files)})
 	if err != nil {
 		return files, err
 	}
@@ -126,6 +126,13 @@ func (r *Resolver) findUnpinned(ctx context.Context, files []ids.FileInfo) ([]id
 // any goroutine, also before Ensure returns.
 func (r *Resolver) Ensure(files []ids.FileInfo, isExpected bool, done func(error)) {
 	r.ensureAfterWrites(files, 0, isExpected, done)
+}
+
+// PinFiles is Ensure for files on which no receipt depends. It does not read those that the indexes list.
+func (r *Resolver) PinFiles(files []ids.FileInfo, done func(error)) {
+	r.quorum.startQuery(queryOptions{mode: modePin, trustsIndex: true, keys: getKeys(files)}, func(locations []location) {
+		r.Ensure(selectFiles(files, locations, lacksQuorum), false, done)
+	})
 }
 
 // ensureAfterWrites first waits for this node's running writes and lookups of files[startIndex:], which

@@ -91,7 +91,7 @@ func TestEnsureAndResolvePinAtTheCurrentEpoch(t *testing.T) {
 			epoch := c.epoch.Add(1)
 			require.NoError(t, pinFile(file))
 			for _, holder := range c.getHolders(ids.SiteA, file) {
-				require.NoError(t, c.nodes[holder].Local.deleteLocal(file.Key, epoch))
+				require.NoError(t, c.nodes[holder].Local.deleteLocal(file.Key, epoch, c.nodes[holder].packs.GetTime()))
 			}
 			c.requireDurable(ids.SiteA, file)
 		}

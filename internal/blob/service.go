@@ -137,6 +137,7 @@ func New(options Options) (*Service, error) {
 	s.cleanup.losses.loadLosses(options.LossPath)
 	s.Coverage, s.Doubts = newCoverage(s), &Doubts{service: s}
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
+	options.Packs.SetPutGuard(s.Local.readGuarded)
 	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure, RecordCall: s.recordCall})
 	s.Backlog.backlog = transfer.NewBacklog(s.links, pacing.NewController(options.Pacing), s.server.prepareBacklog)
 	s.receiver = transfer.NewReceiver(s.ctx, transfer.ReceiverOptions{
@@ -148,6 +149,7 @@ func New(options Options) (*Service, error) {
 	s.handleInTask(methodCompare, transport.ScopeCluster, comparisonServer{s}.serveComparison)
 	s.handleInTask(methodExchangeLosses, transport.ScopeCluster, s.Doubts.serveExchange)
 	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)
+	s.handleInTask(methodRenew, transport.ScopeSite, s.Local.serveRenewal)
 	s.Repairer.registerRepairHandlers()
 	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves), s.startTask(s.Doubts.runPulls))
 }

@@ -29,6 +29,8 @@ const (
 	methodCompare
 	// methodExchangeLosses takes concatenated file keys, or for none returns an encoded lossTable.
 	methodExchangeLosses
+	// methodRenew takes a GroupDifference, and lowers the age of each held file to at most the listed one.
+	methodRenew
 )
 
 const (
@@ -123,16 +125,25 @@ const (
 // lookup asks one node about files.
 type lookup struct {
 	mode lookupMode
+	// checksBytes makes modePin confirm only an intact copy. It needs cluster version 2.
+	checksBytes bool
 	stamp
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
 	waitMilliseconds uint16
 	keys             []ids.FileKey
 }
 
-const lookupHeaderSize = 1 + stampSize + 2
+const (
+	lookupHeaderSize = 1 + stampSize + 2
+	// checksBytesFlag shares the first byte with the mode.
+	checksBytesFlag = 0x80
+)
 
 func encodeLookup(request lookup) []byte {
 	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength), byte(request.mode))
+	if request.checksBytes {
+		payload[0] |= checksBytesFlag
+	}
 	payload = binary.BigEndian.AppendUint16(appendStamp(payload, request.stamp), request.waitMilliseconds)
 	for index := range request.keys {
 		payload = append(payload, request.keys[index][:]...)
@@ -145,7 +156,7 @@ func decodeLookup(payload []byte) (lookup, error) {
 		return lookup{}, fmt.Errorf("lookup has invalid length %d", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0]), stamp: decodeStamp(payload[1:]),
+		mode: lookupMode(payload[0] &^ checksBytesFlag), checksBytes: payload[0]&checksBytesFlag != 0, stamp: decodeStamp(payload[1:]),
 		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
 	}

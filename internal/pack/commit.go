@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"serafin.example/store/internal/eventloop"
 	"serafin.example/store/internal/ids"
@@ -78,6 +79,8 @@ func (c *committer) startBatch(batch []*request) {
 			s.queue.completeRequests(err, r)
 		case r.kind == kindDelete:
 			c.planDelete(r)
+		case r.kind == kindRenewal:
+			c.planRenewal(r)
 		case spaceErr != nil:
 			s.queue.completeRequests(spaceErr, r)
 		default:
@@ -122,10 +125,27 @@ func (c *committer) planUpload(r *request) {
 	c.accepted = append(c.accepted, r)
 }
 
+// planRenewal ignores the reserve of free space, as deletes do, because the deletes of other nodes wait for it.
+func (c *committer) planRenewal(r *request) {
+	switch _, isInBatch := c.uploadTimes[r.key]; {
+	case isInBatch:
+		c.store.queue.requeueRequest(r)
+	case r.previous.isPresent() && r.uploadUnixMicro > r.previous.uploadUnixMicro:
+		r.size = r.previous.size
+		c.planUpload(r)
+	default:
+		c.store.queue.completeRequests(nil, r)
+	}
+}
+
 // verifyHeldCopy reads the held copy outside the committer, which must not wait for a disk read,
 // and returns r to the queue. A corrupt copy has left the index by then, so r replaces it.
 func (c *committer) verifyHeldCopy(r *request) {
-	verified, err := c.store.verifyFile(r.key)
+	var verified entry
+	err := (*c.store.putGuard.Load())(r.key, func() (err error) {
+		verified, err = c.store.verifyFile(r.key, time.Now())
+		return err
+	})
 	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
 		c.store.queue.completeRequests(err, r)
 		return

@@ -13,10 +13,10 @@ func (f *diskFile) statOwnPath() (fileStatus, error) {
 }
 
 // evictCachedPages makes later reads come from the disk. After a failed sync, Linux keeps pages that
-// never reached the disk in the cache and marks them clean.
-func (f *diskFile) evictCachedPages(offset int64) error {
+// never reached the disk in the cache and marks them clean. A length of 0 extends to the end of the file.
+func (f *diskFile) evictCachedPages(offset, length int64) error {
 	if f.inode == 0 {
 		return nil
 	}
-	return unix.Fadvise(int(f.Fd()), offset, 0, unix.FADV_DONTNEED)
+	return unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED)
 }

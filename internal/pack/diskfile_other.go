@@ -5,4 +5,4 @@ package pack
 func (f *diskFile) statOwnPath() (fileStatus, error) { return f.disk.statPath(f.path) }
 
 // evictCachedPages is needed on Linux only.
-func (f *diskFile) evictCachedPages(int64) error { return nil }
+func (f *diskFile) evictCachedPages(_, _ int64) error { return nil }

@@ -10,23 +10,30 @@ import (
 	"serafin.example/store/internal/iobuffer"
 )
 
-// A complete check of a file of several chunks is reused for recentCheckAge, if its pack's
-// modification time is unchanged.
+// A request reads files of several chunks for about verifyBudget, at an assumed verifyBytesPerSecond. Beyond
+// that it would time out, so it reuses a check of at most recentCheckAge, if the pack's modification time is unchanged.
 const (
-	recentCheckAge   = time.Minute
-	recentCheckCount = 4096
+	verifyBudget         = 300 * time.Millisecond
+	verifyBytesPerSecond = 1 << 30
+	// A check that took over slowCheckDuration is always reused.
+	slowCheckDuration = time.Second
+	recentCheckAge    = time.Minute
+	recentCheckCount  = 4096
 )
 
 type recentCheck struct {
 	checkTime, modificationTime time.Time
+	isSlow                      bool
 }
 
 var errChecksum = errors.New("checksum mismatch")
 
-// Verify reads and checks the file's bytes. A file of several chunks may rely on a recent check.
-// A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
-func (s *Store) Verify(key ids.FileKey) (Info, error) {
-	e, err := s.verifyFile(key)
+// Verify reads and checks the file's bytes. A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
+func (s *Store) Verify(key ids.FileKey) (Info, error) { return s.VerifyForRequest(key, time.Now()) }
+
+// VerifyForRequest is Verify for one of the files that a request has been checking since startTime.
+func (s *Store) VerifyForRequest(key ids.FileKey, startTime time.Time) (Info, error) {
+	e, err := s.verifyFile(key, startTime)
 	if err != nil {
 		return Info{}, err
 	}
@@ -49,24 +56,26 @@ func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Inf
 	return result, e.getInfo(), nil
 }
 
-func (s *Store) verifyFile(key ids.FileKey) (entry, error) {
+func (s *Store) verifyFile(key ids.FileKey, startTime time.Time) (entry, error) {
 	return s.readCopy(key, func(e entry) error {
 		if e.size <= ChunkSize {
 			return s.readChunkRecord(key, e, 0, func(iobuffer.Shared) {})
 		}
+		isOverBudget := time.Since(startTime)+time.Duration(e.size)*time.Second/verifyBytesPerSecond > verifyBudget
 		_, err, _ := s.runningChecks.Do(strconv.FormatUint(e.pack.marker, 16), func() (any, error) {
-			return nil, s.verifyChunks(key, e)
+			return nil, s.verifyChunks(key, e, isOverBudget)
 		})
 		return err
 	})
 }
 
-func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
+func (s *Store) verifyChunks(key ids.FileKey, e entry, isOverBudget bool) error {
+	startTime := time.Now()
 	info, err := s.disk.fs.Stat(s.disk.getPackPath(e.pack, key))
 	if err != nil {
 		return err
 	}
-	if check, isFound := s.recentChecks.Get(e.pack); isFound && time.Since(check.checkTime) < recentCheckAge &&
+	if check, isFound := s.recentChecks.Get(e.pack); isFound && (isOverBudget || check.isSlow) && time.Since(check.checkTime) < recentCheckAge &&
 		check.modificationTime.Equal(info.ModTime()) && info.Size() == getStreamedLength(e.size) {
 		return nil
 	}
@@ -75,7 +84,7 @@ func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
 			return err
 		}
 	}
-	s.recentChecks.Add(e.pack, recentCheck{checkTime: time.Now(), modificationTime: info.ModTime()})
+	s.recentChecks.Add(e.pack, recentCheck{checkTime: time.Now(), modificationTime: info.ModTime(), isSlow: time.Since(startTime) > slowCheckDuration})
 	return nil
 }
 

@@ -152,7 +152,7 @@ func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset 
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	// After a crash of the process alone, the last batch may be in the page cache only.
-	if err := errors.Join(file.makeDurable(0), file.evictCachedPages(startOffset)); err != nil {
+	if err := errors.Join(file.makeDurable(0), file.evictCachedPages(startOffset, 0)); err != nil {
 		return err
 	}
 	var preamble [preambleLength]byte

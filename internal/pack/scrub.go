@@ -129,13 +129,16 @@ func (s *scrubber) scrubFile(key ids.FileKey) error {
 	return err
 }
 
-// VerifyHash is Verify with a check of the SHA-256, and relies on no recent check.
+// VerifyHash is Verify with a check of the SHA-256, and relies on neither a recent check nor the page cache.
 func (s *Store) VerifyHash(key ids.FileKey) error {
 	_, err := s.readCopy(key, func(e entry) error { return s.verifyHash(key, e) })
 	return err
 }
 
 func (s *Store) verifyHash(key ids.FileKey, e entry) error {
+	if err := s.files.evictCopyPages(key, e); err != nil {
+		return err
+	}
 	hasher := sha256.New()
 	for chunkIndex := range GetChunkCount(e.size) {
 		if err := s.readChunkRecord(key, e, chunkIndex, func(chunk iobuffer.Shared) { hasher.Write(chunk.Data) }); err != nil {

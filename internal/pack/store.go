@@ -106,6 +106,7 @@ type Store struct {
 
 	// activePack is the file of the logWriter, or nil.
 	activePack      atomic.Pointer[diskFile]
+	putGuard        atomic.Pointer[ScrubGuard]
 	arePacksChecked atomic.Bool
 	isClosed        atomic.Bool
 	closeOnce       func() error
@@ -137,6 +138,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		writerSlots:    admission.NewBudget(limits.writerCount, admission.CauseRequestCount, "streamed files"),
 		writebackSlots: make(chan struct{}, writebackCount),
 	}
+	s.SetPutGuard(func(_ ids.FileKey, verify func() error) error { return verify() })
 	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {
 		return nil, err
 	}
@@ -209,6 +211,19 @@ func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, done fun
 	if err := s.queue.addRequest(r); err != nil {
 		done(false, err)
 	}
+}
+
+// SetPutGuard sets the guard under which Put verifies a copy that the store already holds.
+func (s *Store) SetPutGuard(guard ScrubGuard) { s.putGuard.Store(&guard) }
+
+// RenewFiles durably raises the upload time of each held file to at least that in copies.
+func (s *Store) RenewFiles(copies []Copy) error {
+	requests := make([]*request, len(copies))
+	for index, file := range copies {
+		requests[index] = new(request)
+		requests[index].header = header{kind: kindRenewal, key: file.Key, uploadUnixMicro: file.UploadTime.UnixMicro()}
+	}
+	return s.commitAndWait(requests...)
 }
 
 // Stat consults the index only, which holds only durable files.

@@ -63,6 +63,8 @@ type Files interface {
 	// EnsureFiles makes files durable and pinned at this site. isExpected means that they are probably in flight.
 	// A *service.LostFilesError means that it has done so for all other files.
 	EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error))
+	// PinFiles is EnsureFiles without a check of the bytes.
+	PinFiles(files []ids.FileInfo, done func(error))
 	// PrefetchPins lets an EnsureFiles that follows soon find files without a lookup.
 	PrefetchPins(files []ids.FileInfo)
 	// VerifyFiles succeeds once this site has read or fetched intact bytes of files. It reports losses as EnsureFiles does.

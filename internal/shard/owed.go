@@ -238,7 +238,7 @@ func (d *owedFileFetcher) findLostFiles(files []ids.FileInfo, done func(absent [
 			return
 		}
 		present := slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return slices.Contains(absent, file) })
-		d.environment.EnsureFiles(present, false, func(err error) { done(absent, err) })
+		d.environment.PinFiles(present, func(err error) { done(absent, err) })
 	})
 }
 

@@ -138,6 +138,10 @@ func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, e
 
 func (*instantGroup) PrefetchPins([]ids.FileInfo) {}
 
+func (g *instantGroup) PinFiles(files []ids.FileInfo, done func(error)) {
+	g.EnsureFiles(files, false, done)
+}
+
 func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, _ bool, done func(error)) {
 	g.postEvent(func() { done(nil) })
 }

@@ -119,7 +119,7 @@ func (s *seedSource) handleSeedPageRequest(request *SeedPageRequest, reply func(
 				return
 			}
 			// The pin stops the late deletes of an earlier cleanup round. The peer would owe such a file forever.
-			s.environment.EnsureFiles(files, false, func(err error) { reply(&Reply{SeedPage: page, IsRefused: err != nil}) })
+			s.environment.PinFiles(files, func(err error) { reply(&Reply{SeedPage: page, IsRefused: err != nil}) })
 		})
 		return
 	}

@@ -22,3 +22,7 @@ func (r *hostedReplica) IsFileDoubtful(file ids.FileInfo) bool {
 func (r *hostedReplica) PrefetchPins(files []ids.FileInfo) {
 	r.host.options.Files.Resolver.PrefetchPins(files)
 }
+
+func (r *hostedReplica) PinFiles(files []ids.FileInfo, done func(error)) {
+	r.host.options.Files.Resolver.PinFiles(files, func(err error) { r.runTask(func() { done(err) }) })
+}

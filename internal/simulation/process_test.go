@@ -260,6 +260,8 @@ func (p *process) EnsureFiles(files []ids.FileInfo, _ bool, done func(error)) {
 	p.site.files.fetchFiles(files, p.pinEpoch, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
 
+func (p *process) PinFiles(files []ids.FileInfo, done func(error)) { p.EnsureFiles(files, false, done) }
+
 func (p *process) PushFiles(files []ids.FileInfo, done func(error)) {
 	p.site.getPeer().files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
