@@ -67,7 +67,7 @@ func newSendCommand() *cobra.Command {
 }
 
 func addIdempotencyKeyFlag(command *cobra.Command, target *string, defaultDescription string) {
-	command.Flags().StringVar(target, "idempotency-key", "", "a repeat with this key applies nothing twice (default: "+defaultDescription+")")
+	command.Flags().StringVar(target, "idempotency-key", "", "a repeat with this key applies nothing twice, except a send that a site accepted while cut off (default: "+defaultDescription+")")
 }
 
 func addDateFlags(command *cobra.Command, options *bulkcsv.Options) {

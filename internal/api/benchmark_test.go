@@ -25,7 +25,7 @@ func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ service.Stag
 	return service.StagedFile{}, err
 }
 
-func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []service.StagedFile) (service.Receipt, error) {
+func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []service.StagedFile, bool) (service.Receipt, error) {
 	return service.Receipt{}, nil
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"serafin.example/store/internal/httpserver"
@@ -20,10 +21,20 @@ func (c *call) sendBulk() error {
 	if err != nil {
 		return err
 	}
-	stream := &rowStream{call: c, idMember: fmt.Sprintf(`,"bulk_send_id":"%x"`, bulk.shared.RequestId), hasResult: make([]bool, len(bulk.rows))}
-	err = c.Store.SendBulk(c.ctx, c.identity.Tenant,
-		service.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}, stream.emitResults)
-	if stream.resultCount == len(bulk.rows) || stream.writeErr != nil {
+	send := service.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}
+	if send.MayExistAtPeer, err = parseOtherSiteHeader(c.exchange); err != nil {
+		return err
+	}
+	if send.SelectedRows, err = parseRowsHeader(c.exchange, send.RowCount); err != nil {
+		return err
+	}
+	stream := &rowStream{call: c, idMember: fmt.Sprintf(`,"bulk_send_id":"%x"`, bulk.shared.RequestId), needsResult: make([]bool, send.RowCount)}
+	for rowIndex := range stream.needsResult {
+		stream.needsResult[rowIndex] = send.IsRowSelected(rowIndex)
+	}
+	c.hasSubmittedWrite = true
+	err = c.Store.SendBulk(c.ctx, c.identity.Tenant, send, stream.emitResults)
+	if !slices.Contains(stream.needsResult, true) || stream.writeErr != nil {
 		return nil
 	}
 	if err == nil {
@@ -64,7 +75,7 @@ type rowStream struct {
 	call *call
 	// idMember follows the members of each receipt.
 	idMember    string
-	hasResult   []bool
+	needsResult []bool
 	resultCount int
 	lines       []byte
 	writeErr    error
@@ -87,8 +98,8 @@ func (s *rowStream) emitResults(results []service.RowResult) error {
 // failRemainingRows gives err as the result of each row that has none.
 func (s *rowStream) failRemainingRows(err error) {
 	member := s.call.newProblemDocument(err).appendJSON([]byte(`"error":`))
-	for rowIndex, hasResult := range s.hasResult {
-		if !hasResult {
+	for rowIndex, needsResult := range s.needsResult {
+		if needsResult {
 			s.startLine(rowIndex)
 			s.lines = append(s.lines, member...)
 			s.endLine()
@@ -102,7 +113,7 @@ func (s *rowStream) startLine(rowIndex int) {
 		s.call.addContentHeaders(contentTypeNDJSON, cacheControlNever)
 		s.call.writeHeader(http.StatusOK, httpserver.UnknownLength)
 	}
-	s.hasResult[rowIndex] = true
+	s.needsResult[rowIndex] = false
 	s.resultCount++
 	s.lines = append(strconv.AppendInt(append(s.lines, `{"row":`...), int64(rowIndex), 10), ',')
 }

@@ -15,11 +15,16 @@ import (
 type requestParser func(data []byte) (*envelope.Request, error)
 
 func (c *call) createEnvelope() error {
+	mayExistAtPeer, err := parseOtherSiteHeader(c.exchange)
+	if err != nil {
+		return err
+	}
 	request, staged, err := c.readEnvelopeRequest(ids.EnvelopeKey{}, parseCreate)
 	if err != nil {
 		return err
 	}
-	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged)
+	c.hasSubmittedWrite = true
+	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, mayExistAtPeer)
 	if err != nil {
 		return err
 	}
@@ -37,6 +42,7 @@ func (c *call) applyAction() error {
 	if err != nil {
 		return err
 	}
+	c.hasSubmittedWrite = true
 	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 
 	"serafin.example/store/internal/problem"
 )
@@ -41,13 +42,14 @@ var statusByCode = map[problem.Code]int{
 
 // problemDocument is the error format of RFC 9457.
 type problemDocument struct {
-	Type      string         `json:"type"`
-	Title     string         `json:"title"`
-	Status    int            `json:"status"`
-	Detail    string         `json:"detail"`
-	Code      problem.Code   `json:"code"`
-	Retryable bool           `json:"retryable"`
-	Reason    problem.Reason `json:"reason,omitempty"`
+	Type         string         `json:"type"`
+	Title        string         `json:"title"`
+	Status       int            `json:"status"`
+	Detail       string         `json:"detail"`
+	Code         problem.Code   `json:"code"`
+	Retryable    bool           `json:"retryable"`
+	Reason       problem.Reason `json:"reason,omitempty"`
+	IsNotApplied bool           `json:"not_applied,omitempty"`
 }
 
 // newProblemDocument returns the public form of err. It reveals only the text of a *problem.Error.
@@ -74,8 +76,14 @@ func (c *call) newProblemDocument(err error) problemDocument {
 	}
 	if public.Code == problem.Unavailable {
 		document.Reason = cmp.Or(public.Reason, problem.ReasonInternal)
+		document.IsNotApplied = c.isEnvelopeWrite() && (public.IsNotApplied || !c.hasSubmittedWrite)
 	}
 	return document
+}
+
+// isEnvelopeWrite judges by the path, because a starting node has no routes yet.
+func (c *call) isEnvelopeWrite() bool {
+	return c.request.Method == http.MethodPost && (strings.HasPrefix(c.request.Path, envelopesPattern) || c.request.Path == bulkSendsPattern)
 }
 
 func (d problemDocument) appendJSON(buffer []byte) []byte {

@@ -93,7 +93,7 @@ func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (service.File
 	return fakeFile{bytes.NewReader(content)}, int64(len(content)), err
 }
 
-func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
+func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile, _ bool) (service.Receipt, error) {
 	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged)
 }
 

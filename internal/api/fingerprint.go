@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
 )
 
 // Request ids and fingerprints are stored with each step and compared with those of repeats at any
@@ -19,7 +20,6 @@ const (
 	// extensionFlag in the type byte announces the members that appendExtension encodes.
 	extensionFlag = 0x80
 
-	requestIDPrefix       = "serafin request id v1\x00"
 	fingerprintPrefix     = "serafin request v1\x00"
 	bulkFingerprintPrefix = "serafin bulk send v1\x00"
 )
@@ -32,7 +32,7 @@ func setIdempotencyKey(request *envelope.Request, key string) {
 		rand.Read(request.RequestId)
 		return
 	}
-	request.RequestId = computeDigest(append(append(make([]byte, 0, encodingBufferSize), requestIDPrefix...), key...))
+	request.RequestId = ids.DeriveRequestID(key)
 }
 
 // computeFingerprint returns the digest of a create or an action.

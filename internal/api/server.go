@@ -105,8 +105,9 @@ type callState struct {
 	body     bodyReader
 	trace    requestTrace
 	// status is 0 until the response has begun.
-	status         int
-	hasLoggedError bool
+	status            int
+	hasSubmittedWrite bool
+	hasLoggedError    bool
 	// hasStoredData is set by a successful create, action or upload.
 	hasStoredData bool
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
@@ -36,6 +35,8 @@ type bulkPlan struct {
 	table     *bulkcsv.Table
 	request   client.BulkRequest
 	documents *openedFiles
+	// keys is the result of listBulkKeys.
+	keys []string
 }
 
 func (o BulkOptions) readTable() (*bulkcsv.Table, error) {
@@ -67,8 +68,9 @@ func (o BulkOptions) buildPlan() (*bulkPlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	keys := listBulkKeys(shared)
 	request := client.BulkRequest{
-		IdempotencyKey: cmp.Or(shared.IdempotencyKey, deriveBulkKey(shared)), Title: shared.Title, Documents: shared.Documents,
+		IdempotencyKey: keys[0], Title: shared.Title, Documents: shared.Documents,
 		Metadata: shared.Metadata, ExternalID: shared.ExternalID, ExpiresAt: shared.ExpiresAt, SealMode: shared.SealMode,
 		Rows: make([]client.BulkRow, len(table.Rows)),
 	}
@@ -83,18 +85,7 @@ func (o BulkOptions) buildPlan() (*bulkPlan, error) {
 		documents.closeAll()
 		return nil, err
 	}
-	return &bulkPlan{table: table, request: request, documents: documents}, nil
-}
-
-// deriveBulkKey leaves the rows out on purpose. After an edit of the file the store then refuses the key,
-// whereas a new key would send every row a second time. Reruns depend on this encoding, so it must not change.
-func deriveBulkKey(request client.CreateRequest) string {
-	titleHash := sha256.Sum256([]byte(request.Title))
-	data := titleHash[:]
-	for _, document := range request.Documents {
-		data = append(data, document.SHA256[:]...)
-	}
-	return fmt.Sprintf("bulk-send-%.16x", sha256.Sum256(data))
+	return &bulkPlan{table: table, request: request, documents: documents, keys: keys}, nil
 }
 
 func (p *Printer) noteMetadataColumns(table *bulkcsv.Table) {
@@ -171,11 +162,16 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	defer plan.documents.closeAll()
 	s.noteMetadataColumns(plan.table)
 	rowCount := len(plan.table.Rows)
+	if plan.request.IdempotencyKey, err = s.selectBulkKey(ctx, plan.keys); err != nil {
+		return fmt.Errorf("nothing was sent: look for an earlier bulk send with this title and these documents: %w", err)
+	}
+	earlierCount := s.countEnvelopes(ctx, plan.request.IdempotencyKey)
 	counts, err := s.sendRows(ctx, plan)
 	switch {
-	case client.HasCode(err, client.CodeIdempotencyKeyReused):
-		return fmt.Errorf("nothing was sent: an earlier bulk send had the same key, by default from the title and the documents, but other rows or options.\n"+
-			"To resume it, use its rows and options. To send all these rows as a new bulk send, pass a new --idempotency-key.\n%w", removeKey(err))
+	case client.HasCode(err, client.CodeIdempotencyKeyReused) && counts.receiptCount == 0:
+		return fmt.Errorf("nothing was sent: an earlier bulk send had the same key, by default from the title and the documents, but other rows or options, "+
+			"another order of the documents, or another Unicode form of the title.\n"+
+			"To resume it, use its rows and arguments. To send all these rows as a new bulk send, pass a new --idempotency-key.\n%w", removeKey(err))
 	case isOutcomeUnknown(err):
 		return fmt.Errorf("%w\n%d of %d rows are confirmed. Repeat the same command to finish the others", err, counts.receiptCount, rowCount)
 	case err != nil:
@@ -183,6 +179,11 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	}
 	if counts.receiptCount > 0 {
 		s.printNote("%d of %d rows have an envelope. Bulk send %s%s.", counts.receiptCount, rowCount, counts.firstReceipt.BulkSendID, s.describeStart(ctx, counts.firstReceipt))
+	}
+	if earlierCount > 0 && earlierCount >= counts.receiptCount {
+		s.printNote("Nothing new was sent: these envelopes are from an earlier run. To send the rows again, pass a new --idempotency-key.")
+	} else if earlierCount > 0 {
+		s.printNote("Resumed an earlier run: at least %d of these envelopes existed already, and were not sent again.", earlierCount)
 	}
 	if counts.singleSiteCount > 0 {
 		s.printNote("%d envelopes are stored at one site only, until the other site is reachable.", counts.singleSiteCount)

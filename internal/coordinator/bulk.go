@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 	"time"
@@ -35,33 +36,19 @@ func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRow
 
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
-// Its origin also orders the other rows, so a repeat at the other site cannot race the rows still in flight.
+// If its origin is the peer, the other rows may exist there too.
 func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
 	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
-		return err
+		return problem.MarkNotApplied(err)
 	}
-	origin := c.site
-	for batch := range c.batchRows(tenant, bulk, origin, 0, 1, pins) {
-		admissionContext, cancel := context.WithTimeoutCause(ctx, maxBulkAdmissionWait, errBulkQueueFull)
-		permit, err := c.bulkScheduler.waitForPermit(admissionContext, tenant, batch.getCost())
-		if cancel(); err != nil {
-			return err
-		}
-		first := c.submitBatch(ctx, permit, batch)
-		if first[0].Err != nil && !problem.HasCode(first[0].Err, problem.Purged) {
-			return first[0].Err
-		}
-		if first[0].Err == nil {
-			origin = first[0].Receipt.EnvelopeID.Origin
-		}
-		if err := emit(first); err != nil {
-			return err
-		}
+	origin, err := c.sendFirstRow(ctx, tenant, bulk, pins, emit)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for results := range c.submitBatches(ctx, tenant, c.batchRows(tenant, bulk, origin, 1, bulk.RowCount, pins)) {
+	for results := range c.submitBatches(ctx, tenant, c.batchRows(tenant, bulk, origin, pins)) {
 		progress.Report(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -75,11 +62,43 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	return ctx.Err()
 }
 
-// batchRows groups the rows in [start, end) by shard. It holds at most one unfinished batch per shard.
-func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin ids.Site, start, end int, pins pinResult) iter.Seq[*rowBatch] {
+// sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
+func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, pins pinResult, emit func([]service.RowResult) error) (ids.Site, error) {
+	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
+	key := c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(bulk.MayExistAtPeer && isSelected))
+	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins)}, size: request.SizeVT()}
+	if !isSelected {
+		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
+	}
+	admissionContext, cancel := context.WithTimeoutCause(ctx, maxBulkAdmissionWait, errBulkQueueFull)
+	permit, err := c.bulkScheduler.waitForPermit(admissionContext, tenant, batch.getCost())
+	if cancel(); err != nil {
+		return c.site, err
+	}
+	first := c.submitBatch(ctx, permit, batch)[0]
+	switch {
+	case !isSelected && errors.Is(first.Err, errNoReceipt):
+		return c.site.GetPeer(), nil
+	case first.Err == nil || problem.HasCode(first.Err, problem.Purged):
+	case isSelected:
+		return c.site, first.Err
+	default:
+		return c.site, problem.MarkNotApplied(first.Err)
+	}
+	if isSelected {
+		err = emit([]service.RowResult{first})
+	}
+	return c.selectOrigin(bulk.MayExistAtPeer || first.Err == nil && first.Receipt.EnvelopeID.Origin != c.site), err
+}
+
+// batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
+func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
 	return func(yield func(*rowBatch) bool) {
 		batches := map[ids.Shard]*rowBatch{}
-		for rowIndex := start; rowIndex < end; rowIndex++ {
+		for rowIndex := 1; rowIndex < bulk.RowCount; rowIndex++ {
+			if !bulk.IsRowSelected(rowIndex) {
+				continue
+			}
 			request := bulk.GetRow(rowIndex)
 			key := c.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
 			id := c.getShard(key)

@@ -5,6 +5,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -112,14 +113,18 @@ func (c *Coordinator) checkNotFencedOrIsolated() error {
 // because every write has a request id.
 func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operations []*shard.Operation) ([]*shard.Result, error) {
 	if operations[0].Kind == shard.OperationKind_OPERATION_KIND_WRITE && c.space.isDiskFull(c.options.CheckFreeSpace) {
-		return nil, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the node that received the request is full")
+		return nil, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the node that received the request is full").WithNotApplied()
+	}
+	// A bulk send outlasts the check at its start.
+	if err := c.checkNotFencedOrIsolated(); err != nil && operations[0].Request.GetIsBulk() {
+		return nil, problem.MarkNotApplied(err)
 	}
 	results := make([]*shard.Result, len(operations))
 	deadline := time.Now().Add(operationTimeout)
 	for pending := operations; ; {
 		attempt, err := c.callLeader(ctx, id, pending, time.Until(deadline))
 		if err != nil {
-			return nil, err
+			return nil, markIfNotApplied(err, operations, pending)
 		}
 		var repeated []*shard.Operation
 		next := 0
@@ -138,7 +143,7 @@ func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operat
 			return results, nil
 		}
 		if time.Until(deadline) < 2*retryDelay || c.options.Liveness.IsIsolated() {
-			return nil, problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site)
+			return nil, markIfNotApplied(problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site), operations, pending)
 		}
 		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
@@ -146,7 +151,16 @@ func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operat
 	}
 }
 
-// callLeader makes one attempt. A failed call gives results that ask for a retry.
+// markIfNotApplied marks err if all operations are still pending and no attempt of one can take effect.
+func markIfNotApplied(err error, operations, pending []*shard.Operation) error {
+	if len(pending) < len(operations) || slices.ContainsFunc(pending, (*shard.Operation).GetIsAmbiguous) {
+		return err
+	}
+	return problem.MarkNotApplied(err)
+}
+
+// callLeader makes one attempt. A failed call gives results that ask for a retry. An attempt that ends
+// with a *problem.Error has had no effect.
 func (c *Coordinator) callLeader(ctx context.Context, id ids.Shard, operations []*shard.Operation, timeout time.Duration) ([]*shard.Result, error) {
 	type outcome struct {
 		reply *shard.Reply

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,8 +28,16 @@ func (c *Coordinator) getShard(key ids.EnvelopeKey) ids.Shard {
 }
 
 // CreateEnvelope implements service.Store.
-func (c *Coordinator) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
-	return c.ApplyAction(ctx, c.newCreateKey(tenant, request, 0), request, staged)
+func (c *Coordinator) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile, mayExistAtPeer bool) (service.Receipt, error) {
+	return c.ApplyAction(ctx, c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(mayExistAtPeer)), request, staged)
+}
+
+// selectOrigin returns the origin for the key of a create's shard.Operation.
+func (c *Coordinator) selectOrigin(mayExistAtPeer bool) ids.Site {
+	if mayExistAtPeer {
+		return c.site.GetPeer()
+	}
+	return c.site
 }
 
 // ApplyAction implements service.Store.
@@ -36,7 +45,7 @@ func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, requ
 	pins, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
 	if err != nil {
 		service.AbandonFiles(staged)
-		return service.Receipt{}, err
+		return service.Receipt{}, problem.MarkNotApplied(err)
 	}
 	operation := newWriteOperation(key, request, pins)
 	for _, file := range staged {
@@ -58,13 +67,15 @@ func newWriteOperation(key ids.EnvelopeKey, request *envelope.Request, pins pinR
 	}
 }
 
+var errNoReceipt = errors.New("the result has no receipt")
+
 func decodeReceipt(key ids.EnvelopeKey, result *shard.Result) (service.Receipt, error) {
 	if err := result.GetError(); err != nil {
 		return service.Receipt{}, err
 	}
 	encoded := result.Receipt
 	if len(encoded.GetStepHash()) != len(ids.Hash{}) {
-		return service.Receipt{}, fmt.Errorf("the result for envelope %s has no receipt", key.GetID())
+		return service.Receipt{}, fmt.Errorf("envelope %s: %w", key.GetID(), errNoReceipt)
 	}
 	receipt := service.Receipt{
 		EnvelopeID: encoded.GetEnvelopeKey(key).GetID(), Version: encoded.Version, Status: encoded.Status,

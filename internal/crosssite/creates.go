@@ -38,8 +38,23 @@ func (s *State) isWithdrawable(position uint64) bool {
 
 // isKeptCreate reports whether step is a create that this site can no longer void.
 func (s *State) isKeptCreate(birth Birth, step StepLocation) bool {
-	return birth == Birth{s.getSelf(), step.Position} && s.isWithdrawable(step.Position) && step.Position < s.DetachPosition
+	return birth == Birth{s.getSelf(), step.Position} && s.isWithdrawable(step.Position) && step.Position < s.DetachPosition && !s.HasAbandonedCreates
 }
+
+// AbandonCreates follows a Detach. The unconfirmed creates before it then need a grant, and a Takeover voids them.
+func (s *State) AbandonCreates() { s.KeptPosition, s.HasAbandonedCreates = 0, true }
+
+// settleAbandonedCreates keeps them despite takeover if they may have been acknowledged.
+func (s *State) settleAbandonedCreates(takeover *Marker) {
+	if s.HasAbandonedCreates && s.isWithdrawable(s.DetachPosition) && (takeover.Doubt.IsPresent() || s.HasSoloGrant) {
+		s.KeptPosition = s.DetachPosition
+	}
+	s.HasAbandonedCreates = false
+}
+
+// GetFailoverPosition returns the position of this site's latest Detach or Takeover. A decision that a
+// create key is free holds only while it is unchanged.
+func (s *State) GetFailoverPosition() uint64 { return max(s.DetachPosition, s.TakeoverPosition) }
 
 // WinsTieBreak reports whether the peer withdraws its create when both sites have appended one with the same key.
 func (s *State) WinsTieBreak() bool { return s.getSelf() == tieBreakWinner }

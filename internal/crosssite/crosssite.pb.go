@@ -394,7 +394,8 @@ type State struct {
 	MirrorFloor uint64 `protobuf:"varint,17,opt,name=mirror_floor,json=mirrorFloor,proto3" json:"mirror_floor,omitempty"`
 	// This site's creates from this position on are withdrawable. 0 if none is.
 	FirstWithdrawablePosition uint64 `protobuf:"varint,100,opt,name=first_withdrawable_position,json=firstWithdrawablePosition,proto3" json:"first_withdrawable_position,omitempty"`
-	// The position of the latest Detach, or 0 if a Takeover without doubt forced it. The withdrawable creates before it are not voided.
+	// The position of the latest Detach, or 0 if a Takeover without doubt forced it or it
+	// abandoned its creates. The withdrawable creates before it are not voided.
 	KeptPosition uint64 `protobuf:"varint,101,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
 	// The creates above confirmed_position that lost a tie-break, in ascending order.
 	WithdrawnPositions []uint64 `protobuf:"varint,102,rep,packed,name=withdrawn_positions,json=withdrawnPositions,proto3" json:"withdrawn_positions,omitempty"`
@@ -402,6 +403,8 @@ type State struct {
 	DiscardPosition uint64 `protobuf:"varint,103,opt,name=discard_position,json=discardPosition,proto3" json:"discard_position,omitempty"`
 	// The peer's highest kept_position by which the mirror has judged a create.
 	PeerKeptPosition uint64 `protobuf:"varint,104,opt,name=peer_kept_position,json=peerKeptPosition,proto3" json:"peer_kept_position,omitempty"`
+	// The latest Detach kept no create, and no Takeover has been ingested since.
+	HasAbandonedCreates bool `protobuf:"varint,105,opt,name=has_abandoned_creates,json=hasAbandonedCreates,proto3" json:"has_abandoned_creates,omitempty"`
 	// Absent until the first cold start or re-seeding.
 	Recovery      *Recovery `protobuf:"bytes,18,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,6 +614,13 @@ func (x *State) GetPeerKeptPosition() uint64 {
 		return x.PeerKeptPosition
 	}
 	return 0
+}
+
+func (x *State) GetHasAbandonedCreates() bool {
+	if x != nil {
+		return x.HasAbandonedCreates
+	}
+	return false
 }
 
 func (x *State) GetRecovery() *Recovery {
@@ -1211,7 +1221,7 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x06Marker\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\x04kind\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\x04R\bargument\x129\n" +
-	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xfe\b\n" +
+	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xb2\t\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12-\n" +
@@ -1240,7 +1250,8 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\rkept_position\x18e \x01(\x04R\fkeptPosition\x12/\n" +
 	"\x13withdrawn_positions\x18f \x03(\x04R\x12withdrawnPositions\x12)\n" +
 	"\x10discard_position\x18g \x01(\x04R\x0fdiscardPosition\x12,\n" +
-	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x12:\n" +
+	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x122\n" +
+	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12:\n" +
 	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecovery\"\xc7\a\n" +
 	"\bRecovery\x12#\n" +
 	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +

@@ -119,6 +119,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HasAbandonedCreates {
+		i--
+		if m.HasAbandonedCreates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.PeerKeptPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerKeptPosition))
 		i--
@@ -958,6 +970,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.PeerKeptPosition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerKeptPosition))
+	}
+	if m.HasAbandonedCreates {
+		n += 3
 	}
 	if m.TakeoverDoubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakeoverDoubt))
@@ -1840,6 +1855,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbandonedCreates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbandonedCreates = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverDoubt", wireType)
@@ -4029,6 +4064,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbandonedCreates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbandonedCreates = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverDoubt", wireType)

@@ -41,7 +41,7 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 	case MarkerKind_MARKER_KIND_DETACH:
 		s.DetachNumber++
 		s.IsDetached, s.DetachPosition, marker.Argument = true, position, s.DetachNumber
-		s.HasSoloGrant, s.HasTakeoverGrant = false, false
+		s.HasSoloGrant, s.HasTakeoverGrant, s.HasAbandonedCreates = false, false, false
 		if s.isWithdrawable(position) {
 			s.KeptPosition = position
 		}
@@ -109,6 +109,7 @@ func (s *State) IngestEntry(marker *Marker) (effect IngestEffect) {
 				s.KeptPosition = 0
 			}
 		}
+		s.settleAbandonedCreates(marker)
 		s.OwnWatermark, s.PeerWatermark = marker.Argument, 0
 	}
 	return effect

@@ -86,6 +86,10 @@ type Operation struct {
 	Detail string `json:",omitzero"`
 	// IsUnsent is true if no connection was established.
 	IsUnsent bool `json:",omitzero"`
+	// IsNotApplied is true if a 503 says that neither site will apply this attempt.
+	IsNotApplied bool `json:",omitzero"`
+	// ReportsOtherSite is true for a create that tells its site of an earlier attempt at the other.
+	ReportsOtherSite bool `json:",omitzero"`
 	// Defect describes an answer that is wrong by itself, such as a broken hash chain or wrong bytes.
 	Defect     string            `json:",omitzero"`
 	Durability client.Durability `json:",omitzero"`
@@ -124,6 +128,8 @@ type Request struct {
 	IsMultipart bool            `json:",omitzero"`
 	ExpiresAt   time.Time       `json:",omitzero"`
 	SealMode    client.SealMode `json:",omitzero"`
+	// ReportsAttempts makes the attempts of a create set Operation.ReportsOtherSite, as the Go client does.
+	ReportsAttempts bool `json:",omitzero"`
 	// Email is the new address of a reassignment.
 	Email string `json:",omitzero"`
 }
@@ -165,7 +171,7 @@ func (o *Operation) IsEnvelopeMissing() bool {
 func (o *Operation) MayHaveApplied() bool {
 	// A write can take effect and be purged before its answer is built.
 	isRefused := o.Status >= http.StatusBadRequest && o.Status < http.StatusInternalServerError && o.Status != http.StatusGone
-	return !o.IsUnsent && !isRefused
+	return !o.IsUnsent && !o.IsNotApplied && !isRefused
 }
 
 func (o *Operation) String() string {

@@ -47,6 +47,8 @@ type Recorder struct {
 	clock          clockTracker
 	sentRequestIDs map[string]bool
 	sentFiles      map[TenantFile]bool
+	// createAttempts counts the attempts that are running or may have applied.
+	createAttempts map[createAttempt]int
 }
 
 // members is the immutable state of a Recorder that depends on the cluster's nodes.
@@ -69,7 +71,8 @@ func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod
 	}
 	r := &Recorder{
 		runID: rand.Uint32(), startTime: time.Now(), sentRequestIDs: map[string]bool{}, sentFiles: map[TenantFile]bool{},
-		transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
+		createAttempts: map[createAttempt]int{},
+		transport:      &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
 	}
 	r.history = History{StartTime: r.startTime, Steps: map[client.Hash]Step{}, FileGracePeriod: fileGracePeriod}
 	if err := r.SetCluster(cluster); err != nil {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"slices"
 
 	"serafin.example/store/client"
 )
@@ -32,7 +33,10 @@ func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID stri
 			ExternalID: request.ID, ExpiresAt: request.ExpiresAt, SealMode: request.SealMode,
 		}
 	}
-	if body, isSuccess := r.fetchAnswer(ctx, operation, request.encodePost(path, payload)); isSuccess {
+	post := request.encodePost(path, payload)
+	endAttempt := r.startCreateAttempt(operation, request, post)
+	defer func() { endAttempt(operation.MayHaveApplied()) }()
+	if body, isSuccess := r.fetchAnswer(ctx, operation, post); isSuccess {
 		var receipt client.Receipt
 		if err := json.Unmarshal(body, &receipt); err != nil {
 			operation.Defect = "parse receipt: " + err.Error()
@@ -41,6 +45,29 @@ func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID stri
 		}
 	}
 	return r.addOperation(operation)
+}
+
+type createAttempt struct{ site, key string }
+
+// startCreateAttempt tells the operation's site of attempts at the other if request asks for that.
+func (r *Recorder) startCreateAttempt(operation *Operation, request *Request, post httpRequest) (endAttempt func(mayHaveApplied bool)) {
+	if !request.ReportsAttempts {
+		return func(bool) {}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	attempt := createAttempt{operation.Site, request.Key}
+	r.createAttempts[attempt]++
+	if r.createAttempts[createAttempt{GetPeerSite(operation.Site), request.Key}] > 0 {
+		operation.ReportsOtherSite, post.header["Serafin-Tried-Other-Site"] = true, "true"
+	}
+	return func(mayHaveApplied bool) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if !mayHaveApplied {
+			r.createAttempts[attempt]--
+		}
+	}
 }
 
 func setReceipt(operation *Operation, receipt client.Receipt) {
@@ -72,7 +99,10 @@ func (r *Recorder) SendBulk(ctx context.Context, target Target, rows []*Request)
 	payload := map[string]any{"title": envelopeTitle, "documents": rows[0].listFiles(), "rows": encodedRows}
 	whole := &Operation{Kind: Create, Target: target}
 	operations := make([]*Operation, len(rows))
-	r.streamAnswer(ctx, whole, rows[0].encodePost("/v1/bulk-sends", payload), func(body io.Reader) error {
+	post := rows[0].encodePost("/v1/bulk-sends", payload)
+	endAttempt := r.startCreateAttempt(whole, rows[0], post)
+	defer func() { endAttempt(slices.ContainsFunc(operations, (*Operation).MayHaveApplied)) }()
+	r.streamAnswer(ctx, whole, post, func(body io.Reader) error {
 		return readBulkLines(body, whole, operations)
 	})
 	if whole.IsSuccess() {

@@ -46,6 +46,8 @@ const (
 	ReasonVersionUnavailable Reason = "version_unavailable"
 	// ReasonOutcomeUnknown means that an earlier attempt of the write may still take effect.
 	ReasonOutcomeUnknown Reason = "outcome_unknown"
+	// ReasonKeyInDoubt means that the other site may have created an envelope with the idempotency key.
+	ReasonKeyInDoubt Reason = "key_in_doubt"
 	// ReasonDiskFull means that too few replicas have free space, or the node that received a step has none.
 	ReasonDiskFull Reason = "disk_full"
 	// ReasonFenced means that the site has taken itself out of service.
@@ -69,6 +71,8 @@ type Error struct {
 	Detail string
 	// IsPermanent is set on a rejection that no later step of the envelope can lift.
 	IsPermanent bool
+	// IsNotApplied is set with Unavailable if this site has not applied the write and never will.
+	IsNotApplied bool
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
@@ -86,6 +90,21 @@ func Permanentf(code Code, format string, arguments ...any) *Error {
 // Unavailablef returns an Error with code Unavailable.
 func Unavailablef(reason Reason, format string, arguments ...any) *Error {
 	return &Error{Code: Unavailable, Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// WithNotApplied returns a copy that has IsNotApplied set.
+func (e *Error) WithNotApplied() *Error {
+	marked := *e
+	marked.IsNotApplied = true
+	return &marked
+}
+
+// MarkNotApplied is WithNotApplied for an err that wraps an Error. It returns any other err unchanged.
+func MarkNotApplied(err error) error {
+	if found, ok := errors.AsType[*Error](err); ok {
+		return found.WithNotApplied()
+	}
+	return err
 }
 
 // HasCode reports whether err wraps an Error with the given code.

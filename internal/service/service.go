@@ -28,7 +28,8 @@ type Store interface {
 	OpenFile(ctx context.Context, key ids.FileKey) (FileReader, int64, error)
 
 	// CreateEnvelope applies a request of type create. It sets the sizes of the request's files.
-	CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []StagedFile) (Receipt, error)
+	// mayExistAtPeer means that an earlier attempt at the other site has an unknown outcome.
+	CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []StagedFile, mayExistAtPeer bool) (Receipt, error)
 	// ApplyAction applies any other request. It sets the sizes of the request's files.
 	ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []StagedFile) (Receipt, error)
 	// SendBulk creates one envelope per row. It calls emit, from the caller's goroutine, until every
@@ -117,6 +118,15 @@ type BulkSend struct {
 	// GetRow builds the create request of a row, with Documents as its files. All rows have the same
 	// idempotency key, request id and fingerprint. It is safe for concurrent use.
 	GetRow func(rowIndex int) *envelope.Request
+	// SelectedRows has an element per row, or is nil for all rows. The other rows are not created and get no result.
+	SelectedRows []bool
+	// MayExistAtPeer is as in Store.CreateEnvelope.
+	MayExistAtPeer bool
+}
+
+// IsRowSelected reports whether the caller needs a result for the row.
+func (b BulkSend) IsRowSelected(rowIndex int) bool {
+	return b.SelectedRows == nil || b.SelectedRows[rowIndex]
 }
 
 // RowResult is the receipt or the error of one row of a bulk send.

@@ -30,7 +30,8 @@ const (
 	OperationKind_OPERATION_KIND_READ        OperationKind = 1
 	// A create or an action.
 	OperationKind_OPERATION_KIND_WRITE OperationKind = 2
-	// Answers like a create whose key is known, and otherwise with an empty Result.
+	// Answers like a create whose key is known, and otherwise with an empty Result. Since cluster version 2, the
+	// peer site gets that answer only after a denial of the key is committed.
 	OperationKind_OPERATION_KIND_FIND_CREATE OperationKind = 3
 	// Records that staged_files are at this site only.
 	OperationKind_OPERATION_KIND_RECORD_UPLOAD OperationKind = 4
@@ -866,7 +867,7 @@ func (x *Operations) GetTimeoutMilliseconds() uint32 {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  OperationKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=serafin.shard.v1.OperationKind" json:"kind,omitempty"`
-	// An ids.EnvelopeKey. For a create it has no id epoch, and its origin is the site that is to append it.
+	// An ids.EnvelopeKey. For a create it has no id epoch, and has the peer's origin if the peer may have received the create.
 	EnvelopeKey []byte            `protobuf:"bytes,2,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
 	Request     *envelope.Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// The files that arrived with the request.
@@ -1352,10 +1353,12 @@ func (x *RecordRemainder) GetEncodedSize() int64 {
 }
 
 type Problem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Code   string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Detail string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// See problem.Error.IsNotApplied.
+	IsNotApplied  bool `protobuf:"varint,100,opt,name=is_not_applied,json=isNotApplied,proto3" json:"is_not_applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1409,6 +1412,13 @@ func (x *Problem) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Problem) GetIsNotApplied() bool {
+	if x != nil {
+		return x.IsNotApplied
+	}
+	return false
 }
 
 // Shipment carries log records. The reply comes when the receiver has ingested them, or cannot.
@@ -2401,11 +2411,12 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x0fRecordRemainder\x12!\n" +
 	"\flast_version\x18\x01 \x01(\rR\vlastVersion\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12!\n" +
-	"\fencoded_size\x18\x03 \x01(\x03R\vencodedSize\"M\n" +
+	"\fencoded_size\x18\x03 \x01(\x03R\vencodedSize\"s\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"Q\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12$\n" +
+	"\x0eis_not_applied\x18d \x01(\bR\fisNotApplied\"Q\n" +
 	"\bShipment\x12+\n" +
 	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\"s\n" +

@@ -39,6 +39,8 @@ const (
 	prefixBranch = 'k'
 	// prefixLog and a position map to a record of this site's log that the peer has not confirmed.
 	prefixLog = 'l'
+	// prefixDenial and a create key map to this site's takeover position at the time when it denied the key.
+	prefixDenial = 'n'
 	// prefixOwed and the complement of a sequence number map to an OwedRecord, so the newest is first.
 	prefixOwed = 'o'
 	// prefixPurge, a position in this site's log and an envelope key exist until that purge is confirmed.

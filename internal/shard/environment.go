@@ -141,4 +141,6 @@ type Options struct {
 	LeaseIdleTimeout time.Duration
 	// IsNodeActive may be nil. While it returns true, the leader also renews an unused lease.
 	IsNodeActive func() bool
+	// IsRecentlyFenced may be nil. While it returns true, the peer may seem gone only because of this site's fence.
+	IsRecentlyFenced func() bool
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/witness"
 )
@@ -49,7 +50,7 @@ func (c *failoverController) advanceHandoff() {
 		c.requestGrant()
 		return
 	}
-	transition := &Transition{MarkerKind: markerKind}
+	transition := &Transition{MarkerKind: markerKind, AbandonsCreates: markerKind == crosssite.MarkerKind_MARKER_KIND_DETACH && c.abandonsCreates()}
 	if canCommitGrant {
 		transition.GrantDetachNumber, transition.WitnessCounter = c.grant.DetachNumber, c.grant.WitnessCounter
 		transition.GrantAllowsTakeover = c.grant.Kind == witness.GrantTakeover
@@ -95,7 +96,19 @@ func (c *failoverController) chooseMarker() crosssite.MarkerKind {
 	return chosen
 }
 
+// abandonsCreates reports whether the clients of the unconfirmed creates are gone, and so may repeat them at the
+// peer. A new leader cannot tell, because the requests of its predecessor are still on their way.
+func (c *failoverController) abandonsCreates() bool {
+	return c.machine.isVersionActive(clusterversion.Recovery) &&
+		(c.confirmer.isUnconfirmed() || c.now.After(c.peer.firstReportDeadline) && !c.operations.awaitsCreate())
+}
+
 func (c *failoverController) needsDetach() bool {
+	if c.peer.isGone() && c.isRecentlyFenced() {
+		// A Detach would keep the creates that the fence has interrupted, which their clients repeat at the peer.
+		c.isDue(c.now.Add(probeInterval))
+		return false
+	}
 	timeout := emptyPeerTimeout
 	if c.operations.activeCount == 0 {
 		timeout = idleDetachTimeout

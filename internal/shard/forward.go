@@ -6,6 +6,7 @@ import (
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
 )
 
 // maxForwardBatch bounds the operations of one forwarded call.
@@ -37,27 +38,9 @@ func newWatchKey(key ids.EnvelopeKey, request *envelope.Request) watchKey {
 
 func (o *operation) getWatchKey() watchKey { return newWatchKey(o.key, o.Request) }
 
-// mayWriteAtPeer is false for a create of this site's origin, which is forwarded only to look up its key.
+// mayWriteAtPeer is false for a create that is forwarded only to look up its key.
 func (o *operation) mayWriteAtPeer() bool {
 	return o.changesEnvelope() && (!isCreate(o.Request) || o.isCreateForPeer)
-}
-
-// forwardCreate lets the peer order a create that it may have in progress already. It returns false, and
-// makes the create this site's own, if the peer is unreachable or this site knows the key.
-func (f *forwarder) forwardCreate(o *operation) bool {
-	if f.peer.isAbsent || f.peer.isOutOfService() || f.machine.decideWrite(o.key, o.Request, 0).verdict != verdictAppend {
-		f.adoptCreate(o)
-		return false
-	}
-	f.forwardOperation(o)
-	return true
-}
-
-func (f *forwarder) adoptCreate(o *operation) {
-	f.stopWatchingMirror(o) // The watch has the old key.
-	key := o.key.WithOrigin(f.machine.options.Site)
-	o.Operation = o.NewAttempt(false) // The caller may still read the original.
-	o.key, o.EnvelopeKey, o.isCreateForPeer = key, key[:], false
 }
 
 // forwardOperation sends an operation to the peer, unless it came from there.
@@ -126,7 +109,10 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
 		forwarded.PinEpoch = 0
-		if isCreate(o.Request) && !o.isCreateForPeer {
+		if o.isCreateForPeer {
+			key := o.key.WithOrigin(f.machine.getPeerSite())
+			forwarded.EnvelopeKey = key[:]
+		} else if isCreate(o.Request) {
 			forwarded.Kind = OperationKind_OPERATION_KIND_FIND_CREATE
 		}
 		request.Operations = append(request.Operations, forwarded)
@@ -165,15 +151,14 @@ func (o *operation) endForwarding(result *Result) {
 
 func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 	switch {
-	case result.NeedsRetry && !result.IsAmbiguous && o.isCreateForPeer:
-		// The peer cannot create without asking this site, as during a catch-up.
-		f.adoptCreate(o)
-		f.operations.evaluateOperation(o)
 	case result.NeedsRetry:
 		f.operations.parkOperation(o)
 	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil:
 		o.isKeyFreeAtPeer = true
 		f.operations.evaluateOperation(o)
+	case isCreate(o.Request) && problem.HasCode(result.GetError(), problem.Unavailable):
+		// What the peer has or has not applied says nothing about this site.
+		f.operations.failOperation(o, problem.Unavailablef(problem.Reason(result.Problem.Reason), "%s", result.Problem.Detail))
 	default:
 		f.operations.finishOperation(o, result)
 	}

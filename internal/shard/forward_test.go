@@ -10,14 +10,6 @@ import (
 	"serafin.example/store/internal/problem"
 )
 
-func TestAdoptedCreateStopsWatchingTheMirror(t *testing.T) {
-	l := newSitePair(t).groups[ids.SiteB].replicas[0].leader
-	l.handleCall(mustDecode[Call](encodeWriteCall(newLifecycleAppend(0, 0))), false, func(*Reply) {})
-	require.Len(t, l.forwarder.mirrorWatchers, 1)
-	l.forwarder.handleForwardResult(l.operations.all[0], &Result{NeedsRetry: true})
-	require.Empty(t, l.forwarder.mirrorWatchers)
-}
-
 // The peer may have created the row under its own origin, before another request took the key at this site.
 func TestAmbiguousBulkRowIsNotRejectedForItsKey(t *testing.T) {
 	for isAmbiguous, expectedCode := range map[bool]problem.Code{false: problem.IdempotencyKeyReused, true: problem.Unavailable} {

@@ -46,3 +46,7 @@ func (l *leadership) scheduleWake() {
 // isPinEpochStale reports whether this node has yet to learn the shard's cleanup epoch. A round that
 // missed a reference may still be deleting, and a pin at an older epoch would not stop it.
 func (l *leadership) isPinEpochStale() bool { return l.environment.GetPinEpoch() < l.cleanupEpoch }
+
+func (l *leadership) isRecentlyFenced() bool {
+	return l.machine.options.IsRecentlyFenced != nil && l.machine.options.IsRecentlyFenced()
+}

@@ -27,6 +27,8 @@ type machine struct {
 	sealer  *envelope.Sealer
 	batch   Batch
 	outcome *outcome
+	// deniedKeys holds the denials of that command, which storage does not show yet.
+	deniedKeys map[ids.CreateKey]bool
 	// discardedOutcome is the outcome of every command on a follower.
 	discardedOutcome outcome
 }
@@ -108,6 +110,7 @@ func (m *machine) runCommand(batch Batch, command *Command, result *outcome) {
 	}
 	m.raiseVersion(clusterVersion, limits) // Seeding replaces the header.
 	m.writeHeader()
+	m.deniedKeys = nil
 	m.buffers.releaseMemory()
 }
 
@@ -198,6 +201,9 @@ func (m *machine) applyTransition(transition *Transition) {
 	}
 	if protocol.CanAppendMarker(transition.MarkerKind) {
 		m.writeMarker(protocol.AppendMarker(transition.MarkerKind))
+		if transition.AbandonsCreates {
+			protocol.AbandonCreates()
+		}
 		if transition.MarkerKind == crosssite.MarkerKind_MARKER_KIND_TAKEOVER {
 			m.recordOwnTakeover()
 		}

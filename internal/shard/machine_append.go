@@ -89,6 +89,13 @@ func (m *machine) findUngatedSteps(steps []historyStep) []historyStep {
 
 func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppended bool) {
 	protocol := m.header.Protocol
+	if requested.FailoverPosition != nil && *requested.FailoverPosition != protocol.GetFailoverPosition() {
+		return false
+	}
+	if requested.IsDenial {
+		m.denyKey(ids.EnvelopeKey(requested.EnvelopeKey).GetCreateKey())
+		return false
+	}
 	if m.isForkedFor(requested.EnvelopeKey, requested.Request) {
 		return false
 	}
@@ -109,6 +116,9 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 		return false
 	}
 	target := decision.history
+	if target == nil && !requested.OverridesDenial && m.isDenied(key.GetCreateKey()) {
+		return false
+	}
 	if target == nil {
 		target = m.histories.addEmptyHistory(m.newEnvelopeKey(key), requested.Request.IsBulk)
 	}

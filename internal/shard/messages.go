@@ -34,7 +34,7 @@ func (r *Result) GetError() error {
 	if r.Problem == nil {
 		return nil
 	}
-	return &problem.Error{Code: problem.Code(r.Problem.Code), Reason: problem.Reason(r.Problem.Reason), Detail: r.Problem.Detail}
+	return &problem.Error{Code: problem.Code(r.Problem.Code), Reason: problem.Reason(r.Problem.Reason), Detail: r.Problem.Detail, IsNotApplied: r.Problem.IsNotApplied}
 }
 
 // GetEnvelopeKey returns the envelope of the receipt. requested is the key of the operation.

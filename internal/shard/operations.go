@@ -37,15 +37,15 @@ type operation struct {
 	isAtPeer    bool
 	isAmbiguous bool
 
-	// isCreateForPeer marks a create whose key has the peer's origin, until it falls back to this site.
+	// isCreateForPeer marks a create that is being forwarded for the peer to append.
 	isCreateForPeer bool
+	keyEvidence
 
 	hasBeenProposed       bool
 	hasBeenAppended       bool
 	isLeadershipConfirmed bool
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
 	probeResult      *crosssite.Confirmation
-	isKeyFreeAtPeer  bool
 	pinEpoch         uint64
 	hasSealedFiles   bool
 	fileChecks       fileChecks
@@ -138,7 +138,11 @@ func (s *operationScheduler) startOperations(requested *Operations, isForwarded 
 			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch,
 		}
 		copy(started.key[:], message.EnvelopeKey)
-		started.isCreateForPeer = message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != s.machine.options.Site
+		if site := s.machine.options.Site; message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != site {
+			started.Operation = message.NewAttempt(false) // The caller may still read the original.
+			started.key, started.mayExistAtPeer = started.key.WithOrigin(site), true
+			started.EnvelopeKey = started.key[:]
+		}
 		s.activeCount++
 		if isOverloaded {
 			s.failOperation(started, problem.Errorf(problem.Overloaded, "shard %d has %d requests in progress", s.machine.options.Shard, maxActiveOperations))
@@ -262,6 +266,11 @@ func (s *operationScheduler) awaitFinality(o *operation, target *history, versio
 	s.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), birth: target.getBirth(), location: target.steps[version-1].location, onFinal: onFinal})
 }
 
+// awaitsCreate reports whether a request waits for a create to become final, or is about to.
+func (s *operationScheduler) awaitsCreate() bool {
+	return slices.ContainsFunc(s.all, func(o *operation) bool { return !o.isFinished && isCreate(o.Request) })
+}
+
 func (s *operationScheduler) addFinalityWaiter(waiter finalityWaiter) {
 	if waiter.isFinal(s.protocol, s.peer.getEvidence()) {
 		waiter.onFinal()
@@ -291,7 +300,12 @@ func (s *operationScheduler) failOperation(o *operation, failure *problem.Error)
 	if o.isAmbiguous && !failure.IsPermanent && failure.Code != problem.Unavailable {
 		failure = problem.Unavailablef(problem.ReasonOutcomeUnknown, "an earlier attempt of this request was interrupted and may still take effect")
 	}
-	s.finishOperation(o, &Result{Problem: &Problem{Code: string(failure.Code), Reason: string(failure.Reason), Detail: failure.Detail}})
+	if failure.Code == problem.Unavailable && isCreate(o.Request) {
+		failure = s.describeFailedCreate(o, failure)
+	}
+	s.finishOperation(o, &Result{Problem: &Problem{
+		Code: string(failure.Code), Reason: string(failure.Reason), Detail: failure.Detail, IsNotApplied: failure.IsNotApplied,
+	}})
 }
 
 // abortOperations hands the operations back to their callers, which retry at the next leader. A write
@@ -315,6 +329,7 @@ func (s *operationScheduler) restartOperationsIfNeeded() {
 	}
 	s.needsRestart = false
 	for _, o := range s.all {
+		o.isKeyFreeAtPeer = false
 		if !o.isFinished && !o.isProposed {
 			o.checkedVersion = 0
 			s.evaluateOperation(o)

@@ -22,7 +22,7 @@ type sitePair struct {
 	readCount, writeCount, commandCount, messageCount int
 }
 
-// instantGroup is the Environment and the Batch of its replicas. It stores only the header and the log,
+// instantGroup is the Environment and the Batch of its replicas. It stores only the header, the log and denials,
 // so every envelope in use must fit in the cache. The methods of the embedded nil Environment panic.
 type instantGroup struct {
 	Environment
@@ -98,7 +98,7 @@ func (g *instantGroup) Scan(start, _ []byte, visit func(key, value []byte) bool)
 
 func (g *instantGroup) Set(key, value []byte) {
 	g.pair.writeCount++
-	if g.isLeaderApplying && key[0] == prefixLog {
+	if g.isLeaderApplying && (key[0] == prefixLog || key[0] == prefixDenial) {
 		g.log[string(key)] = bytes.Clone(value)
 	}
 }

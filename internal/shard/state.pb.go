@@ -65,9 +65,11 @@ type Header struct {
 	// All replicas apply these, whatever the limits of their programs. Absent at the initial version.
 	Limits *envelope.Limits `protobuf:"bytes,91,opt,name=limits,proto3" json:"limits,omitempty"`
 	// A running hash of the writes of all commands, except those of the header. 0 at the initial version.
-	EffectsHash uint64      `protobuf:"fixed64,92,opt,name=effects_hash,json=effectsHash,proto3" json:"effects_hash,omitempty"`
-	Loss        *LossReport `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`
-	Forks       *ForkTotals `protobuf:"bytes,61,opt,name=forks,proto3" json:"forks,omitempty"`
+	EffectsHash uint64 `protobuf:"fixed64,92,opt,name=effects_hash,json=effectsHash,proto3" json:"effects_hash,omitempty"`
+	// Set once a row with prefixDenial exists.
+	HasDenials bool        `protobuf:"varint,101,opt,name=has_denials,json=hasDenials,proto3" json:"has_denials,omitempty"`
+	Loss       *LossReport `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	Forks      *ForkTotals `protobuf:"bytes,61,opt,name=forks,proto3" json:"forks,omitempty"`
 	// The files without which gated records were ingested, until nothing is owed. See missingFileSet.
 	MissingFiles  []uint64 `protobuf:"fixed64,50,rep,packed,name=missing_files,json=missingFiles,proto3" json:"missing_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -263,6 +265,13 @@ func (x *Header) GetEffectsHash() uint64 {
 		return x.EffectsHash
 	}
 	return 0
+}
+
+func (x *Header) GetHasDenials() bool {
+	if x != nil {
+		return x.HasDenials
+	}
+	return false
 }
 
 func (x *Header) GetLoss() *LossReport {
@@ -1459,6 +1468,12 @@ type Append struct {
 	// The leader's seal for the step that it expected. A replica whose step has another hash signs by itself.
 	Seal       string `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	SealedHash []byte `protobuf:"bytes,7,opt,name=sealed_hash,json=sealedHash,proto3" json:"sealed_hash,omitempty"`
+	// Asks only for a denial of the create key of envelope_key.
+	IsDenial bool `protobuf:"varint,8,opt,name=is_denial,json=isDenial,proto3" json:"is_denial,omitempty"`
+	// For a create or a denial: it applies only while crosssite.State.GetFailoverPosition has this value.
+	FailoverPosition *uint64 `protobuf:"varint,9,opt,name=failover_position,json=failoverPosition,proto3,oneof" json:"failover_position,omitempty"`
+	// The create applies although this site has denied its key.
+	OverridesDenial bool `protobuf:"varint,10,opt,name=overrides_denial,json=overridesDenial,proto3" json:"overrides_denial,omitempty"`
 	// The leader has not verified the files, so the request is not appended if it would seal.
 	MustNotSeal   bool `protobuf:"varint,50,opt,name=must_not_seal,json=mustNotSeal,proto3" json:"must_not_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1544,6 +1559,27 @@ func (x *Append) GetSealedHash() []byte {
 	return nil
 }
 
+func (x *Append) GetIsDenial() bool {
+	if x != nil {
+		return x.IsDenial
+	}
+	return false
+}
+
+func (x *Append) GetFailoverPosition() uint64 {
+	if x != nil && x.FailoverPosition != nil {
+		return *x.FailoverPosition
+	}
+	return 0
+}
+
+func (x *Append) GetOverridesDenial() bool {
+	if x != nil {
+		return x.OverridesDenial
+	}
+	return false
+}
+
 func (x *Append) GetMustNotSeal() bool {
 	if x != nil {
 		return x.MustNotSeal
@@ -1558,8 +1594,10 @@ type Transition struct {
 	GrantAllowsTakeover bool                   `protobuf:"varint,2,opt,name=grant_allows_takeover,json=grantAllowsTakeover,proto3" json:"grant_allows_takeover,omitempty"`
 	WitnessCounter      uint64                 `protobuf:"varint,3,opt,name=witness_counter,json=witnessCounter,proto3" json:"witness_counter,omitempty"`
 	MarkerKind          crosssite.MarkerKind   `protobuf:"varint,4,opt,name=marker_kind,json=markerKind,proto3,enum=serafin.crosssite.v1.MarkerKind" json:"marker_kind,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a Detach. See crosssite.State.AbandonCreates.
+	AbandonsCreates bool `protobuf:"varint,100,opt,name=abandons_creates,json=abandonsCreates,proto3" json:"abandons_creates,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transition) Reset() {
@@ -1618,6 +1656,13 @@ func (x *Transition) GetMarkerKind() crosssite.MarkerKind {
 		return x.MarkerKind
 	}
 	return crosssite.MarkerKind(0)
+}
+
+func (x *Transition) GetAbandonsCreates() bool {
+	if x != nil {
+		return x.AbandonsCreates
+	}
+	return false
 }
 
 type Halt struct {
@@ -1986,7 +2031,7 @@ var File_internal_shard_state_proto protoreflect.FileDescriptor
 
 const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/merge.proto\"\xde\b\n" +
+	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/merge.proto\"\xff\b\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bprotocol\x18\x02 \x01(\v2\x1b.serafin.crosssite.v1.StateR\bprotocol\x12\x19\n" +
@@ -2014,7 +2059,9 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x0eunmerged_nodes\x18{ \x03(\rR\runmergedNodes\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x123\n" +
 	"\x06limits\x18[ \x01(\v2\x1b.serafin.envelope.v1.LimitsR\x06limits\x12!\n" +
-	"\feffects_hash\x18\\ \x01(\x06R\veffectsHash\x120\n" +
+	"\feffects_hash\x18\\ \x01(\x06R\veffectsHash\x12\x1f\n" +
+	"\vhas_denials\x18e \x01(\bR\n" +
+	"hasDenials\x120\n" +
 	"\x04loss\x18< \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x122\n" +
 	"\x05forks\x18= \x01(\v2\x1c.serafin.shard.v1.ForkTotalsR\x05forks\x12#\n" +
 	"\rmissing_files\x182 \x03(\x06R\fmissingFiles\"h\n" +
@@ -2122,7 +2169,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\bis_gated\x18\x03 \x01(\bR\aisGated\x12O\n" +
 	"\x11peer_confirmation\x18\x0f \x01(\v2\".serafin.crosssite.v1.ConfirmationR\x10peerConfirmation\x12>\n" +
 	"\n" +
-	"lost_files\x182 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\tlostFiles\"\xc4\x02\n" +
+	"lost_files\x182 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\tlostFiles\"\xd4\x03\n" +
 	"\x06Append\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.RequestR\arequest\x12B\n" +
@@ -2131,15 +2178,21 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\bis_purge\x18\x05 \x01(\bR\aisPurge\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\tR\x04seal\x12\x1f\n" +
 	"\vsealed_hash\x18\a \x01(\fR\n" +
-	"sealedHash\x12\"\n" +
-	"\rmust_not_seal\x182 \x01(\bR\vmustNotSeal\"\xdc\x01\n" +
+	"sealedHash\x12\x1b\n" +
+	"\tis_denial\x18\b \x01(\bR\bisDenial\x120\n" +
+	"\x11failover_position\x18\t \x01(\x04H\x00R\x10failoverPosition\x88\x01\x01\x12)\n" +
+	"\x10overrides_denial\x18\n" +
+	" \x01(\bR\x0foverridesDenial\x12\"\n" +
+	"\rmust_not_seal\x182 \x01(\bR\vmustNotSealB\x14\n" +
+	"\x12_failover_position\"\x87\x02\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
 	"\x15grant_allows_takeover\x18\x02 \x01(\bR\x13grantAllowsTakeover\x12'\n" +
 	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\x12A\n" +
 	"\vmarker_kind\x18\x04 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\n" +
-	"markerKind\"M\n" +
+	"markerKind\x12)\n" +
+	"\x10abandons_creates\x18d \x01(\bR\x0fabandonsCreates\"M\n" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12-\n" +
 	"\x12confirmed_position\x18\x02 \x01(\x04R\x11confirmedPosition\"\xb5\x01\n" +
@@ -2277,6 +2330,7 @@ func file_internal_shard_state_proto_init() {
 		return
 	}
 	file_internal_shard_merge_proto_init()
+	file_internal_shard_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -18,11 +18,9 @@ const (
 )
 
 func (e *operationEvaluator) evaluateWrite(o *operation) {
-	if o.isCreateForPeer && e.forwarder.forwardCreate(o) {
-		return
-	}
+	o.isCreateForPeer = false
 	isNewCreate := isCreate(o.Request) && o.Kind == OperationKind_OPERATION_KIND_WRITE && !o.hasBeenProposed
-	if isNewCreate && o.MissingFileHash == nil && e.lease.hasLease() {
+	if isNewCreate && !o.mayExistAtPeer && o.MissingFileHash == nil && e.hasLeaseForCreates() {
 		// The key is almost always new, and it is looked up when the command applies.
 		e.appendRequest(o, nil)
 		return
@@ -50,9 +48,7 @@ func (e *operationEvaluator) evaluateWrite(o *operation) {
 func (e *operationEvaluator) evaluateNewStep(o *operation, target *history) {
 	switch {
 	case o.Kind == OperationKind_OPERATION_KIND_FIND_CREATE:
-		if e.ensureLeadership(o) {
-			e.operations.finishOperation(o, &Result{})
-		}
+		e.answerLookup(o)
 	case target == nil && !e.ensureKeyIsFreeAtPeer(o):
 	case target != nil && e.operations.awaitCreate(o, target):
 	case o.MissingFileHash == nil:
@@ -66,23 +62,6 @@ func (e *operationEvaluator) evaluateNewStep(o *operation, target *history) {
 
 func newMissingFileError(o *operation) *problem.Error {
 	return problem.Errorf(problem.FileNotFound, "no file with sha256 %x has been uploaded", o.MissingFileHash)
-}
-
-// ensureKeyIsFreeAtPeer reports whether a create may go ahead. Under a lease this site holds every create
-// that the peer has acknowledged. Without one it asks the peer, unless the peer cannot answer.
-func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
-	switch {
-	case o.isKeyFreeAtPeer || e.peer.isAbsent || e.lease.hasLease():
-		return true
-	case o.Request.IdempotencyKey == "" && !o.Request.IsBulk:
-		// The key derives from a random request id, which only this site has received.
-		return true
-	case o.probeResult == nil && e.lease.isProbeUseful():
-		e.lease.waiters = append(e.lease.waiters, o.suspend())
-	default:
-		e.forwarder.forwardOperation(o)
-	}
-	return false
 }
 
 // appendRequest queues the request for a command once its files are where the seam requires them.
@@ -191,7 +170,7 @@ func (e *operationEvaluator) evaluateUpload(o *operation) {
 }
 
 func (e *operationEvaluator) queueAppend(o *operation) {
-	o.isProposed, o.hasBeenProposed = true, true
+	o.isProposed, o.hasBeenProposed, o.isDenial, o.failoverPosition = true, true, false, e.protocol.GetFailoverPosition()
 	e.operations.appendQueue = append(e.operations.appendQueue, o)
 }
 
@@ -212,7 +191,7 @@ func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
 		if o.isFinished {
 			continue
 		}
-		if e.needsPin(o) {
+		if !o.isDenial && e.needsPin(o) {
 			// A cleanup round began while the operation was queued.
 			o.isProposed = false
 			e.operations.parkOperation(o)
@@ -224,6 +203,12 @@ func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
 			IsPurge: o.Kind == OperationKind_OPERATION_KIND_PURGE,
 			// Another step of the same envelope may apply first, and make this one the last.
 			MustNotSeal: !o.hasSealedFiles && !isCreate(o.Request) && e.machine.isVersionActive(clusterversion.Recovery),
+		}
+		if o.isDenial {
+			added = &Append{EnvelopeKey: o.EnvelopeKey, IsDenial: true}
+		}
+		if isCreate(o.Request) && e.machine.isVersionActive(clusterversion.Recovery) {
+			added.FailoverPosition, added.OverridesDenial = new(o.failoverPosition), o.overridesDenial
 		}
 		command.Appends, proposed = append(command.Appends, added), append(proposed, o)
 		size += added.SizeVT()
@@ -243,6 +228,8 @@ func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
 			o.isProposed, o.isLeadershipConfirmed = false, true
 			switch {
 			case o.isFinished:
+			case o.isDenial:
+				e.operations.evaluateOperation(o)
 			case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD && result.isAppended[index]:
 				e.operations.finishOperation(o, &Result{})
 			default:

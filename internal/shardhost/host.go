@@ -51,12 +51,16 @@ type Host struct {
 	ctx      context.Context
 }
 
+// verdictRenewalTimeout is how long after a fence the site may take to find that its peer answers.
+const verdictRenewalTimeout = 3 * time.Second
+
 // New registers the handler of shard calls. Background work ends with ctx.
 func New(ctx context.Context, options Options) *Host {
 	h := &Host{options: options, ctx: ctx}
 	h.router = newRouter(h)
 	h.Announcer = newFileAnnouncer(h.router)
 	h.activity.onActivation, h.options.Replica.IsNodeActive = h.NotifyChange, h.activity.isActive
+	h.options.Replica.IsRecentlyFenced = func() bool { return options.Transport.WasIsolatedWithin(verdictRenewalTimeout) }
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
 	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)
 	options.Transport.Handle(methodCallForPeer, transport.ScopeSite, h.handleCallForPeer)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 )
 
@@ -18,6 +19,15 @@ type createRecord struct {
 	firstAppendTime time.Duration
 	// firstRequestTimes holds, for each origin, the start of the first request, or 0.
 	firstRequestTimes [2]time.Duration
+	// firstSite got the first request, at startTime.
+	firstSite *site
+	startTime time.Duration
+	// isUnreported is set for a site that got a request which did not report an attempt at its peer.
+	isUnreported [2]bool
+	// followsTakeover is set if a site appended a create after it had taken over, or declared its peer destroyed.
+	followsTakeover bool
+	// isAppendedAlone is set if a site appended a create while its peer seemed absent.
+	isAppendedAlone bool
 }
 
 func (o *oracle) getCreateRecord(key ids.EnvelopeKey) *createRecord {
@@ -51,6 +61,10 @@ func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
 			o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", origin.id, keyDescription(key), keyDescription(otherKey))
 		}
 	}
+	record.isAppendedAlone = record.isAppendedAlone || leader == nil || leader.mayTreatPeerAsAbsent()
+	if protocol := origin.getView().header.Protocol; protocol.IsDetached && protocol.TakeoverPosition > protocol.DetachPosition || protocol.Recovery.GetIsPeerDestroyed() {
+		record.followsTakeover = true
+	}
 	if len(record.keys) == 0 {
 		record.firstAppendTime = o.now
 	}
@@ -63,14 +77,36 @@ func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
 	}
 }
 
-// checkMirroredCreate allows two envelopes for one key only if a site was detached or lost since the first was appended.
+// checkMirroredCreate allows two envelopes for one key only if a site was lost, or was cut off from its peer. Unless
+// the other has taken over, each site must also have got a request that did not report an attempt at the other.
 func (v *view) checkMirroredCreate(key ids.EnvelopeKey) {
 	if v.header.Protocol.IsSkipping {
 		v.coverage["create kept after a takeover"]++
 	}
 	otherKey, isFound := v.findDuplicate(key)
-	if isFound && max(v.oracle.lastDetachedTime, v.oracle.lastLossTime) < v.oracle.getCreateRecord(key).firstAppendTime {
-		v.failCheck("exactly once", "site %s holds both %v and %v, although both sites were attached", v.site.id, keyDescription(key), keyDescription(otherKey))
+	if !isFound {
+		return
+	}
+	if objection := v.oracle.findObjectionToDuplicate(v.oracle.getCreateRecord(key)); objection != "" {
+		v.failCheck("exactly once", "site %s holds both %v and %v, although %s", v.site.id, keyDescription(key), keyDescription(otherKey), objection)
+	}
+}
+
+func (o *oracle) findObjectionToDuplicate(record *createRecord) string {
+	wasCutOff := func(s *site) bool {
+		return s.lastPeerAbsenceTime >= record.startTime || s.group.leader != nil && s.group.leader.mayTreatPeerAsAbsent()
+	}
+	switch {
+	case o.lastLossTime >= record.firstAppendTime:
+		return ""
+	case o.lastDetachedTime < record.firstAppendTime:
+		return "both sites were attached"
+	case !record.isAppendedAlone && !slices.ContainsFunc(o.sites[:], wasCutOff):
+		return "each site reached the other"
+	case !record.followsTakeover && record.isUnreported != [2]bool{true, true}:
+		return "one site was told of the attempt at the other, and did not take over"
+	default:
+		return ""
 	}
 }
 
@@ -122,4 +158,9 @@ func (l *workload) newCreateWithoutFiles() write {
 	create := l.newCreate(false)
 	create.request.Files, create.staged = nil, nil
 	return create
+}
+
+// reportsAttempts reports whether the client of request tells a site of its attempt at the other.
+func reportsAttempts(request *envelope.Request) bool {
+	return isCreate(request) && request.RequestId[0]%2 == 0
 }

@@ -91,8 +91,8 @@ func getWriteIdentity(key ids.EnvelopeKey, request *envelope.Request) writeIdent
 		// The request does not name the id epoch.
 		key = key.WithMask(key.GetMask(ids.EnvelopeKey{}))
 	}
-	if request.IsBulk {
-		// Either site may create the row.
+	if request.IsBulk || reportsAttempts(request) {
+		// Either site may create the envelope.
 		key = key.WithOrigin(ids.SiteA)
 	}
 	return writeIdentity{key, string(request.Fingerprint)}

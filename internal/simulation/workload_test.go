@@ -186,11 +186,18 @@ func (l *workload) sendWrite(target *site, sent write) *request {
 	if isCreate(sent.request) {
 		key = key.WithOrigin(target.id)
 		l.recordCreate(key)
-		// A bulk row names the origin of row 0, and falls back to the site that received it.
-		if origin := ids.Site(sent.request.RequestId[0] % 2); sent.request.IsBulk && origin != target.id {
-			key = key.WithOrigin(origin)
-			l.recordCreate(key)
+		record := l.oracle.getCreateRecord(key)
+		if record.firstSite == nil {
+			record.firstSite, record.startTime = target, l.now
 		}
+		// A bulk row names the origin of row 0. Half of the other clients name the site of their first attempt.
+		if sent.request.IsBulk {
+			key = key.WithOrigin(ids.Site(sent.request.RequestId[0] % 2))
+		} else if reportsAttempts(sent.request) {
+			key = key.WithOrigin(record.firstSite.id)
+		}
+		l.recordCreate(key)
+		record.isUnreported[target.id] = record.isUnreported[target.id] || key.GetOrigin() == target.id
 	}
 	r := l.newRequest(target, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: sent.request})
 	r.prepareFiles(sent.staged)

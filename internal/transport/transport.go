@@ -48,13 +48,14 @@ type route struct {
 // Transport is one process's endpoint. Its methods are safe for concurrent use. They copy the
 // payload, except a Body, before they return, and none but Call blocks.
 type Transport struct {
-	options      Options
-	handlers     [256]atomic.Pointer[registration]
-	isIsolated   atomic.Bool
-	isRecovery   [256]atomic.Bool
-	onEvent      atomic.Pointer[func(ids.NodeID, Event)]
-	onFailure    atomic.Pointer[func(ids.NodeID)]
-	removedNodes atomic.Pointer[[]ids.NodeID]
+	options          Options
+	handlers         [256]atomic.Pointer[registration]
+	isolationEndTime atomic.Pointer[time.Time]
+	isIsolated       atomic.Bool
+	isRecovery       [256]atomic.Bool
+	onEvent          atomic.Pointer[func(ids.NodeID, Event)]
+	onFailure        atomic.Pointer[func(ids.NodeID)]
+	removedNodes     atomic.Pointer[[]ids.NodeID]
 	// outdatedNodes has a key for each node whose program was refused.
 	outdatedNodes sync.Map
 
@@ -89,7 +90,18 @@ func (t *Transport) Handle(method Method, scope Scope, handler Handler) {
 func (t *Transport) SetFailureObserver(observe func(ids.NodeID)) { t.onFailure.Store(&observe) }
 
 // SetIsolated stops or resumes all requests to and from processes outside this site, except recovery traffic.
-func (t *Transport) SetIsolated(isIsolated bool) { t.isIsolated.Store(isIsolated) }
+func (t *Transport) SetIsolated(isIsolated bool) {
+	if !isIsolated && t.isIsolated.Load() {
+		t.isolationEndTime.Store(new(time.Now()))
+	}
+	t.isIsolated.Store(isIsolated)
+}
+
+// WasIsolatedWithin reports whether IsIsolated was true at some time in the last period.
+func (t *Transport) WasIsolatedWithin(period time.Duration) bool {
+	isIsolated, endTime := t.isIsolated.Load(), t.isolationEndTime.Load()
+	return isIsolated || endTime != nil && time.Since(*endTime) < period
+}
 
 // IsIsolated returns the last argument of SetIsolated.
 func (t *Transport) IsIsolated() bool { return t.isIsolated.Load() }

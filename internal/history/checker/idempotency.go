@@ -19,10 +19,35 @@ func (x *index) groupEnvelopesByKey() map[createKey][]string {
 	return envelopeIDs
 }
 
-// checkOneEnvelopePerKey allows a second envelope for a key only if a create was sent during an outage, or before both
-// sites had reported in_sync after it.
+// checkOneEnvelopePerKey allows a second envelope for a key only if a site accepted it while it was cut off, or
+// has lost disks. If one site was told of the attempt at the other, that site must also have been able to take over.
 func checkOneEnvelopePerKey(x *index, report reportFunc) {
-	separations := x.listSeparations()
+	cutOffs := map[string][]history.Interval{}
+	for _, site := range history.Sites {
+		cutOffs[site] = x.listCutOffs(site)
+	}
+	for key, envelopeIDs := range x.groupEnvelopesByKey() {
+		if len(envelopeIDs) < 2 {
+			continue
+		}
+		creates := x.createGroups[key]
+		isCutOff := func(o *operation) bool { return overlapsAny(o.Interval, cutOffs[o.Site], 0) }
+		if !slices.ContainsFunc(creates, isCutOff) {
+			report("one idempotency key made the envelopes %v although no site was cut off: %v", envelopeIDs, creates)
+		} else if slices.ContainsFunc(history.Sites[:], func(site string) bool { return x.mustWaitForPeer(site, creates) }) {
+			report("one idempotency key made the envelopes %v although a site knew of the other attempt and could not take over: %v", envelopeIDs, creates)
+		}
+	}
+}
+
+// listCutOffs returns the times in which site may accept a create without its peer. Each lasts until both sites have
+// reported in_sync. The site's own fence is none.
+func (x *index) listCutOffs(site string) []history.Interval {
+	separations := slices.DeleteFunc(x.listSeparations(), func(separation history.Interval) bool {
+		return slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
+			return fault.Kind == history.Fence && fault.Target == site && getDowntime(fault) == separation
+		})
+	})
 	isInSync := func(status client.SiteStatus) bool { return status.State == client.StateInSync }
 	for index, separation := range separations {
 		for _, site := range history.Sites {
@@ -33,12 +58,26 @@ func checkOneEnvelopePerKey(x *index, report reportFunc) {
 			separations[index].End += recoveryAllowance
 		}
 	}
-	for key, envelopeIDs := range x.groupEnvelopesByKey() {
-		isSeparated := func(o *operation) bool { return overlapsAny(o.Interval, separations, 0) }
-		if creates := x.createGroups[key]; len(envelopeIDs) > 1 && !slices.ContainsFunc(creates, isSeparated) {
-			report("one idempotency key made the envelopes %v while both sites were in sync: %v", envelopeIDs, creates)
+	return separations
+}
+
+// mustWaitForPeer reports whether each of creates at site reported an attempt at its peer, and no takeover or loss of disks can
+// have preceded one.
+func (x *index) mustWaitForPeer(site string, creates []*operation) bool {
+	peer, hasAttempt := history.GetPeerSite(site), false
+	takeoverCauses := slices.Concat(x.siteOutages[peer], x.listCuts(peer, history.Witness))
+	isInSync := func(status client.SiteStatus) bool { return status.State == client.StateInSync }
+	for _, o := range creates {
+		followsCause := func(cause history.Interval) bool {
+			return cause.Start <= o.End+hangLimit && o.Start <= max(cause.End+recoveryAllowance, x.findStatusTime(site, cause.End+singleSiteLimit, isInSync))
 		}
+		if x.hasLostDisks(o.Site, history.Interval{Start: creates[0].Start, End: o.End}) ||
+			o.Site == site && (!o.ReportsOtherSite || slices.ContainsFunc(takeoverCauses, followsCause)) {
+			return false
+		}
+		hasAttempt = hasAttempt || o.Site == site
 	}
+	return hasAttempt
 }
 
 func checkIdempotency(x *index, report reportFunc) {

@@ -453,6 +453,13 @@ var plantedBugs = map[string][]historyCase{
 			b.now += 2 * recoveryAllowance
 			b.applyWrite("a", "second", create.Request)
 		}},
+		{"site creates in a link cut although it knows of the other attempt", func(b *builder, _ *operation) {
+			b.runDuringFault(linkCut, func() {
+				request := b.newRequest(client.StepCreate, "")
+				b.applyWrite("a", "second", request).End += time.Second
+				b.applyWrite("b", "third", request).ReportsOtherSite = true
+			})
+		}},
 		{"one create at both healthy sites", func(b *builder, _ *operation) { createAtBothSites(b) }},
 		{"one create at both sites after they have caught up", func(b *builder, _ *operation) {
 			b.runDuringFault(linkCut, func() {})

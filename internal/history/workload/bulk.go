@@ -34,6 +34,7 @@ func (t *task) sendLargeBulks() {
 // sendRows sends one bulk send, sometimes again at the other site, and returns the rows of the last attempt.
 func (t *task) sendRows(file tenantFile, rowCount int, parties []client.Party) (operations []*history.Operation) {
 	rows := t.recorder.NewBulkRows(rowCount, parties, []history.File{file.File})
+	rows[0].ReportsAttempts = reportsAttempts(rows[0])
 	attempt := func(target history.Target) *history.Operation {
 		operations = t.recorder.SendBulk(t.ctx, target, rows)
 		return operations[max(slices.IndexFunc(operations, (*history.Operation).IsRetryable), 0)]

@@ -55,12 +55,16 @@ func (t *task) drawFile() history.File {
 func (t *task) newCreate(parties []client.Party) *history.Request {
 	request := t.recorder.NewRequest(client.StepCreate)
 	request.Parties, request.Files, request.IsMultipart = parties, []history.File{t.drawFile()}, true
+	request.ReportsAttempts = reportsAttempts(request)
 	if t.isExtended {
 		// An inbox is then small enough to be listed whole.
 		parties[0].Email = request.ID + emailDomain
 	}
 	return request
 }
+
+// reportsAttempts selects half of the creates. The others stand for callers that keep no state between attempts.
+func reportsAttempts(request *history.Request) bool { return request.Key[len(request.Key)-1]%2 == 0 }
 
 func (t *task) sendWrite(sent write, site string) *history.Operation {
 	return t.retryAttempts(sent.tenant, site, func(target history.Target) *history.Operation {

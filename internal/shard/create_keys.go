@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/problem"
+)
+
+// This file decides which site may create an envelope for a key that this site does not know.
+
+// keyEvidence is what a create has learned about its key at the peer.
+type keyEvidence struct {
+	// mayExistAtPeer means that the peer may have received the create, now or in an earlier attempt.
+	mayExistAtPeer bool
+	// isKeyFreeAtPeer is the answer to a lookup that was sent at the failover position lookupPosition.
+	isKeyFreeAtPeer bool
+	lookupPosition  uint64
+
+	// These are the fields of the operation's next Append.
+	isDenial, overridesDenial bool
+	failoverPosition          uint64
+}
+
+// ensureKeyIsFreeAtPeer reports whether a create may go ahead. Under a lease this site holds every create
+// that the peer has acknowledged. Without one it asks the peer for a denial, unless the peer cannot answer.
+func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
+	isDenied := e.machine.isDenied(o.key.GetCreateKey())
+	isDeniedAtPeer := o.isKeyFreeAtPeer && o.lookupPosition == e.protocol.GetFailoverPosition()
+	// If both sites have denied a key, one must go on.
+	o.overridesDenial = isDeniedAtPeer && e.protocol.WinsTieBreak() || e.peer.isDestroyed()
+	switch {
+	case o.overridesDenial || isDeniedAtPeer && !isDenied:
+		return true
+	case o.Request.IdempotencyKey == "" && !o.Request.IsBulk:
+		// The key derives from a random request id, which only this site has received.
+		return true
+	case e.peer.isAbsent && e.isRecentlyFenced():
+		e.operations.parkOperation(o)
+	case isDenied || o.mayExistAtPeer:
+		return e.resolveKeyInDoubt(o, isDenied)
+	case e.peer.isAbsent && !o.isForwarded || e.hasLeaseForCreates():
+		return true
+	case o.probeResult == nil && e.lease.isProbeUseful() && !e.peer.isAbsent:
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
+	default:
+		e.forwarder.lookUpKey(o)
+	}
+	return false
+}
+
+// resolveKeyInDoubt is ensureKeyIsFreeAtPeer for a key that the peer may be creating.
+func (e *operationEvaluator) resolveKeyInDoubt(o *operation, isDenied bool) bool {
+	isPeerAbsent, canDeny := e.peer.isAbsent || e.peer.isOutOfService(), e.machine.isVersionActive(clusterversion.Recovery)
+	switch {
+	case !isDenied && isPeerAbsent && e.protocol.IsSkipping:
+		return true
+	case !isDenied && canDeny:
+		// The doubt then also stops a repeat that does not know of it.
+		e.queueDenial(o)
+	case isPeerAbsent && e.failover.isHandoffOverdue():
+		e.operations.failOperation(o, e.operations.newKeyInDoubtError())
+	case isPeerAbsent:
+		e.operations.parkOperation(o)
+	case canDeny && e.protocol.WinsTieBreak():
+		e.forwarder.lookUpKey(o)
+	default:
+		o.isCreateForPeer = true
+		e.forwarder.forwardOperation(o)
+	}
+	return false
+}
+
+// answerLookup tells the caller that this site does not know the key.
+func (e *operationEvaluator) answerLookup(o *operation) {
+	if o.isForwarded && e.machine.isVersionActive(clusterversion.Recovery) && !e.machine.isDenied(o.key.GetCreateKey()) {
+		e.queueDenial(o)
+	} else if e.ensureLeadership(o) {
+		e.operations.finishOperation(o, &Result{})
+	}
+}
+
+func (e *operationEvaluator) queueDenial(o *operation) {
+	o.isProposed, o.isDenial, o.failoverPosition = true, true, e.protocol.GetFailoverPosition()
+	e.operations.appendQueue = append(e.operations.appendQueue, o)
+}
+
+// lookUpKey may send a forwarded create back as a lookup, which goes no further.
+func (f *forwarder) lookUpKey(o *operation) {
+	o.isKeyFreeAtPeer, o.lookupPosition = false, f.protocol.GetFailoverPosition()
+	if f.peer.isOutOfService() {
+		f.forwardOperation(o)
+	} else {
+		f.forwardQueue = append(f.forwardQueue, o.suspend())
+	}
+}
+
+// hasLeaseForCreates is false while the peer may still use a lease from before this site's Detach. Both
+// sites could then create a key without asking, and only the create of an attached site can be withdrawn.
+func (e *operationEvaluator) hasLeaseForCreates() bool {
+	return (!e.protocol.IsDetached || e.peer.getEvidence().HaveIssuedLeasesExpired) && e.lease.hasLease()
+}
+
+// isDestroyed accepts any empty group at the initial cluster version, which does not record a declaration.
+func (p *peerView) isDestroyed() bool {
+	return p.isAbsent && p.protocol.Recovery.GetIsPeerDestroyed() || p.isEmpty() && !p.machine.isVersionActive(clusterversion.Recovery)
+}
+
+func (s *operationScheduler) newKeyInDoubtError() *problem.Error {
+	return problem.Unavailablef(problem.ReasonKeyInDoubt,
+		"site %s may have an envelope with this Idempotency-Key and has not answered; repeat the request there, or here later", s.machine.getPeerSite())
+}
+
+// describeFailedCreate marks the 503 of a create that this site has neither proposed nor stored.
+func (s *operationScheduler) describeFailedCreate(o *operation, failure *problem.Error) *problem.Error {
+	if o.hasBeenProposed || o.IsAmbiguous || s.machine.decideCreate(o.key).verdict != verdictAppend {
+		return failure
+	}
+	if o.mayExistAtPeer || o.isAmbiguous || o.isCreateForPeer || s.machine.isDenied(o.key.GetCreateKey()) {
+		failure = s.newKeyInDoubtError()
+	}
+	return failure.WithNotApplied()
+}
