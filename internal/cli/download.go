@@ -47,7 +47,7 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 		return err
 	}
 	outputDirectory = cmp.Or(outputDirectory, archive.SanitizeName(envelopeID))
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(vfs.Default, outputDirectory); err != nil {
 		return err
 	}
 	bar := s.newFileProgressBar(files)
