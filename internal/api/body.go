@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -82,7 +83,8 @@ func (c *call) hasSmallBody() bool {
 func (c *call) readSmallBody() ([]byte, error) {
 	data := c.reserveBuffer(c.request.ContentLength)
 	_, err := io.ReadFull(&c.body, data)
-	return data, err
+	// ReadFull drops an error that arrives with the last bytes.
+	return data, cmp.Or(err, c.body.getFailure())
 }
 
 // readAll buffers JSON text and charges its memory. declaredLength is -1 if unknown.

@@ -48,7 +48,7 @@ func (c *call) getFile() error {
 		return nil
 	}
 	rangeHeader := string(c.exchange.GetHeader("Range"))
-	if condition := string(c.exchange.GetHeader("If-Range")); condition != "" && condition != entityTag {
+	if condition := string(c.exchange.GetHeader("If-Range")); condition != "" && condition != entityTag || c.exchange.CountHeaders("Range") > 1 {
 		rangeHeader = ""
 	}
 	selected, isSatisfiable := parseRange(rangeHeader, size)

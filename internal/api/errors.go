@@ -100,8 +100,8 @@ func (c *call) logError(err error) {
 }
 
 func (c *call) writeError(err error) {
-	// A failed body is the cause of whatever error followed.
-	if failure := c.body.getFailure(); failure != nil {
+	// A failed body is the cause of whatever error followed, unless the store may have applied the request.
+	if failure := c.body.getFailure(); failure != nil && !c.hasSubmittedWrite {
 		err = failure
 	}
 	document := c.newProblemDocument(err)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"mime"
 	"mime/multipart"
+	"slices"
 	"sync"
 
 	"serafin.example/store/internal/envelope"
@@ -22,6 +23,10 @@ const (
 	requestPartName    = "request"
 	// maxPartHeaderLength replaces the limit of 10 MiB in mime/multipart.
 	maxPartHeaderLength = 64 << 10
+	// maxEpilogueLength bounds what is read after the final boundary before the request is submitted.
+	maxEpilogueLength = 64 << 10
+	// maxPaddingLength bounds the spaces after a final boundary that no line break follows.
+	maxPaddingLength = 128
 	// readBufferSize avoids a system call for each 4 KiB that mime/multipart reads.
 	readBufferSize = 64 << 10
 )
@@ -76,6 +81,9 @@ func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, 
 		return nil, nil, err
 	}
 	staged, err := c.stageParts(parts, service.StageTarget{Key: envelopeKey, Request: request})
+	if err == nil {
+		err = parts.discardEpilogue()
+	}
 	if err != nil {
 		service.AbandonFiles(staged)
 	}
@@ -84,13 +92,14 @@ func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, 
 
 // partReader reads the parts of a multipart body in turn. Its errors are io.EOF or a *problem.Error.
 type partReader struct {
+	body      io.Reader
 	input     io.LimitedReader
 	multipart *multipart.Reader
 	current   *multipart.Part
 }
 
 func newPartReader(body io.Reader, boundary string) *partReader {
-	r := &partReader{input: io.LimitedReader{R: body}}
+	r := &partReader{body: body, input: io.LimitedReader{R: &truncationDetector{source: body, finalBoundary: "--" + boundary + "--"}}}
 	r.multipart = multipart.NewReader(&r.input, boundary)
 	return r
 }
@@ -101,7 +110,7 @@ func (r *partReader) openNextPart() (name string, found bool, err error) {
 	switch {
 	case r.input.N == 0:
 		return "", false, problem.Errorf(problem.InvalidRequest, "the header of a part exceeds %d bytes", maxPartHeaderLength)
-	case err == io.EOF: // Not errors.Is: NextPart wraps io.EOF if the final boundary is missing.
+	case err == io.EOF: // Not errors.Is: NextPart wraps io.EOF if the last line is not the final boundary.
 		return "", false, nil
 	case err != nil:
 		return "", false, newMultipartError(err)
@@ -114,6 +123,31 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 	length, err := r.current.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = newMultipartError(err)
+	}
+	return length, err
+}
+
+// discardEpilogue reads the rest of the body, so that invalid framing refuses the request before it is submitted.
+func (r *partReader) discardEpilogue() error {
+	_, err := io.Copy(io.Discard, io.LimitReader(r.body, maxEpilogueLength))
+	return err
+}
+
+// truncationDetector returns io.EOF only directly after finalBoundary. Otherwise NextPart would report a
+// body that ends inside a part's header as complete.
+type truncationDetector struct {
+	source        io.Reader
+	finalBoundary string
+	tail          []byte
+}
+
+func (d *truncationDetector) Read(buffer []byte) (int, error) {
+	length, err := d.source.Read(buffer)
+	tailLength := len(d.finalBoundary) + maxPaddingLength
+	d.tail = append(d.tail, buffer[max(length-tailLength, 0):length]...)
+	d.tail = slices.Delete(d.tail, 0, max(len(d.tail)-tailLength, 0))
+	if errors.Is(err, io.EOF) && !bytes.HasSuffix(bytes.TrimRight(d.tail, " \t"), []byte(d.finalBoundary)) {
+		err = io.ErrUnexpectedEOF
 	}
 	return length, err
 }

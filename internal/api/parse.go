@@ -4,7 +4,6 @@ import (
 	"math"
 	"net/url"
 	"strconv"
-	"time"
 	"unicode/utf8"
 
 	"serafin.example/store/internal/envelope"
@@ -133,9 +132,9 @@ func (d *decoder) readExternalID() string {
 // readExpiryTime accepts a past time, because the repeat of a create must succeed at any later time.
 func (d *decoder) readExpiryTime() int64 {
 	text := d.readBytes()
-	instant, err := time.Parse(time.RFC3339, string(text))
-	if err != nil || instant.UnixMicro() <= 0 || instant.UTC().Year() > maxYear {
-		d.rejectValue(problem.InvalidRequest, "is %.80q; expected an RFC 3339 time from 1970 to %d, such as %s", text, maxYear, exampleTime)
+	instant, isValid := parseTime(string(text))
+	if !isValid || instant.UnixMicro() <= 0 || instant.UTC().Year() > maxYear {
+		d.rejectValue(problem.InvalidRequest, "is %.80q; expected an RFC 3339 time after 1970-01-01T00:00:00Z and up to the year %d, such as %s", text, maxYear, exampleTime)
 	}
 	return instant.UnixMicro()
 }
@@ -220,10 +219,13 @@ func (d *decoder) readMetadata() (metadata []*envelope.MetadataEntry) {
 		return nil
 	}
 	d.readObject(func(name []byte) {
+		entry := &envelope.MetadataEntry{Key: string(name)}
+		if d.skipNull() {
+			return
+		}
 		if len(metadata) == envelope.MaxMetadataEntryCount {
 			d.rejectValue(problem.TooLarge, "exceeds the limit of %d entries", envelope.MaxMetadataEntryCount)
 		}
-		entry := &envelope.MetadataEntry{Key: string(name)}
 		entry.Value = string(d.readBytes())
 		metadata = append(metadata, entry)
 	})

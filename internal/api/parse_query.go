@@ -69,8 +69,8 @@ func (p *queryParser) readTime(name string) *time.Time {
 	if !p.values.Has(name) {
 		return nil
 	}
-	instant, err := time.Parse(time.RFC3339, p.values.Get(name))
-	if err != nil {
+	instant, isValid := parseTime(p.values.Get(name))
+	if !isValid {
 		p.rejectQuery(`%s is %.80q; expected an RFC 3339 time such as %s, with any "+" written as %%2B`, name, p.values.Get(name), exampleTime)
 	}
 	return &instant

@@ -46,7 +46,7 @@ func TestParseCreateErrors(t *testing.T) {
 		`{"parties":[{"status":"signed"}]}`:  "invalid_request: parties[0].status is an unknown member",
 		`{"documents":[{"name":"a"}]}`:       "invalid_request: documents[0] lacks the required member sha256",
 		`{"documents":[{"sha256":"abc"}]}`:   `invalid_request: documents[0].sha256 is invalid: "abc"`,
-		`{"metadata":{"0":null}}`:            "invalid_request: metadata.0 is null; expected a string",
+		`{"metadata":{"0":true}}`:            "invalid_request: metadata.0 is true; expected a string",
 		`{}`:                                 "invalid_request: parties has no entry",
 
 		`{` + newMetadataJSON("k", 51) + `}`:                 "too_large: metadata.k50 exceeds the limit of 50",

@@ -45,7 +45,10 @@ func (c *call) listEvents() error {
 			return err
 		}
 		query.StopWaiting = c.http.GetStopping()
-		c.cancelOnDisconnect()
+		// A client that has only half-closed its connection still reads the page, so c.ctx stays valid.
+		disconnected := make(chan struct{})
+		query.Disconnected, c.trace.isLongRunning = disconnected, true
+		c.exchange.WatchDisconnect(func() { close(disconnected) })
 	}
 	page, err := c.Store.ReadFeed(c.ctx, c.identity.Tenant, query)
 	if err != nil {

@@ -104,7 +104,7 @@ func (r *compiledRoute) acceptsValue(value string) bool {
 	if r.wildcardName == "" {
 		return value == ""
 	}
-	return r.isRemainder || value != "" && !strings.Contains(value, "/")
+	return r.isRemainder || value != "" && value != "." && value != ".." && !strings.Contains(value, "/")
 }
 
 func (c *call) dispatchRequest() error {

@@ -54,7 +54,7 @@ func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query ser
 	deadline := time.Now().Add(query.Wait)
 	shared := c.feedReads.joinRead(feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != service.CursorNow}, c.runFeedRead)
 	defer c.feedReads.leaveRead(shared)
-	return shared.waitForPage(ctx, deadline, query.StopWaiting)
+	return shared.waitForPage(ctx, deadline, query)
 }
 
 // runFeedRead returns from a long poll only with events or an error.

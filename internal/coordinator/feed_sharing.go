@@ -81,8 +81,8 @@ func (s *sharedFeedReads) leaveRead(shared *sharedFeedRead) {
 	}
 }
 
-// waitForPage ends a long poll with the empty page at deadline, or when stop is closed.
-func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, stop <-chan struct{}) (service.FeedPage, error) {
+// waitForPage ends a long poll with the empty page at deadline, or when a channel of query is closed.
+func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, query service.FeedQuery) (service.FeedPage, error) {
 	select {
 	case <-r.waiting:
 	case <-r.done:
@@ -95,7 +95,9 @@ func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, st
 		case <-time.After(min(time.Until(deadline), progressInterval)):
 		case <-r.done:
 			return r.page, r.err
-		case <-stop:
+		case <-query.StopWaiting:
+			return r.emptyPage, nil
+		case <-query.Disconnected:
 			return r.emptyPage, nil
 		case <-ctx.Done():
 			return service.FeedPage{}, ctx.Err()

@@ -35,7 +35,7 @@ func TestEqualLongPollsShareOneReadAndKeepTheirDeadlines(t *testing.T) {
 			polls.Go(func() {
 				shared := reads.joinRead(feedReadKey{tenant: tenant, isLongPoll: true}, runRead)
 				defer reads.leaveRead(shared)
-				page, _ := shared.waitForPage(t.Context(), time.Now().Add(time.Second+time.Duration(index)*time.Minute), nil)
+				page, _ := shared.waitForPage(t.Context(), time.Now().Add(time.Second+time.Duration(index)*time.Minute), service.FeedQuery{})
 				cursors[index] = page.Cursor
 			})
 			synctest.Wait()

@@ -19,6 +19,9 @@ import (
 // readBufferSize holds the head and body of an action with a small file, so one read gets both.
 const readBufferSize = 8 << 10
 
+// maxEmptyLineBytes bounds the line breaks that an idle connection discards.
+const maxEmptyLineBytes = 16
+
 // The states of a connection. Shutdown closes only an idle one.
 const (
 	stateIdle = iota
@@ -67,8 +70,13 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 	if c.server.isStopping.Load() {
 		return false
 	}
-	c.socket.limitEachRead(timeout)
-	_, err := c.reader.Peek(1)
+	c.socket.limitAllReads(timeout)
+	next, err := c.reader.Peek(1)
+	// An empty line after a body does not start a request (RFC 9112, section 2.2).
+	for count := 0; err == nil && count < maxEmptyLineBytes && bytes.ContainsAny(next, lineEnd); count++ {
+		_, _ = c.reader.Discard(1) // The byte is buffered.
+		next, err = c.reader.Peek(1)
+	}
 	return err == nil && c.state.CompareAndSwap(stateIdle, stateActive)
 }
 

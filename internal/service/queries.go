@@ -48,6 +48,8 @@ type FeedQuery struct {
 	// Wait is how long to wait if there is no event. The wait also ends when StopWaiting is closed.
 	Wait        time.Duration
 	StopWaiting <-chan struct{}
+	// Disconnected has the same effect. It is closed when the client has closed its side of the connection.
+	Disconnected <-chan struct{}
 }
 
 // FeedPage is the body of GET /v1/events.
