@@ -71,7 +71,7 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 		client: c, handleResult: handleResult, rows: newRowTracker(len(request.Rows)),
 		call: call{method: http.MethodPost, path: "/v1/bulk-sends", idempotencyKey: idempotencyKey, body: body, isCreate: true},
 	}
-	send.call.handleResponse, send.call.getRows = send.readResults, send.rows.startAttempt
+	send.call.handleResponse, send.call.getRows = send.readResults, send.selectRows
 	return c.trackWrite(&send.call, func() (err error) {
 		for isFirst := true; err == nil && (isFirst || send.rows.missingCount > 0); isFirst = false {
 			err = c.send(ctx, &send.call)
@@ -94,6 +94,15 @@ type bulkLine struct {
 	Receipt
 	Row   *int     `json:"row"`
 	Error *Problem `json:"error"`
+}
+
+// selectRows omits the header without retries, because it also lets a site stop early.
+func (s *bulkSend) selectRows() string {
+	ranges := s.rows.startAttempt()
+	if s.client.retryTimeout == 0 {
+		return ""
+	}
+	return ranges
 }
 
 func (s *bulkSend) readResults(response *http.Response) error {

@@ -1,9 +1,12 @@
 package client
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 const (
-	// rowsHeaderName lists the rows that a repeated bulk send still needs, such as "0-99,250".
+	// rowsHeaderName lists the rows that a bulk send still needs, such as "0-99,250".
 	rowsHeaderName = "Serafin-Rows"
 	// maxRowsHeaderLength stays below the 8 KiB that common proxies allow. Further rows get further requests.
 	maxRowsHeaderLength = 6000
@@ -36,7 +39,7 @@ func (t *rowTracker) markHandled(rowIndex int) {
 	t.missingCount--
 }
 
-// startAttempt selects rows and returns their rowsHeaderName field, which is "" for all rows.
+// startAttempt selects rows and returns their rowsHeaderName field.
 func (t *rowTracker) startAttempt() string {
 	lastMissingIndex := -1
 	for index, state := range t.states {
@@ -60,8 +63,5 @@ func (t *rowTracker) startAttempt() string {
 			ranges = strconv.AppendInt(append(ranges, '-'), int64(t.nextIndex-1), 10)
 		}
 	}
-	if t.missingCount == len(t.states) {
-		return ""
-	}
-	return string(ranges[1:])
+	return strings.TrimPrefix(string(ranges), ",")
 }

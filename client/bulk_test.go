@@ -38,7 +38,7 @@ func TestRepeatedBulkSendRequestsOnlyRowsWithoutAResult(t *testing.T) {
 	a1, b1 := startNode(t, newHandler(0, 4)), startNode(t, newHandler(1, 2, 3, 5))
 	api := newTestClient(t, Options{}, []string{a1.URL}, []string{b1.URL})
 	require.NoError(t, api.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 6)}, func(BulkResult) error { return nil }))
-	require.Empty(t, a1.getRequests()[0].Header.Get(rowsHeaderName))
+	require.Equal(t, "0-5", a1.getRequests()[0].Header.Get(rowsHeaderName))
 	require.Equal(t, "1-3,5", b1.getRequests()[0].Header.Get(rowsHeaderName))
 	require.Equal(t, "true", b1.getRequests()[0].Header.Get(otherSiteHeaderName))
 }

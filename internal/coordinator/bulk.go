@@ -42,13 +42,24 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	if err != nil {
 		return problem.MarkNotApplied(err)
 	}
+	// A site that loses its peer may have lost the client too, which then repeats the rows at the peer.
+	// A client that selects rows can resume, so it must show that it still reaches this site.
+	stopsWithoutPeer := bulk.SelectedRows != nil && !c.options.Liveness.IsPeerSiteGone()
 	origin, err := c.sendFirstRow(ctx, tenant, bulk, pins, emit)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for results := range c.submitBatches(ctx, tenant, c.batchRows(tenant, bulk, origin, pins)) {
+	isStopped := false
+	batches := func(yield func(*rowBatch) bool) {
+		for batch := range c.batchRows(tenant, bulk, origin, pins) {
+			if isStopped = stopsWithoutPeer && c.options.Liveness.IsPeerSiteGone(); isStopped || !yield(batch) {
+				return
+			}
+		}
+	}
+	for results := range c.submitBatches(ctx, tenant, batches) {
 		progress.Report(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -58,6 +69,9 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 	}
 	if err != nil {
 		return err
+	}
+	if isStopped {
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s lost site %s during the bulk send; repeat the request for this row", c.site, c.site.GetPeer()).WithNotApplied()
 	}
 	return ctx.Err()
 }

@@ -34,7 +34,7 @@ func checkOneEnvelopePerKey(x *index, report reportFunc) {
 		isCutOff := func(o *operation) bool { return overlapsAny(o.Interval, cutOffs[o.Site], 0) }
 		if !slices.ContainsFunc(creates, isCutOff) {
 			report("one idempotency key made the envelopes %v although no site was cut off: %v", envelopeIDs, creates)
-		} else if slices.ContainsFunc(history.Sites[:], func(site string) bool { return x.mustWaitForPeer(site, creates) }) {
+		} else if slices.ContainsFunc(history.Sites, func(site string) bool { return x.mustWaitForPeer(site, creates) }) {
 			report("one idempotency key made the envelopes %v although a site knew of the other attempt and could not take over: %v", envelopeIDs, creates)
 		}
 	}
