@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -37,6 +38,8 @@ func ReplaceFileFunc(fileSystem vfs.FS, path string, write func(io.Writer) error
 
 // CreateDirectory durably creates a directory and its missing parents, with mode 0700.
 func CreateDirectory(fileSystem vfs.FS, path string) error {
+	// With a trailing slash, PathDir would return path itself.
+	path = filepath.Clean(path)
 	parent := fileSystem.PathDir(path)
 	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err

@@ -62,6 +62,8 @@ type groupComparison struct {
 // RunComparisons compares with the peer site until ctx ends. It must return before Service.Close is called.
 func (c *Coverage) RunComparisons(ctx context.Context, records Records, gracePeriod time.Duration) {
 	s := c.service
+	s.Doubts.records.Store(&records)
+	s.cleanup.gracePeriod.Store(&gracePeriod)
 	viewRefreshed := make(chan struct{}, 1)
 	var refreshes sync.WaitGroup
 	defer refreshes.Wait()

@@ -18,7 +18,7 @@ const (
 	// lossPullInterval is the period at which a node that has missed an announcement may learn of it.
 	lossPullInterval = 5 * time.Second
 	// referenceCheckCount is the number of losses per call of checkReferences for which the shards are asked.
-	referenceCheckCount = 64
+	referenceCheckCount = 512
 )
 
 // Doubts tells which referenced files this site may not hold: those of uncovered groups, and those that
@@ -27,6 +27,8 @@ type Doubts struct {
 	service *Service
 	// isInformed is set once this node has asked the other nodes for their losses.
 	isInformed atomic.Bool
+	// records is nil until RunComparisons is called.
+	records atomic.Pointer[Records]
 	// announcementMutex makes a caller wait for a running announcement, which may include its files.
 	announcementMutex sync.Mutex
 }
@@ -106,6 +108,22 @@ func (d *Doubts) runPulls(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// classifyDamage returns the kind of loss for each of keys, whose copies are all damaged. It assumes a reference
+// unless the shards rule that out, so that the status is never in_sync with a referenced file known to be lost.
+func (d *Doubts) classifyDamage(ctx context.Context, keys []ids.FileKey) []lossKind {
+	kinds, records := slices.Repeat([]lossKind{lossDamaged}, len(keys)), d.records.Load()
+	if records == nil {
+		return kinds
+	}
+	isReferenced, err := (*records).FindReferenced(ctx, keys)
+	for index := range keys {
+		if err != nil || isReferenced[index] {
+			kinds[index] = lossReferenced
+		}
+	}
+	return kinds
 }
 
 // checkReferences drops losses whose envelopes are gone, and those of an old or foreign list of lost files.

@@ -48,6 +48,8 @@ type lossTable struct {
 
 	mutex  sync.Mutex
 	losses map[ids.FileKey]loss
+	// acceptedCount is the number of losses of kind lossAccepted.
+	acceptedCount int
 	// unannounced holds the losses that this node has found and not yet passed to the other nodes.
 	unannounced []ids.FileKey
 	// hasOverflowed is set from when a loss did not fit until only accepted ones remain.
@@ -64,7 +66,12 @@ func (t *lossTable) loadLosses(path string) {
 	if t.losses, err = decodeLosses(data); err != nil {
 		slog.Warn("the list of lost files is damaged; asking the other nodes for theirs", "path", path, "error", err)
 	}
-	t.hasOverflowed = len(t.losses) >= maxLossCount
+	for _, known := range t.losses {
+		if known.kind == lossAccepted {
+			t.acceptedCount++
+		}
+	}
+	t.hasOverflowed = len(t.losses)-t.acceptedCount >= maxLossCount
 }
 
 func decodeLosses(data []byte) (map[ids.FileKey]loss, error) {
@@ -145,7 +152,11 @@ func (t *lossTable) addLoss(key ids.FileKey, kind lossKind) (isNew bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	known, isKnown := t.losses[key]
-	if !isKnown && len(t.losses) >= maxLossCount && (kind == lossSuspected || !t.evictUnreportedLocked()) {
+	if kind == lossAccepted && known.kind != lossAccepted {
+		if t.acceptedCount++; t.acceptedCount > maxAcceptedCount {
+			t.evictOldestLocked(lossAccepted)
+		}
+	} else if !isKnown && len(t.losses)-t.acceptedCount >= maxLossCount && (kind == lossSuspected || !t.evictOldestLocked(lossSuspected)) {
 		t.hasOverflowed = true
 		return true
 	}
@@ -162,16 +173,16 @@ func (t *lossTable) addLoss(key ids.FileKey, kind lossKind) (isNew bool) {
 // isReported is true for the losses that the status counts.
 func (k lossKind) isReported() bool { return k != lossSuspected && k != lossAccepted }
 
-// evictUnreportedLocked removes the oldest loss that the status does not count, if there is one.
-func (t *lossTable) evictUnreportedLocked() (isEvicted bool) {
+// evictOldestLocked removes the oldest loss of kind, if there is one.
+func (t *lossTable) evictOldestLocked(kind lossKind) (isEvicted bool) {
 	var oldest ids.FileKey
 	for key, known := range t.losses {
-		if !known.kind.isReported() && (!isEvicted || known.reportTime.Before(t.losses[oldest].reportTime)) {
+		if known.kind == kind && (!isEvicted || known.reportTime.Before(t.losses[oldest].reportTime)) {
 			oldest, isEvicted = key, true
 		}
 	}
 	if isEvicted {
-		delete(t.losses, oldest)
+		t.removeLossLocked(oldest)
 		t.hasOverflowed = true
 	}
 	return isEvicted
@@ -190,6 +201,13 @@ func (t *lossTable) getKind(key ids.FileKey) lossKind {
 func (t *lossTable) removeLoss(key ids.FileKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.removeLossLocked(key)
+}
+
+func (t *lossTable) removeLossLocked(key ids.FileKey) {
+	if t.losses[key].kind == lossAccepted {
+		t.acceptedCount--
+	}
 	delete(t.losses, key)
 }
 

@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxLossCount bounds a node's table. Accepted losses make room for new ones.
-	maxLossCount     = 1024
+	// maxLossCount bounds the losses in a node's table that no operator has accepted.
+	maxLossCount = 1024
+	// maxAcceptedCount bounds the others, which must stay until the owed lists have settled them.
+	maxAcceptedCount = 32 * maxLossCount
 	lossRecordLength = ids.FileKeyLength + 1
 	// owedLossLifetime exceeds the pause between two passes over an owed list.
 	owedLossLifetime        = 30 * time.Second
@@ -54,6 +56,7 @@ func (l *LossTracker) recordLoss(ctx context.Context, key ids.FileKey, kind loss
 func (l *LossTracker) recheckLosses(ctx context.Context) <-chan time.Time {
 	table := &l.cleanup.losses
 	keys := slices.Collect(maps.Keys(table.getLosses()))
+	keys = keys[:min(len(keys), 2*maxLossCount)]
 	locations, _ := l.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: keys}) // nil if ctx has ended
 	for index := range locations {
 		// keys is in random order, so every file gets its turn.
@@ -76,11 +79,12 @@ func (l *LossTracker) dropAcceptedLosses(ctx context.Context, failed []ids.FileI
 	if len(failed) == 0 {
 		return nil
 	}
-	losses, startTime := l.cleanup.losses.getLosses(), time.Now()
-	return slices.DeleteFunc(failed, func(file ids.FileInfo) bool {
-		return losses[file.Key].kind == lossAccepted &&
-			errors.Is(l.peer.fetchForRequest(file.Key, startTime, func(state *flight) error { return state.waitUntilFinished(ctx) }), errAbsent)
-	})
+	accepted := slices.DeleteFunc(slices.Clone(failed), func(file ids.FileInfo) bool { return l.cleanup.losses.getKind(file.Key) != lossAccepted })
+	isAbsent := map[ids.FileKey]bool{}
+	for index, err := range l.peer.fetchFiles(ctx, accepted, time.Now()) {
+		isAbsent[accepted[index].Key] = errors.Is(err, errAbsent)
+	}
+	return slices.DeleteFunc(failed, func(file ids.FileInfo) bool { return isAbsent[file.Key] })
 }
 
 // ListLostFiles returns the files that this node has found at neither site and that no operator has given

@@ -67,16 +67,34 @@ func TestAcceptedLossIsSettledOnlyWhileAtNeitherSite(t *testing.T) {
 	require.ElementsMatch(t, getDrainFailures(false, owed...), c.nodes[id].Backlog.Drain(c.ctx, getInfos(owed...)))
 }
 
-func TestFullLossTableEvictsOnlyAcceptedLosses(t *testing.T) {
+func TestAcceptedLossesMakeRoomAndStayUntilTheirOwnLimit(t *testing.T) {
 	table := lossTable{losses: map[ids.FileKey]loss{}}
 	for index := range maxLossCount + 1 {
 		table.addLoss(ids.FileKey{byte(index), byte(index >> 8)}, lossReferenced)
 	}
 	require.Len(t, table.losses, maxLossCount)
+
 	accepted, added := ids.FileKey{1}, ids.FileKey{2: 1}
 	table.addLoss(accepted, lossAccepted)
 	table.addLoss(added, lossDamaged)
-	require.Len(t, table.losses, maxLossCount)
-	require.Contains(t, table.losses, added)
-	require.NotContains(t, table.losses, accepted)
+	require.Equal(t, lossDamaged, table.getKind(added))
+	require.Equal(t, lossAccepted, table.getKind(accepted))
+
+	for index := range maxAcceptedCount {
+		table.addLoss(ids.FileKey{byte(index), byte(index >> 8), 2}, lossAccepted)
+	}
+	require.Len(t, table.losses, maxLossCount+maxAcceptedCount)
+	require.Equal(t, lossDamaged, table.getKind(added))
+}
+
+func TestRepeatedAcceptanceSettlesMoreLossesThanATableLists(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	node, owed := c.getNode(ids.SiteB, 1), getInfos(c.newFiles(maxLossCount+100)...)
+	for len(node.Backlog.Drain(c.ctx, owed)) > 0 {
+		require.NoError(t, c.ctx.Err())
+		keys, _ := node.Losses.ListLostFiles()
+		require.NoError(t, node.Losses.AcceptLostFiles(keys))
+	}
 }

@@ -104,12 +104,16 @@ func (r *Repairer) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed
 			r.releaseSurplusDamage(key)
 		}
 	}
+	var lost []ids.FileKey
 	for index, err := range runFlights(ctx, missing, r.peer.startFetch) {
 		if errors.Is(err, errAbsent) {
-			r.losses.recordLoss(ctx, missing[index].Key, lossDamaged)
+			lost = append(lost, missing[index].Key)
 		} else if err != nil {
 			failed = append(failed, missing[index].Key)
 		}
+	}
+	for index, kind := range r.Doubts.classifyDamage(ctx, lost) {
+		r.losses.recordLoss(ctx, lost[index], kind)
 	}
 	r.Doubts.announceLosses(ctx)
 	return failed

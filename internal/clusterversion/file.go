@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"serafin.example/store/internal/atomicfile"
 )
 
@@ -29,7 +31,7 @@ func newDocument(clusterID string, version Version) document {
 
 // WriteFile stores version in directory.
 func WriteFile(directory, clusterID string, version Version) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	return atomicfile.WriteJSON(filepath.Join(directory, FileName), newDocument(clusterID, version), atomicfile.Sync)

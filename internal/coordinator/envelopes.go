@@ -53,7 +53,8 @@ func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, requ
 	}
 	result, err := c.submitOperation(ctx, c.getShard(key), operation)
 	if err != nil {
-		if result != nil && !problem.HasCode(err, problem.Unavailable) {
+		// During an outage no transfer is running, so a step that is appended after all does not depend on one.
+		if result != nil && (!problem.HasCode(err, problem.Unavailable) || c.options.Liveness.IsPeerSiteGone()) {
 			service.AbandonFiles(staged)
 		}
 		return service.Receipt{}, err

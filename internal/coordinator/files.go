@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 
 	"serafin.example/store/internal/blob"
@@ -53,10 +54,7 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content se
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return receipt, err
 		}
-		_, err := c.submitOperation(ctx, c.getFileShard(upload.Key), &shard.Operation{
-			Kind:        shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD,
-			StagedFiles: []*shard.FileReference{shard.NewFileReference(upload.FileInfo, upload.IsNew)},
-		})
+		err := c.recordUpload(ctx, upload.FileInfo, upload.IsNew)
 		// The shard's leader may learn of the verdict, or of its withdrawal, at another time than this node.
 		if refusal, ok := errors.AsType[*problem.Error](err); !ok || refusal.Reason != problem.ReasonPeerUnreachable {
 			receipt.Durability = service.SingleSite
@@ -66,6 +64,36 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content se
 			return receipt, err
 		}
 	}
+}
+
+// recordUpload puts a file that no step lists on the owed list of a peer site that is gone.
+func (c *Coordinator) recordUpload(ctx context.Context, file ids.FileInfo, isNew bool) error {
+	_, err := c.submitOperation(ctx, c.getFileShard(file.Key), &shard.Operation{
+		Kind:        shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD,
+		StagedFiles: []*shard.FileReference{shard.NewFileReference(file, isNew)},
+	})
+	return err
+}
+
+// stagedTransfer is the Transfer of a service.StagedFile.
+type stagedTransfer struct {
+	coordinator *Coordinator
+	upload      *blob.Upload
+}
+
+// Abandon records a new file during an outage. A later request finds it at this site, so its step would not count it as owed.
+func (t stagedTransfer) Abandon() {
+	t.upload.Abandon()
+	if !t.upload.IsNew || !t.coordinator.options.Liveness.IsPeerSiteGone() {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), fileRequestTimeout)
+		defer cancel()
+		if err := t.coordinator.recordUpload(ctx, t.upload.FileInfo, true); err != nil {
+			slog.Debug("the file of a refused request is not counted as owed", "error", err)
+		}
+	}()
 }
 
 // StageFile implements service.Store.
@@ -79,7 +107,7 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 	if err := waitBeforeStep(ctx, upload, upload.Size); err != nil {
 		return service.StagedFile{}, err
 	}
-	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: upload}, nil
+	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload}}, nil
 }
 
 // maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.

@@ -5,8 +5,9 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/clusterversion"
@@ -54,7 +55,7 @@ func (d *Directory) storeRosters() {
 		if existing := readFile(path, d.cluster.ID); existing.RequiredVersion != 0 && existing.Checksum == stored.Checksum {
 			continue
 		}
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), atomicfile.WriteJSON(path, stored, atomicfile.Sync)); err != nil {
+		if err := errors.Join(atomicfile.CreateDirectory(vfs.Default, filepath.Dir(path)), atomicfile.WriteJSON(path, stored, atomicfile.Sync)); err != nil {
 			slog.Warn("cannot store the rosters", "error", err)
 		}
 	}

@@ -129,29 +129,43 @@ func (d *owedFileFetcher) extendBatch(source *machine) (batch []owedItem, isComp
 	return batch, true
 }
 
-// isOpenEnvelope bypasses the cache, so that the backlog does not evict the envelopes in use.
 func (m *machine) isOpenEnvelope(key []byte) bool {
 	if len(key) == 0 {
 		return false
 	}
+	stored := m.readLastStep(key)
+	return !stored.IsPurge && !stored.GetStep().GetStatus().IsTerminal()
+}
+
+// readLastStep bypasses the cache, so that the backlog does not evict the envelopes in use.
+func (m *machine) readLastStep(key []byte) *StoredStep {
 	var lastStep []byte
 	m.storage.Scan(makeStepKey(ids.EnvelopeKey(key), 1), makeStepKey(ids.EnvelopeKey(key), math.MaxUint32), func(_, value []byte) bool {
 		lastStep = append(lastStep[:0], value...)
 		return true
 	})
-	stored := mustDecode[StoredStep](lastStep)
-	return !stored.IsPurge && !stored.GetStep().GetStatus().IsTerminal()
+	return mustDecode[StoredStep](lastStep)
 }
 
 func (d *owedFileFetcher) drainBatch(items []owedItem) {
 	d.batchCount++
 	d.environment.DrainFiles(getOwedFiles(items), func(failures []service.DrainFailure) {
-		d.settleBatch(selectSettledItems(items, failures))
+		d.settleBatch(selectSettledItems(items, failures, d.machine.isOwedForPurgedEnvelope))
 	})
 }
 
-// selectSettledItems also settles a difference whose file the peer site no longer has, as after its cleanup.
-func selectSettledItems(items []owedItem, failures []service.DrainFailure) (settled []owedItem) {
+// isOwedForPurgedEnvelope reports whether the steps for which record owes file are gone.
+func (m *machine) isOwedForPurgedEnvelope(record *OwedRecord, file *FileReference) bool {
+	if len(record.EnvelopeKey) > 0 {
+		return m.readLastStep(record.EnvelopeKey).IsPurge
+	}
+	// The record of a file that a gate has passed names no envelope. Nor does that of an upload, which stays owed.
+	key := ids.FileKey(file.Key)
+	return !file.IsNew && missingFileSet(m.header.MissingFiles).mayContain(key) && !m.isReferenced(key)
+}
+
+// selectSettledItems also settles a file that the peer site no longer has, if it is a difference or isPurged.
+func selectSettledItems(items []owedItem, failures []service.DrainFailure, isPurged func(*OwedRecord, *FileReference) bool) (settled []owedItem) {
 	failuresByKey := map[ids.FileKey]service.DrainFailure{}
 	for _, failure := range failures {
 		failuresByKey[failure.Key] = failure
@@ -159,7 +173,7 @@ func selectSettledItems(items []owedItem, failures []service.DrainFailure) (sett
 	for _, item := range items {
 		isStillOwed := func(file *FileReference) bool {
 			failure, isFailed := failuresByKey[ids.FileKey(file.Key)]
-			return isFailed && (!item.record.IsDifference || !failure.IsAbsentAtPeer)
+			return isFailed && (!failure.IsAbsentAtPeer || !item.record.IsDifference && !isPurged(item.record, file))
 		}
 		if !slices.ContainsFunc(item.record.Files, isStillOwed) {
 			settled = append(settled, item)

@@ -46,5 +46,5 @@ func TestAbsenceAtPeerSettlesOnlyADifference(t *testing.T) {
 		return owedItem{record: &OwedRecord{Files: []*FileReference{{Key: key[:]}}, IsDifference: isDifference}}
 	}
 	items := []owedItem{newItem(fetched, false), newItem(absent, true), newItem(unreachable, true), newItem(absent, false)}
-	require.Equal(t, items[:2], selectSettledItems(items, []service.DrainFailure{{Key: absent, IsAbsentAtPeer: true}, {Key: unreachable}}))
+	require.Equal(t, items[:2], selectSettledItems(items, []service.DrainFailure{{Key: absent, IsAbsentAtPeer: true}, {Key: unreachable}}, func(*OwedRecord, *FileReference) bool { return false }))
 }

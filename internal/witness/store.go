@@ -59,10 +59,10 @@ type store struct {
 }
 
 func openStore(fileSystem vfs.FS, directory, clusterID string) (*store, error) {
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, fmt.Errorf("create witness directory: %w", err)
 	}
-	// The directory's own entry must be durable too.
+	// The entry of a directory that existed before must be durable too.
 	err := atomicfile.SyncPath(fileSystem, fileSystem.PathJoin(directory, ".."))
 	if err != nil {
 		return nil, fmt.Errorf("sync parent of witness directory %q: %w", directory, err)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -102,4 +103,14 @@ func FuzzDecodeStoreFile(f *testing.F) {
 			NewLedger(len(file.Ledger.GetShards()), 1, file.Ledger).GetState()
 		}
 	})
+}
+
+func TestNewDirectoryAndItsAncestorsSurviveAPowerLoss(t *testing.T) {
+	for _, directory := range []string{"/var/lib/witness", "/var/lib/witness/"} {
+		memory := vfs.NewCrashableMem()
+		opened, err := openStore(memory, directory, "test")
+		require.NoError(t, err)
+		_, err = memory.CrashClone(vfs.CrashCloneCfg{}).Stat(directory)
+		require.NoError(t, errors.Join(err, opened.close()))
+	}
 }

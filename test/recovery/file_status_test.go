@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+func TestFileOfARejectedRequestCountsAsOwed(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopes("a", 2)
+	f.signEnvelopes("a", envelopeIDs[:1], signerIDs...)
+	f.InjectFaults("kill b")
+	f.WaitForStatus("a", "has taken over", func(status client.SiteStatus) bool { return status.ShardsTakenOver == status.ShardsTotal })
+	file := history.NewFile(scenario.SmallFileSize)
+	require.Equal(t, http.StatusConflict, f.WaitForAnswer("a", f.NewAction(envelopeIDs[0], client.StepSign, file)).Status)
+	f.WaitForSuccess("a", f.NewAction(envelopeIDs[1], client.StepSign, file))
+
+	f.InjectFaults("hold bulk", "start b")
+	f.WaitForStatus("b", "counts the file", func(status client.SiteStatus) bool {
+		return status.FilesOwed == 1 && status.BytesOwed == scenario.SmallFileSize
+	})
+}
+
+func TestPurgeEndsTheFindingOfALostFile(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
+	})
+	document := history.NewFile(1<<20 + 1)
+	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	f.signEnvelopes("a", []string{id}, signerIDs...)
+	f.WaitUntilHealthy()
+	f.InjectFaults("stop a", "stop b")
+	for _, site := range history.Sites {
+		f.damageDiskFiles(site, "streamed/*/*.pack", os.Remove)
+	}
+	f.InjectFaults("start a", "start b")
+	f.WaitForStatus("a", "reports the loss", func(status client.SiteStatus) bool { return status.FilesLost == 1 })
+
+	f.WaitForSuccess("a", f.NewPurge(id))
+	for _, site := range history.Sites {
+		f.WaitForStatus(site, "has no lost file", func(status client.SiteStatus) bool {
+			return status.FilesLost == 0 && status.State == client.StateInSync
+		})
+	}
+}
+
+func TestNodeThatMissedADeleteDoesNotServeTheFile(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
+	})
+	document := history.NewFile(scenario.SmallFileSize)
+	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	f.signEnvelopes("a", []string{id}, signerIDs...)
+	f.WaitUntilHealthy()
+	f.InjectFaults("kill a2")
+	f.WaitForSuccess("a", f.NewPurge(id))
+	f.WaitUntil("the file is collected", func() error {
+		if download := f.SendOnce("a1", f.NewDownload(document)); download.Status != http.StatusNotFound {
+			return fmt.Errorf("%s", download)
+		}
+		return nil
+	})
+
+	f.InjectFaults("start a2")
+	require.Equal(t, http.StatusNotFound, f.WaitForAnswer("a2", f.NewDownload(document)).Status)
+}
