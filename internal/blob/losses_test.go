@@ -1,7 +1,9 @@
 package blob
 
 import (
+	"context"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -97,4 +99,21 @@ func TestRepeatedAcceptanceSettlesMoreLossesThanATableLists(t *testing.T) {
 		keys, _ := node.Losses.ListLostFiles()
 		require.NoError(t, node.Losses.AcceptLostFiles(keys))
 	}
+}
+
+// referencingRecords lists every file in an envelope.
+type referencingRecords struct{ Records }
+
+func (referencingRecords) FindReferenced(_ context.Context, keys []ids.FileKey) ([]bool, error) {
+	return slices.Repeat([]bool{true}, len(keys)), nil
+}
+
+func TestLossThatNoRequestFoundIsReferencedFromItsFirstReport(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
+	node.Doubts.records.Store(new(Records(referencingRecords{})))
+	node.cleanup.lostFiles.addKey(file.Key)
+	waitForLosses(c, node.self, true, file)
 }

@@ -19,6 +19,8 @@ const (
 	scrubPassDuration      = 30 * 24 * time.Hour
 	minScrubPassDuration   = 20 * time.Second
 	minScrubBytesPerSecond = 512 << 10
+	// The rate follows the size of the store every scrubRateInterval.
+	scrubRateInterval = time.Minute
 	// scrubBytesPerFile is charged for the index lookup and the system calls of each file.
 	scrubBytesPerFile = 8 << 10
 	// scrubStepBytes are verified between two pauses.
@@ -40,7 +42,9 @@ type scrubber struct {
 	*Store
 	guard          ScrubGuard
 	bytesPerSecond float64
-	passStartTime  time.Time
+	// rateTime is when bytesPerSecond was computed.
+	rateTime      time.Time
+	passStartTime time.Time
 	// uncheckedPacks is the rest of the current cycle through the log packs.
 	uncheckedPacks []packID
 	// streamedCursor is the first key of the next call of checkStreamedPage.
@@ -95,12 +99,15 @@ func getScrubRate(total Summary) float64 {
 func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 	const pageSize = scrubStepBytes / scrubBytesPerFile
 	startTime, cursor := time.Now(), s.index.progress.getScrubCursor()
-	if cursor == (ids.FileKey{}) || s.bytesPerSecond == 0 {
+	if cursor == (ids.FileKey{}) {
+		s.passStartTime = startTime
+	}
+	if startTime.Sub(s.rateTime) > scrubRateInterval {
 		var total Summary
 		for group := range ids.FileGroup(ids.FileGroupCount) {
 			total.addSummary(s.GetGroupSummary(group))
 		}
-		s.passStartTime, s.bytesPerSecond = startTime, getScrubRate(total)
+		s.rateTime, s.bytesPerSecond = startTime, getScrubRate(total)
 	}
 	files, err := s.index.listFiles(cursor, getLastKey(), pageSize, entry.hasCopy)
 	if err != nil {

@@ -109,3 +109,13 @@ func TestScrubRate(t *testing.T) {
 	require.Equal(t, 23*time.Second, getPassDuration(1000, 4<<10))
 	require.InDelta(t, 30*24, getPassDuration(50_000_000, 400<<10).Hours(), 1)
 }
+
+func TestScrubRateIsUpdatedDuringAPass(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem(), testDirectory, defaultLimits)
+	scrub := newScrubber(s, nil)
+	scrub.bytesPerSecond = 1
+	s.index.progress.setScrubCursor(getLastKey())
+	_, err := scrub.verifyNextFiles()
+	require.NoError(t, err)
+	require.EqualValues(t, minScrubBytesPerSecond, scrub.bytesPerSecond)
+}
