@@ -98,6 +98,13 @@ func (l *LossTracker) ListLostFiles() (keys []ids.FileKey, isReferenced bool) {
 	return keys, isReferenced
 }
 
+// IsUnreadable reports whether this node has a damaged copy of a file, or cannot get one that it is owed, and no
+// operator has given the file up. Such a file was uploaded, so it is unavailable and not unknown.
+func (l *LossTracker) IsUnreadable(key ids.FileKey) bool {
+	kind := l.cleanup.losses.getKind(key)
+	return kind == lossOwed || kind != lossAccepted && l.options.Packs.HasDamagedCopy(key)
+}
+
 // AcceptLostFiles durably gives up on files: ListLostFiles omits them, and Drain no longer fails for them
 // while they are at neither site. Reads of their records still fail until they are uploaded again.
 func (l *LossTracker) AcceptLostFiles(keys []ids.FileKey) error {

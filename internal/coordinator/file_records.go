@@ -136,7 +136,7 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)
 	for _, encoded := range r.options.Transport.CallEach(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
 		var reply NodeReferences
-		if reply.UnmarshalVT(encoded) != nil || addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced}) != nil {
+		if reply.UnmarshalVT(encoded) != nil || addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced, UncertainIndexes: reply.UncertainIndexes}) != nil {
 			continue
 		}
 		for _, id := range reply.Shards {
@@ -164,7 +164,13 @@ func (r *fileRecords) serveNodeReferences(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&NodeReferences{IsReferenced: isReferenced, Shards: shards}).MarshalVT()
+	reply := &NodeReferences{IsReferenced: isReferenced, Shards: shards}
+	for index, key := range keys {
+		if r.options.Files.Losses.IsUnreadable(key) {
+			reply.UncertainIndexes = append(reply.UncertainIndexes, uint32(index))
+		}
+	}
+	return reply.MarshalVT()
 }
 
 func newEmptyFileReply(request *shard.FileRequest) *shard.FileReply {

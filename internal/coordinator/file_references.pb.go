@@ -29,9 +29,11 @@ type NodeReferences struct {
 	// As in serafin.shard.v1.FileReply.
 	IsReferenced []bool `protobuf:"varint,1,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
 	// The shards that have answered.
-	Shards        []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The files that were uploaded, but have no readable copy on this node.
+	UncertainIndexes []uint32 `protobuf:"varint,4,rep,packed,name=uncertain_indexes,json=uncertainIndexes,proto3" json:"uncertain_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReferences) Reset() {
@@ -78,14 +80,22 @@ func (x *NodeReferences) GetShards() []uint32 {
 	return nil
 }
 
+func (x *NodeReferences) GetUncertainIndexes() []uint32 {
+	if x != nil {
+		return x.UncertainIndexes
+	}
+	return nil
+}
+
 var File_internal_coordinator_file_references_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_file_references_proto_rawDesc = "" +
 	"\n" +
-	"*internal/coordinator/file_references.proto\x12\x16serafin.coordinator.v1\"M\n" +
+	"*internal/coordinator/file_references.proto\x12\x16serafin.coordinator.v1\"z\n" +
 	"\x0eNodeReferences\x12#\n" +
 	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12\x16\n" +
-	"\x06shards\x18\x03 \x03(\rR\x06shardsB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\x06shards\x18\x03 \x03(\rR\x06shards\x12+\n" +
+	"\x11uncertain_indexes\x18\x04 \x03(\rR\x10uncertainIndexesB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_file_references_proto_rawDescOnce sync.Once

@@ -78,7 +78,7 @@ func (l referenceLookup) waitForResult(ctx context.Context) (isReferenced bool, 
 		return false, batch.err
 	}
 	if isReferenced = batch.reply.IsReferenced[index]; !isReferenced && slices.Contains(batch.reply.UncertainIndexes, uint32(index)) {
-		err = problem.Unavailablef(problem.ReasonFileUnavailable, "a node that is down may have the only copy of file %s", batch.keys[index].GetHash())
+		err = problem.Unavailablef(problem.ReasonFileUnavailable, "the only copies of file %s may be damaged, or on a node that is down", batch.keys[index].GetHash())
 	}
 	return isReferenced, err
 }

@@ -50,6 +50,12 @@ func (s *Store) readCopy(key ids.FileKey, read func(entry) error) (entry, error)
 	}
 }
 
+// HasDamagedCopy reports whether the last read of the file's copy has failed.
+func (s *Store) HasDamagedCopy(key ids.FileKey) bool {
+	e, err := s.getCopyEntry(key)
+	return err == nil && e.isDamaged
+}
+
 // retryDamagedCopy returns nil if the copy is intact again.
 func (s *Store) retryDamagedCopy(key ids.FileKey, e entry) error {
 	if err := s.verifyHash(key, e); isDamage(err) {

@@ -87,7 +87,7 @@ func TestLostFileBlocksNoLog(t *testing.T) {
 	f.requireRecovery()
 }
 
-// The home finds the file in its index, so the peer's gate is the first to read it.
+// If the home has checked the file within the last second, the peer's gate is the first to find the damage.
 func TestGatePassesALostFileWithoutConfirmingIt(t *testing.T) {
 	f := startFixture(t)
 	f.InjectFaults("kill b")
