@@ -8,6 +8,7 @@ import (
 
 const (
 	// CursorNow starts a feed after the steps that exist now. An empty cursor starts at the first step.
+	// A site that may lack steps of the other refuses CursorNow with CodeUnavailable.
 	CursorNow = "now"
 
 	// followWait is below the 30 s after which many proxies close a silent connection.
@@ -52,7 +53,7 @@ type EventPage struct {
 	Events []Event `json:"events"`
 	// Cursor continues after Events. Store it once they are processed.
 	Cursor string `json:"cursor"`
-	// HasMore means that the next page is probably not empty.
+	// HasMore means that the next page may have events.
 	HasMore bool `json:"has_more"`
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	cursorFormatFeed = 1
 	cursorFormatList = 2
-	// cursorFormatTimedFeed has the times of a feedCursor before its positions.
+	// cursorFormatTimedFeed has the times and the deferred purges of a feedCursor before its positions.
 	cursorFormatTimedFeed = 3
 
 	cursorChecksumLength = 4

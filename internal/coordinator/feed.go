@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -37,24 +38,27 @@ type feedRead struct {
 	limit     uint32
 	startTime time.Time
 	results   chan feedResult
-	// pages holds the latest answer of each shard, or nil.
+	// pages holds the latest answer of each shard, or nil while it may have unread events.
 	pages []*shard.FeedPage
+	// eventReadTime precedes the reads of all pages that have events.
+	eventReadTime time.Time
 	// isCursorInDoubt is set when a shard is read again to confirm that the cursor is lost.
 	isCursorInDoubt atomic.Bool
 }
 
-// feedResult is the answer of a shard. Without a page, the shard must be read again.
+// feedResult is the answer of a shard. Without a page or an error, the shard must be read again.
 type feedResult struct {
 	shard ids.Shard
 	page  *shard.FeedPage
+	err   error
+	// callTime is when the read began. It is zero for the end of a watch.
+	callTime time.Time
 }
 
 // ReadFeed implements service.Store.
 func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
-	deadline := time.Now().Add(query.Wait)
-	shared := c.feedReads.joinRead(feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != service.CursorNow}, c.runFeedRead)
-	defer c.feedReads.leaveRead(shared)
-	return shared.waitForPage(ctx, deadline, query)
+	key := feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != service.CursorNow}
+	return c.feedReads.readPage(ctx, key, query, c.runFeedRead)
 }
 
 // runFeedRead returns from a long poll only with events or an error.
@@ -81,6 +85,9 @@ func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (
 		c.feedReads.endJoining(shared)
 	}
 	hasEvents, err := read.readAllShards(ctx)
+	if err == nil && !hasEvents && !key.isLongPoll && slices.ContainsFunc(read.pages, (*shard.FeedPage).GetIsBlocked) {
+		err = problem.Unavailablef(problem.ReasonPeerUnreachable, "the next events follow a step that site %s has not confirmed", c.site.GetPeer())
+	}
 	if endFanOut(); err == nil && !hasEvents && key.isLongPoll {
 		shared.emptyPage = read.buildPage(key.limit)
 		close(shared.waiting)
@@ -89,6 +96,7 @@ func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (
 	if err != nil {
 		return service.FeedPage{}, err
 	}
+	shared.eventReadTime = read.eventReadTime
 	return read.buildPage(key.limit), nil
 }
 
@@ -96,19 +104,29 @@ func (r *feedRead) getScope() cursorScope {
 	return cursorScope{clusterID: r.options.ClusterID, tenant: r.tenant}
 }
 
+// canExtendCursor is false while an older release must be able to read the cursor.
+func (r *feedRead) canExtendCursor() bool {
+	return r.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
+}
+
 func (r *feedRead) buildPage(limit int) service.FeedPage {
-	next := feedCursor{slices.Clone(r.positions), slices.Clone(r.times)}
-	page := mergeFeedPages(r.pages, next.positions, limit)
-	if next.advanceTimes(r.pages); !r.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
-		clear(next.times) // An older release must be able to read the cursor.
+	next := r.cloneCursor()
+	page := mergeFeedPages(r.pages, next, limit)
+	if !r.canExtendCursor() {
+		clear(next.times)
 	}
 	page.Cursor = next.encodeText(r.getScope())
 	return page
 }
 
 func (r *feedRead) newRequest(id ids.Shard, mode shard.FeedMode, limit uint32) *shard.FeedRequest {
-	positions, times := r.positions[id], r.times[id]
-	return &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit, AfterTimes: times[:]}
+	positions, times, deferred := r.positions[id], r.times[id], r.deferredPurges[id]
+	request := &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit, AfterTimes: times[:]}
+	if r.canExtendCursor() || cmp.Or(deferred[:]...) != nil {
+		empty := &shard.DeferredPurges{}
+		request.DeferredPurges = []*shard.DeferredPurges{cmp.Or(deferred[0], empty), cmp.Or(deferred[1], empty)}
+	}
+	return request
 }
 
 // startRead does nothing if ctx ends first.
@@ -117,24 +135,29 @@ func (r *feedRead) startRead(ctx context.Context, id ids.Shard) {
 	if err != nil {
 		return
 	}
-	isLossCertain := time.Since(r.startTime) >= shard.CursorDoubtTime
+	callTime := time.Now()
+	isLossCertain := callTime.Sub(r.startTime) >= shard.CursorDoubtTime
 	r.options.Shards.StartCall(id, &shard.Call{FeedRequest: r.newRequest(id, r.mode, r.limit)}, operationTimeout, func(reply *shard.Reply, err error) {
 		endCall()
 		switch page := reply.GetFeedPage(); {
+		case len(reply.GetResults()) > 0 && reply.Results[0].Problem != nil:
+			r.results <- feedResult{shard: id, err: reply.Results[0].GetError()}
+			return
 		case err != nil || page == nil:
 		case page.IsCursorLost && !isLossCertain:
 			r.isCursorInDoubt.Store(true)
 		default:
-			r.results <- feedResult{id, page}
+			r.results <- feedResult{shard: id, page: page, callTime: callTime}
 			return
 		}
-		time.AfterFunc(feedRetryDelay, func() { r.results <- feedResult{shard: id} })
+		time.AfterFunc(feedRetryDelay, func() { r.results <- feedResult{shard: id, callTime: callTime} })
 	})
 }
 
 // readAllShards does not let an unavailable shard hold up the events of the others. It fails if that
 // shard may have the only events, because an empty page would hide the outage.
 func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error) {
+	r.eventReadTime = time.Now()
 	for id := range r.pages {
 		r.startRead(ctx, ids.Shard(id))
 	}
@@ -143,6 +166,9 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 	for missingCount := len(r.pages); missingCount > 0; {
 		select {
 		case result := <-r.results:
+			if result.err != nil {
+				return false, result.err
+			}
 			if result.page == nil {
 				r.startRead(ctx, result.shard)
 				continue
@@ -171,7 +197,7 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 	return hasEvents, nil
 }
 
-// waitForEvents returns when a shard has events.
+// waitForEvents returns when a shard has events. It fails once a shard has failed its reads for about operationTimeout.
 func (r *feedRead) waitForEvents(ctx context.Context) error {
 	defer r.feedWatches.removeReader(r)
 	for id := range r.pages {
@@ -179,10 +205,19 @@ func (r *feedRead) waitForEvents(ctx context.Context) error {
 	}
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
+	// failureTimes holds the callTime of the first of each shard's consecutive failed reads, or the zero time.
+	failureTimes := make([]time.Time, len(r.pages))
 	for {
 		select {
 		case result := <-r.results:
+			r.pages[result.shard] = result.page
+			failureTime := &failureTimes[result.shard]
+			if *failureTime = cmp.Or(*failureTime, result.callTime); result.page != nil {
+				*failureTime = time.Time{}
+			}
 			switch {
+			case !failureTime.IsZero() && time.Since(*failureTime) >= operationTimeout-replyMargin:
+				return problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", result.shard, r.site)
 			case result.page == nil:
 				r.startRead(ctx, result.shard)
 			case result.page.IsCursorLost:
@@ -190,7 +225,7 @@ func (r *feedRead) waitForEvents(ctx context.Context) error {
 			case len(result.page.Events) == 0:
 				r.feedWatches.addReader(ctx, r, result.shard)
 			default:
-				r.pages[result.shard] = result.page
+				r.eventReadTime = result.callTime
 				return nil
 			}
 		case <-ticker.C:
@@ -203,14 +238,15 @@ func (r *feedRead) waitForEvents(ctx context.Context) error {
 	}
 }
 
-// mergeFeedPages takes up to limit events and advances positions over them. It keeps each shard's order
+// mergeFeedPages takes up to limit events and advances cursor over them. It keeps each shard's order
 // and otherwise takes the oldest event first, so that no shard starves.
-func mergeFeedPages(pages []*shard.FeedPage, positions feedPositions, limit int) service.FeedPage {
+func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) service.FeedPage {
 	merged := service.FeedPage{Events: []service.Event{}}
 	remaining := make([][]*shard.FeedEvent, len(pages))
 	for id, page := range pages {
-		remaining[id], merged.HasMore = page.GetEvents(), merged.HasMore || page.GetHasMore()
-		copy(positions[id][:], page.GetEndPositions())
+		// A shard without a page has not answered in time.
+		remaining[id], merged.HasMore = page.GetEvents(), merged.HasMore || page == nil || page.HasMore || page.IsBlocked
+		cursor.startPage(id, page)
 	}
 	for {
 		oldest := -1
@@ -224,8 +260,10 @@ func mergeFeedPages(pages []*shard.FeedPage, positions feedPositions, limit int)
 			return merged
 		}
 		event := remaining[oldest][0]
-		remaining[oldest], positions[oldest][event.Site] = remaining[oldest][1:], event.Position
-		merged.Events = append(merged.Events, convertEvent(event))
+		remaining[oldest] = remaining[oldest][1:]
+		if cursor.takeEvent(oldest, event); !event.IsDeferred {
+			merged.Events = append(merged.Events, convertEvent(event))
+		}
 	}
 }
 

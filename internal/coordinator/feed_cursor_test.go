@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/shard"
 )
 
 // FuzzTimedFeedCursor checks that no payload causes a panic, and that times are only rounded up.
@@ -14,9 +16,11 @@ func FuzzTimedFeedCursor(f *testing.F) {
 		scope := cursorScope{format: cursorFormatTimedFeed}
 		newFeedCursor(1).decodeText(scope, scope.encodeCursor(payload))
 
-		original, decoded := feedCursor{feedPositions{{3, 1 << 41}}, [][2]int64{{int64(timeA), int64(timeB)}}}, newFeedCursor(1)
+		deferred := [][2]*shard.DeferredPurges{{nil, {FirstPosition: 5, LastPosition: 1 << 41}}}
+		original, decoded := feedCursor{feedPositions{{3, 1 << 41}}, [][2]int64{{int64(timeA), int64(timeB)}}, deferred}, newFeedCursor(1)
 		require.True(t, decoded.decodeText(scope, original.encodeText(scope)))
 		require.Equal(t, original.positions, decoded.positions)
+		require.Equal(t, deferred, decoded.deferredPurges)
 		for site, expected := range original.times[0] {
 			require.GreaterOrEqual(t, decoded.times[0][site], expected)
 			require.Less(t, decoded.times[0][site], expected+cursorTimeUnit)

@@ -30,7 +30,11 @@ type sharedFeedRead struct {
 	done chan struct{}
 	page service.FeedPage
 	err  error
+	// eventReadTime is set with page, and precedes the reads that found its events.
+	eventReadTime time.Time
 }
+
+type feedReadFunction func(context.Context, *sharedFeedRead) (service.FeedPage, error)
 
 // sharedFeedReads lets equal requests share a read. The zero value is ready for use.
 type sharedFeedReads struct {
@@ -38,8 +42,19 @@ type sharedFeedReads struct {
 	joinable map[feedReadKey]*sharedFeedRead
 }
 
+// readPage takes no events that were read before the request arrived, since a purge may have removed their ids meanwhile.
+func (s *sharedFeedReads) readPage(ctx context.Context, key feedReadKey, query service.FeedQuery, runRead feedReadFunction) (service.FeedPage, error) {
+	for arrivalTime := time.Now(); ; {
+		shared := s.joinRead(key, runRead)
+		page, err := shared.waitForPage(ctx, arrivalTime.Add(query.Wait), query)
+		if s.leaveRead(shared); len(page.Events) == 0 || !shared.eventReadTime.Before(arrivalTime) {
+			return page, err
+		}
+	}
+}
+
 // joinRead starts runRead unless a read with key can be joined. The caller must call leaveRead.
-func (s *sharedFeedReads) joinRead(key feedReadKey, runRead func(context.Context, *sharedFeedRead) (service.FeedPage, error)) *sharedFeedRead {
+func (s *sharedFeedReads) joinRead(key feedReadKey, runRead feedReadFunction) *sharedFeedRead {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	shared := s.joinable[key]

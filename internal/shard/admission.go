@@ -33,7 +33,7 @@ func (c *confirmer) isInDoubt(o *operation) bool {
 		return protocol.IsUnconfirmed()
 	case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 		return protocol.HasDefect()
-	case o.Kind == OperationKind_OPERATION_KIND_LIST:
+	case o.Kind == OperationKind_OPERATION_KIND_LIST, o.Kind == OperationKind_OPERATION_KIND_FIND_FEED_END:
 		return protocol.HasDoubtfulSteps()
 	case isCreate(o.Request):
 		target = l.machine.decideWrite(o.key, o.Request, 0).history

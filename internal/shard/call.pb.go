@@ -39,6 +39,8 @@ const (
 	OperationKind_OPERATION_KIND_PURGE OperationKind = 5
 	// Reads a page of list_query. It is never forwarded.
 	OperationKind_OPERATION_KIND_LIST OperationKind = 6
+	// The leader's own operation for FEED_MODE_FIND_END. Of envelope_key, only the tenant is set.
+	OperationKind_OPERATION_KIND_FIND_FEED_END OperationKind = 80
 	// Performs merge_request.
 	OperationKind_OPERATION_KIND_MERGE OperationKind = 60
 )
@@ -53,6 +55,7 @@ var (
 		4:  "OPERATION_KIND_RECORD_UPLOAD",
 		5:  "OPERATION_KIND_PURGE",
 		6:  "OPERATION_KIND_LIST",
+		80: "OPERATION_KIND_FIND_FEED_END",
 		60: "OPERATION_KIND_MERGE",
 	}
 	OperationKind_value = map[string]int32{
@@ -63,6 +66,7 @@ var (
 		"OPERATION_KIND_RECORD_UPLOAD": 4,
 		"OPERATION_KIND_PURGE":         5,
 		"OPERATION_KIND_LIST":          6,
+		"OPERATION_KIND_FIND_FEED_END": 80,
 		"OPERATION_KIND_MERGE":         60,
 	}
 )
@@ -101,7 +105,7 @@ const (
 	FeedMode_FEED_MODE_READ FeedMode = 0
 	// Answers with an empty page as soon as a read may find something, and after FeedWatchTimeout at the latest.
 	FeedMode_FEED_MODE_WATCH FeedMode = 1
-	// Answers with the ends of both logs.
+	// Answers with positions after all steps that were final at either site on arrival, and after no tentative step.
 	FeedMode_FEED_MODE_FIND_END FeedMode = 2
 )
 
@@ -996,6 +1000,7 @@ type Result struct {
 	// With needs_retry: this attempt may still take effect.
 	IsAmbiguous bool         `protobuf:"varint,5,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
 	ListPage    *ListPage    `protobuf:"bytes,6,opt,name=list_page,json=listPage,proto3" json:"list_page,omitempty"`
+	FeedPage    *FeedPage    `protobuf:"bytes,80,opt,name=feed_page,json=feedPage,proto3" json:"feed_page,omitempty"`
 	MergeResult *MergeResult `protobuf:"bytes,60,opt,name=merge_result,json=mergeResult,proto3" json:"merge_result,omitempty"`
 	// For a row of a bulk send: the answer waited for a round trip to the other site.
 	HasCrossedLink bool `protobuf:"varint,130,opt,name=has_crossed_link,json=hasCrossedLink,proto3" json:"has_crossed_link,omitempty"`
@@ -1071,6 +1076,13 @@ func (x *Result) GetIsAmbiguous() bool {
 func (x *Result) GetListPage() *ListPage {
 	if x != nil {
 		return x.ListPage
+	}
+	return nil
+}
+
+func (x *Result) GetFeedPage() *FeedPage {
+	if x != nil {
+		return x.FeedPage
 	}
 	return nil
 }
@@ -1935,9 +1947,11 @@ type FeedRequest struct {
 	// From 1 to MaxPageLength.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// No earlier than the event at each of after_positions, in Unix microseconds. 0 if unknown.
-	AfterTimes    []int64 `protobuf:"varint,80,rep,packed,name=after_times,json=afterTimes,proto3" json:"after_times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterTimes []int64 `protobuf:"varint,80,rep,packed,name=after_times,json=afterTimes,proto3" json:"after_times,omitempty"`
+	// Indexed by ids.Site. Empty if the reader's cursor cannot hold them, and must stop at an unconfirmed purge.
+	DeferredPurges []*DeferredPurges `protobuf:"bytes,81,rep,name=deferred_purges,json=deferredPurges,proto3" json:"deferred_purges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -2005,6 +2019,66 @@ func (x *FeedRequest) GetAfterTimes() []int64 {
 	return nil
 }
 
+func (x *FeedRequest) GetDeferredPurges() []*DeferredPurges {
+	if x != nil {
+		return x.DeferredPurges
+	}
+	return nil
+}
+
+// DeferredPurges is the range of a log whose purges a cursor has passed without delivering them. 0 to 0 is empty.
+type DeferredPurges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredPurges) Reset() {
+	*x = DeferredPurges{}
+	mi := &file_internal_shard_call_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredPurges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredPurges) ProtoMessage() {}
+
+func (x *DeferredPurges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_call_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredPurges.ProtoReflect.Descriptor instead.
+func (*DeferredPurges) Descriptor() ([]byte, []int) {
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DeferredPurges) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *DeferredPurges) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
 type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every prefix contains, or follows, all earlier steps of its envelopes.
@@ -2014,14 +2088,18 @@ type FeedPage struct {
 	EndPositions []uint64 `protobuf:"varint,3,rep,packed,name=end_positions,json=endPositions,proto3" json:"end_positions,omitempty"`
 	EndTimes     []int64  `protobuf:"varint,80,rep,packed,name=end_times,json=endTimes,proto3" json:"end_times,omitempty"`
 	// The cursor follows events that the logs do not hold, so it may skip others.
-	IsCursorLost  bool `protobuf:"varint,81,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
+	IsCursorLost bool `protobuf:"varint,81,opt,name=is_cursor_lost,json=isCursorLost,proto3" json:"is_cursor_lost,omitempty"`
+	// The ids.Site values whose deferred_purges contain no purge any more.
+	SettledPurgeSites []uint32 `protobuf:"varint,82,rep,packed,name=settled_purge_sites,json=settledPurgeSites,proto3" json:"settled_purge_sites,omitempty"`
+	// Final steps follow an entry that the feed cannot pass before the peer or the witness returns.
+	IsBlocked     bool `protobuf:"varint,83,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_shard_call_proto_msgTypes[23]
+	mi := &file_internal_shard_call_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2111,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[23]
+	mi := &file_internal_shard_call_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2124,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FeedPage) GetEvents() []*FeedEvent {
@@ -2084,6 +2162,20 @@ func (x *FeedPage) GetIsCursorLost() bool {
 	return false
 }
 
+func (x *FeedPage) GetSettledPurgeSites() []uint32 {
+	if x != nil {
+		return x.SettledPurgeSites
+	}
+	return nil
+}
+
+func (x *FeedPage) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
+	}
+	return false
+}
+
 type FeedEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   *FeedRow               `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
@@ -2095,14 +2187,16 @@ type FeedEvent struct {
 	PendingPartyIds []string `protobuf:"bytes,5,rep,name=pending_party_ids,json=pendingPartyIds,proto3" json:"pending_party_ids,omitempty"`
 	ExternalId      string   `protobuf:"bytes,6,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// For a create: the id of another envelope with its idempotency key. It outlives a purge.
-	DuplicateOf   string `protobuf:"bytes,100,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	DuplicateOf string `protobuf:"bytes,100,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	// The event is a purge that the peer has not confirmed. The reader adds it to its DeferredPurges, and does not deliver it.
+	IsDeferred    bool `protobuf:"varint,80,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedEvent) Reset() {
 	*x = FeedEvent{}
-	mi := &file_internal_shard_call_proto_msgTypes[24]
+	mi := &file_internal_shard_call_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2208,7 @@ func (x *FeedEvent) String() string {
 func (*FeedEvent) ProtoMessage() {}
 
 func (x *FeedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[24]
+	mi := &file_internal_shard_call_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2221,7 @@ func (x *FeedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
 func (*FeedEvent) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FeedEvent) GetRow() *FeedRow {
@@ -2179,6 +2273,13 @@ func (x *FeedEvent) GetDuplicateOf() string {
 	return ""
 }
 
+func (x *FeedEvent) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
 // FileRequest asks whether envelopes list files, or with is_difference puts the files on the owed list.
 type FileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2191,7 +2292,7 @@ type FileRequest struct {
 
 func (x *FileRequest) Reset() {
 	*x = FileRequest{}
-	mi := &file_internal_shard_call_proto_msgTypes[25]
+	mi := &file_internal_shard_call_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2304,7 @@ func (x *FileRequest) String() string {
 func (*FileRequest) ProtoMessage() {}
 
 func (x *FileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[25]
+	mi := &file_internal_shard_call_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2317,7 @@ func (x *FileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRequest.ProtoReflect.Descriptor instead.
 func (*FileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FileRequest) GetFiles() []*FileReference {
@@ -2245,7 +2346,7 @@ type FileReply struct {
 
 func (x *FileReply) Reset() {
 	*x = FileReply{}
-	mi := &file_internal_shard_call_proto_msgTypes[26]
+	mi := &file_internal_shard_call_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2358,7 @@ func (x *FileReply) String() string {
 func (*FileReply) ProtoMessage() {}
 
 func (x *FileReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_call_proto_msgTypes[26]
+	mi := &file_internal_shard_call_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2371,7 @@ func (x *FileReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReply.ProtoReflect.Descriptor instead.
 func (*FileReply) Descriptor() ([]byte, []int) {
-	return file_internal_shard_call_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_call_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FileReply) GetIsReferenced() []bool {
@@ -2382,7 +2483,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"list_query\x18\b \x01(\v2\x1b.serafin.shard.v1.ListQueryR\tlistQuery\x12A\n" +
 	"\frecord_range\x18\x8c\x01 \x01(\v2\x1d.serafin.shard.v1.RecordRangeR\vrecordRange\x12C\n" +
-	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\"\x8e\x03\n" +
+	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\"\xc7\x03\n" +
 	"\x06Result\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x19.serafin.shard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.serafin.shard.v1.RecordR\x06record\x123\n" +
@@ -2390,7 +2491,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\vneeds_retry\x18\x04 \x01(\bR\n" +
 	"needsRetry\x12!\n" +
 	"\fis_ambiguous\x18\x05 \x01(\bR\visAmbiguous\x127\n" +
-	"\tlist_page\x18\x06 \x01(\v2\x1a.serafin.shard.v1.ListPageR\blistPage\x12@\n" +
+	"\tlist_page\x18\x06 \x01(\v2\x1a.serafin.shard.v1.ListPageR\blistPage\x127\n" +
+	"\tfeed_page\x18P \x01(\v2\x1a.serafin.shard.v1.FeedPageR\bfeedPage\x12@\n" +
 	"\fmerge_result\x18< \x01(\v2\x1d.serafin.shard.v1.MergeResultR\vmergeResult\x12)\n" +
 	"\x10has_crossed_link\x18\x82\x01 \x01(\bR\x0ehasCrossedLink\"\xcc\x01\n" +
 	"\aReceipt\x12\x16\n" +
@@ -2452,20 +2554,27 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"^\n" +
 	"\bListItem\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\x126\n" +
-	"\asummary\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.SummaryR\asummary\"\xb5\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x1c.serafin.envelope.v1.SummaryR\asummary\"\x80\x02\n" +
 	"\vFeedRequest\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.serafin.shard.v1.FeedModeR\x04mode\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x12'\n" +
 	"\x0fafter_positions\x18\x03 \x03(\x04R\x0eafterPositions\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vafter_times\x18P \x03(\x03R\n" +
-	"afterTimes\"\xc2\x01\n" +
+	"afterTimes\x12I\n" +
+	"\x0fdeferred_purges\x18Q \x03(\v2 .serafin.shard.v1.DeferredPurgesR\x0edeferredPurges\"\\\n" +
+	"\x0eDeferredPurges\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\"\x91\x02\n" +
 	"\bFeedPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.serafin.shard.v1.FeedEventR\x06events\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12#\n" +
 	"\rend_positions\x18\x03 \x03(\x04R\fendPositions\x12\x1b\n" +
 	"\tend_times\x18P \x03(\x03R\bendTimes\x12$\n" +
-	"\x0eis_cursor_lost\x18Q \x01(\bR\fisCursorLost\"\xf3\x01\n" +
+	"\x0eis_cursor_lost\x18Q \x01(\bR\fisCursorLost\x12.\n" +
+	"\x13settled_purge_sites\x18R \x03(\rR\x11settledPurgeSites\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18S \x01(\bR\tisBlocked\"\x94\x02\n" +
 	"\tFeedEvent\x12+\n" +
 	"\x03row\x18\x01 \x01(\v2\x19.serafin.shard.v1.FeedRowR\x03row\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -2474,13 +2583,15 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x11pending_party_ids\x18\x05 \x03(\tR\x0fpendingPartyIds\x12\x1f\n" +
 	"\vexternal_id\x18\x06 \x01(\tR\n" +
 	"externalId\x12!\n" +
-	"\fduplicate_of\x18d \x01(\tR\vduplicateOf\"i\n" +
+	"\fduplicate_of\x18d \x01(\tR\vduplicateOf\x12\x1f\n" +
+	"\vis_deferred\x18P \x01(\bR\n" +
+	"isDeferred\"i\n" +
 	"\vFileRequest\x125\n" +
 	"\x05files\x18\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12#\n" +
 	"\ris_difference\x18\x02 \x01(\bR\fisDifference\"]\n" +
 	"\tFileReply\x12#\n" +
 	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12+\n" +
-	"\x11uncertain_indexes\x18\x03 \x03(\rR\x10uncertainIndexes*\xf1\x01\n" +
+	"\x11uncertain_indexes\x18\x03 \x03(\rR\x10uncertainIndexes*\x93\x02\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OPERATION_KIND_READ\x10\x01\x12\x18\n" +
@@ -2488,7 +2599,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x1aOPERATION_KIND_FIND_CREATE\x10\x03\x12 \n" +
 	"\x1cOPERATION_KIND_RECORD_UPLOAD\x10\x04\x12\x18\n" +
 	"\x14OPERATION_KIND_PURGE\x10\x05\x12\x17\n" +
-	"\x13OPERATION_KIND_LIST\x10\x06\x12\x18\n" +
+	"\x13OPERATION_KIND_LIST\x10\x06\x12 \n" +
+	"\x1cOPERATION_KIND_FIND_FEED_END\x10P\x12\x18\n" +
 	"\x14OPERATION_KIND_MERGE\x10<*K\n" +
 	"\bFeedMode\x12\x12\n" +
 	"\x0eFEED_MODE_READ\x10\x00\x12\x13\n" +
@@ -2508,7 +2620,7 @@ func file_internal_shard_call_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_shard_call_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_shard_call_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_shard_call_proto_goTypes = []any{
 	(OperationKind)(0),             // 0: serafin.shard.v1.OperationKind
 	(FeedMode)(0),                  // 1: serafin.shard.v1.FeedMode
@@ -2535,22 +2647,23 @@ var file_internal_shard_call_proto_goTypes = []any{
 	(*ListPage)(nil),               // 22: serafin.shard.v1.ListPage
 	(*ListItem)(nil),               // 23: serafin.shard.v1.ListItem
 	(*FeedRequest)(nil),            // 24: serafin.shard.v1.FeedRequest
-	(*FeedPage)(nil),               // 25: serafin.shard.v1.FeedPage
-	(*FeedEvent)(nil),              // 26: serafin.shard.v1.FeedEvent
-	(*FileRequest)(nil),            // 27: serafin.shard.v1.FileRequest
-	(*FileReply)(nil),              // 28: serafin.shard.v1.FileReply
-	(*Header)(nil),                 // 29: serafin.shard.v1.Header
-	(*SeedPage)(nil),               // 30: serafin.shard.v1.SeedPage
-	(*crosssite.Sources)(nil),      // 31: serafin.crosssite.v1.Sources
-	(*crosssite.Confirmation)(nil), // 32: serafin.crosssite.v1.Confirmation
-	(*envelope.Request)(nil),       // 33: serafin.envelope.v1.Request
-	(*FileReference)(nil),          // 34: serafin.shard.v1.FileReference
-	(*MergeRequest)(nil),           // 35: serafin.shard.v1.MergeRequest
-	(*MergeResult)(nil),            // 36: serafin.shard.v1.MergeResult
-	(envelope.Status)(0),           // 37: serafin.envelope.v1.Status
-	(*ExpressCopy)(nil),            // 38: serafin.shard.v1.ExpressCopy
-	(*envelope.Summary)(nil),       // 39: serafin.envelope.v1.Summary
-	(*FeedRow)(nil),                // 40: serafin.shard.v1.FeedRow
+	(*DeferredPurges)(nil),         // 25: serafin.shard.v1.DeferredPurges
+	(*FeedPage)(nil),               // 26: serafin.shard.v1.FeedPage
+	(*FeedEvent)(nil),              // 27: serafin.shard.v1.FeedEvent
+	(*FileRequest)(nil),            // 28: serafin.shard.v1.FileRequest
+	(*FileReply)(nil),              // 29: serafin.shard.v1.FileReply
+	(*Header)(nil),                 // 30: serafin.shard.v1.Header
+	(*SeedPage)(nil),               // 31: serafin.shard.v1.SeedPage
+	(*crosssite.Sources)(nil),      // 32: serafin.crosssite.v1.Sources
+	(*crosssite.Confirmation)(nil), // 33: serafin.crosssite.v1.Confirmation
+	(*envelope.Request)(nil),       // 34: serafin.envelope.v1.Request
+	(*FileReference)(nil),          // 35: serafin.shard.v1.FileReference
+	(*MergeRequest)(nil),           // 36: serafin.shard.v1.MergeRequest
+	(*MergeResult)(nil),            // 37: serafin.shard.v1.MergeResult
+	(envelope.Status)(0),           // 38: serafin.envelope.v1.Status
+	(*ExpressCopy)(nil),            // 39: serafin.shard.v1.ExpressCopy
+	(*envelope.Summary)(nil),       // 40: serafin.envelope.v1.Summary
+	(*FeedRow)(nil),                // 41: serafin.shard.v1.FeedRow
 }
 var file_internal_shard_call_proto_depIdxs = []int32{
 	7,  // 0: serafin.shard.v1.Call.report:type_name -> serafin.shard.v1.Report
@@ -2561,49 +2674,51 @@ var file_internal_shard_call_proto_depIdxs = []int32{
 	19, // 5: serafin.shard.v1.Call.seed_page_request:type_name -> serafin.shard.v1.SeedPageRequest
 	4,  // 6: serafin.shard.v1.Call.cleanup_request:type_name -> serafin.shard.v1.CleanupRequest
 	24, // 7: serafin.shard.v1.Call.feed_request:type_name -> serafin.shard.v1.FeedRequest
-	29, // 8: serafin.shard.v1.Call.comparison:type_name -> serafin.shard.v1.Header
-	27, // 9: serafin.shard.v1.Call.file_request:type_name -> serafin.shard.v1.FileRequest
+	30, // 8: serafin.shard.v1.Call.comparison:type_name -> serafin.shard.v1.Header
+	28, // 9: serafin.shard.v1.Call.file_request:type_name -> serafin.shard.v1.FileRequest
 	7,  // 10: serafin.shard.v1.Reply.report:type_name -> serafin.shard.v1.Report
 	10, // 11: serafin.shard.v1.Reply.results:type_name -> serafin.shard.v1.Result
-	29, // 12: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
-	30, // 13: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
+	30, // 12: serafin.shard.v1.Reply.seed_header:type_name -> serafin.shard.v1.Header
+	31, // 13: serafin.shard.v1.Reply.seed_page:type_name -> serafin.shard.v1.SeedPage
 	5,  // 14: serafin.shard.v1.Reply.cleanup_reply:type_name -> serafin.shard.v1.CleanupReply
-	25, // 15: serafin.shard.v1.Reply.feed_page:type_name -> serafin.shard.v1.FeedPage
-	29, // 16: serafin.shard.v1.Reply.comparison:type_name -> serafin.shard.v1.Header
-	31, // 17: serafin.shard.v1.Reply.sources:type_name -> serafin.crosssite.v1.Sources
-	28, // 18: serafin.shard.v1.Reply.file_reply:type_name -> serafin.shard.v1.FileReply
+	26, // 15: serafin.shard.v1.Reply.feed_page:type_name -> serafin.shard.v1.FeedPage
+	30, // 16: serafin.shard.v1.Reply.comparison:type_name -> serafin.shard.v1.Header
+	32, // 17: serafin.shard.v1.Reply.sources:type_name -> serafin.crosssite.v1.Sources
+	29, // 18: serafin.shard.v1.Reply.file_reply:type_name -> serafin.shard.v1.FileReply
 	6,  // 19: serafin.shard.v1.CleanupReply.released:type_name -> serafin.shard.v1.ReleasedFiles
-	32, // 20: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
+	33, // 20: serafin.shard.v1.Report.confirmation:type_name -> serafin.crosssite.v1.Confirmation
 	9,  // 21: serafin.shard.v1.Operations.operations:type_name -> serafin.shard.v1.Operation
 	0,  // 22: serafin.shard.v1.Operation.kind:type_name -> serafin.shard.v1.OperationKind
-	33, // 23: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
-	34, // 24: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
+	34, // 23: serafin.shard.v1.Operation.request:type_name -> serafin.envelope.v1.Request
+	35, // 24: serafin.shard.v1.Operation.staged_files:type_name -> serafin.shard.v1.FileReference
 	21, // 25: serafin.shard.v1.Operation.list_query:type_name -> serafin.shard.v1.ListQuery
 	13, // 26: serafin.shard.v1.Operation.record_range:type_name -> serafin.shard.v1.RecordRange
-	35, // 27: serafin.shard.v1.Operation.merge_request:type_name -> serafin.shard.v1.MergeRequest
+	36, // 27: serafin.shard.v1.Operation.merge_request:type_name -> serafin.shard.v1.MergeRequest
 	11, // 28: serafin.shard.v1.Result.receipt:type_name -> serafin.shard.v1.Receipt
 	12, // 29: serafin.shard.v1.Result.record:type_name -> serafin.shard.v1.Record
 	15, // 30: serafin.shard.v1.Result.problem:type_name -> serafin.shard.v1.Problem
 	22, // 31: serafin.shard.v1.Result.list_page:type_name -> serafin.shard.v1.ListPage
-	36, // 32: serafin.shard.v1.Result.merge_result:type_name -> serafin.shard.v1.MergeResult
-	37, // 33: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
-	14, // 34: serafin.shard.v1.Record.remainder:type_name -> serafin.shard.v1.RecordRemainder
-	34, // 35: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
-	38, // 36: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
-	31, // 37: serafin.shard.v1.SeedRequest.sources:type_name -> serafin.crosssite.v1.Sources
-	29, // 38: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
-	37, // 39: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
-	23, // 40: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
-	39, // 41: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
-	1,  // 42: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
-	26, // 43: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
-	40, // 44: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
-	34, // 45: serafin.shard.v1.FileRequest.files:type_name -> serafin.shard.v1.FileReference
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 32: serafin.shard.v1.Result.feed_page:type_name -> serafin.shard.v1.FeedPage
+	37, // 33: serafin.shard.v1.Result.merge_result:type_name -> serafin.shard.v1.MergeResult
+	38, // 34: serafin.shard.v1.Receipt.status:type_name -> serafin.envelope.v1.Status
+	14, // 35: serafin.shard.v1.Record.remainder:type_name -> serafin.shard.v1.RecordRemainder
+	35, // 36: serafin.shard.v1.Express.files:type_name -> serafin.shard.v1.FileReference
+	39, // 37: serafin.shard.v1.Express.copy:type_name -> serafin.shard.v1.ExpressCopy
+	32, // 38: serafin.shard.v1.SeedRequest.sources:type_name -> serafin.crosssite.v1.Sources
+	30, // 39: serafin.shard.v1.Summary.header:type_name -> serafin.shard.v1.Header
+	38, // 40: serafin.shard.v1.ListQuery.status:type_name -> serafin.envelope.v1.Status
+	23, // 41: serafin.shard.v1.ListPage.items:type_name -> serafin.shard.v1.ListItem
+	40, // 42: serafin.shard.v1.ListItem.summary:type_name -> serafin.envelope.v1.Summary
+	1,  // 43: serafin.shard.v1.FeedRequest.mode:type_name -> serafin.shard.v1.FeedMode
+	25, // 44: serafin.shard.v1.FeedRequest.deferred_purges:type_name -> serafin.shard.v1.DeferredPurges
+	27, // 45: serafin.shard.v1.FeedPage.events:type_name -> serafin.shard.v1.FeedEvent
+	41, // 46: serafin.shard.v1.FeedEvent.row:type_name -> serafin.shard.v1.FeedRow
+	35, // 47: serafin.shard.v1.FileRequest.files:type_name -> serafin.shard.v1.FileReference
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_call_proto_init() }
@@ -2622,7 +2737,7 @@ func file_internal_shard_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_call_proto_rawDesc), len(file_internal_shard_call_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,8 +20,10 @@ const (
 // capacity of signers and need no periodic sweep.
 type feedServer struct {
 	*leadership
-	peer  *peerView
-	lease *peerLease
+	confirmer  *confirmer
+	peer       *peerView
+	lease      *peerLease
+	operations *operationScheduler
 
 	// replies holds the watches of each tenant.
 	replies    map[ids.Tenant][]func(*Reply)
@@ -32,32 +34,35 @@ type feedServer struct {
 	deadline time.Time
 }
 
-// handleFeedRequest needs no lease and no confirmation of leadership: a final step stays final, and a
-// reader that lags only delivers it later.
+// handleFeedRequest confirms the leadership, because a deposed leader may lack steps, or the purge that removes an event's ids.
 func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply)) {
-	if len(request.Tenant) != len(ids.Tenant{}) || len(request.AfterPositions) != 2 || request.Limit < 1 || request.Limit > MaxPageLength {
+	if !request.isValid() {
 		reply(&Reply{IsRefused: true})
 		return
 	}
-	switch request.Mode {
-	case FeedMode_FEED_MODE_READ:
-		if f.mayBeBeyondLogs(request.AfterPositions) {
-			f.refuseCursor(request, reply)
-			return
-		}
-		page, _ := f.readFeed(request)
-		f.locateCursor(request, request.AfterPositions, page)
-		reply(&Reply{FeedPage: page})
-	case FeedMode_FEED_MODE_WATCH:
-		f.startFeedWatch(request, reply)
-	default:
-		page, ends := &FeedPage{}, f.getLogEnds()
-		if f.protocol.TakeoverPosition > f.peer.confirmedPosition {
-			ends[f.machine.getPeerSite()] = f.protocol.PeerWatermark
-		}
-		f.locateCursor(request, ends, page)
-		reply(&Reply{FeedPage: page})
+	if request.Mode == FeedMode_FEED_MODE_FIND_END {
+		f.findFeedEnd(ids.Tenant(request.Tenant), reply)
+		return
 	}
+	f.proposer.runAsLeader(func() {
+		switch {
+		case f.isStopped || !f.confirmer.canServe():
+			reply(&Reply{IsRefused: true})
+		case request.Mode == FeedMode_FEED_MODE_WATCH:
+			f.startFeedWatch(request, reply)
+		case f.mayBeBeyondLogs(request.AfterPositions):
+			f.refuseCursor(request, reply)
+		default:
+			page, _ := f.readFeed(request)
+			f.locateCursor(request, request.AfterPositions, page)
+			reply(&Reply{FeedPage: page})
+		}
+	})
+}
+
+func (r *FeedRequest) isValid() bool {
+	return len(r.Tenant) == len(ids.Tenant{}) && len(r.AfterPositions) == 2 && (len(r.DeferredPurges) == 0 || len(r.DeferredPurges) == 2) &&
+		r.Limit >= 1 && r.Limit <= MaxPageLength
 }
 
 // readFeed merges the tenant's rows of both logs by logical time. The whole merge stops at the first
@@ -65,9 +70,14 @@ func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply))
 func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *writtenStep) {
 	tenant, limit := ids.Tenant(request.Tenant), int(request.Limit)
 	var logs [2][]*FeedEvent
+	page = &FeedPage{}
 	for site := range logs {
+		deferred, isSettled := f.findDeferredPurges(request, ids.Site(site))
+		if isSettled {
+			page.SettledPurgeSites = append(page.SettledPurgeSites, uint32(site))
+		}
 		// One row more than the limit, so that the merge never passes the end of a truncated log.
-		logs[site] = scanFeedRows(f.machine.storage, tenant, ids.Site(site), request.AfterPositions[site], limit+1)
+		logs[site] = slices.Concat(deferred, scanFeedRows(f.machine.storage, tenant, ids.Site(site), request.AfterPositions[site], limit+1))
 	}
 	if f.protocol.TakeoverPosition > f.peer.confirmedPosition {
 		// If this group is lost before the peer ingests the Takeover, the skipped steps become final, so no
@@ -75,7 +85,7 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 		peer := f.machine.getPeerSite()
 		logs[peer] = slices.DeleteFunc(logs[peer], func(event *FeedEvent) bool { return event.Position > f.protocol.PeerWatermark })
 	}
-	page, reader, evidence := &FeedPage{}, pageReader{histories: f.machine.histories}, f.peer.getEvidence()
+	reader, evidence := pageReader{histories: f.machine.histories}, f.peer.getEvidence()
 	for len(logs[0])+len(logs[1]) > 0 {
 		site := ids.SiteA
 		if len(logs[0]) == 0 || len(logs[1]) > 0 && logs[1][0].Row.LogicalTime < logs[0][0].Row.LogicalTime {
@@ -92,10 +102,15 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 			// The event's content depends on whether the purge takes effect.
 			step.location = *source.purge
 		}
-		// This holds for a purge too. Under a grant it can no longer be voided, and waiting for the peer's
-		// confirmation would stop the tenant's feed for the whole outage.
 		if !f.protocol.IsFinal(step.birth, step.location, evidence) {
+			page.IsBlocked = f.hidesFinalSteps(tenant, logs)
 			return page, &step
+		}
+		// Under a grant a purge cannot be voided, but the peer still serves the envelope, and keeps it if this site is destroyed.
+		event.IsDeferred = event.isPurge() && event.Position > f.getTwoSitePosition(site)
+		if event.IsDeferred && len(request.DeferredPurges) == 0 {
+			page.IsBlocked = f.hidesFinalSteps(tenant, logs)
+			break
 		}
 		if !source.isPurgeOrdered() {
 			event.resolveIDs(source)
@@ -108,15 +123,33 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 	return page, nil
 }
 
-func scanFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPosition uint64, limit int) (events []*FeedEvent) {
-	if afterPosition >= math.MaxUint64-1 {
-		return nil
+// hidesFinalSteps reports whether an outage, and not only a round trip, stops a page before steps that may be
+// acknowledged. remaining holds the rows that the page lacks.
+func (f *feedServer) hidesFinalSteps(tenant ids.Tenant, remaining [2][]*FeedEvent) bool {
+	site := f.machine.options.Site
+	mayBeFinal := func(event *FeedEvent) bool {
+		return event.Row.Version == 1 || event.Position <= f.peer.confirmedPosition
 	}
-	storage.Scan(appendFeedKey(nil, tenant, site, afterPosition+1), appendFeedKey(nil, tenant, site, math.MaxUint64), func(key, value []byte) bool {
-		events = append(events, &FeedEvent{Row: mustDecodeRow[FeedRow](value), Site: uint32(site), Position: binary.BigEndian.Uint64(key[len(key)-8:])})
+	return f.peer.isAbsent && f.protocol.IsDetached && (len(remaining[site.GetPeer()]) > 0 || slices.ContainsFunc(remaining[site], mayBeFinal) ||
+		len(scanFeedRows(f.machine.storage, tenant, site, f.protocol.DetachPosition, 1)) > 0)
+}
+
+func scanFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPosition uint64, limit int) (events []*FeedEvent) {
+	visitFeedRows(storage, tenant, site, afterPosition, func(event *FeedEvent) bool {
+		events = append(events, event)
 		return len(events) < limit
 	})
 	return events
+}
+
+// visitFeedRows ends when visit returns false.
+func visitFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPosition uint64, visit func(*FeedEvent) bool) {
+	if afterPosition >= math.MaxUint64-1 {
+		return
+	}
+	storage.Scan(appendFeedKey(nil, tenant, site, afterPosition+1), appendFeedKey(nil, tenant, site, math.MaxUint64), func(key, value []byte) bool {
+		return visit(&FeedEvent{Row: mustDecodeRow[FeedRow](value), Site: uint32(site), Position: binary.BigEndian.Uint64(key[len(key)-8:])})
+	})
 }
 
 // resolveIDs adds the ids that the tenant chose. They may be personal data, so rows hold only indexes.

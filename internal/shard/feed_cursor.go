@@ -28,16 +28,13 @@ func (f *feedServer) mayBeBeyondLogs(positions []uint64) bool {
 	return f.isBeyondLogs(positions) || isLeaseExpected && f.isBeyondPeerLog(positions)
 }
 
-// refuseCursor confirms the leadership first, because a deposed leader's log may be shorter than its group's.
 func (f *feedServer) refuseCursor(request *FeedRequest, reply func(*Reply)) {
 	f.lease.lastUseTime = f.now
-	f.proposer.runAsLeader(func() {
-		if f.isBeyondLogs(request.AfterPositions) {
-			reply(&Reply{FeedPage: &FeedPage{IsCursorLost: true}})
-		} else {
-			reply(&Reply{IsRefused: true})
-		}
-	})
+	if f.isBeyondLogs(request.AfterPositions) {
+		reply(&Reply{FeedPage: &FeedPage{IsCursorLost: true}})
+	} else {
+		reply(&Reply{IsRefused: true})
+	}
 }
 
 // locateCursor moves each position that this site holds back to the tenant's last row, and compares that
@@ -48,8 +45,9 @@ func (f *feedServer) locateCursor(request *FeedRequest, positions []uint64, page
 	for site, end := range f.getLogEnds() {
 		last := findLastFeedRow(f.machine.storage, ids.Tenant(request.Tenant), ids.Site(site), min(positions[site], end))
 		seenTime, lastTime := page.EndTimes[site], last.GetRow().GetTimeUnixMicro()
-		page.IsCursorLost = page.IsCursorLost || seenTime != 0 && lastTime > seenTime
+		// Beyond the mirror there is no row to compare. An earlier one may have a later time than a restored step.
 		if page.EndPositions[site] = positions[site]; positions[site] <= end {
+			page.IsCursorLost = page.IsCursorLost || seenTime != 0 && lastTime > seenTime
 			page.EndPositions[site], page.EndTimes[site] = last.GetPosition(), lastTime
 		}
 	}

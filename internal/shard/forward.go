@@ -47,7 +47,7 @@ func (o *operation) mayWriteAtPeer() bool {
 func (f *forwarder) forwardOperation(o *operation) {
 	switch {
 	case o.isForwarded:
-		f.operations.finishOperation(o, &Result{NeedsRetry: true})
+		f.operations.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous})
 	case f.peer.isOutOfService():
 		f.operations.awaitHandoff(o)
 	default:
@@ -76,6 +76,7 @@ func (f *forwarder) stopWatchingMirror(o *operation) {
 func (f *forwarder) wakeMirrorWatchers(mirrored []watchKey) {
 	for _, key := range mirrored {
 		if o := f.mirrorWatchers[key]; o != nil {
+			o.awaitsPeer = true
 			f.operations.evaluateOperation(o)
 		}
 	}

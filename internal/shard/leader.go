@@ -79,7 +79,7 @@ func connectComponents(shared *leadership) *leader {
 	*l.failover = failoverController{leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, operations: l.operations, sender: l.sender}
 	*l.operations = operationScheduler{
 		leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, failover: l.failover, evaluator: l.evaluator,
-		forwarder: l.forwarder,
+		forwarder: l.forwarder, feed: l.feed,
 	}
 	*l.evaluator = operationEvaluator{
 		leadership: shared, peer: l.peer, lease: l.lease, failover: l.failover, operations: l.operations, forwarder: l.forwarder,
@@ -94,7 +94,7 @@ func connectComponents(shared *leadership) *leader {
 		leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, failover: l.failover, receiver: l.receiver,
 	}
 	*l.expiryScanner = expiryScanner{leadership: shared, operations: l.operations, evaluator: l.evaluator}
-	*l.feed = feedServer{leadership: shared, peer: l.peer, lease: l.lease}
+	*l.feed = feedServer{leadership: shared, confirmer: l.confirmer, peer: l.peer, lease: l.lease, operations: l.operations}
 	return l
 }
 
@@ -137,10 +137,6 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	}
 	if !isFromPeer && call.CleanupRequest != nil {
 		l.handleCleanup(call.CleanupRequest, reply)
-		return
-	}
-	if !isFromPeer && call.FeedRequest != nil && !l.confirmer.canServe() {
-		reply(&Reply{IsRefused: true})
 		return
 	}
 	if !isFromPeer && call.FeedRequest != nil {

@@ -44,6 +44,8 @@ type operation struct {
 	hasBeenProposed       bool
 	hasBeenAppended       bool
 	isLeadershipConfirmed bool
+	// awaitsPeer means that whatever shows the operation's step at both sites is newer than the operation.
+	awaitsPeer bool
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
 	probeResult      *crosssite.Confirmation
 	pinEpoch         uint64
@@ -53,6 +55,10 @@ type operation struct {
 	checkedVersion   uint32
 	isMirrorWatching bool
 }
+
+// recordVoidedStep is for an operation that has no step in its envelope. If it had one, a Takeover has
+// voided that, and a doubtful Takeover or a merge may restore it.
+func (o *operation) recordVoidedStep() { o.isAmbiguous = o.isAmbiguous || o.hasBeenAppended }
 
 // operationCall collects the results of the operations of one call.
 type operationCall struct {
@@ -105,6 +111,7 @@ type operationScheduler struct {
 	failover  *failoverController
 	evaluator *operationEvaluator
 	forwarder *forwarder
+	feed      *feedServer
 
 	// all holds the operations in arrival order. Finished ones are removed by the sweep.
 	all           []*operation
@@ -156,7 +163,7 @@ func (s *operationScheduler) startOperations(requested *Operations, isForwarded 
 func isMalformed(message *Operation) bool {
 	hasEnvelope := len(message.EnvelopeKey) == ids.EnvelopeKeyLength
 	switch message.Kind {
-	case OperationKind_OPERATION_KIND_READ, OperationKind_OPERATION_KIND_PURGE:
+	case OperationKind_OPERATION_KIND_READ, OperationKind_OPERATION_KIND_PURGE, OperationKind_OPERATION_KIND_FIND_FEED_END:
 		return !hasEnvelope
 	case OperationKind_OPERATION_KIND_WRITE, OperationKind_OPERATION_KIND_FIND_CREATE:
 		return !hasEnvelope || message.Request == nil || !areValidReferences(message.StagedFiles)
@@ -195,6 +202,8 @@ func (s *operationScheduler) evaluateOperation(o *operation) {
 		s.evaluator.evaluatePurge(o)
 	case OperationKind_OPERATION_KIND_LIST:
 		s.evaluator.evaluateList(o)
+	case OperationKind_OPERATION_KIND_FIND_FEED_END:
+		s.feed.evaluateFeedEnd(o)
 	default:
 		s.evaluator.evaluateWrite(o)
 	}

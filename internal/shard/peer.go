@@ -201,9 +201,11 @@ func (p *peerView) acceptConfirmation() {
 		p.confirmer.reportOutdated(describeHashMismatch(position))
 		return
 	}
-	if takeover := p.protocol.TakeoverPosition; p.confirmedPosition < takeover && takeover <= position {
-		// The feed has withheld the peer's later steps.
-		p.feed.deadline = time.Time{}
+	for _, marker := range [...]uint64{p.protocol.TakeoverPosition, p.protocol.DetachPosition} {
+		if p.confirmedPosition < marker && marker <= position {
+			// The feed has withheld the peer's steps after a Takeover, and the purges before a Detach.
+			p.feed.deadline = time.Time{}
+		}
 	}
 	p.confirmedPosition = position
 }

@@ -96,6 +96,9 @@ func (m *machine) writeTombstone(target *history, tombstone *StoredStep) {
 
 func (e *operationEvaluator) evaluatePurge(o *operation) {
 	target := e.machine.histories.getHistory(o.key)
+	if !target.isPurgeOrdered() {
+		o.recordVoidedStep()
+	}
 	switch {
 	case target.isPurgeOrdered():
 		e.answerPurged(o, target)

@@ -44,8 +44,14 @@ func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, ste
 	last, version := &steps[len(steps)-1], uint32(len(steps))
 	isTwoSite := e.isReplicated(last.location) || e.express.confirmedVersions[key] >= version
 	isTwoSite = isTwoSite && (o.isExpiry() || len(o.fileChecks.findMissingAtPeer(e.peer, key, steps)) == 0)
+	// The peer may have lost its disks since a confirmation that is older than the request.
+	o.awaitsPeer = o.awaitsPeer || !isTwoSite
+	isConfirmationOld := !o.awaitsPeer && !o.hasBeenAppended && !o.isForwarded && o.probeResult == nil && !o.isExpiry()
+	isTwoSite = isTwoSite && !isConfirmationOld
 	switch {
 	case !e.ensureLeadership(o):
+	case isConfirmationOld && !e.peer.isAbsent:
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	case o.checkedVersion < version && e.machine.mayOweFiles(last):
 		e.ensureStepFiles(o, key, steps)
 	case !o.isExpiry() && !o.fileChecks.checkBeforeReceipt(e, o, key, steps):

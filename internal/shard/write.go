@@ -26,6 +26,9 @@ func (e *operationEvaluator) evaluateWrite(o *operation) {
 		return
 	}
 	decision := e.machine.decideWrite(o.key, o.Request, o.checkedVersion)
+	if decision.verdict != verdictRepeat && !isCreate(o.Request) {
+		o.recordVoidedStep()
+	}
 	switch decision.verdict {
 	case verdictRepeat:
 		e.answerFromStep(o, decision.history, decision.repeatedVersion)

@@ -79,8 +79,9 @@ func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
 
 // checkMirroredCreate allows two envelopes for one key only if a site was lost, or was cut off from its peer. Unless
 // the other has taken over, each site must also have got a request that did not report an attempt at the other.
-func (v *view) checkMirroredCreate(key ids.EnvelopeKey) {
-	if v.header.Protocol.IsSkipping {
+func (v *view) checkMirroredCreate(key ids.EnvelopeKey, isBacklog bool) {
+	// The command usually has the Detach too, which ends the skipping.
+	if v.wasSkipping && !isBacklog {
 		v.coverage["create kept after a takeover"]++
 	}
 	otherKey, isFound := v.findDuplicate(key)

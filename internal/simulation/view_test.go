@@ -66,6 +66,8 @@ type view struct {
 	appliedCount int
 	header       *shard.Header
 	envelopes    map[ids.EnvelopeKey]storedEnvelope
+	// wasSkipping is IsSkipping before the latest command.
+	wasSkipping bool
 }
 
 func newView(owner *site) *view {
@@ -105,6 +107,7 @@ func (v *view) getRecoverableSteps(key ids.EnvelopeKey) chain {
 func (v *view) observeCommand(command *shard.Command, batch memoryBatch) {
 	v.appliedCount++
 	previous, changedKeys := v.header.GetProtocol(), v.storage.commitBatch(batch)
+	v.wasSkipping = previous.GetIsSkipping()
 	v.header = decodeMessage[shard.Header](v.storage.Get([]byte{prefixHeader}))
 	v.writeTrace("site %s applies %v => %v", v.site.id, commandDescription{command}, headerDescription{v.header})
 	if v.header.HaltReason != "" {
@@ -224,7 +227,7 @@ func (v *view) observeEnvelope(key ids.EnvelopeKey, command *shard.Command) {
 		added := steps[count-1]
 		v.writeTrace("site %s stores %v %v", v.site.id, keyDescription(key), stepDescription{added})
 		if count == 1 && key.GetOrigin() != v.site.id {
-			v.checkMirroredCreate(key)
+			v.checkMirroredCreate(key, added.IsBacklog)
 		}
 		switch {
 		case added.Restoration != nil:

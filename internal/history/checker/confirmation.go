@@ -20,6 +20,10 @@ func checkOtherSiteConfirms(x *index, report reportFunc) {
 		isFileBlocked := func(hash client.Hash) bool { return x.isBlocked(fileSends[hash], o, blocksFiles) }
 		switch {
 		case o.Durability != client.TwoSite:
+		case x.wasInForce(o.Interval, func(fault history.Fault) bool {
+			return fault.Kind == history.Wipe && fault.Target == history.GetPeerSite(o.Site)
+		}):
+			report("%s, although the other site was wiped and had not started again", o)
 		case o.Request != nil && x.isBlocked(x.attempts[o.Request.ID], o, isLinkCut):
 			report("%s, although the other site was unreachable from the first attempt on", o)
 		case slices.ContainsFunc(append(listRequestedFiles(o), listSentFiles(o)...), isFileBlocked):

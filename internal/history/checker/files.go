@@ -95,7 +95,7 @@ func (x *index) hasFilesAtSite(o *operation) bool {
 	isAtSite := func(kept retention) bool {
 		isLoss := func(fault history.Fault) bool {
 			isSiteLoss := fault.Target == o.Site && (fault.Kind == history.Wipe || fault.Kind == history.Destroy)
-			return (isSiteLoss || fault.Kind == history.Damage) && getDowntime(fault).Overlaps(history.Interval{Start: kept.source.Start, End: o.End})
+			return (isSiteLoss || fault.Kind == history.Damage) && fault.Overlaps(history.Interval{Start: kept.source.Start, End: o.End})
 		}
 		isStored := kept.source.Durability == client.TwoSite || kept.source.Kind == history.Upload && kept.source.Site == o.Site
 		return isStored && kept.Contains(o.Interval) && !slices.ContainsFunc(x.Faults, isLoss)

@@ -37,6 +37,10 @@ var plantedBugs = map[string][]historyCase{
 				first.Durability = client.SingleSite
 			})
 		}},
+		{"two_site repeat while the other site is wiped", func(b *builder, _ *operation) {
+			first := b.viewEnvelope("a")
+			b.runDuringFault(history.Fault{Kind: history.Wipe, Target: "a"}, func() { b.repeatAtSiteB(first) })
+		}},
 		{"two_site upload in a cut", func(b *builder, _ *operation) { b.runDuringFault(linkCut, func() { b.uploadFile(uploadedHash) }) }},
 		{"two_site step before its file", func(b *builder, _ *operation) { b.runDuringFault(bulkHold, func() { b.createEnvelope("a", "second") }) }},
 		{"purge in a cut", func(b *builder, _ *operation) {

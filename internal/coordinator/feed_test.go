@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
+)
+
+func TestPageWithoutAShardHasMore(t *testing.T) {
+	answered := &shard.FeedPage{Events: []*shard.FeedEvent{{Position: 1, Row: &shard.FeedRow{Type: envelope.StepType_STEP_TYPE_CREATE}}}}
+	require.False(t, mergeFeedPages([]*shard.FeedPage{answered, {}}, newFeedCursor(2), 10).HasMore)
+	require.True(t, mergeFeedPages([]*shard.FeedPage{answered, nil}, newFeedCursor(2), 10).HasMore)
+}
+
+func TestLongPollTakesNoEventsThatWereReadBeforeItArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads sharedFeedReads
+		externalIDs := make(chan string, 2)
+		externalIDs <- "before the purge"
+		externalIDs <- ""
+		readPage := func() (service.FeedPage, error) {
+			return reads.readPage(t.Context(), feedReadKey{isLongPoll: true}, service.FeedQuery{}, func(_ context.Context, shared *sharedFeedRead) (service.FeedPage, error) {
+				shared.eventReadTime = time.Now()
+				time.Sleep(slowShardTimeout)
+				return service.FeedPage{Events: []service.Event{{ExternalID: <-externalIDs}}}, nil
+			})
+		}
+		var earlier sync.WaitGroup
+		var earlierErr error
+		earlier.Go(func() { _, earlierErr = readPage() })
+		time.Sleep(slowShardTimeout / 2)
+		page, err := readPage()
+		earlier.Wait()
+		require.NoError(t, earlierErr)
+		require.NoError(t, err)
+		require.Equal(t, []service.Event{{}}, page.Events)
+	})
+}

@@ -1,0 +1,85 @@
+package features_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/test/testcluster"
+)
+
+// startSingleShardFixture puts all events behind the same unconfirmed entry.
+func startSingleShardFixture(t *testing.T) *fixture {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, RTT: 10 * time.Millisecond})
+	return &fixture{Cluster: cluster, a: cluster.NewSiteClient("a"), b: cluster.NewSiteClient("b")}
+}
+
+// blockMirror appends a step at site a whose file cannot cross, so that site b ingests no later entry.
+func (f *fixture) blockMirror(t *testing.T) {
+	id := createEnvelope(t, f.a, newRequest(1))
+	f.WaitUntilHealthy()
+	f.ApplyFaults("hold bulk")
+	view := client.ActionRequest{Type: client.StepView, PartyID: "p1", Files: []client.File{newFile()}}
+	requireRejection(t, f.newSingleAttemptClient(t, "a", nil), id, view, client.CodeUnavailable)
+}
+
+func TestFeedDeliversAPurgeOnlyOnceBothSitesHaveIt(t *testing.T) {
+	f := startSingleShardFixture(t)
+	purgedID := createEnvelope(t, f.a, newRequest(1), newSign("p1"))
+	f.blockMirror(t)
+	singleAttempt := f.newSingleAttemptClient(t, "a", nil)
+	requireCode(t, client.CodeUnavailable, singleAttempt.PurgeEnvelope(t.Context(), purgedID))
+	f.ApplyFaults("cut a b")
+	laterID := createEnvelope(t, f.a, newRequest(1))
+
+	feeds := []*consumer{newConsumer(t, f.a, ""), newConsumer(t, f.a, "")}
+	for _, feed := range feeds {
+		feed.readUntil(t, f.a, laterID, 1)
+		require.Len(t, feed.events[purgedID], 2, "the feed announces a purge that site b lacks")
+	}
+	_, err := singleAttempt.ReadEvents(t.Context(), client.EventQuery{Cursor: client.CursorNow})
+	requireCode(t, client.CodeUnavailable, err)
+
+	f.ApplyFaults("heal")
+	f.WaitUntilHealthy()
+	for index, api := range f.getSiteClients() {
+		require.Equal(t, client.StepPurge, feeds[index].readUntil(t, api, purgedID, 3)[2].Type)
+	}
+	// The consumers fail if the purge comes again before this step.
+	applyAction(t, f.a, laterID, newSign("p1"))
+	slices.Reverse(feeds)
+	for index, api := range f.getSiteClients() {
+		feeds[index].readUntil(t, api, laterID, 2)
+	}
+}
+
+func TestFeedDoesNotEndBeforeAcknowledgedSteps(t *testing.T) {
+	f := startSingleShardFixture(t)
+	f.blockMirror(t)
+	f.ApplyFaults("kill witness", "cut a b")
+	createEnvelope(t, f.a, newRequest(1))
+	page, err := f.a.ReadEvents(t.Context(), client.EventQuery{})
+	require.NoError(t, err)
+	require.Len(t, page.Events, 1)
+	require.True(t, page.HasMore)
+	_, err = f.newSingleAttemptClient(t, "a", nil).ReadEvents(t.Context(), client.EventQuery{Cursor: page.Cursor})
+	requireCode(t, client.CodeUnavailable, err)
+}
+
+func TestCursorNowWorksOnceTheOtherSiteIsDeclaredDestroyed(t *testing.T) {
+	f := startSingleShardFixture(t)
+	earlierID := createEnvelope(t, f.a, newRequest(1))
+	f.ApplyFaults("wipe a")
+	f.WaitForState("b", client.StateAlone)
+	f.WaitUntil("site b accepts the declaration", func() error {
+		_, err := f.GetOperator().DeclarePeerDestroyed(t.Context(), "b")
+		return err
+	})
+	feed := newConsumer(t, f.b, client.CursorNow)
+	feed.readUntil(t, f.b, createEnvelope(t, f.b, newRequest(1)), 1)
+	require.NotContains(t, feed.events, earlierID)
+}
