@@ -41,3 +41,6 @@ truncated pack after 3.9 s. Both times depend on the phase of the schedule, up t
 ## Not done
 
 The scrub reads through the page cache, so it does not check the disk for a file that is cached.
+
+A tester, a model, noted that the rate was fixed at the start of a pass, so a store that grew could take far over 30 days. It is now computed
+every minute (`TestScrubRateIsUpdatedDuringAPass`).
