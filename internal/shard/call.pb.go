@@ -1488,9 +1488,11 @@ func (x *Shipment) GetRecords() [][]byte {
 
 // Express asks the peer to hold files, and then to commit copy if there is one.
 type Express struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*FileReference       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Copy          *ExpressCopy           `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*FileReference       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Copy  *ExpressCopy           `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The receiver also ensures the files of this envelope that it may have lost. It may be empty.
+	EnvelopeKey   []byte `protobuf:"bytes,7,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1535,6 +1537,13 @@ func (x *Express) GetFiles() []*FileReference {
 func (x *Express) GetCopy() *ExpressCopy {
 	if x != nil {
 		return x.Copy
+	}
+	return nil
+}
+
+func (x *Express) GetEnvelopeKey() []byte {
+	if x != nil {
+		return x.EnvelopeKey
 	}
 	return nil
 }
@@ -2521,10 +2530,11 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\x0eis_not_applied\x18d \x01(\bR\fisNotApplied\"Q\n" +
 	"\bShipment\x12+\n" +
 	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\"s\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\"\x96\x01\n" +
 	"\aExpress\x125\n" +
 	"\x05files\x18\x01 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x121\n" +
-	"\x04copy\x18\x02 \x01(\v2\x1d.serafin.shard.v1.ExpressCopyR\x04copy\"\xf4\x01\n" +
+	"\x04copy\x18\x02 \x01(\v2\x1d.serafin.shard.v1.ExpressCopyR\x04copy\x12!\n" +
+	"\fenvelope_key\x18\a \x01(\fR\venvelopeKey\"\xf4\x01\n" +
 	"\vSeedRequest\x12\x17\n" +
 	"\aseed_id\x18\x01 \x01(\x06R\x06seedId\x12,\n" +
 	"\x0fexpected_closed\x18\x02 \x01(\x04H\x00R\x0eexpectedClosed\x88\x01\x01\x127\n" +

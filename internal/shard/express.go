@@ -37,7 +37,7 @@ func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps
 	}
 	missing, evidence := steps[start:], x.peer.getEvidence()
 	files := getStepFiles(key, missing)
-	request := &Express{Files: newFileReferences(files, false)}
+	request := &Express{Files: newFileReferences(files, false), EnvelopeKey: key[:]}
 	if last := missing[len(missing)-1].location; !x.protocol.IsAtBothSites(last, evidence) {
 		first := slices.IndexFunc(missing, func(step historyStep) bool { return !x.protocol.IsAtBothSites(step.location, evidence) })
 		copied, isFound := loadCompleteSteps(x.machine.storage, key, steps, start+first, math.MaxInt)
@@ -62,7 +62,7 @@ func (x *expressReplicator) handleExpress(request *Express, reply func(*Reply)) 
 		return
 	}
 	mirrorFloor, peerRunID, epoch := x.protocol.MirrorFloor, x.confirmer.peerRunID, x.environment.GetPinEpoch()
-	files := append(getDistinctFiles(request.Files), findDoubtfulEnvelopeFiles(x.peer, request.Copy.GetEnvelopeKey())...)
+	files := append(getDistinctFiles(request.Files), findDoubtfulEnvelopeFiles(x.peer, request.EnvelopeKey)...)
 	x.environment.EnsureFiles(files, true, func(err error) {
 		switch {
 		case err != nil || x.isStopped || mirrorFloor != x.protocol.MirrorFloor || peerRunID != x.confirmer.peerRunID || epoch < x.cleanupEpoch:
