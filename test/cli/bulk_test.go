@@ -138,3 +138,25 @@ func TestSiteFailure(t *testing.T) {
 	cluster.WaitUntilHealthy()
 	w.requireOneEnvelopePerRow(results, rowCount)
 }
+
+func testRespelledBulkSend(t *testing.T, w *workspace) {
+	w.writeFile("staff.csv", generateCSV(3))
+	for _, name := range strings.Fields("1 2 3 4 5") {
+		w.writeFile(name, "document "+name)
+	}
+	for first, second := range map[string]string{
+		"--title Policy 1 2":       "--title Policy 2 1",
+		"--title Policy 1 2 3 4 5": "--title Policy 5 3 4 2 1",
+		"--title R\u00e8glement 1": "--title Re\u0300glement 1",
+	} {
+		newArguments := func(text string) []string {
+			return append([]string{"bulk-send", "--external-id", first, "staff.csv"}, strings.Fields(text)...)
+		}
+		_, notes := w.runCommand(0, newArguments(first)...)
+		require.NotContains(t, notes, "Nothing new was sent")
+		_, notes = w.runCommand(0, newArguments(first)...)
+		require.Contains(t, notes, "Nothing new was sent")
+		w.requireFailure("nothing was sent", newArguments(second)...)
+		require.Len(t, w.runJSONLines("list", "--external-id", first), 3)
+	}
+}
