@@ -241,8 +241,8 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 	validCount, damage := envelope.VerifyChain(key.GetID(), chain.Branch[:stepCount].GetSteps(), p.sealKeys.GetSealKeys())
 	p.source.RecordDamage(damage)
 	for index := int(live.StoredVersion); index < validCount; index++ {
-		if finality := chain.Finalities[index]; finality == shard.FinalityFinal || finality == shard.FinalityUnlessVoided {
-			continue
+		if finality := chain.Finalities[index]; p.changes.mayBeAcknowledged(finality) || finality == shard.FinalityUnlessVoided {
+			continue // Its files may be on a disk that has not returned yet.
 		}
 		// Cleanup may have deleted the files of a step that never took effect.
 		if isAbsent, err := p.live.isAnyFileAbsent(ctx, chain.Branch[index].Step.Request.GetFileInfos(key.GetTenant())); err != nil {

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -55,5 +58,28 @@ func TestDiskReturnsToANodeThatAShardWasLeaving(t *testing.T) {
 		f.InjectFaults(faults...)
 		f.probeEnvelopes(2*time.Second, envelopeIDs, "a", "b")
 	}
+	f.requireRecovery()
+}
+
+// In a large site, the disks with a step's file can return after those with its record.
+func TestReturnedDiskRestoresAStepWhoseFileArrivesLater(t *testing.T) {
+	f := startFixture(t)
+	envelopeID := f.CreateEnvelope("a")
+	f.InjectFaults("kill b")
+	file := history.NewFile(scenario.LargeFileSize)
+	f.ViewEnvelope("a", envelopeID)
+	f.InjectFaults("stop a3")
+	f.WaitForSuccess("a1", f.NewAction(envelopeID, client.StepSign, file))
+	f.InjectFaults("kill a")
+	for _, location := range f.FindCopies("a1", file) {
+		require.NoError(t, scenario.RemoveCopy(location))
+	}
+	f.InjectFaults("unmount a", "start a", "start b")
+	f.requireCommand("site", "recover", "a")
+	f.WaitUntilHealthy()
+	f.InjectFaults("remount a1", "start a1")
+	f.waitUntilLogContains("a1", "a quarantined replica has steps that the live shard lacks")
+	f.WaitForStatus("b", "owes the file of the signature", func(status client.SiteStatus) bool { return status.FilesOwed > 0 || status.FilesLost > 0 })
+	f.WaitForSuccess("a", f.NewUpload(file))
 	f.requireRecovery()
 }
