@@ -1,11 +1,14 @@
 package features_test
 
 import (
+	"encoding/json"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
 	"serafin.example/store/test/testcluster"
@@ -82,4 +85,28 @@ func TestCursorNowWorksOnceTheOtherSiteIsDeclaredDestroyed(t *testing.T) {
 	feed := newConsumer(t, f.b, client.CursorNow)
 	feed.readUntil(t, f.b, createEnvelope(t, f.b, newRequest(1)), 1)
 	require.NotContains(t, feed.events, earlierID)
+}
+
+func TestLongPollFailsWhenAShardLosesItsQuorum(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{NodesPerSite: 5, ShardCount: 12})}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.GetNode("a1").URL+"/v1/events?wait_seconds=60", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+f.File.Tokens[testcluster.Tenant])
+	var poll errgroup.Group
+	var failure struct{ Reason string }
+	poll.Go(func() error {
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		return json.NewDecoder(response.Body).Decode(&failure)
+	})
+	// By the end of this poll, all shards have answered the other one too.
+	_, err = f.NewSiteClient("a").ReadEvents(t.Context(), client.EventQuery{Wait: time.Second})
+	require.NoError(t, err)
+	f.ApplyFaults("kill a4", "kill a5")
+	require.NoError(t, poll.Wait())
+	require.Equal(t, "no_quorum", failure.Reason)
 }
