@@ -1,48 +1,26 @@
 package blob
 
-// Background bytes (backlog, repair and handoff) avoid the nodes whose writes are late.
+// Background writes (backlog and handoff) avoid the nodes whose writes are late.
 // See journal/background-back-pressure.md.
 
 import (
 	"context"
 	"slices"
-	"time"
 
-	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
-)
-
-const (
-	// maxRepairPause guarantees progress to the repair of a node whose writes are always late.
-	maxRepairPause = time.Second
-	// maxReplicaLatency is the latency of a late write above which live writes also avoid its node.
-	maxReplicaLatency = 300 * time.Millisecond
 )
 
 func (e *environment) hasLateWrites(node ids.NodeID) bool {
 	return e.links.GetLateWriteLatency(node) > 0
 }
 
-// waitForTimelyWrites waits at most maxRepairPause until none of nodes has late writes.
-func (e *environment) waitForTimelyWrites(ctx context.Context, nodes ...ids.NodeID) error {
-	for startTime := time.Now(); slices.ContainsFunc(nodes, e.hasLateWrites) && time.Since(startTime) < maxRepairPause; {
-		if err := ctxtime.Sleep(ctx, transfer.CheckInterval); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// selectWriteTargets returns the order of list, and how many of its nodes get a write at once. A live write
-// replaces a late replica by a substitute. A background write does so only for a quorum, and leaves the rest to repair.
+// selectWriteTargets returns the order of list, and how many of its nodes get a write at once. If a replica
+// is late, a background write goes only to a quorum of other nodes, and leaves the rest to repair.
 func (s *NodeSelector) selectWriteTargets(list []ids.NodeID, channel transport.Channel) (order nodeOrder, targetCount int) {
 	order = s.orderNodes(list)
 	targetCount = order.getWriteTargetCount()
-	if channel != transport.ChannelBulkBacklog {
-		order.demoteNodes(func(node ids.NodeID) bool { return s.links.GetLateWriteLatency(node) > maxReplicaLatency })
-	} else if order.demoteNodes(s.hasLateWrites) {
+	if channel == transport.ChannelBulkBacklog && order.demoteNodes(s.hasLateWrites) {
 		targetCount = min(targetCount, writeQuorum)
 	}
 	return order, targetCount

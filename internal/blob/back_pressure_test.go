@@ -1,7 +1,7 @@
 package blob
 
 import (
-	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +20,7 @@ func markWritesLate(node *testNode, latency time.Duration, targets ...ids.NodeID
 	}
 }
 
-func TestWritesAvoidLateReplicas(t *testing.T) {
+func TestOnlyBackgroundWritesAvoidLateReplicas(t *testing.T) {
 	c := newTestCluster(t, maxListLength)
 	list, node := c.siteNodes[ids.SiteA], c.getNode(ids.SiteA, 1)
 	requireTargets := func(channel transport.Channel, expected ...ids.NodeID) {
@@ -30,12 +30,12 @@ func TestWritesAvoidLateReplicas(t *testing.T) {
 		})
 	}
 	requireTargets(transport.ChannelBulkBacklog, list[:replicaCount]...)
-	markWritesLate(node, maxReplicaLatency, list[1])
+	markWritesLate(node, time.Second, list[1])
 	requireTargets(transport.ChannelBulkBacklog, list[0], list[2])
 	requireTargets(transport.ChannelBulk, list[:replicaCount]...)
 	markWritesLate(node, time.Second, list[2])
 	requireTargets(transport.ChannelBulkBacklog, list[0], list[3])
-	requireTargets(transport.ChannelBulk, list[0], list[1], list[3])
+	requireTargets(transport.ChannelBulk, list[:replicaCount]...)
 }
 
 func TestRepairSuppliesTheCopiesThatTheBacklogSkipped(t *testing.T) {
@@ -49,16 +49,26 @@ func TestRepairSuppliesTheCopiesThatTheBacklogSkipped(t *testing.T) {
 	})
 }
 
-func TestRepairPausesWhileWritesAreLate(t *testing.T) {
+// A pause of 1 s per group would make this repair take over 90 s.
+func TestRepairEndsWhileWritesAreLate(t *testing.T) {
+	t.Parallel()
+	const fileCount = 500
 	c := newTestCluster(t, replicaCount)
-	node, source, file := c.getNode(ids.SiteA, 1), c.siteNodes[ids.SiteA][1], c.newFile(smallSize)
-	c.waitForAuthority()
-	c.putCopies(file, source)
-	markWritesLate(node, time.Hour, node.self)
-	ctx, cancel := context.WithTimeout(c.ctx, maxRepairPause/10)
-	defer cancel()
-	require.ErrorIs(t, node.Repairer.pullBatch(ctx, source, getInfos(file)), context.DeadlineExceeded)
-	require.NoError(t, node.Repairer.pullBatch(c.ctx, source, getInfos(file)))
+	c.isPeerGone.Store(true)
+	list := c.siteNodes[ids.SiteA]
+	markWritesLate(c.nodes[list[0]], time.Hour, list[1:]...)
+	var files []testFile
+	var puts sync.WaitGroup
+	for range fileCount {
+		file := c.newFile(smallSize)
+		files = append(files, file)
+		puts.Go(func() { c.putCopies(file, list[1:]...) })
+	}
+	puts.Wait()
+	for _, file := range files {
+		c.nodes[list[0]].groups.markStale(file.Key.GetGroup())
+	}
+	c.waitForReplicas(ids.SiteA, files...)
 }
 
 func TestHandoffRepeatsNoDurableFileWhileAReplicaIsDegraded(t *testing.T) {

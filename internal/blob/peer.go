@@ -81,14 +81,9 @@ func (p *PeerReplicator) Push(ctx context.Context, files []ids.FileInfo) error {
 	return errors.Join(runFlights(ctx, files, p.startPush)...)
 }
 
-func (p *PeerReplicator) startPush(file ids.FileInfo) *flight { return p.startPushAvoiding(file, 0) }
-
-func (p *PeerReplicator) startPushAvoiding(file ids.FileInfo, latePartner ids.NodeID) *flight {
+func (p *PeerReplicator) startPush(file ids.FileInfo) *flight {
 	return p.startFlight(&p.pushes, file.Key, func(ctx context.Context, state *flight) error {
 		err := pushRelay{p}.pushOrRelay(ctx, file, func(partner ids.NodeID) error {
-			if partner == latePartner {
-				return transfer.ErrSuperseded
-			}
 			return p.pushFile(ctx, partner, file, state)
 		})
 		if err == nil {

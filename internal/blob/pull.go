@@ -85,9 +85,6 @@ func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.F
 // pullBatch copies a batch of splitBatches from source to this node. If source has lost some files,
 // it stores the others and fails.
 func (r *Repairer) pullBatch(ctx context.Context, source ids.NodeID, batch []ids.FileInfo) error {
-	if err := r.waitForTimelyWrites(ctx, r.self, source); err != nil {
-		return err
-	}
 	// A copy counts for no quorum, so it is valid under any placement.
 	sent := stamp{epoch: r.options.GetEpoch(), placementVersion: math.MaxUint64}
 	if file := batch[0]; file.Size > pack.ChunkSize {

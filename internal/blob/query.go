@@ -14,6 +14,9 @@ import (
 // queryTimeout bounds the time between the first and the last answer that one decision combines.
 const queryTimeout = 2 * time.Second
 
+// requestOverheadBytes is the load of a lookup on its node.
+const requestOverheadBytes = 32 << 10
+
 // queryOptions describes a search for files on the nodes of this site. modePin looks for a write
 // quorum, and the other modes for one copy.
 type queryOptions struct {
@@ -73,8 +76,7 @@ type QuorumClient struct {
 	selector   *NodeSelector
 	downloader *Downloader
 
-	writes      siteWriteTable
-	writeHedger hedger
+	writes siteWriteTable
 	// sitePins holds the files that were recently confirmed as durable and pinned on a quorum.
 	sitePins recentTable
 	// readSlots maps a connectionKey to its *semaphore.Weighted.

@@ -16,8 +16,8 @@ import (
 	"serafin.example/store/internal/transport"
 )
 
-// substituteDelay is the wait after which a write without a quorum starts to look for late nodes.
-const substituteDelay = 25 * time.Millisecond
+// substituteDelay is the wait after which a write without a quorum starts to look for stalled nodes.
+const substituteDelay = 50 * time.Millisecond
 
 // targetState is the progress of a write on one node.
 type targetState uint8
@@ -178,7 +178,7 @@ func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func(
 		return
 	}
 	if len(w.streams) < w.order.upCount && w.isRetained() {
-		w.timer = time.AfterFunc(substituteDelay, w.replaceLateNodes)
+		w.timer = time.AfterFunc(substituteDelay, w.replaceStalledNodes)
 	}
 	w.mutex.Unlock()
 	for index, stream := range w.streams {
@@ -254,9 +254,6 @@ func (w *siteWrite) finishAndUnlock() {
 		w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.size}, w.stamp.epoch)
 	}
 	w.stopAndUnlock()
-	if err == nil && w.mayHedge() {
-		w.quorum.writeHedger.recordCompletion(w.size, time.Since(w.startTime))
-	}
 	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
 	for index, node := range w.order.nodes[:w.order.length] {
 		if w.states[index] == targetUnused || w.states[index] == targetFailed {
@@ -275,13 +272,10 @@ func (w *siteWrite) reportResult(err error) {
 	}
 }
 
-func (w *siteWrite) mayHedge() bool {
-	return w.isRetained() && w.channel != transport.ChannelBulkBacklog
-}
-
-// replaceLateNodes writes to a substitute if the nodes that still answer writes are no quorum, or if the
-// write is late and may be hedged. A stalled substitute gets none, so a saturated disk receives few additional writes.
-func (w *siteWrite) replaceLateNodes() {
+// replaceStalledNodes writes to a substitute if the nodes that still answer writes are no quorum. A
+// node that is merely slow still answers other writes, and a stalled substitute gets none, so a
+// saturated disk does not receive additional writes.
+func (w *siteWrite) replaceStalledNodes() {
 	w.mutex.Lock()
 	expectedCount, spareIndex := w.outcome.storedCount, -1
 	for index, node := range w.order.nodes[:w.order.upCount] {
@@ -296,8 +290,7 @@ func (w *siteWrite) replaceLateNodes() {
 	if !w.isFinished {
 		w.timer.Reset(transfer.GetCheckDelay(w.startTime))
 	}
-	if !w.isFinished && spareIndex >= 0 &&
-		(expectedCount < getWriteQuorum(w.order.length) || w.mayHedge() && w.quorum.writeHedger.tryHedge(w.size, time.Since(w.startTime))) {
+	if !w.isFinished && spareIndex >= 0 && expectedCount < getWriteQuorum(w.order.length) {
 		w.addSubstituteAndUnlock(spareIndex)
 		return
 	}

@@ -5,16 +5,12 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/service"
-	"serafin.example/store/internal/transfer"
-	"serafin.example/store/internal/transport"
 )
 
 // pausedReader calls onPause when it is read, and has no bytes.
@@ -75,39 +71,6 @@ func TestSubstitutesReplaceReplicasThatFailDuringTheBody(t *testing.T) {
 	c.stopNode(list[2])
 	c.isPeerGone.Store(true)
 	c.requireDownloads(c.nodes[c.getHolders(ids.SiteA, file)[0]], file)
-}
-
-func TestLateWriteToThePeerSiteIsHedged(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 3)
-	node, partner, file := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1), c.newFile(smallSize)
-	// The partner answers probes, but no write.
-	c.stopNode(partner)
-	network := c.network.StartTransport(partner)
-	transfer.NewLinks(transfer.Options{Transport: network})
-	network.Handle(transport.MethodBaseBlob, transport.ScopeCluster, func(*transport.Request) {})
-	c.waitUntil(func(t *assert.CollectT) {
-		require.True(t, node.transport.PrepareConnection(partner, transport.ChannelBulk) && !node.links.IsSuspect(partner))
-	})
-	node.Peer.resender.hedger.recordCompletion(service.MaxFileSize, time.Millisecond)
-	upload := c.uploadFile(node, file)
-	require.NoError(t, upload.WaitForPeer(c.ctx))
-	require.False(t, upload.peerStream.GetNode() == partner && upload.peerWrite.IsFinished(), "the upload waited for the timeout of its first write")
-	c.requireDurable(ids.SiteB, file)
-}
-
-func TestHedgesStayWithinTheirShareOfTheBytes(t *testing.T) {
-	const size, writeCount = 400_000, 1000
-	var hedger hedger
-	hedgeCount := 0
-	for range writeCount {
-		hedger.recordCompletion(size, 10*time.Millisecond)
-		require.False(t, hedger.tryHedge(size, 15*time.Millisecond))
-		if hedger.tryHedge(size, time.Second) {
-			hedgeCount++
-		}
-	}
-	require.InDelta(t, writeCount*hedgedPercent/100, hedgeCount, 1)
 }
 
 func TestExpectedFileIsPinnedBeforeTheGateAsks(t *testing.T) {

@@ -39,6 +39,8 @@ type UploadRequest struct {
 	Body         io.Reader
 	// OnSent, unless nil, is called once the last byte is on its way to the peer site.
 	OnSent func(ids.FileInfo)
+	// IgnoresIsNew saves a lookup. Upload.IsNew may then be true for a file that the site held.
+	IgnoresIsNew bool
 }
 
 // Uploader stores a client's file at both sites.
@@ -96,8 +98,19 @@ func (u *Upload) writeBody(ctx context.Context, request UploadRequest, site tran
 			request.OnSent(u.FileInfo)
 		}
 	}
-	u.IsNew, err = commitSink(ctx, site, last)
+	wasHeld := !request.IgnoresIsNew && u.peer.quorum.hasCopyThatWriteMayMiss(ctx, u.Key)
+	isNew, err := commitSink(ctx, site, last)
+	u.IsNew = isNew && !wasHeld
 	return err
+}
+
+// hasCopyThatWriteMayMiss looks key up if its group has substitutes, since two write quorums may then be disjoint.
+func (c *QuorumClient) hasCopyThatWriteMayMiss(ctx context.Context, key ids.FileKey) bool {
+	if len(c.options.GetPlacement().Groups[key.GetGroup()].GetMembers()) < 2*writeQuorum {
+		return false
+	}
+	locations, err := c.runQuery(ctx, queryOptions{mode: modeStat, keys: []ids.FileKey{key}})
+	return err == nil && locations[0].holderCount > 0
 }
 
 // Abandon discards the bytes that still wait for the link. It is for a file that no step will reference.

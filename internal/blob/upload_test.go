@@ -41,6 +41,16 @@ func TestUploadReachesBothSites(t *testing.T) {
 	})
 }
 
+func TestRepeatedUploadFindsCopiesOutsideItsWriteQuorum(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, maxListLength)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteA, file)
+	c.putCopies(file, list[replicaCount:]...)
+	require.False(t, c.uploadFile(c.nodes[list[0]], file).IsNew)
+}
+
 // requireNoReservations waits until all budgets are free and no spool file or stream remains.
 func requireNoReservations(c *testCluster) {
 	c.waitUntil(func(t *assert.CollectT) {

@@ -22,7 +22,7 @@ func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target 
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
-	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body}
+	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil}
 	if target.Request != nil {
 		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
 	}

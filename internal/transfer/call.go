@@ -21,7 +21,6 @@ type Call struct {
 	finished chan struct{}
 	reply    []byte
 	err      error
-	latency  time.Duration
 	// superseded is closed by MarkSuperseded.
 	superseded chan struct{}
 }
@@ -31,7 +30,7 @@ func (l *Links) newCall(node ids.NodeID) *Call {
 }
 
 func (c *Call) finish(reply []byte, err error) {
-	c.reply, c.err, c.latency = reply, err, time.Since(c.startTime)
+	c.reply, c.err = reply, err
 	close(c.finished)
 }
 
@@ -53,14 +52,6 @@ func (c *Call) IsFinished() bool {
 	default:
 		return false
 	}
-}
-
-// GetLatency returns the duration of the call, or its age if it has not ended.
-func (c *Call) GetLatency() time.Duration {
-	if c.IsFinished() {
-		return c.latency
-	}
-	return time.Since(c.startTime)
 }
 
 // MarkSuperseded makes WaitForReply return ErrSuperseded until the call ends. It may be called once.
