@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/transfer"
@@ -14,6 +15,9 @@ import (
 
 // UnknownSize is the FileInfo.Size of a file that is known only by its key.
 const UnknownSize = -1
+
+// searchRetryTimeout covers a node that joins, starts or pauses, and meanwhile cannot confirm that it lacks a file.
+const searchRetryTimeout = 2 * time.Second
 
 // minFetchCost limits fetchBudget to 256 transfers at a time, however small the files.
 const minFetchCost = maxFetchBytes / 256
@@ -67,7 +71,10 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 		if siteAnswer == answerAbsent && read.answer == answerAbsent {
 			return nil, false, errAbsent
 		}
-		if !read.answer.isHeld() || read.answer <= pack.ChunkSize && sha256.Sum256(read.data) != file.Key.GetHash() {
+		if !read.answer.isHeld() {
+			return nil, false, newFileUnavailableError(file.Key, errUncertain)
+		}
+		if read.answer <= pack.ChunkSize && sha256.Sum256(read.data) != file.Key.GetHash() {
 			return nil, false, newFileUnavailableError(file.Key, nil)
 		}
 	}
@@ -81,11 +88,17 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 
 // fetchForRequest is startFetch for a caller that reports errAbsent to a client. A flight that began
 // before requestTime may have looked before the file's upload was acknowledged, so only a later
-// flight's errAbsent counts. wait returns the outcome of a flight.
-func (p *PeerReplicator) fetchForRequest(key ids.FileKey, requestTime time.Time, wait func(*flight) error) error {
+// flight's errAbsent counts. An inconclusive search is repeated until searchRetryTimeout. wait returns the outcome of a flight.
+func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, requestTime time.Time, wait func(*flight) error) error {
 	for {
 		state := p.startFetch(ids.FileInfo{Key: key, Size: UnknownSize})
-		if err := wait(state); !errors.Is(err, errAbsent) || state.startTime.After(requestTime) {
+		switch err := wait(state); {
+		case errors.Is(err, errAbsent) && !state.startTime.After(requestTime):
+		case errors.Is(err, errUncertain) && time.Since(requestTime) < searchRetryTimeout:
+			if ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(requestTime), maxRetryDelay)) != nil {
+				return err
+			}
+		default:
 			return err
 		}
 	}
@@ -101,7 +114,7 @@ func (p *PeerReplicator) fetchFiles(ctx context.Context, files []ids.FileInfo, r
 	})
 	for index, err := range errs {
 		if errors.Is(err, errAbsent) && !startTimes[index].After(requestTime) {
-			errs[index] = p.fetchForRequest(files[index].Key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
+			errs[index] = p.fetchForRequest(ctx, files[index].Key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
 		}
 	}
 	return errs

@@ -80,7 +80,7 @@ func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chun
 		return source, nil
 	}
 	reportSiteMiss(ctx, first.key)
-	err := d.peer.fetchForRequest(first.key, requestTime, func(state *flight) error { return state.shareFirstChunk(ctx, first) })
+	err := d.peer.fetchForRequest(ctx, first.key, requestTime, func(state *flight) error { return state.shareFirstChunk(ctx, first) })
 	if errors.Is(err, errAbsent) {
 		err = problem.Errorf(problem.NotFound, "file %s does not exist", first.key.GetHash())
 	}

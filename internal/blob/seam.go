@@ -254,7 +254,7 @@ func (r *Resolver) Resolve(ctx context.Context, keys []ids.FileKey) ([]int64, er
 }
 
 func (r *Resolver) fetchAndPin(ctx context.Context, key ids.FileKey, requestTime time.Time) (int64, error) {
-	err := r.peer.fetchForRequest(key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
+	err := r.peer.fetchForRequest(ctx, key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
 	if errors.Is(err, errAbsent) {
 		return UnknownSize, nil
 	}

@@ -158,7 +158,7 @@ func TestOlderFlightIsNoProofOfAbsence(t *testing.T) {
 		return errAbsent
 	})
 	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
-	require.NoError(t, node.Peer.fetchForRequest(file.Key, time.Now(), func(state *flight) error {
+	require.NoError(t, node.Peer.fetchForRequest(c.ctx, file.Key, time.Now(), func(state *flight) error {
 		if state == older {
 			close(isJoined)
 		}

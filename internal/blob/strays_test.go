@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
 )
 
 func TestStrayFileIsUncopiedUntilItsHandoff(t *testing.T) {
@@ -93,4 +98,43 @@ func TestLastReportOfAStrayHolderOutlastsItsFailure(t *testing.T) {
 	require.True(t, reader.Coverage.HasUnreachableStrayHolder(file.Key), "holder has not reported since its return")
 	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, reader.Coverage.refreshView(c.ctx, nil), holder.self) })
 	require.False(t, reader.Coverage.HasUnreachableStrayHolder(file.Key))
+}
+
+func TestUnknownFileIsNotFoundWhileANodeJoins(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, replicaCount+1)
+	members, joining := c.siteNodes[ids.SiteA][:replicaCount], c.siteNodes[ids.SiteA][replicaCount]
+	for _, node := range c.siteNodes[ids.SiteA] {
+		c.stopNode(node)
+	}
+	c.setPlacement(members)
+	// The joining node is up and has not reported its stray groups. It fails failureCount reads.
+	var failureCount atomic.Int32
+	network := c.network.StartTransport(joining)
+	transfer.NewLinks(transfer.Options{Transport: network})
+	network.Handle(methodRead, transport.ScopeCluster, func(request *transport.Request) {
+		if failureCount.Add(-1) >= 0 {
+			request.Fail(transport.ErrNoHandler)
+		} else {
+			request.Reply(encodeChunks([]*chunkRead{{answer: answerUnknown}})...)
+		}
+	})
+	for _, node := range members {
+		c.startNode(node)
+	}
+	c.waitForAuthority()
+	reader, key := c.nodes[members[0]], c.newFile(smallSize).Key
+
+	failureCount.Store(2)
+	_, err := c.downloadFile(reader, key)
+	requireCode(t, problem.NotFound, err)
+
+	failureCount.Store(1)
+	sizes, err := reader.Resolver.Resolve(c.ctx, []ids.FileKey{key})
+	require.NoError(t, err)
+	require.Equal(t, []int64{UnknownSize}, sizes)
+
+	failureCount.Store(math.MaxInt32)
+	_, err = c.downloadFile(reader, key)
+	requireCode(t, problem.Unavailable, err)
 }

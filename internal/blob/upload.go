@@ -104,9 +104,9 @@ func (u *Upload) writeBody(ctx context.Context, request UploadRequest, site tran
 	return err
 }
 
-// hasCopyThatWriteMayMiss looks key up if its group has substitutes, since two write quorums may then be disjoint.
+// hasCopyThatWriteMayMiss looks key up if its group has substitutes or former members, since two write quorums may then be disjoint.
 func (c *QuorumClient) hasCopyThatWriteMayMiss(ctx context.Context, key ids.FileKey) bool {
-	if len(c.options.GetPlacement().Groups[key.GetGroup()].GetMembers()) < 2*writeQuorum {
+	if group := &c.options.GetPlacement().Groups[key.GetGroup()]; len(group.Nodes)+len(group.Former) < 2*writeQuorum {
 		return false
 	}
 	locations, err := c.runQuery(ctx, queryOptions{mode: modeStat, keys: []ids.FileKey{key}})
