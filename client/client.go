@@ -67,6 +67,7 @@ type Options struct {
 type Client struct {
 	sites         []*sitePool
 	authorization string
+	tenant        string
 	transport     http.RoundTripper
 	retryTimeout  time.Duration // 0 if retries are disabled
 	versions      *versionCache
@@ -132,6 +133,7 @@ func (c *Client) WithToken(token string) *Client {
 	if token = strings.TrimSpace(token); token != "" {
 		derived.authorization = "Bearer " + token
 	}
+	derived.tenant = parseTenant(token)
 	return &derived
 }
 

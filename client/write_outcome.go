@@ -4,6 +4,9 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
 )
 
 const (
@@ -12,7 +15,16 @@ const (
 	maxUnresolvedWriteCount = 10_000
 )
 
-type writeID struct{ path, idempotencyKey string }
+type writeID struct{ tenant, path, idempotencyKey string }
+
+// parseTenant returns the subject of token, which outlives its renewal, or else token itself. The server verifies it.
+func parseTenant(token string) string {
+	var claims jwt.Claims
+	if parsed, err := jwt.ParseSigned(token, []jose.SignatureAlgorithm{jose.EdDSA}); err != nil || parsed.UnsafeClaimsWithoutVerification(&claims) != nil {
+		return token
+	}
+	return claims.Subject
+}
 
 // writeOutcome is what the failed attempts of a write may have done.
 type writeOutcome struct {
@@ -44,7 +56,7 @@ func (p *Problem) isDefinite() bool {
 
 // trackWrite runs send, which sends write, and wraps its error in a *WriteError.
 func (c *Client) trackWrite(write *call, send func() error) error {
-	id := writeID{write.path, write.idempotencyKey}
+	id := writeID{c.tenant, write.path, write.idempotencyKey}
 	write.outcome, _ = c.unresolvedWrites.Peek(id)
 	err := send()
 	switch {

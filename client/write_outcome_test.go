@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -72,4 +73,17 @@ func TestLaterCallWithTheSameKeyReportsTheUnknownAttempt(t *testing.T) {
 		values = append(values, request.Header.Get(otherSiteHeaderName))
 	}
 	require.Equal(t, []string{"", "", "", "true"}, values)
+}
+
+func TestUnknownAttemptBelongsToItsTenantAcrossTokens(t *testing.T) {
+	a1, b1 := startNode(t, newUnavailableHandler("timeout", false)), startNode(t, serveReceipt)
+	api, encode := newTestClient(t, Options{DisableRetries: true}, []string{a1.URL}, []string{b1.URL}), base64.RawURLEncoding.EncodeToString
+	for index, attempt := range []struct{ site, tenant string }{{"a", "first"}, {"b", "second"}, {"b", "first"}} {
+		token := encode([]byte(`{"alg":"EdDSA"}`)) + "." + encode(fmt.Appendf(nil, `{"sub":%q,"jti":"%d"}`, attempt.tenant, index)) + ".AA"
+		restricted, err := api.WithToken(token).RestrictToSite(attempt.site)
+		require.NoError(t, err)
+		_, _ = restricted.CreateEnvelope(t.Context(), CreateRequest{IdempotencyKey: "key"})
+	}
+	require.Empty(t, b1.getRequests()[0].Header.Get(otherSiteHeaderName))
+	require.Equal(t, "true", b1.getRequests()[1].Header.Get(otherSiteHeaderName))
 }

@@ -68,7 +68,7 @@ func (o BulkOptions) buildPlan() (*bulkPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys := listBulkKeys(shared)
+	keys := listBulkKeys(shared, o.Request.Title == "")
 	request := client.BulkRequest{
 		IdempotencyKey: keys[0], Title: shared.Title, Documents: shared.Documents,
 		Metadata: shared.Metadata, ExternalID: shared.ExternalID, ExpiresAt: shared.ExpiresAt, SealMode: shared.SealMode,

@@ -27,7 +27,7 @@ func deriveBulkKey(request client.CreateRequest) string {
 
 // listBulkKeys returns the key of a new bulk send, followed by the keys that an earlier run may have derived from another order
 // of the documents or Unicode form of the title. If there are too many orders to list, a new send sorts the documents.
-func listBulkKeys(request client.CreateRequest) (keys []string) {
+func listBulkKeys(request client.CreateRequest, hasDefaultTitle bool) (keys []string) {
 	if request.IdempotencyKey != "" {
 		return []string{request.IdempotencyKey}
 	}
@@ -36,10 +36,19 @@ func listBulkKeys(request client.CreateRequest) (keys []string) {
 	if len(sorted) <= maxPermutedDocumentCount {
 		orders = listPermutations(request.Documents)
 	}
-	for _, title := range []string{request.Title, norm.NFC.String(request.Title), norm.NFD.String(request.Title)} {
-		for _, documents := range orders {
-			if key := deriveBulkKey(client.CreateRequest{Title: title, Documents: documents}); !slices.Contains(keys, key) {
-				keys = append(keys, key)
+	addKey := func(title string, documents []client.File) {
+		if key := deriveBulkKey(client.CreateRequest{Title: title, Documents: documents}); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	for _, documents := range orders {
+		for _, title := range []string{request.Title, norm.NFC.String(request.Title), norm.NFD.String(request.Title)} {
+			addKey(title, documents)
+		}
+		// The default title is the name of the document that was given first, which a sorted order does not show.
+		for index, document := range documents {
+			if hasDefaultTitle && (index == 0 || len(documents) > maxPermutedDocumentCount) {
+				addKey(document.Name, documents)
 			}
 		}
 	}

@@ -3,11 +3,15 @@ package cli
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"time"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/ids"
 )
+
+// bulkLookupTimeout outlasts a handoff.
+const bulkLookupTimeout = 10 * time.Second
 
 func deriveBulkSendID(idempotencyKey string) string {
 	return hex.EncodeToString(ids.DeriveRequestID(idempotencyKey))
@@ -19,16 +23,29 @@ func (s Session) selectBulkKey(ctx context.Context, keys []string) (string, erro
 		return keys[0], nil
 	}
 	for _, key := range keys {
-		query := client.ListQuery{BulkSendID: deriveBulkSendID(key), Limit: 1}
-		for isFirstPage := true; isFirstPage || query.Cursor != ""; isFirstPage = false {
-			page, err := s.Client.ListEnvelopes(ctx, query)
-			if err != nil || len(page.Envelopes) > 0 {
-				return key, err
-			}
-			query.Cursor = page.NextCursor
+		isUsed, err := s.hasEnvelopes(ctx, key)
+		if ctx.Err() == nil && (client.HasCode(err, client.CodeUnavailable) || errors.Is(err, context.DeadlineExceeded)) {
+			// A site that has restarted in isolation accepts new envelopes, but lists none.
+			s.printNote("Lists are unavailable, so an earlier run is recognized only if it had the same arguments.")
+			break
+		}
+		if isUsed || err != nil {
+			return key, err
 		}
 	}
 	return keys[0], nil
+}
+
+func (s Session) hasEnvelopes(ctx context.Context, idempotencyKey string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, bulkLookupTimeout)
+	defer cancel()
+	query := client.ListQuery{BulkSendID: deriveBulkSendID(idempotencyKey), Limit: 1}
+	for _, err := range s.Client.IterateEnvelopes(ctx, query) {
+		if !errors.Is(err, client.ErrIncompleteList) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // countEnvelopes returns a lower bound for the envelopes of a bulk send, which is exact if the list is complete.

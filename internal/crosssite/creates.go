@@ -52,6 +52,11 @@ func (s *State) settleAbandonedCreates(takeover *Marker) {
 	s.HasAbandonedCreates = false
 }
 
+// VoidsPeerCreates reports whether a Takeover under the open Detach voids the creates that the peer has not kept.
+func (s *State) VoidsPeerCreates() bool {
+	return s.IsSkipping && s.IsDetached && s.TakeoverPosition > s.DetachPosition && !s.MergesSkippedSteps()
+}
+
 // GetFailoverPosition returns the position of this site's latest Detach or Takeover. A decision that a
 // create key is free holds only while it is unchanged.
 func (s *State) GetFailoverPosition() uint64 { return max(s.DetachPosition, s.TakeoverPosition) }

@@ -39,7 +39,7 @@ func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 		return e.resolveKeyInDoubt(o, isDenied)
 	case e.peer.isAbsent && !o.isForwarded || e.hasLeaseForCreates():
 		return true
-	case o.probeResult == nil && e.lease.isProbeUseful() && !e.peer.isAbsent:
+	case o.probeResult == nil && e.lease.isProbeUseful() && !e.peer.isAbsent && !e.protocol.IsDetached:
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	default:
 		e.forwarder.lookUpKey(o)
@@ -51,7 +51,7 @@ func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 func (e *operationEvaluator) resolveKeyInDoubt(o *operation, isDenied bool) bool {
 	isPeerAbsent, canDeny := e.peer.isAbsent || e.peer.isOutOfService(), e.machine.isVersionActive(clusterversion.Recovery)
 	switch {
-	case !isDenied && isPeerAbsent && e.protocol.IsSkipping:
+	case !isDenied && isPeerAbsent && e.protocol.VoidsPeerCreates():
 		return true
 	case !isDenied && canDeny:
 		// The doubt then also stops a repeat that does not know of it.
@@ -93,10 +93,10 @@ func (f *forwarder) lookUpKey(o *operation) {
 	}
 }
 
-// hasLeaseForCreates is false while the peer may still use a lease from before this site's Detach. Both
-// sites could then create a key without asking, and only the create of an attached site can be withdrawn.
+// hasLeaseForCreates is false at a detached site. The peer may have appended the key under an earlier lease,
+// and only the create of an attached site can be withdrawn.
 func (e *operationEvaluator) hasLeaseForCreates() bool {
-	return (!e.protocol.IsDetached || e.peer.getEvidence().HaveIssuedLeasesExpired) && e.lease.hasLease()
+	return !e.protocol.IsDetached && e.lease.hasLease()
 }
 
 // isDestroyed accepts any empty group at the initial cluster version, which does not record a declaration.

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 )
 
@@ -45,4 +47,42 @@ func TestLookupBarsTheKeyAtASiteThatThenLosesItsPeer(t *testing.T) {
 			require.Len(t, replica.leader.operations.appendQueue, expectedQueuedCount)
 		}
 	}
+}
+
+func TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt(t *testing.T) {
+	const detach, takeover, resync = crosssite.MarkerKind_MARKER_KIND_DETACH, crosssite.MarkerKind_MARKER_KIND_TAKEOVER, crosssite.MarkerKind_MARKER_KIND_RESYNC
+	for name, test := range map[string]struct {
+		markers            []crosssite.MarkerKind
+		isDoubtful, isFree bool
+	}{
+		"no takeover":                   {[]crosssite.MarkerKind{detach}, false, false},
+		"takeover":                      {[]crosssite.MarkerKind{detach, takeover}, false, true},
+		"doubtful takeover":             {[]crosssite.MarkerKind{detach, takeover}, true, false},
+		"takeover in an earlier outage": {[]crosssite.MarkerKind{detach, takeover, resync, detach}, false, false},
+	} {
+		l := newSitePair(t).groups[ids.SiteA].replicas[0].leader
+		if test.isDoubtful {
+			l.protocol.Recovery = &crosssite.Recovery{CompleteMirrorPosition: 1}
+		}
+		for _, kind := range test.markers {
+			l.protocol.AppendMarker(kind)
+		}
+		l.peer.isAbsent = true
+		call, _ := newCreateCall(ids.SiteB)
+		l.handleCall(call, false, func(*Reply) {})
+		require.Equal(t, test.isFree, !l.operations.appendQueue[0].isDenial, name)
+	}
+}
+
+// The peer may have appended the key under a lease from before the Detach.
+func TestDetachedSiteAsksForAKeyDespiteItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newSitePair(t).groups[ids.SiteB].replicas[0].leader
+		l.protocol.AppendMarker(crosssite.MarkerKind_MARKER_KIND_DETACH)
+		require.True(t, l.lease.hasLease())
+		call, _ := newCreateCall(ids.SiteB)
+		l.handleCall(call, false, func(*Reply) {})
+		require.Empty(t, l.operations.appendQueue)
+		require.Len(t, l.forwarder.forwardQueue, 1)
+	})
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // A denial records that this site has no envelope with a create key, and that the peer may be creating one. It bars
-// the key here until this site's next Takeover, which voids what the peer has not acknowledged.
+// the key here until this site's next Takeover, which voids what the peer has not acknowledged unless it is doubtful.
 
 func makeDenialKey(key ids.CreateKey) []byte { return append([]byte{prefixDenial}, key[:]...) }
 
@@ -16,7 +16,7 @@ func (m *machine) isDenied(key ids.CreateKey) bool {
 		return false
 	}
 	takeoverPosition, length := binary.Uvarint(m.storage.Get(makeDenialKey(key)))
-	return m.deniedKeys[key] || length > 0 && takeoverPosition == m.header.Protocol.TakeoverPosition
+	return m.deniedKeys[key] || length > 0 && (takeoverPosition == m.header.Protocol.TakeoverPosition || m.header.Protocol.MergesSkippedSteps())
 }
 
 func (m *machine) denyKey(key ids.CreateKey) {

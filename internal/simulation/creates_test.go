@@ -62,7 +62,8 @@ func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
 		}
 	}
 	record.isAppendedAlone = record.isAppendedAlone || leader == nil || leader.mayTreatPeerAsAbsent()
-	if protocol := origin.getView().header.Protocol; protocol.IsDetached && protocol.TakeoverPosition > protocol.DetachPosition || protocol.Recovery.GetIsPeerDestroyed() {
+	if protocol := origin.getView().header.Protocol; (protocol.IsDetached || protocol.PeerWatermark != 0) &&
+		protocol.TakeoverPosition > protocol.DetachPosition || protocol.Recovery.GetIsPeerDestroyed() {
 		record.followsTakeover = true
 	}
 	if len(record.keys) == 0 {

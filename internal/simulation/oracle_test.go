@@ -88,12 +88,8 @@ func isExpiry(request *envelope.Request) bool {
 
 func getWriteIdentity(key ids.EnvelopeKey, request *envelope.Request) writeIdentity {
 	if isCreate(request) {
-		// The request does not name the id epoch.
-		key = key.WithMask(key.GetMask(ids.EnvelopeKey{}))
-	}
-	if request.IsBulk || reportsAttempts(request) {
-		// Either site may create the envelope.
-		key = key.WithOrigin(ids.SiteA)
+		// The request does not name the id epoch, and a denial can make either site the origin.
+		key = key.WithMask(key.GetMask(ids.EnvelopeKey{})).WithOrigin(ids.SiteA)
 	}
 	return writeIdentity{key, string(request.Fingerprint)}
 }

@@ -145,6 +145,8 @@ func testRespelledBulkSend(t *testing.T, w *workspace) {
 		w.writeFile(name, "document "+name)
 	}
 	for first, second := range map[string]string{
+		"1 2":                      "2 1",
+		"1 2 3 4 5":                "5 3 4 2 1",
 		"--title Policy 1 2":       "--title Policy 2 1",
 		"--title Policy 1 2 3 4 5": "--title Policy 5 3 4 2 1",
 		"--title R\u00e8glement 1": "--title Re\u0300glement 1",

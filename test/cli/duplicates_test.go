@@ -158,8 +158,8 @@ func TestSiteThatDiesAndRestartsInACutMakesNoDuplicates(t *testing.T) {
 	w := startLinkedCluster(t)
 	sentCount := w.sendThroughFault(w.newClient(), true, func() { w.cluster.ApplyFaults("kill a") })
 	w.cluster.ApplyFaults("cut a b", "start a")
-	_, err := w.cluster.NewSiteClient("a").CreateEnvelope(t.Context(), newCreateRequest("new"))
-	require.NoError(t, err)
+	w.writeFile("new.csv", generateCSV(1))
+	w.runText("bulk-send", "new.csv", "lease.pdf", "new.csv", "--title", "new", "--site", "a")
 	w.cluster.ApplyFaults("heal")
 	require.Zero(t, w.countDuplicates(sentCount+1))
 }
