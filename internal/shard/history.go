@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
@@ -42,6 +43,8 @@ type stepDetails struct {
 	status          envelope.Status
 	stepType        envelope.StepType
 	hasFiles        bool
+	// reassignedPartyID is nil unless the step is a reassignment.
+	reassignedPartyID *string
 }
 
 func newHistoryStep(stored *StoredStep, encoded []byte) historyStep {
@@ -49,6 +52,9 @@ func newHistoryStep(stored *StoredStep, encoded []byte) historyStep {
 	details := &stepDetails{
 		encoded: encoded, requestID: newRequestDigest(request.RequestId), fingerprint: newRequestDigest(request.Fingerprint),
 		status: stored.Step.Status, stepType: request.Type, hasFiles: len(request.Files) > 0,
+	}
+	if request.Type == envelope.StepType_STEP_TYPE_REASSIGN {
+		details.reassignedPartyID = new(strings.Clone(request.PartyId))
 	}
 	copy(details.hash[:], stored.Step.Hash)
 	return historyStep{location: stored.getLocation(), requestIDPrefix: details.requestID.getPrefix(), stepDetails: details}

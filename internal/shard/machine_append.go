@@ -57,7 +57,7 @@ func (m *machine) decideWrite(key ids.EnvelopeKey, request *envelope.Request, ch
 	case !target.state.IsTerminal() && protocol.GetHome(target.getBirth()) != m.options.Site:
 		decision.verdict = verdictNotHome
 	default:
-		decision.rejection = target.state.CheckRequest(request, m.header.Limits)
+		decision.rejection = m.checkAction(target, request)
 		switch {
 		case decision.rejection != nil:
 			decision.verdict = verdictReject
