@@ -53,7 +53,7 @@ type connection struct {
 
 func (c *connection) serveRequests(stream net.Conn) {
 	options := &c.server.options
-	c.socket = timedSocket{Conn: stream, writeTimeout: options.WriteTimeout}
+	c.socket = timedSocket{Conn: stream, writeTimeout: options.WriteTimeout, arrivals: arrivalObserver{accepted: c.accepted}}
 	c.reader = bufio.NewReaderSize(&c.socket, readBufferSize)
 	for timeout := options.HeaderTimeout; c.waitForRequest(timeout); timeout = options.IdleTimeout {
 		c.serveRequest()

@@ -22,9 +22,12 @@ type http2Server struct {
 	entries  sync.Map // *tls.Conn to *connlimit.Entry
 }
 
+type arrivalObserverKey struct{}
+
 func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 	serve := func(writer http.ResponseWriter, request *http.Request) {
 		exchange := &http2Exchange{options: options, writer: writer, controller: http.NewResponseController(writer), request: request}
+		exchange.arrivals, _ = request.Context().Value(arrivalObserverKey{}).(arrivalObserver)
 		defer exchange.stopWatch()
 		options.Handler(exchange)
 	}
@@ -33,6 +36,9 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 		MaxHeaderBytes: options.MaxHeaderLength, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}}
 	s.server.ConnState = s.updateEntry
+	s.server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
+		return context.WithValue(ctx, arrivalObserverKey{}, arrivalObserver{accepted: secured.(*tls.Conn).NetConn(), isShared: true})
+	}
 	return s
 }
 
@@ -81,6 +87,7 @@ type http2Exchange struct {
 	writer     http.ResponseWriter
 	controller *http.ResponseController
 	request    *http.Request
+	arrivals   arrivalObserver
 	// cancelWatch is nil before WatchDisconnect.
 	cancelWatch func() bool
 }
@@ -97,9 +104,30 @@ func (e *http2Exchange) AddHeader(name, value string) { e.writer.Header().Add(na
 func (e *http2Exchange) Flush() error                 { return e.controller.Flush() }
 
 func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
-	// Read reports a closed stream. The deadline must not expire while the handler does something else.
-	_ = e.controller.SetReadDeadline(time.Now().Add(e.options.BodyTimeout))
-	defer func() { _ = e.controller.SetReadDeadline(time.Time{}) }()
+	// A stream's deadline cannot be extended once it has expired, so a timer sets it only when it is due.
+	var mutex sync.Mutex
+	var timer *time.Timer // nil once Read has returned
+	startTime := time.Now()
+	mutex.Lock()
+	timer = time.AfterFunc(e.options.BodyTimeout, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer == nil {
+			return
+		}
+		if extension := e.arrivals.computeExtension(startTime, e.options.BodyTimeout); extension > 0 {
+			timer.Reset(extension)
+		} else {
+			_ = e.controller.SetReadDeadline(startTime) // Read reports a closed stream.
+		}
+	})
+	mutex.Unlock()
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}()
 	return e.request.Body.Read(buffer)
 }
 

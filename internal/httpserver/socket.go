@@ -1,7 +1,9 @@
 package httpserver
 
 import (
+	"errors"
 	"net"
+	"os"
 	"slices"
 	"time"
 )
@@ -35,6 +37,7 @@ type timedSocket struct {
 	readStart time.Time
 
 	readDeadline, writeDeadline lazyDeadline
+	arrivals                    arrivalObserver
 }
 
 // limitEachRead applies timeout to each of the following reads.
@@ -47,7 +50,18 @@ func (s *timedSocket) limitAllReads(timeout time.Duration) {
 
 func (s *timedSocket) Read(buffer []byte) (int, error) {
 	s.applyReadDeadline()
-	return s.Conn.Read(buffer)
+	for {
+		byteCount, err := s.Conn.Read(buffer)
+		if byteCount > 0 || s.isTotal || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return byteCount, err
+		}
+		extension := s.arrivals.computeExtension(s.readStart, s.readTimeout)
+		if extension <= 0 {
+			return 0, err
+		}
+		s.readDeadline.current = time.Now().Add(extension)
+		_ = s.SetReadDeadline(s.readDeadline.current) // Read reports a closed connection.
+	}
 }
 
 func (s *timedSocket) applyReadDeadline() {
