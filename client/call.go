@@ -105,11 +105,14 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 		if stream != nil {
 			stream.endReads(parent)
 		}
+		if watchdog.connection.isReplayed.Load() {
+			call.outcome.recordFailure(target.site, io.ErrUnexpectedEOF)
+		}
 		if err != nil && watchdog.connection.mayHaveSentRequest() {
 			call.outcome.recordFailure(target.site, err)
 		}
 	}()
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.sendRequest(request, stream != nil)
 	if stream != nil {
 		call.uploadDuration = time.Since(startTime) - watchdog.progressTime.getAge()
 	}
@@ -120,7 +123,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 		return reportNetworkError(parent, ctx, target, err)
 	}
 	defer response.Body.Close()
-	target.responseTime.setToNow()
+	target.recordResponse(response.StatusCode)
 	body := &watchedReader{reader: response.Body, watchdog: watchdog}
 	watched := *response
 	watched.Body = body
@@ -137,6 +140,34 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 		return reportNetworkError(parent, ctx, target, readErr)
 	}
 	return err
+}
+
+// sendRequest returns when the request's context ends. RoundTrip alone waits for a Read of a streamed body, which may block.
+func (c *Client) sendRequest(request *http.Request, isStreamed bool) (*http.Response, error) {
+	if !isStreamed {
+		return c.transport.RoundTrip(request)
+	}
+	type roundTripResult struct {
+		response *http.Response
+		err      error
+	}
+	ctx, results := request.Context(), make(chan roundTripResult)
+	go func() {
+		response, err := c.transport.RoundTrip(request)
+		select {
+		case results <- roundTripResult{response, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = response.Body.Close()
+			}
+		}
+	}()
+	select {
+	case result := <-results:
+		return result.response, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *http.Request {

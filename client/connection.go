@@ -12,6 +12,8 @@ import (
 type connectionObserver struct {
 	isRequested atomic.Bool
 	connection  atomic.Pointer[net.Conn]
+	// isReplayed means that the transport has taken a second connection, to send the request again after the first failed.
+	isReplayed atomic.Bool
 	// segmentCount is that of the last readProgress.
 	segmentCount uint32
 }
@@ -27,7 +29,7 @@ type tcpSample struct {
 func (o *connectionObserver) newTrace() *httptrace.ClientTrace {
 	return &httptrace.ClientTrace{
 		GetConn: func(string) { o.isRequested.Store(true) },
-		GotConn: func(info httptrace.GotConnInfo) { o.connection.Store(&info.Conn) },
+		GotConn: func(info httptrace.GotConnInfo) { o.isReplayed.Store(o.connection.Swap(&info.Conn) != nil) },
 	}
 }
 

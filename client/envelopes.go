@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -94,13 +95,19 @@ func (c *Client) GetEnvelopeAtLeast(ctx context.Context, envelopeID string, minV
 	return record, nil
 }
 
-// PurgeEnvelope deletes a terminal envelope and releases its files.
+// PurgeEnvelope deletes a terminal envelope and releases its files. The error is a *WriteError if an attempt may have
+// taken effect, or still may: a delayed attempt also deletes an envelope that becomes terminal after the call.
 func (c *Client) PurgeEnvelope(ctx context.Context, envelopeID string) error {
 	path, err := getEnvelopePath(envelopeID)
 	if err != nil {
 		return err
 	}
-	return c.send(ctx, &call{method: http.MethodDelete, path: path})
+	purge := &call{method: http.MethodDelete, path: path}
+	err = c.trackWrite(purge, func() error { return c.send(ctx, purge) })
+	if !purge.outcome.isUnknown {
+		return errors.Unwrap(err)
+	}
+	return err
 }
 
 func getEnvelopePath(envelopeID string) (string, error) {

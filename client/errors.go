@@ -97,8 +97,9 @@ func (e *NetworkError) Error() string { return "node " + e.URL + ": " + e.Err.Er
 // Unwrap returns the cause.
 func (e *NetworkError) Unwrap() error { return e.Err }
 
-// WriteError is a failed create, action or bulk send.
+// WriteError is a failed create, action or bulk send, or a purge or an operator's request with an unknown outcome.
 type WriteError struct {
+	// IdempotencyKey is empty for a purge and an operator's request.
 	IdempotencyKey string
 	// Err is the failure of the last attempt.
 	Err error
@@ -108,6 +109,9 @@ type WriteError struct {
 }
 
 func (e *WriteError) Error() string {
+	if e.IsOutcomeUnknown && e.IdempotencyKey == "" {
+		return fmt.Sprintf("an attempt has an unknown outcome, and may still take effect: %v", e.Err)
+	}
 	if e.IsOutcomeUnknown {
 		return fmt.Sprintf("write with idempotency key %q has an unknown outcome: %v", e.IdempotencyKey, e.Err)
 	}

@@ -38,7 +38,7 @@ func runWithFakeClock(t *testing.T, isReady bool, handle http.HandlerFunc, test 
 func newFakeClockClient(t *testing.T, transport http.RoundTripper) *Client {
 	api := newTestClient(t, Options{Transport: transport}, []string{"http://a1"}, []string{"http://b1"})
 	for _, site := range api.sites {
-		site.nodes[0].responseTime.setToNow() // The fake clock precedes clockOrigin.
+		site.nodes[0].recordResponse(http.StatusOK) // The fake clock precedes clockOrigin.
 	}
 	return api
 }
@@ -181,4 +181,39 @@ func TestSilentNodeHasAtMostOneProbeConnection(t *testing.T) {
 		require.True(t, site.nodes[0].isSilent.Load())
 		require.EqualValues(t, 1, dialCount.Load())
 	})
+}
+
+func TestSlowGatewayErrorsDoNotRestartTheRetryTimeout(t *testing.T) {
+	runWithFakeClock(t, false, func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(3 * time.Second)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}, func(t *testing.T, api *Client) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_, err := api.ReadEvents(ctx, EventQuery{Wait: followWait})
+		require.ErrorContains(t, err, "retry timeout")
+	})
+}
+
+// blockedReader calls onRead, and then blocks until released is closed.
+type blockedReader struct {
+	onRead   func()
+	released <-chan struct{}
+}
+
+func (r blockedReader) Read([]byte) (int, error) {
+	r.onRead()
+	<-r.released
+	return 0, io.ErrClosedPipe
+}
+
+func TestCanceledUploadStreamReturnsWhileReadBlocks(t *testing.T) {
+	t.Parallel()
+	readContext, releaseRead := context.WithTimeout(t.Context(), 30*time.Second)
+	defer releaseRead()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := newTestClient(t, Options{}, []string{startNode(t, serveReceipt).URL}).UploadStream(ctx, blockedReader{cancel, readContext.Done()})
+	require.NoError(t, readContext.Err(), "UploadStream waited for Read")
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -30,8 +31,18 @@ const (
 	serverTimeout = 4 * time.Second
 )
 
-// send runs attempts of a call until one succeeds, one fails permanently, or time runs out.
+// send runs a call. The refusal of an operator's request becomes a *WriteError if it follows an attempt with an unknown outcome.
 func (c *Client) send(ctx context.Context, call *call) error {
+	err := c.runAttempts(ctx, call)
+	isAdminWrite := call.method != http.MethodGet && strings.HasPrefix(call.path, "/v1/admin/")
+	if problem, ok := errors.AsType[*Problem](err); ok && isAdminWrite && problem.isDefinite() && call.outcome.isUnknown {
+		return &WriteError{Err: err, IsOutcomeUnknown: true}
+	}
+	return err
+}
+
+// runAttempts runs attempts of a call until one succeeds, one fails permanently, or time runs out.
+func (c *Client) runAttempts(ctx context.Context, call *call) error {
 	var route route
 	var firstFailureTime time.Time
 	for failureCount := 0; ; failureCount++ {
@@ -45,7 +56,7 @@ func (c *Client) send(ctx context.Context, call *call) error {
 			call.stallCount++
 		}
 		firstFailureTime = firstFailureTime.Add(call.uploadDuration)
-		if call.hasWaitedInLongPoll(err, time.Since(startTime), target.responseTime.getAge()) {
+		if call.hasWaitedInLongPoll(err, time.Since(startTime), target.healthyResponseTime.getAge()) {
 			call.hasAdvanced, call.stallCount = true, 0
 		}
 		if failureCount == 0 || call.hasAdvanced {
@@ -65,7 +76,7 @@ func (c *Client) send(ctx context.Context, call *call) error {
 }
 
 // hasWaitedInLongPoll reports whether an attempt was a healthy long poll before it failed with err after
-// duration. silence is the time since its node last answered any request.
+// duration. silence is the time since its node last answered any request with a status below 500.
 func (c *call) hasWaitedInLongPoll(err error, duration, silence time.Duration) bool {
 	minWait := minLongPollWait
 	if HasCode(err, CodeUnavailable) {

@@ -35,8 +35,17 @@ type node struct {
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
 	isSilent     atomic.Bool
 	responseTime timestamp
+	// healthyResponseTime omits statuses from 500, which a gateway also sends for a dead node.
+	healthyResponseTime timestamp
 	// probeRequest is the latest one, or nil. Only the site's running probe uses the field.
 	probeRequest *probeRequest
+}
+
+func (n *node) recordResponse(status int) {
+	n.responseTime.setToNow()
+	if status < http.StatusInternalServerError {
+		n.healthyResponseTime.setToNow()
+	}
 }
 
 type probeRequest struct {
@@ -195,7 +204,7 @@ func (n *node) sendProbeRequest() (isAnswered bool) {
 		return false
 	}
 	isReady := response.StatusCode < http.StatusInternalServerError
-	n.responseTime.setToNow()
+	n.recordResponse(response.StatusCode)
 	n.isSilent.Store(false)
 	n.isAvoided.Store(!isReady)
 	n.site.isFenced.CompareAndSwap(isReady, false)
