@@ -55,6 +55,18 @@ func TestParseParty(t *testing.T) {
 	}
 }
 
+func TestParsePartyDropsNoInput(t *testing.T) {
+	for _, text := range []string{"email=Ada <ada@example.com>", "email=Ada <ada@example.com>,name=Ada\n"} {
+		party, err := ParseParty(text)
+		require.NoError(t, err)
+		require.Equal(t, client.Party{Name: "Ada", Email: "ada@example.com"}, party)
+	}
+	for text, expected := range map[string]string{"email=bob@example.com\nrole=cc": "several lines", "name=Bob,email=Ada <ada@example.com>": `the name "Ada"`} {
+		_, err := ParseParty(text)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func FuzzFlagValues(f *testing.F) {
 	for _, text := range []string{"id=a,email=a@example.com,order=2", `"Ada, L." <ada@example.com>`, "2030-01-31 17:00+01:00"} {
 		f.Add(text)

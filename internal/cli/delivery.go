@@ -20,7 +20,7 @@ type outputFile interface {
 	Fd() uintptr
 }
 
-// waitForDelivery returns once the bytes written to output are durable in its file, or have been read from its pipe.
+// waitForDelivery returns once the bytes written to output are durable in its file, or have been read from its pipe or socket.
 func waitForDelivery(ctx context.Context, output io.Writer) error {
 	file, isFile := output.(outputFile)
 	if !isFile {
@@ -33,6 +33,8 @@ func waitForDelivery(ctx context.Context, output io.Writer) error {
 		return file.Sync()
 	case info.Mode().Type() == fs.ModeNamedPipe:
 		return waitForEmptyPipe(ctx, int(file.Fd()))
+	case info.Mode().Type() == fs.ModeSocket:
+		return waitForEmptySocket(ctx, int(file.Fd()))
 	}
 	return nil
 }
@@ -53,5 +55,30 @@ func waitForEmptyPipe(ctx context.Context, descriptor int) error {
 		if _, err := unix.Poll(events, int(pipePollInterval.Milliseconds())); err != nil && !errors.Is(err, unix.EINTR) {
 			return err
 		}
+	}
+}
+
+// waitForEmptySocket waits until the peer of a UNIX socket has read all bytes, or that of a TCP socket has acknowledged them.
+func waitForEmptySocket(ctx context.Context, descriptor int) error {
+	events := []unix.PollFd{{Fd: int32(descriptor)}}
+	for {
+		ctxErr, wasClosed := ctx.Err(), events[0].Revents&unix.POLLHUP != 0
+		unreadSize, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+		if err != nil {
+			return err
+		}
+		// A peer that closes with unread bytes also empties the queue. It sets POLLERR first, so Poll must follow the size.
+		switch _, err := unix.Poll(events, 0); {
+		case errors.Is(err, unix.EINTR):
+		case err != nil:
+			return err
+		case events[0].Revents&unix.POLLERR != 0 || wasClosed && unreadSize > 0:
+			return unix.EPIPE
+		case unreadSize == 0:
+			return nil
+		case ctxErr != nil:
+			return ctxErr
+		}
+		time.Sleep(pipePollInterval)
 	}
 }

@@ -46,5 +46,16 @@ func TestCursorIsSavedOnlyAfterDelivery(t *testing.T) {
 		}()
 		requireOutcome(writer, expectedErr)
 		require.NoError(t, writer.Close())
+
+		sockets, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		go func() {
+			peer := os.NewFile(uintptr(sockets[0]), "peer")
+			defer peer.Close()
+			_, _ = peer.Read(make([]byte, readSize))
+		}()
+		socket := os.NewFile(uintptr(sockets[1]), "socket")
+		requireOutcome(socket, expectedErr)
+		require.NoError(t, socket.Close())
 	}
 }

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/csv"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"serafin.example/store/client"
@@ -26,6 +29,10 @@ func ParseParty(text string) (party client.Party, err error) {
 	if err != nil {
 		return party, fmt.Errorf("expected comma-separated KEY=VALUE fields: %w", err)
 	}
+	if _, err := reader.Read(); !errors.Is(err, io.EOF) {
+		return party, fmt.Errorf("party %q has several lines; separate its fields with commas, and give each party its own --party", text)
+	}
+	var displayName string
 	isSet := map[string]bool{}
 	for _, field := range fields {
 		key, value, err := ParseKeyValue(field)
@@ -42,7 +49,7 @@ func ParseParty(text string) (party client.Party, err error) {
 		case "name":
 			party.Name = inputfield.NormalizeName(value)
 		case "email":
-			_, party.Email, err = inputfield.ParseAddress(value)
+			displayName, party.Email, err = inputfield.ParseAddress(value)
 		case "role":
 			party.Role, err = inputfield.ParseRole(value)
 		case "order":
@@ -56,6 +63,9 @@ func ParseParty(text string) (party client.Party, err error) {
 	}
 	if party.Email == "" {
 		return party, fmt.Errorf("party %q has no email", text)
+	}
+	if party.Name = cmp.Or(party.Name, displayName); displayName != "" && displayName != party.Name {
+		return party, fmt.Errorf("name is %q, but email has the name %q", party.Name, displayName)
 	}
 	return party, nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -122,15 +123,82 @@ func (s Session) ApplyAction(ctx context.Context, envelopeID string, request cli
 	defer attachments.closeAll()
 	request.Files = attachments.files
 	if strings.Contains(request.PartyID, "@") {
-		record, err := s.Client.GetEnvelope(ctx, envelopeID)
-		if err != nil {
-			return err
-		}
-		if request.PartyID, err = findPartyID(getPartiesBeforeAction(record, request.IdempotencyKey), request.PartyID); err != nil {
-			return err
-		}
+		return s.printReceipt(s.applyActionByAddress(ctx, envelopeID, request))
 	}
 	return s.printReceipt(s.Client.ApplyAction(ctx, envelopeID, request))
+}
+
+// applyActionByAddress resolves the address in request.PartyID again whenever another step precedes the action.
+func (s Session) applyActionByAddress(ctx context.Context, envelopeID string, request client.ActionRequest) (client.Receipt, error) {
+	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, rand.Text())
+	record, err := s.Client.GetEnvelope(ctx, envelopeID)
+	hasUnknownAttempt := false
+	for err == nil {
+		var receipt client.Receipt
+		if receipt, err = s.applyActionToRecord(ctx, record, request); err == nil {
+			return receipt, nil
+		}
+		hasUnknownAttempt = hasUnknownAttempt || isOutcomeUnknown(err)
+		isRecordStale := client.HasCode(err, client.CodeVersionConflict) ||
+			client.HasCode(err, client.CodeIdempotencyKeyReused) && findActionIndex(record, request.IdempotencyKey) < 0
+		if !isRecordStale || request.ExpectedVersion != 0 {
+			break
+		}
+		if err = s.uploadInlineFiles(ctx, request.Files); err == nil {
+			record, err = s.Client.GetEnvelopeAtLeast(ctx, envelopeID, record.Version+1)
+		}
+	}
+	if hasUnknownAttempt && !isOutcomeUnknown(err) {
+		err = &client.WriteError{IdempotencyKey: request.IdempotencyKey, Err: removeKey(err), IsOutcomeUnknown: true}
+	}
+	return client.Receipt{}, err
+}
+
+// applyActionToRecord resolves the address in request.PartyID in record, and makes the action conditional on that version.
+func (s Session) applyActionToRecord(ctx context.Context, record *client.Record, request client.ActionRequest) (receipt client.Receipt, err error) {
+	if request.PartyID, err = findPartyID(getPartiesBeforeAction(record, request.IdempotencyKey), request.PartyID); err != nil {
+		return receipt, err
+	}
+	if request.ExpectedVersion > record.Version {
+		return receipt, newConflict(client.CodeVersionConflict, "expected_version is %d, but the envelope has version %d", request.ExpectedVersion, record.Version)
+	}
+	version, actionIndex := record.Version, findActionIndex(record, request.IdempotencyKey)
+	if actionIndex >= 0 {
+		version = actionIndex
+	}
+	conditional := request
+	conditional.ExpectedVersion = cmp.Or(request.ExpectedVersion, version)
+	receipt, err = s.Client.ApplyAction(ctx, record.ID, conditional)
+	if actionIndex >= 0 && request.ExpectedVersion == 0 && client.HasCode(err, client.CodeIdempotencyKeyReused) {
+		// A record does not show whether the repeated action had an expected_version.
+		return s.Client.ApplyAction(ctx, record.ID, request)
+	}
+	return receipt, err
+}
+
+// findActionIndex returns the index in record.Steps of the action with idempotencyKey, or -1.
+func findActionIndex(record *client.Record, idempotencyKey string) int {
+	return slices.IndexFunc(record.Steps, func(step client.Step) bool {
+		return step.Type != client.StepCreate && step.IdempotencyKey == idempotencyKey
+	})
+}
+
+// uploadInlineFiles turns files into references, so that no transfer lies between the next read and its action.
+func (s Session) uploadInlineFiles(ctx context.Context, files []client.File) error {
+	for index, file := range files {
+		if file.Content != nil {
+			if _, err := s.Client.UploadFile(ctx, file); err != nil {
+				return err
+			}
+			files[index].Content = nil
+		}
+	}
+	return nil
+}
+
+// newConflict returns the API's refusal for a request that is not sent, because it could become valid in transit.
+func newConflict(code client.Code, format string, arguments ...any) error {
+	return &client.Problem{Status: http.StatusConflict, Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 // getPartiesBeforeAction returns the parties as the action with idempotencyKey found them, so that its repeat names
@@ -204,10 +272,22 @@ func (s Session) printReceipt(receipt client.Receipt, err error) error {
 // PurgeEnvelopes purges each envelope in turn, and stops at the first failure.
 func (s Session) PurgeEnvelopes(ctx context.Context, envelopeIDs []string) error {
 	for _, id := range envelopeIDs {
-		if err := s.Client.PurgeEnvelope(ctx, id); err != nil {
+		if err := s.purgeTerminalEnvelope(ctx, id); err != nil {
 			return fmt.Errorf("purge %s: %w", id, err)
 		}
 		s.printResult(map[string]any{"envelope_id": id, "purged": true}, "%s  purged", id)
 	}
 	return nil
+}
+
+// purgeTerminalEnvelope sends no purge for an open envelope, because a delayed attempt would delete it once it is completed.
+func (s Session) purgeTerminalEnvelope(ctx context.Context, envelopeID string) error {
+	switch record, err := s.Client.GetEnvelope(ctx, envelopeID); {
+	case client.HasCode(err, client.CodePurged):
+	case err != nil:
+		return err
+	case record.Status == client.StatusSent || record.Status == client.StatusAwaitingSeal:
+		return newConflict(client.CodeInvalidTransition, "the envelope has status %q; only a terminal envelope can be purged", record.Status)
+	}
+	return s.Client.PurgeEnvelope(ctx, envelopeID)
 }

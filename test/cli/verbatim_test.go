@@ -44,13 +44,17 @@ func TestInputIsStoredAsGivenOrRefused(t *testing.T) {
 	})
 	t.Run("Form", func(t *testing.T) {
 		form := "--x\r\nContent-Disposition: form-data; name=\"file\"\r\n\r\nlease\r\n--x--\r\n"
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.File.Nodes[0].URL+"/v1/files", strings.NewReader(form))
-		require.NoError(t, err)
-		request.Header.Set("Authorization", "Bearer "+cluster.File.Tokens[testcluster.Tenant])
-		request.Header.Set("Content-Type", "multipart/form-data; boundary=x")
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusBadRequest, response.StatusCode)
+		for name, value := range map[string]string{"Content-Type": "multipart/form-data; boundary=x", "content-type": "multipart/mixed; boundary=x", "Content-Encoding": "gzip", "Content-Range": "bytes 0-9/99"} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.File.Nodes[0].URL+"/v1/files", strings.NewReader(form))
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+cluster.File.Tokens[testcluster.Tenant])
+			request.Header.Set(name, value)
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusBadRequest, response.StatusCode, value)
+		}
 	})
+	t.Run("ActionByAddress", func(t *testing.T) { checkActionByAddress(t, cluster) })
+	t.Run("PurgeOfOpenEnvelope", func(t *testing.T) { checkPurgeOfOpenEnvelope(t, cluster) })
 }
