@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -17,10 +18,16 @@ func (c *call) putFile() error {
 	return c.storeFile(service.FileContent{ExpectedHash: &hash})
 }
 
-// postFile refuses a form, whose framing would be stored as the file. In putFile the hash rules that out.
+// postFile refuses a form, an encoded body and a range, which would be stored as the file. In putFile the hash rules that out.
 func (c *call) postFile() error {
-	if isMultipart(c.exchange.GetHeader("Content-Type")) {
-		return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %s; with curl, use --data-binary @FILE instead of -F", multipartMediaType)
+	if contentType := strings.ToLower(string(c.exchange.GetHeader("Content-Type"))); isMultipart([]byte(contentType)) || strings.HasPrefix(contentType, "multipart/mixed") {
+		return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %.80q; with curl, use --data-binary @FILE instead of -F", contentType)
+	}
+	if encoding := string(c.exchange.GetHeader("Content-Encoding")); encoding != "" && !strings.EqualFold(encoding, "identity") {
+		return problem.Errorf(problem.InvalidRequest, "header Content-Encoding %.80q is not supported; the body must be the file's bytes", encoding)
+	}
+	if len(c.exchange.GetHeader("Content-Range")) > 0 {
+		return problem.Errorf(problem.InvalidRequest, "header Content-Range is not supported; the body must be the whole file")
 	}
 	return c.storeFile(service.FileContent{})
 }

@@ -31,6 +31,9 @@ const (
 	directoryAttributes = 0o042777<<16 | 0x80b1
 )
 
+// vmsHostSystem in the high byte of ReaderVersion makes unzip ask whether to skip the entry.
+const vmsHostSystem = 2
+
 // maxExtraFieldSizes lists the extra fields that hold only times and owners. Others can replace an entry's name, type or size.
 var maxExtraFieldSizes = map[uint16]int{0x000a: 32, 0x5455: 13, 0x5855: 12, 0x7855: 4, 0x7875: 19}
 
@@ -137,7 +140,7 @@ func checkHeaderValues(file *zip.File) error {
 		return fmt.Errorf("its size exceeds %d bytes", maxSize)
 	case file.Method != zip.Store && (file.Method != zip.Deflate || file.CompressedSize64 == 0):
 		return fmt.Errorf("it has compression method %d and %d bytes", file.Method, file.CompressedSize64)
-	case file.Flags&^(compressionLevelFlags|descriptorFlag|utf8Flag) != 0 || uint8(file.ReaderVersion) > zip64Version:
+	case file.Flags&^(compressionLevelFlags|descriptorFlag|utf8Flag) != 0 || uint8(file.ReaderVersion) > zip64Version || file.ReaderVersion>>8 == vmsHostSystem:
 		return fmt.Errorf("it has the flags %#x and needs ZIP version %d", file.Flags, file.ReaderVersion)
 	case file.Comment != "":
 		return errors.New("it has a comment")

@@ -104,6 +104,7 @@ func TestAmbiguousZIPFilesFail(t *testing.T) {
 		"entry comment":                 repackExport(t, func(entry *rawEntry) { entry.Comment = "void" }),
 		"encryption flag":               repackExport(t, func(entry *rawEntry) { entry.Flags = 1 }),
 		"unsupported version":           repackExport(t, func(entry *rawEntry) { entry.ReaderVersion = 99 }),
+		"VMS format":                    repackExport(t, func(entry *rawEntry) { entry.ReaderVersion = 2<<8 | 20 }),
 		"zero checksum":                 repackExport(t, func(entry *rawEntry) { entry.CRC32 = 0 }),
 		"volume label":                  repackExport(t, func(entry *rawEntry) { entry.ExternalAttrs = 8 }),
 		"symbolic link of BeOS":         repackExport(t, func(entry *rawEntry) { entry.CreatorVersion, entry.ExternalAttrs = 16<<8, 0o120777<<16 }),

@@ -129,6 +129,7 @@ func Parse(input io.Reader, options Options) (*Table, error) {
 	}
 	table := &Table{HeaderRow: header.number, Separator: string(header.reader.csv.Comma), Columns: layout.columns}
 	parser := newRowParser(layout, table.Separator, options)
+	parser.checkHeader(header.record)
 	for len(parser.errors) < maxErrorCount {
 		record, err := header.reader.readRecord()
 		if errors.Is(err, io.EOF) {

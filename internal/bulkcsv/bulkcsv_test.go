@@ -279,3 +279,27 @@ func BenchmarkParse(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestDittoMarksThatEncloseARowAreRefused(t *testing.T) {
+	for _, text := range []string{
+		"Name,Email,Team\nBob,bob@example.com,\"\nCy,cy@example.com,\"\n",
+		"Name,Email,Team\nBob,bob@example.com,\"\nCy,cy@example,\"\n",
+		"Email,Team\nbob@example.com,\"\ncy@example.com,\"\n",
+		"Name,Email,\"Team\nBob,bob@example.com,\"\nCy,cy@example.com,Legal\n",
+	} {
+		for _, separator := range supportedSeparators {
+			_, err := Parse(strings.NewReader(strings.ReplaceAll(text, ",", string(separator))), Options{})
+			require.ErrorContains(t, err, "stray quotes", "%q with %q", text, separator)
+		}
+	}
+}
+
+func TestPluralAndJoinedHeadersKeepTheirMeaning(t *testing.T) {
+	for prefix, expected := range map[string]client.Role{"CCs": client.RoleCC, "Carbon Copies": client.RoleCC, "Approvers": client.RoleApprover} {
+		rows := parseRows(t, "Signer::Email,"+prefix+"::Email\na@example.com,b@example.com", Options{})
+		require.Equal(t, expected, rows[0].Parties[1].Role, prefix)
+	}
+	for _, header := range []string{"SignerPIN", "Recipient1AccessCode"} {
+		require.Equal(t, fieldAuthentication, newColumn(0, header, Options{}).Field, header)
+	}
+}

@@ -48,13 +48,15 @@ var (
 		"pin": fieldAuthentication, "authtype": fieldAuthentication, "authvalue": fieldAuthentication,
 	}
 	envelopeFields = map[string]Field{"externalid": fieldExternalID, "expiresat": fieldExpiresAt}
-	impliedRoles   = map[string]client.Role{"cc": client.RoleCC, "bcc": client.RoleCC, "carboncopy": client.RoleCC, "approver": client.RoleApprover}
+	impliedRoles   = map[string]client.Role{"cc": client.RoleCC, "bcc": client.RoleCC, "approver": client.RoleApprover}
 )
 
 // These patterns match the result of formatKey.
 var (
 	partyPrefixPattern = regexp.MustCompile(`^(recipient|signer|signatory|party|p|witness|approver|b?cc|carbon_?copy)_?\d*$`)
-	secretKeyPattern   = regexp.MustCompile(`(^|_)(pin(code|number|no|nr)?|otp|pwd|passwd|secret|kennwort|mot_de_passe|pass_?(wor[dt]|code|phrase|key)|` +
+	carbonCopyPattern  = regexp.MustCompile(`carbon_?cop(y|ies)`)
+	secretKeyPattern   = regexp.MustCompile(`(^|_)((recipient|signer|signatory|party|witness|approver|user|signing)\d*)?` +
+		`(pin(code|number|no|nr)?|otp|pwd|passwd|secret|kennwort|mot_de_passe|pass_?(wor[dt]|code|phrase|key)|` +
 		`(access|auth|authentication|security|verification|sms|one_?time)_?(code|pin))s?\d*(_|$)|password|passcode`)
 )
 
@@ -77,8 +79,8 @@ type Column struct {
 
 // getImpliedRole returns the role that a header such as "CC::Email" or "approver_2_email" names, or "".
 func (c *Column) getImpliedRole() client.Role {
-	for word := range strings.SplitSeq(strings.ReplaceAll(c.prefix, "carbon_copy", "cc"), "_") {
-		if role := impliedRoles[strings.TrimRightFunc(word, unicode.IsDigit)]; role != "" {
+	for word := range strings.SplitSeq(carbonCopyPattern.ReplaceAllString(c.prefix, "cc"), "_") {
+		if role := impliedRoles[strings.TrimSuffix(strings.TrimRightFunc(word, unicode.IsDigit), "s")]; role != "" {
 			return role
 		}
 	}

@@ -81,6 +81,8 @@ func cutSeparatorLine(text string) (rest string, separator rune) {
 type record struct {
 	number int
 	cells  []string
+	// rawCells still have their outer line breaks and tabs.
+	rawCells []string
 }
 
 type recordReader struct {
@@ -108,7 +110,7 @@ func (r *recordReader) readRecord() (record, error) {
 			return record{}, err
 		}
 		lineNumber, _ := r.csv.FieldPos(0)
-		current, usedCount := record{number: lineNumber - r.continuationCount}, 0
+		current, usedCount := record{number: lineNumber - r.continuationCount, rawCells: slices.Clone(cells)}, 0
 		for index, cell := range cells {
 			r.continuationCount += strings.Count(cell, "\n")
 			if cells[index] = inputfield.NormalizeText(cell); cells[index] != "" {

@@ -84,8 +84,8 @@ func (p *rowParser) parseRow(record record) Row {
 	}
 	parties := make([]partyCells, len(p.layout.emailIndexes))
 	for index, cell := range record.cells {
-		if column := &p.layout.columns[index]; p.containsRow(cell, index) {
-			p.addCellError(row.Number, column, fmt.Errorf("%.80q spans several lines, of which one is a row with an email address; remove the stray quotes around it", cell))
+		if column := &p.layout.columns[index]; p.containsRow(record.rawCells[index], index) {
+			p.addCellError(row.Number, column, newEnclosedRowError(cell))
 		} else if cell != "" && column.Field != fieldIgnored {
 			if err := p.parseCell(cell, column, &row, parties); err != nil {
 				p.addCellError(row.Number, column, err)
@@ -101,10 +101,27 @@ func (p *rowParser) parseRow(record record) Row {
 	return row
 }
 
+func newEnclosedRowError(cell string) error {
+	return fmt.Errorf("%.80q spans several lines, of which one is another row; remove the stray quotes around it", cell)
+}
+
+// checkHeader adds an error for each header cell whose quotes enclose a row.
+func (p *rowParser) checkHeader(header record) {
+	for index, cell := range header.cells {
+		if p.containsRow(header.rawCells[index], index) {
+			p.addCellError(header.number, &Column{Letter: formatColumnLetter(index)}, newEnclosedRowError(cell))
+		}
+	}
+}
+
 // containsRow reports whether a line of the cell at columnIndex would put an address into an email column if the cell had no quotes.
 func (p *rowParser) containsRow(cell string, columnIndex int) bool {
 	if !strings.Contains(cell, "\n") {
 		return false
+	}
+	// Both quotes are whole cells, as ditto marks are. The enclosed row need not have a valid address.
+	if text := strings.Trim(cell, " "); strings.HasSuffix(text, p.separator) && strings.IndexAny(text, "\n"+p.separator) == 0 {
+		return true
 	}
 	for line := range strings.Lines(cell) {
 		cells := strings.Split(line, p.separator)
