@@ -171,7 +171,8 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	case client.HasCode(err, client.CodeIdempotencyKeyReused) && counts.receiptCount == 0:
 		return fmt.Errorf("nothing was sent: an earlier bulk send had the same key, by default from the title and the documents, but other rows or options, "+
 			"another order of the documents, or another Unicode form of the title.\n"+
-			"To resume it, use its rows and arguments. To send all these rows as a new bulk send, pass a new --idempotency-key.\n%w", removeKey(err))
+			"To resume it, use its rows, its arguments and the release of serafin that began it. "+
+			"To send all these rows as a new bulk send, also those that have an envelope, pass a new --idempotency-key.\n%w", removeKey(err))
 	case isOutcomeUnknown(err):
 		return fmt.Errorf("%w\n%d of %d rows are confirmed. Repeat the same command to finish the others", err, counts.receiptCount, rowCount)
 	case err != nil:
