@@ -5,8 +5,6 @@ package blob
 import (
 	"context"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
@@ -23,10 +21,6 @@ type cleanupState struct {
 	collected collectedSet
 	lostFiles lostFileSet
 	losses    lossTable
-	// startTime is the pack store's time before the first write of this process.
-	startTime time.Time
-	// gracePeriod is nil until RunComparisons is called.
-	gracePeriod atomic.Pointer[time.Duration]
 }
 
 func (s *Service) startCleanup() error {

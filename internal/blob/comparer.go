@@ -63,7 +63,6 @@ type groupComparison struct {
 func (c *Coverage) RunComparisons(ctx context.Context, records Records, gracePeriod time.Duration) {
 	s := c.service
 	s.Doubts.records.Store(&records)
-	s.cleanup.gracePeriod.Store(&gracePeriod)
 	viewRefreshed := make(chan struct{}, 1)
 	var refreshes sync.WaitGroup
 	defer refreshes.Wait()

@@ -93,10 +93,6 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	}
 	if len(missing) == 0 {
 		state.files, state.confirmationTime = confirmed, time.Now()
-	} else {
-		var groups groupSet
-		groups.addGroup(group)
-		r.local.applyMissedDeletes(ctx, groups)
 	}
 	selected, err := r.selectHandoffFiles(ctx, group, state.replicas, missing)
 	if err != nil {

@@ -4,27 +4,24 @@ import (
 	"math"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
-	"serafin.example/store/internal/problem"
-	"serafin.example/store/test/knownbug"
 )
 
 // startAfterDelete returns a cluster in which the other two nodes of site a have deleted file without absentNode.
-func startAfterDelete(t *testing.T) (c *testCluster, file testFile, absentNode ids.NodeID, others []ids.NodeID) {
+func startAfterDelete(t *testing.T) (c *testCluster, file testFile, absentNode ids.NodeID) {
 	c = newTestCluster(t, 3)
 	c.waitForAuthority()
-	file, absentNode, others = c.newFile(smallSize), c.siteNodes[ids.SiteA][0], c.siteNodes[ids.SiteA][1:]
-	for _, node := range others {
+	file, absentNode = c.newFile(smallSize), c.siteNodes[ids.SiteA][0]
+	for _, node := range c.siteNodes[ids.SiteA][1:] {
 		_, err := c.nodes[node].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
 		require.NoError(t, err)
 	}
-	return c, file, absentNode, others
+	return c, file, absentNode
 }
 
 // killWithCopy stops node, and then adds file to its disk.
@@ -36,40 +33,12 @@ func (c *testCluster) killWithCopy(node ids.NodeID, file testFile) {
 	require.NoError(c.tb, packs.Close())
 }
 
-func TestStartingNodeAppliesAMissedDelete(t *testing.T) {
+// The disk may be a former one of the site, with the only copy of a file that its quarantined steps list.
+func TestStartingNodeKeepsAFileThatTheOthersHaveCollected(t *testing.T) {
 	t.Parallel()
-	c, file, absentNode, _ := startAfterDelete(t)
+	c, file, absentNode := startAfterDelete(t)
 	c.killWithCopy(absentNode, file)
 	c.startNode(absentNode)
-	require.Empty(t, c.getHolders(ids.SiteA, file))
-}
-
-func TestRepairDoesNotSpreadTheCopyOfAMissedDelete(t *testing.T) {
-	t.Parallel()
-	c, file, absentNode, _ := startAfterDelete(t)
-	c.putAgedCopies(file, time.Hour, absentNode)
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.getHolders(ids.SiteA, file)) })
-}
-
-// The file may have been uploaded again to absentNode and to the node that was then wiped.
-func TestMissedDeleteSparesAPossibleLastCopy(t *testing.T) {
-	t.Parallel()
-	c, file, absentNode, others := startAfterDelete(t)
-	c.killWithCopy(absentNode, file)
-	c.wipeNode(others[0])
-	c.startNode(absentNode)
+	require.Contains(t, c.getHolders(ids.SiteA, file), absentNode)
 	c.waitForReplicas(ids.SiteA, file)
-}
-
-func TestMissedDeleteOutlastsRestartsOfTheOtherNodes(t *testing.T) {
-	knownbug.ExpectFailure(t, "K45")
-	c, file, absentNode, others := startAfterDelete(t)
-	c.killWithCopy(absentNode, file)
-	for _, node := range others {
-		c.stopNode(node)
-		c.startNode(node)
-	}
-	c.startNode(absentNode)
-	_, err := c.downloadFile(c.nodes[absentNode], file.Key)
-	requireCode(t, problem.NotFound, err)
 }

@@ -71,7 +71,6 @@ func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.F
 				return err == nil
 			})
 			surplusCount += int64(len(missing))
-			r.reportMissedDeletes(ctx, source, missing)
 			for _, batch := range splitBatches(missing) {
 				if err := r.pullBatch(ctx, source, batch); err != nil {
 					return false, err

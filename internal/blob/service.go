@@ -139,8 +139,6 @@ func New(options Options) (*Service, error) {
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
 	options.Packs.SetPutGuard(s.Local.readGuarded)
 	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure, RecordCall: s.recordCall})
-	s.cleanup.startTime = options.Packs.GetTime()
-	s.Local.applyMissedDeletes(s.ctx, s.Local.findHeldGroups())
 	s.Backlog.backlog = transfer.NewBacklog(s.links, pacing.NewController(options.Pacing), s.server.prepareBacklog)
 	s.receiver = transfer.NewReceiver(s.ctx, transfer.ReceiverOptions{
 		Transport: options.Transport, IdleTimeout: transfer.StreamIdleTimeout, OpenSink: s.server.openSink, StartTask: s.startTask,
@@ -151,8 +149,6 @@ func New(options Options) (*Service, error) {
 	s.handleInTask(methodCompare, transport.ScopeCluster, comparisonServer{s}.serveComparison)
 	s.handleInTask(methodExchangeLosses, transport.ScopeCluster, s.Doubts.serveExchange)
 	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)
-	s.handleInTask(methodListCollected, transport.ScopeSite, s.Local.serveCollectedKeys)
-	s.handleInTask(methodApplyMissedDeletes, transport.ScopeSite, s.Local.serveMissedDeletes)
 	s.handleInTask(methodRenew, transport.ScopeSite, s.Local.serveRenewal)
 	s.Repairer.registerRepairHandlers()
 	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves), s.startTask(s.Doubts.runPulls))

@@ -31,10 +31,6 @@ const (
 	methodExchangeLosses
 	// methodRenew takes a GroupDifference, and lowers the age of each held file to at most the listed one.
 	methodRenew
-	// methodListCollected takes a groupSet, and returns the concatenated keys that cleanup has recently deleted.
-	methodListCollected
-	// methodApplyMissedDeletes takes a groupSet.
-	methodApplyMissedDeletes
 )
 
 const (

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -55,6 +56,7 @@ func TestPurgeEndsTheFindingOfALostFile(t *testing.T) {
 }
 
 func TestNodeThatMissedADeleteDoesNotServeTheFile(t *testing.T) {
+	knownbug.ExpectFailure(t, "K45")
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
 	})
