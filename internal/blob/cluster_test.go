@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -84,6 +85,8 @@ type testCluster struct {
 	// frozenPlacements maps a node to an earlier *placement.Files that it still uses.
 	frozenPlacements sync.Map
 	downNodes        sync.Map
+	// fullNodes holds the nodes whose fillableFS reports no free space.
+	fullNodes sync.Map
 	// strayGroups maps a node to its last argument of Options.RecordStrayGroups.
 	strayGroups sync.Map
 	// degradedNode and cutNode are the verdicts of testHealth, or 0.
@@ -162,7 +165,7 @@ func (c *testCluster) getDirectory(node ids.NodeID) string {
 }
 
 func (c *testCluster) startNode(node ids.NodeID) {
-	packs, err := pack.Open(pack.Options{Directory: filepath.Join(c.getDirectory(node), "files"), OnFatal: func(err error) { c.tb.Error(err) }})
+	packs, err := pack.Open(pack.Options{FS: fillableFS{vfs.Default, c, node}, Directory: filepath.Join(c.getDirectory(node), "files"), OnFatal: func(err error) { c.tb.Error(err) }})
 	require.NoError(c.tb, err)
 	started := &testNode{packs: packs, transport: c.network.StartTransport(node)}
 	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))

@@ -3,8 +3,10 @@ package blob
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 )
 
@@ -24,6 +26,11 @@ func newUnavailableError(reason problem.Reason, detail string, cause error) erro
 		return problem.Unavailablef(reason, "%s", detail)
 	}
 	return fmt.Errorf("%w: %w", problem.Unavailablef(reason, "%s", detail), cause)
+}
+
+// isDiskFullError compares the text, which is all that the failure of a streamed segment carries between nodes.
+func isDiskFullError(err error) bool {
+	return err != nil && strings.Contains(err.Error(), pack.ErrDiskFull.Error())
 }
 
 func newFileUnavailableError(key ids.FileKey, cause error) error {

@@ -10,7 +10,6 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/iobuffer"
-	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
@@ -101,7 +100,7 @@ func (o *writeOutcome) getError(listLength int) error {
 		return nil
 	}
 	reason := problem.ReasonNoQuorum
-	if errors.Is(o.failure, pack.ErrDiskFull) {
+	if isDiskFullError(o.failure) {
 		reason = problem.ReasonDiskFull
 	}
 	return newUnavailableError(reason, "the file could not be stored on enough nodes", o.failure)

@@ -44,19 +44,24 @@ func (s *spool) appendSegment(segment iobuffer.Shared) (err error) {
 		s.head.AppendPart(segment)
 		return nil
 	}
-	if s.tail == nil {
-		s.tail, err = os.CreateTemp(s.options.SpoolDirectory, "upload-")
-	}
-	if err == nil {
-		_, err = s.tail.Write(segment.Data)
-	}
+	err = s.options.Packs.RunChargedWrite(len(segment.Data), func() error { return s.appendToTail(segment.Data) })
 	switch {
-	case errors.Is(err, syscall.ENOSPC):
+	case errors.Is(err, pack.ErrDiskFull), errors.Is(err, syscall.ENOSPC):
 		return newUnavailableError(problem.ReasonDiskFull, "the node has no space for the upload", err)
 	case err != nil:
 		return fmt.Errorf("spool upload: %w", err)
 	}
 	return nil
+}
+
+func (s *spool) appendToTail(data []byte) (err error) {
+	if s.tail == nil {
+		if s.tail, err = os.CreateTemp(s.options.SpoolDirectory, "upload-"); err != nil {
+			return err
+		}
+	}
+	_, err = s.tail.Write(data)
+	return err
 }
 
 func (s *spool) newReader() io.Reader {

@@ -67,7 +67,7 @@ func (c *committer) startBatch(batch []*request) {
 	if len(batch) == 0 {
 		return
 	}
-	spaceErr := s.disk.checkFreeSpace()
+	spaceErr := s.disk.checkFreeSpace(0)
 	for _, r := range batch {
 		if r.task != nil {
 			c.tasks = append(c.tasks, r)

@@ -58,7 +58,7 @@ func (s *Store) Compact(ctx context.Context) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	for ctx.Err() == nil {
-		id, err := s.index.packs.selectDuePack()
+		id, err := s.index.packs.selectDuePack(s.disk.readSpace().getCompactionBudget())
 		if err != nil || id == (packID{}) {
 			return err
 		}
@@ -116,6 +116,10 @@ func (s *Store) copyNeededRecords(ctx context.Context, id packID) error {
 	}
 	defer file.Close()
 	state, _ := s.index.packs.getState(id)
+	// Uploads leave only the reserve free, so a longer copy must keep them from taking the rest of its space.
+	excessBytes := max(state.liveBytes+state.retainedBytes-s.disk.readSpace().reserveBytes/2, 0)
+	s.disk.compactionBytes.Store(excessBytes)
+	defer s.disk.compactionBytes.Store(0)
 	copier := &packCopier{store: s, ctx: ctx, id: id, startTime: time.Now()}
 	offset, err := copier.copyByHeaders(state.length)
 	if err == nil {

@@ -83,6 +83,7 @@ func (c *packCopier) flushBatch() error {
 			return err
 		}
 	}
+	c.store.disk.compactionBytes.Add(-int64(c.payloads.Size))
 	c.payloads.Release()
 	pause := idleFactor * time.Since(c.startTime)
 	if c.store.index.packs.getDueCount() > 1 {

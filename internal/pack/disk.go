@@ -36,19 +36,16 @@ const (
 	packsPerDirectory = 4096
 )
 
-// The reserve is the space that uploads leave free for the index and the node's other databases:
-// a twentieth of the file system, up to maxReserveBytes.
-const (
-	maxReserveBytes = 1 << 30
-	reserveDivisor  = 20
-)
-
 // disk is the store's directory: its file names, its free space and its fatal error state.
 type disk struct {
 	fs         vfs.FS
 	directory  string
 	onFatal    func(error)
 	fatalError atomic.Pointer[error]
+	// chargedBytes is the total length of the running writes of RunChargedWrite.
+	chargedBytes atomic.Int64
+	// compactionBytes, if positive, is the space outside the reserve that the running compaction still needs.
+	compactionBytes atomic.Int64
 }
 
 func (d *disk) getPath(names ...string) string {
@@ -171,16 +168,6 @@ func (d *disk) openFile(path string) (*diskFile, error) {
 func (d *disk) removeFile(path string) error {
 	if err := d.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	return nil
-}
-
-// checkFreeSpace returns ErrDiskFull if the free space is within the reserve. A file system that
-// cannot report its usage has no reserve.
-func (d *disk) checkFreeSpace() error {
-	usage, err := d.fs.GetDiskUsage(d.directory)
-	if reserve := min(maxReserveBytes, usage.TotalBytes/reserveDivisor); err == nil && usage.AvailBytes < reserve {
-		return fmt.Errorf("%w: %d bytes are available, below the reserve of %d", ErrDiskFull, usage.AvailBytes, reserve)
 	}
 	return nil
 }

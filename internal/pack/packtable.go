@@ -213,8 +213,9 @@ func (t *packTable) getDueCount() int {
 	return len(t.due)
 }
 
-// selectDuePack returns the oldest pack with an untracked copy, else the oldest due pack, else the zero id.
-func (t *packTable) selectDuePack() (packID, error) {
+// selectDuePack returns the oldest pack with an untracked copy, else the oldest due pack with at most
+// maxCopiedBytes to copy, else the zero id. It returns ErrDiskFull if packs are due but none of those fits.
+func (t *packTable) selectDuePack(maxCopiedBytes int64) (packID, error) {
 	if err := t.loadStates(); err != nil {
 		return packID{}, err
 	}
@@ -224,7 +225,15 @@ func (t *packTable) selectDuePack() (packID, error) {
 	if len(due) == 0 {
 		return packID{}, t.readErr
 	}
-	return due[max(0, slices.IndexFunc(due, func(id packID) bool { return t.states[id].flags&flagHasUntrackedCopy != 0 }))], t.readErr
+	if index := slices.IndexFunc(due, func(id packID) bool { return t.states[id].flags&flagHasUntrackedCopy != 0 }); index >= 0 {
+		due = due[index : index+1]
+	}
+	for _, id := range due {
+		if state := t.states[id]; state.liveBytes+state.retainedBytes <= maxCopiedBytes {
+			return id, t.readErr
+		}
+	}
+	return packID{}, fmt.Errorf("%w: the live files of each due pack exceed the %d bytes that compaction may use", ErrDiskFull, maxCopiedBytes)
 }
 
 // freezeChanges returns copies of the changed states. The previous checkpoint must have been written.

@@ -172,7 +172,7 @@ func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Lo
 	c := &committer{
 		store: s,
 		log: logWriter{
-			disk: s.disk, redo: redo, packBytes: s.limits.packBytes, onFailedBatch: s.index.packs.markUntrackedCopy,
+			disk: s.disk, redo: redo, packBytes: min(s.limits.packBytes, s.disk.readSpace().getMaxPackBytes()), onFailedBatch: s.index.packs.markUntrackedCopy,
 			publishFile: s.activePack.Store, id: checkpointer.logEnd.pack,
 		},
 		checkpointer:  checkpointer,
@@ -238,9 +238,6 @@ func (s *Store) Stat(key ids.FileKey) (Info, error) {
 	return e.getInfo(), nil
 }
 
-// CheckFreeSpace returns ErrDiskFull while the free space is within the reserve. It makes one system call.
-func (s *Store) CheckFreeSpace() error { return s.disk.checkFreeSpace() }
-
 // GetGroupSummary returns the summary of the files held in group.
 func (s *Store) GetGroupSummary(group ids.FileGroup) (summary Summary) {
 	for _, bucket := range s.index.getBucketSummaries(group) {
@@ -300,7 +297,7 @@ func (s *Store) checkWritable() error {
 	if s.isClosed.Load() {
 		return ErrClosed
 	}
-	return errors.Join(s.disk.getFatalError(), s.disk.checkFreeSpace())
+	return s.disk.getFatalError()
 }
 
 // commitAndWait commits requests, in one batch if they fit, and frees the streamed packs that they

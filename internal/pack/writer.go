@@ -72,6 +72,10 @@ func (w *Writer) writeChunk(chunk []byte) error {
 	if err := w.store.checkWritable(); err != nil {
 		return err
 	}
+	return w.store.RunChargedWrite(len(chunk), func() error { return w.appendChunk(chunk) })
+}
+
+func (w *Writer) appendChunk(chunk []byte) error {
 	var prefix []byte
 	if w.file == nil {
 		if err := w.createPack(); err != nil {
