@@ -54,9 +54,9 @@ type Options struct {
 	Files        *blob.Service
 	// HasUnmergedReplicas reports whether this node's quarantine may hold steps that the live shards lack.
 	HasUnmergedReplicas func() bool
-	// CheckFreeSpace returns an error while this node's disk is full.
-	CheckFreeSpace func() error
-	Witness        *witness.Client
+	// IsDiskFull reports whether this node's free space is within its reserve. It is called for every write.
+	IsDiskFull func() bool
+	Witness    *witness.Client
 }
 
 // Coordinator is safe for concurrent use.
@@ -69,7 +69,6 @@ type Coordinator struct {
 	feedReads            sharedFeedReads
 	fanOuts, fanOutCalls fairQueue
 	recordPager          recordPager
-	space                spaceGuard
 	rejoin               rejoinGuard
 	references           *referenceBatcher
 }
@@ -112,7 +111,7 @@ func (c *Coordinator) checkNotFencedOrIsolated() error {
 // submitOperations returns one result per operation. It follows changes of leader, which is safe
 // because every write has a request id.
 func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operations []*shard.Operation) ([]*shard.Result, error) {
-	if operations[0].Kind == shard.OperationKind_OPERATION_KIND_WRITE && c.space.isDiskFull(c.options.CheckFreeSpace) {
+	if operations[0].Kind == shard.OperationKind_OPERATION_KIND_WRITE && c.options.IsDiskFull() {
 		return nil, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the node that received the request is full").WithNotApplied()
 	}
 	// A bulk send outlasts the check at its start.

@@ -46,7 +46,7 @@ func (c *Coordinator) chooseFenceAction() fenceAction {
 		return actionNone
 	}
 	mayLackQuorums := isFirstLiveNode && len(siteMap.GetNodes())-len(liveNodes) >= 2
-	if !mayLackQuorums && !c.space.isDiskFull(c.options.CheckFreeSpace) {
+	if !mayLackQuorums && !c.options.IsDiskFull() {
 		return actionNone
 	}
 	local := c.collectSiteSummary(false)

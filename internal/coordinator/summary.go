@@ -113,7 +113,7 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	if c.options.Witness.IsReachable() {
 		summary.WitnessReachableCount = 1
 	}
-	if c.space.isDiskFull(c.options.CheckFreeSpace) {
+	if c.options.IsDiskFull() {
 		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
 	}
 	summary.SetLostFiles(c.options.Files.Losses.ListLostFiles())

@@ -1,4 +1,4 @@
-// Package health finds the nodes that run, but have lost a route that other nodes still have.
+// Package health finds the nodes that run, but have a full disk or have lost a route that other nodes still have.
 //
 // Such a node votes against itself. Votes reach both sites and expire unless they are repeated, so a healthy
 // cluster sends nothing. Every verdict is only a routing hint. journal/degraded-nodes.md gives the reasons.
@@ -69,6 +69,7 @@ func (e *environment) listHealthyNodes(site ids.Site, excluded ...ids.NodeID) []
 // Monitor is one node's part of the detection. Its methods are safe for concurrent use, and only Close blocks.
 type Monitor struct {
 	shared *environment
+	votes  *exchange
 	routes [ids.SiteWitness + 1]*routeWatcher
 }
 
@@ -77,7 +78,7 @@ func New(options Options) *Monitor {
 	shared := &environment{Options: options, self: options.Transport.GetSelf()}
 	shared.lifetime, shared.endLifetime = context.WithCancel(context.Background())
 	votes := startExchange(shared)
-	m := &Monitor{shared: shared}
+	m := &Monitor{shared: shared, votes: votes}
 	for site := range m.routes {
 		m.routes[site] = startRouteWatcher(shared, votes, ids.Site(site))
 	}

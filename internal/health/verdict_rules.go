@@ -12,11 +12,12 @@ import (
 // Reason says why a node is degraded. The values appear in the status and in messages.
 type Reason string
 
-// Each reason names the destination of the lost route.
+// Each reason but the last names the destination of the lost route.
 const (
 	ReasonSiteUnreachable    Reason = "site_unreachable"
 	ReasonPeerUnreachable    Reason = "peer_unreachable"
 	ReasonWitnessUnreachable Reason = "witness_unreachable"
+	ReasonDiskFull           Reason = "disk_full"
 )
 
 // priority orders the candidates of a site that has too many. The lowest comes first.
@@ -24,13 +25,15 @@ type priority int
 
 const (
 	priorityLostRoute priority = iota
+	// A full node delays nothing until it has used half of its reserve.
+	priorityFullDisk
 	// A node without the witness delays nothing until the peer site fails.
 	priorityLostWitness
 )
 
 var priorities = map[Reason]priority{
 	ReasonSiteUnreachable: priorityLostRoute, ReasonPeerUnreachable: priorityLostRoute,
-	ReasonWitnessUnreachable: priorityLostWitness,
+	ReasonWitnessUnreachable: priorityLostWitness, ReasonDiskFull: priorityFullDisk,
 }
 
 type vote struct {

@@ -3,15 +3,19 @@ package keyring
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/wakeup"
 )
 
 const (
@@ -27,9 +31,9 @@ const (
 	// fetchTimeout is how long a starting node waits for silent nodes, unless they are at a peer site that is up.
 	fetchTimeout    = 1500 * time.Millisecond
 	fetchRetryDelay = 200 * time.Millisecond
-	// missingKeyTimeout is how long a replica waits for a seal key that its leader has used.
-	missingKeyTimeout    = 30 * time.Second
-	missingKeyRetryDelay = 100 * time.Millisecond
+	// missingKeyLogInterval is the period of the warning that names a seal key for which a replica waits.
+	missingKeyLogInterval = 10 * time.Second
+	missingKeyRetryDelay  = 100 * time.Millisecond
 )
 
 // ExchangeOptions configures an Exchanger.
@@ -39,6 +43,9 @@ type ExchangeOptions struct {
 	GetNodes       func(ids.Site) []ids.NodeID
 	IsUp           func(ids.NodeID) bool
 	IsPeerSiteGone func() bool
+	// Stopping is closed when the node begins to stop. A SelectKey that waits then calls OnFatal, because its caller cannot be stopped.
+	Stopping <-chan struct{}
+	OnFatal  func(error)
 }
 
 // Exchanger merges a Ring with those of the other nodes.
@@ -48,12 +55,15 @@ type Exchanger struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	loop    sync.WaitGroup
+	// keyRequested is signaled by RequestKey.
+	keyRequested  chan struct{}
+	missingKeyLog rate.Sometimes
 }
 
 // StartExchanger answers other nodes, and regularly calls one partner at each site. It makes no such
 // calls in a cluster whose keys have never changed.
 func StartExchanger(ring *Ring, options ExchangeOptions) *Exchanger {
-	e := &Exchanger{Ring: ring, options: options}
+	e := &Exchanger{Ring: ring, options: options, keyRequested: make(chan struct{}, 1), missingKeyLog: rate.Sometimes{Interval: missingKeyLogInterval}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	options.Transport.Handle(methodGetDigest, transport.ScopeCluster, func(request *transport.Request) {
 		request.Reply(ring.current.Load().digest[:])
@@ -68,6 +78,7 @@ func StartExchanger(ring *Ring, options ExchangeOptions) *Exchanger {
 	options.Transport.MarkRecoveryMethod(methodMerge)
 	e.loop.Go(e.runExchanges)
 	e.loop.Go(e.runWrites)
+	e.loop.Go(e.runKeyFetches)
 	return e
 }
 
@@ -237,15 +248,38 @@ func (e *Exchanger) fetchFromMajority(ctx context.Context, site ids.Site) int {
 // GetKeyID returns the id of the key for new seals.
 func (e *Exchanger) GetKeyID() string { return e.stored.Load().sealer.GetKeyID() }
 
-// SelectKey returns the sealer of the named key. A node with an empty or outdated disk may lack a key
-// that its leader has used, and then fetches it. The result is nil if no node supplies it in time.
+// RequestKey reports whether the named seal key is on the disk, and otherwise starts to fetch it. It does not block.
+func (e *Exchanger) RequestKey(keyID string) (isStored bool) {
+	if e.stored.Load().sealer.SelectKey(keyID) != nil {
+		return true
+	}
+	e.missingKeyLog.Do(func() {
+		slog.Warn("replicas wait for a seal key, which is being fetched from the other nodes", "kid", keyID)
+	})
+	wakeup.Notify(e.keyRequested)
+	return false
+}
+
+func (e *Exchanger) runKeyFetches() {
+	for ctxtime.Sleep(e.ctx, missingKeyRetryDelay) == nil {
+		select {
+		case <-e.ctx.Done():
+		case <-e.keyRequested:
+			e.FetchChanges()
+		}
+	}
+}
+
+// SelectKey returns the sealer of the named key. If the node has lost a key that its log uses, it waits until
+// another node supplies it, or until ExchangeOptions.Stopping is closed.
 func (e *Exchanger) SelectKey(keyID string) *envelope.Sealer {
-	findSealer := func() *envelope.Sealer { return e.stored.Load().sealer.SelectKey(keyID) }
-	if sealer := findSealer(); sealer != nil {
-		return sealer
+	for !e.RequestKey(keyID) {
+		select {
+		case <-time.After(missingKeyRetryDelay):
+		case <-e.options.Stopping:
+			e.options.OnFatal(fmt.Errorf("a log uses seal key %q, which this node has lost and no other node has supplied", keyID))
+			return nil
+		}
 	}
-	for deadline := time.Now().Add(missingKeyTimeout); findSealer() == nil && time.Now().Before(deadline); time.Sleep(missingKeyRetryDelay) {
-		e.FetchChanges()
-	}
-	return findSealer()
+	return e.stored.Load().sealer.SelectKey(keyID)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -12,12 +13,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/auth"
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pki"
 	"serafin.example/store/internal/transport/transporttest"
@@ -173,6 +176,25 @@ func TestReplicaFetchesAMissingSealKey(t *testing.T) {
 	outdated := startExchanger(ids.SiteB, f.newRing())
 	require.Equal(t, key.KeyID, outdated.SelectKey(key.KeyID).GetKeyID())
 	require.Equal(t, f.sealKey.KeyID, outdated.GetKeyID())
+}
+
+func TestLostSealKeyIsAwaitedUntilItArrivesOrTheNodeStops(t *testing.T) {
+	f, key := newFixture(t), newKey(t)
+	ring, change := f.newRing(), f.signChange(Change{Kind: AddSealKey, Key: &key})
+	synctest.Test(t, func(t *testing.T) {
+		stopping, fatalErrors, sealers := make(chan struct{}), make(chan error, 1), make(chan *envelope.Sealer, 1)
+		exchanger := &Exchanger{Ring: ring, options: ExchangeOptions{Stopping: stopping, OnFatal: func(err error) { fatalErrors <- err }}}
+		require.False(t, exchanger.RequestKey(key.KeyID))
+		go func() { sealers <- exchanger.SelectKey(key.KeyID) }()
+		time.Sleep(time.Hour)
+		require.Empty(t, sealers)
+		require.NoError(t, errors.Join(ring.applyChanges(change), ring.storeChanges()))
+		require.Equal(t, key.KeyID, (<-sealers).GetKeyID())
+
+		close(stopping)
+		require.Nil(t, exchanger.SelectKey("unknown"))
+		require.ErrorContains(t, <-fatalErrors, `"unknown"`)
+	})
 }
 
 func TestPartnersConnectAllLiveNodes(t *testing.T) {

@@ -64,6 +64,8 @@ type process struct {
 	beforeOperation      atomic.Pointer[func(errorfs.Op) error]
 	skipsWALSync         atomic.Bool
 	hasCrashed           atomic.Bool
+	refusesData          atomic.Bool
+	refusalCount         atomic.Int64
 	cloneMutex           sync.Mutex
 	crashOnce            sync.Once
 	stopOnce             sync.Once
@@ -251,6 +253,8 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 		},
 		IsQuarantined:       func(GroupID, uint64, Member) bool { return p.quarantinedCopyCount.Load() > 0 },
 		OnQuarantineRequest: func() {},
+		CanStoreCommand:     func(GroupID, []byte) bool { return p.admitData() },
+		CanStoreSnapshot:    func(GroupID) bool { return p.admitData() },
 		OnFatal:             func(err error) { c.onFatal(fmt.Errorf("node %s: %w", node, err)) },
 	})
 	require.NoError(c.tb, err)

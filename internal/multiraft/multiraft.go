@@ -96,6 +96,9 @@ type Options struct {
 	IsQuarantined func(id GroupID, generation uint64, member Member) bool
 	// OnQuarantineRequest is called after Group.RequestQuarantine has stopped a replica.
 	OnQuarantineRequest func()
+	// CanStoreCommand and CanStoreSnapshot may be nil. A follower drops what they refuse, and its leader repeats it.
+	CanStoreCommand  func(id GroupID, command []byte) bool
+	CanStoreSnapshot func(id GroupID) bool
 	// OnCounterRaised, unless nil, receives each new DiskState before its commit is acknowledged. It must not wait for a disk.
 	OnCounterRaised func(storeID, counter uint64)
 	// RetainedLogEntries is the number of applied entries that a replica keeps for followers that lag,

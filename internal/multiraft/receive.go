@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -37,12 +39,21 @@ func (g *Group) receiveRaftMessage(from uint64, wire *WireMessage) {
 		if g.hasLostEntries() || !g.IsVerified() {
 			return
 		}
+	case raftpb.MsgApp:
+		if slices.ContainsFunc(wire.Entries, g.isEntryRefused) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		g.detectLostEntries(wire)
 	default:
 	}
 	g.stepRemoteMessage(decodeMessage(from, g.self.getRaftID(), wire), wire)
 	g.checkLeaderDigest(wire)
+}
+
+func (g *Group) isEntryRefused(entry *LogEntry) bool {
+	canStore := g.host.options.CanStoreCommand
+	return canStore != nil && entry.Type == int32(raftpb.EntryNormal) && entry.Data != nil && !canStore(g.id, entry.Data)
 }
 
 func (g *Group) stepRemoteMessage(message *raftpb.Message, wire *WireMessage) {

@@ -16,6 +16,9 @@ import (
 // maxIncomingSnapshots bounds a node's memory and temporary files.
 const maxIncomingSnapshots = 4
 
+// snapshotRefusalDelay limits the rate at which a leader repeats a snapshot that does not fit.
+const snapshotRefusalDelay = 250 * time.Millisecond
+
 type chunkCall struct {
 	chunk   *SnapshotChunk
 	request *transport.Request
@@ -149,6 +152,10 @@ func receiveChunk(staged *stagedSnapshot, chunk *SnapshotChunk, expectedSequence
 	if chunk.Sequence != expectedSequence || len(chunk.Keys) != len(chunk.Values) {
 		return fmt.Errorf("expected snapshot chunk %d, got chunk %d with %d keys and %d values",
 			expectedSequence, chunk.Sequence, len(chunk.Keys), len(chunk.Values))
+	}
+	if canStore := staged.group.host.options.CanStoreSnapshot; canStore != nil && !canStore(staged.group.id) {
+		time.Sleep(snapshotRefusalDelay)
+		return fmt.Errorf("no disk space for snapshot chunk %d", chunk.Sequence)
 	}
 	for i, key := range chunk.Keys {
 		if err := staged.addKey(key, chunk.Values[i]); err != nil {

@@ -5,12 +5,14 @@ import (
 
 	"serafin.example/store/internal/health"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 )
 
 func (n *node) startHealthMonitor() {
 	n.health = health.New(health.Options{Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs})
+	n.health.WatchDiskSpace(n.newSpaceCheck(pack.SpaceInReserve))
 	n.cleanups = append(n.cleanups, n.health.Close)
 }
 

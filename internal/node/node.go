@@ -122,7 +122,7 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) (er
 	if err := n.connectToCluster(); err != nil {
 		return err
 	}
-	if err := n.openKeys(); err != nil {
+	if err := n.openKeys(ctx.Done()); err != nil {
 		return err
 	}
 	n.serveQuarantine()
@@ -232,7 +232,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 		DB: n.records, Log: n.log, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
 		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: func(err error) { stopProcess(n.stopIfDamaged(err)) },
 		CopyToQuarantine: diskRecovery{n}.CopyToQuarantine, IsQuarantined: diskRecovery{n}.isQuarantined, OnQuarantineRequest: n.siteMap.NotifyQuarantineRequest,
-		ClocksMayStop: process.DisablesLeaderLease, OnCounterRaised: n.evidence.RecordWrite,
+		ClocksMayStop: process.DisablesLeaderLease, OnCounterRaised: n.evidence.RecordWrite, CanStoreCommand: n.canStoreCommand, CanStoreSnapshot: n.hasSpaceForGroup,
 		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
 			if group.GetID() == sitemap.GroupID {
 				return n.siteMap.NewStateMachine(group)
@@ -294,7 +294,7 @@ func (n *node) startServices() (err error) {
 	n.shards = shardhost.New(lifetime, shardhost.Options{
 		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys, throttle, n.clock), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
 		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return (*peerPlacement.Load())[id] },
-		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files,
+		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files, IsSpaceLow: n.newSpaceCheck(pack.SpaceLow),
 		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
 		Recovery: shardhost.RecoveryOptions{
 			Evidence: n.evidence, Declaration: n.declaration, ListSources: n.merge.ListSources, RetireShard: n.siteMap.RetireShard, IsRecoveryRequested: n.siteMap.IsRecoveryRequested,
@@ -343,7 +343,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		ClusterID: process.ID, ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes,
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
 		HasUnmergedReplicas: func() bool { return n.merge.GetInventory().UnmergedCount > 0 },
-		CheckFreeSpace:      n.packs.CheckFreeSpace,
+		IsDiskFull:          n.newSpaceCheck(pack.SpaceInReserve),
 	})
 	n.coordinator.Store(store)
 	go store.RunFenceMonitor(ctx)

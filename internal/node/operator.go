@@ -14,7 +14,7 @@ import (
 )
 
 // openKeys loads the token and seal keys, and starts to exchange their changes with the other nodes.
-func (n *node) openKeys() error {
+func (n *node) openKeys(stopping <-chan struct{}) error {
 	process := n.process
 	authorityPEM, err := os.ReadFile(filepath.Join(process.Directory, config.AuthorityFileName))
 	if err != nil {
@@ -29,6 +29,7 @@ func (n *node) openKeys() error {
 	}
 	n.keys = keyring.StartExchanger(ring, keyring.ExchangeOptions{
 		Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+		Stopping: stopping, OnFatal: stopProcess,
 	})
 	ring.GetVerifier().SetClock(n.clock.GuessTime)
 	n.liveness.Subscribe(n.keys.NotifyLivenessChanged)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -78,4 +79,14 @@ func TestRunningWritesCountAsUsedSpace(t *testing.T) {
 	}
 	require.ErrorIs(t, s.RunChargedWrite(ChunkSize, storeLargeFile), ErrDiskFull)
 	require.NoError(t, storeLargeFile())
+}
+
+func TestSpaceLevelFollowsTheFreeSpace(t *testing.T) {
+	disk := &usageFS{FS: vfs.NewMem()}
+	s := openTestStore(t, disk, testDirectory, defaultLimits)
+	for index, availableBytes := range []uint64{maxReserveBytes/4 - 1, maxReserveBytes/2 - 1, maxReserveBytes - 1, maxReserveBytes} {
+		disk.availableBytes.Store(availableBytes)
+		time.Sleep(spaceLevelLifetime)
+		require.Equal(t, SpaceExhausted-SpaceLevel(index), s.GetSpaceLevel())
+	}
 }

@@ -54,7 +54,7 @@ const (
 	ReasonFenced Reason = "fenced"
 	// ReasonDraining means that an operator is moving work away from the site. Only readiness checks report it.
 	ReasonDraining Reason = "draining"
-	// ReasonDegraded means that the node has lost a route, so that another node serves better.
+	// ReasonDegraded means that the node has lost a route or has a full disk, so that another node serves better.
 	ReasonDegraded Reason = "degraded"
 	// ReasonForked means that the envelope has conflicting histories, and awaits the operator's choice.
 	ReasonForked Reason = "forked"

@@ -143,4 +143,8 @@ type Options struct {
 	IsNodeActive func() bool
 	// IsRecentlyFenced may be nil. While it returns true, the peer may seem gone only because of this site's fence.
 	IsRecentlyFenced func() bool
+	// IsSpaceLow may be nil. While it returns true, the leader stores no new step of either site, except purges and expiries of its own.
+	IsSpaceLow func() bool
 }
+
+func (o *Options) lacksSpace() bool { return o.IsSpaceLow != nil && o.IsSpaceLow() }

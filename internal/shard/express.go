@@ -57,7 +57,7 @@ func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps
 
 func (x *expressReplicator) handleExpress(request *Express, reply func(*Reply)) {
 	hasValidCopy := request.Copy == nil || len(request.Copy.EnvelopeKey) == ids.EnvelopeKeyLength
-	if !hasValidCopy || !areValidReferences(request.Files) || len(x.received) >= maxActiveOperations {
+	if !hasValidCopy || !areValidReferences(request.Files) || len(x.received) >= maxActiveOperations || request.Copy != nil && x.machine.options.lacksSpace() {
 		reply(&Reply{IsRefused: true})
 		return
 	}

@@ -89,6 +89,11 @@ func (r *logReceiver) rewindQueue(mirrorPosition uint64) {
 
 func (r *logReceiver) handleShipment(shipment *Shipment, reply func(*Reply)) {
 	lastPosition := shipment.PreviousPosition + uint64(len(shipment.Records))
+	if lastPosition > r.acceptedPosition && r.machine.options.lacksSpace() && slices.ContainsFunc(shipment.Records, hasStep) {
+		// The late reply keeps the sender from repeating the shipment at the speed of the link.
+		r.waiters = append(r.waiters, shipmentWaiter{lastPosition, r.now, r.now.Add(shipmentReplyTimeout), reply})
+		return
+	}
 	if shipment.PreviousPosition <= r.acceptedPosition && lastPosition > r.acceptedPosition && r.queuedSize < maxQueuedSize {
 		if err := r.queueRecords(shipment.Records[r.acceptedPosition-shipment.PreviousPosition:]); err != nil {
 			slog.Error("invalid shipment from the peer", "shard", r.machine.options.Shard, "error", err)
@@ -101,6 +106,11 @@ func (r *logReceiver) handleShipment(shipment *Shipment, reply func(*Reply)) {
 		delay = r.machine.options.Throttle.ReserveRecords(r.now, len(shipment.Records))
 	}
 	r.waiters = append(r.waiters, shipmentWaiter{lastPosition, r.now, r.now.Add(delay), reply})
+}
+
+func hasStep(record []byte) bool {
+	entry := &Entry{}
+	return entry.decodeRecord(record) == nil && entry.Step != nil
 }
 
 // newQueuedShipment also gates the doubtful files of earlier steps, since a confirmation covers them.

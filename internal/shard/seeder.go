@@ -98,6 +98,10 @@ func (s *seeder) handleCall(call *Call, reply func(*Reply)) {
 }
 
 func (s *seeder) startAttempt() {
+	if s.machine.options.lacksSpace() {
+		s.environment.ScheduleFlush(seedRetryDelay)
+		return
+	}
 	attempt := &seedAttempt{id: max(s.environment.GetRandom(), 1)}
 	if s.attempt = attempt; s.environment.GetTime().Before(s.sourcesExpiry) || !s.machine.canRecover() {
 		s.askPeer()
@@ -247,6 +251,9 @@ func (s *seeder) describeWait() string {
 	if s.environment.IsPeerSiteGone() {
 		return fmt.Sprintf("is empty, and waits for site %s or `serafin site declare-destroyed %[1]s`", s.machine.getPeerSite())
 	}
+	if s.machine.options.lacksSpace() {
+		return "is empty, and waits for free space on the disk of its leader"
+	}
 	if s.awaitsTakeover {
 		return fmt.Sprintf("is empty, and waits for the nodes %v, which are down, or for `serafin site recover`", s.downNodes)
 	}
@@ -298,6 +305,11 @@ func (s *seeder) requestSeed(expectedClosed uint64) {
 }
 
 func (s *seeder) requestPage(cursor []byte) {
+	if s.machine.options.lacksSpace() {
+		s.retryStage(func() { s.requestPage(cursor) })
+		s.environment.ScheduleFlush(seedRetryDelay)
+		return
+	}
 	attempt := s.attempt
 	s.callPeer(&Call{SeedPageRequest: &SeedPageRequest{SeedId: attempt.id, Cursor: cursor}}, func(reply *Reply) {
 		page := reply.GetSeedPage()

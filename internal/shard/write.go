@@ -70,7 +70,12 @@ func newMissingFileError(o *operation) *problem.Error {
 // appendRequest queues the request for a command once its files are where the seam requires them.
 func (e *operationEvaluator) appendRequest(o *operation, target *history) {
 	isBlocked := !e.protocol.IsDetached && e.protocol.LogPosition-e.peer.confirmedPosition > maxTentativeEntries
+	lacksSpace := o.Kind == OperationKind_OPERATION_KIND_WRITE && !o.isExpiry() && e.machine.options.lacksSpace()
 	switch {
+	case lacksSpace && o.isForwarded && isCreate(o.Request):
+		e.operations.abortOperation(o)
+	case lacksSpace:
+		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the leader of shard %d at site %s is full", e.machine.options.Shard, e.machine.options.Site))
 	case isBlocked:
 		e.operations.parkOperation(o)
 	case e.needsPin(o):

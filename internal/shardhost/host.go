@@ -36,6 +36,8 @@ type Options struct {
 	Transport         *transport.Transport
 	Liveness          *liveness.Monitor
 	Files             *blob.Service
+	// IsSpaceLow replaces that field of Replica.
+	IsSpaceLow func() bool
 	// RequestGrant is witness.Client.RequestGrant.
 	RequestGrant func(witness.GrantRequest, func(witness.Grant))
 	Recovery     RecoveryOptions
@@ -60,6 +62,7 @@ func New(ctx context.Context, options Options) *Host {
 	h.router = newRouter(h)
 	h.Announcer = newFileAnnouncer(h.router)
 	h.activity.onActivation, h.options.Replica.IsNodeActive = h.NotifyChange, h.activity.isActive
+	h.options.Replica.IsSpaceLow = options.IsSpaceLow
 	h.options.Replica.IsRecentlyFenced = func() bool { return options.Transport.WasIsolatedWithin(verdictRenewalTimeout) }
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
 	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)

@@ -109,8 +109,7 @@ exec "$program" "$@"
 // NewLauncher returns a Launcher that starts defaultExecutable until SetExecutable is called.
 func NewLauncher(t testing.TB, defaultExecutable string) *Launcher {
 	launcher := &Launcher{Path: filepath.Join(t.TempDir(), "launcher"), t: t}
-	// Another process writes the script: a concurrent fork could inherit this one's descriptor, and cause ETXTBSY.
-	requireOutput(t, "", "sh", "-c", `printf %s "$1" >"$0" && chmod 700 "$0"`, launcher.Path, launcherScript)
+	writeScript(t, launcher.Path, launcherScript)
 	launcher.SetExecutable(defaultExecutable, "default")
 	return launcher
 }
@@ -122,4 +121,9 @@ func (l *Launcher) SetExecutable(executable string, processNames ...string) {
 		require.NoError(l.t, os.RemoveAll(path))
 		require.NoError(l.t, os.Symlink(executable, path))
 	}
+}
+
+// writeScript uses another process: a concurrent fork could inherit this one's descriptor, and cause ETXTBSY.
+func writeScript(t testing.TB, path, script string) {
+	requireOutput(t, "", "sh", "-c", `printf %s "$1" >"$0" && chmod 700 "$0"`, path, script)
 }

@@ -1,0 +1,29 @@
+package health
+
+import (
+	"context"
+	"time"
+
+	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/monotime"
+)
+
+const spaceCheckInterval = 250 * time.Millisecond
+
+// WatchDiskSpace votes against this node while isDiskFull returns true, so that nodes with space lead its shards.
+func (m *Monitor) WatchDiskSpace(isDiskFull func() bool) {
+	m.shared.startTask(func(ctx context.Context) {
+		var backoff voteBackoff
+		for ctxtime.Sleep(ctx, spaceCheckInterval) == nil {
+			if !isDiskFull() {
+				continue
+			}
+			withdraw := m.votes.castVote(ReasonDiskFull)
+			for delay := backoff.startVote(monotime.ReadClock()); ctxtime.Sleep(ctx, delay) == nil && isDiskFull(); {
+				delay = spaceCheckInterval
+			}
+			backoff.endVote(monotime.ReadClock())
+			withdraw()
+		}
+	})
+}

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/shard"
+	"serafin.example/store/internal/sitemap"
+)
+
+// newSpaceCheck returns a function that reports whether the disk has reached level.
+func (n *node) newSpaceCheck(level pack.SpaceLevel) func() bool {
+	return func() bool { return n.packs.GetSpaceLevel() >= level }
+}
+
+// hasSpaceForGroup exempts the site map, which a full site needs to fence itself and to add nodes.
+func (n *node) hasSpaceForGroup(id multiraft.GroupID) bool {
+	return id == sitemap.GroupID || n.packs.GetSpaceLevel() < pack.SpaceExhausted
+}
+
+// canStoreCommand also keeps a command out of the log until its seal key is on the disk, since it could not apply without it.
+func (n *node) canStoreCommand(id multiraft.GroupID, command []byte) bool {
+	if id != sitemap.GroupID {
+		if keyID := shard.FindSealKeyID(command); keyID != "" && !n.keys.RequestKey(keyID) {
+			return false
+		}
+	}
+	return n.hasSpaceForGroup(id)
+}

@@ -1,0 +1,106 @@
+package faults
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/test/knownbug"
+	"serafin.example/store/test/testcluster"
+)
+
+const (
+	largeTitleLength = 256 << 10
+	// initialFreeBytes is just outside the reserve.
+	initialFreeBytes = testcluster.SmallDiskReserveBytes + 4<<20
+)
+
+// smallDiskCluster has a client of site b that does not retry, and a document that is at both sites.
+type smallDiskCluster struct {
+	*testcluster.Cluster
+	b        *client.Client
+	document client.File
+}
+
+func startSmallDiskCluster(t *testing.T, smallNodes ...string) *smallDiskCluster {
+	t.Parallel()
+	options := testcluster.Options{ShardCount: 3}
+	testcluster.WithSmallDisks(t, smallNodes...)(&options)
+	c := &smallDiskCluster{Cluster: testcluster.Start(t, options)}
+	document := client.NewFile("document.pdf", []byte(rand.Text()))
+	_, err := c.NewClient().UploadFile(t.Context(), document)
+	require.NoError(t, err)
+	c.document = document.GetReference()
+	clientOptions, err := clusterclient.NewOptions(c.File)
+	require.NoError(t, err)
+	clientOptions.Token, clientOptions.DisableRetries = c.File.Tokens[testcluster.Tenant], true
+	unrestricted, err := client.New(clientOptions)
+	require.NoError(t, err)
+	c.b, err = unrestricted.RestrictToSite("b")
+	require.NoError(t, err)
+	return c
+}
+
+// createLargeEnvelopes sends count creates at once, whose titles do not compress.
+func (c *smallDiskCluster) createLargeEnvelopes(t *testing.T, api *client.Client, count int) error {
+	var creates errgroup.Group
+	for range count {
+		creates.Go(func() error {
+			title := make([]byte, base64.RawStdEncoding.DecodedLen(largeTitleLength))
+			_, _ = rand.Read(title)
+			_, err := api.CreateEnvelope(t.Context(), client.CreateRequest{
+				Title: base64.RawStdEncoding.EncodeToString(title), Documents: []client.File{c.document},
+				Parties: []client.Party{{ID: "p1", Name: "Signer", Email: "signer@example.com"}},
+			})
+			return err
+		})
+	}
+	return creates.Wait()
+}
+
+func TestStepsOfThePeerStopNoNodeOfAFullSite(t *testing.T) {
+	siteNodes := []string{"a1", "a2", "a3"}
+	c := startSmallDiskCluster(t, siteNodes...)
+	c.ApplyFaults("kill witness") // Site a cannot fence itself.
+	for _, name := range siteNodes {
+		c.FillDisk(name, initialFreeBytes)
+	}
+	for c.createLargeEnvelopes(t, c.b, 2) == nil || c.GetFreeBytes("a1") > testcluster.SmallDiskReserveBytes {
+		require.Positive(t, c.GetFreeBytes("a1"))
+	}
+	require.Error(t, c.createLargeEnvelopes(t, c.b, testcluster.SmallDiskReserveBytes/largeTitleLength))
+	for _, name := range siteNodes {
+		require.Positive(t, c.GetFreeBytes(name))
+		c.RemoveFiller(name)
+	}
+	c.ApplyFaults("start witness")
+	c.WaitUntilHealthy()
+	require.NoError(t, c.createLargeEnvelopes(t, c.NewSiteClient("a"), 6))
+}
+
+func TestOneFullNodeStopsNeitherItselfNorAShard(t *testing.T) {
+	c := startSmallDiskCluster(t, "a1")
+	c.FillDisk("a1", initialFreeBytes)
+	api := c.NewSiteClient("b")
+	for range initialFreeBytes / largeTitleLength {
+		require.NoError(t, c.createLargeEnvelopes(t, api, 2))
+	}
+	require.Positive(t, c.GetFreeBytes("a1"))
+	c.WaitForStatus("a", "a1 is degraded", func(status client.SiteStatus) bool { return status.NodesDegraded == 1 })
+	c.RemoveFiller("a1")
+	c.WaitUntilHealthy()
+}
+
+func TestTwoFullNodesFailNoWriteAtTheOtherSite(t *testing.T) {
+	knownbug.ExpectFailure(t, "K36")
+	c := startSmallDiskCluster(t, "a1", "a2")
+	c.FillDisk("a1", testcluster.SmallDiskReserveBytes-1<<20)
+	c.FillDisk("a2", testcluster.SmallDiskReserveBytes-1<<20)
+	c.document = client.NewFile("document.pdf", []byte(rand.Text()))
+	require.NoError(t, c.createLargeEnvelopes(t, c.b, 1))
+}
