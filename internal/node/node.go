@@ -216,7 +216,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 		Transport: n.transport, DB: n.records, Liveness: n.liveness, ClusterID: process.ID, Members: n.members, ShardCount: process.ShardCount,
 		ReplaceAfter: process.ReplaceAfter,
 		Recovery:     diskRecovery{n},
-		IsDegraded:   n.health.IsDegraded, CollectFileEvidence: n.collectFileEvidence,
+		IsDegraded:   n.health.IsDegraded, CollectFileEvidence: n.collectFileEvidence, IsDiskFull: n.newSpaceCheck(pack.SpaceInReserve),
 		IsShardConfirmed: func(id ids.Shard) bool { return startServices() == nil && n.shards.IsShardConfirmed(id) },
 		GetFileProgress: func(isComplete bool) []placement.FileProgress {
 			if startServices() != nil {

@@ -15,11 +15,21 @@ type Site struct {
 	// Failed nodes have been down for too long, and Leaving nodes are being decommissioned. Both are
 	// evicted: they must give up their replicas. No node is in two lists.
 	Failed, Leaving []ids.NodeID
+	// Full nodes have no space for files. They receive a replica only in an eviction that has no other candidate.
+	Full []ids.NodeID
 }
 
 // IsEvicted reports whether node is failed or leaving.
 func (s Site) IsEvicted(node ids.NodeID) bool {
 	return slices.Contains(s.Failed, node) || slices.Contains(s.Leaving, node)
+}
+
+// IsFull reports whether node is in Full.
+func (s Site) IsFull(node ids.NodeID) bool { return slices.Contains(s.Full, node) }
+
+// ListCandidatesWithSpace returns a new slice.
+func (s Site) ListCandidatesWithSpace() []ids.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.Candidates), s.IsFull)
 }
 
 // IsSettled reports whether every node is a candidate or evicted. Any other node is down and may
@@ -94,8 +104,14 @@ func (p *planner) countReplicasInRack(group, index int, node ids.NodeID) (count 
 // chooseSuccessor returns the best node for the replica at index of group, or 0.
 func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
 	nodes := p.groups[group]
-	candidates := slices.DeleteFunc(slices.Clone(p.site.Candidates), func(node ids.NodeID) bool { return node == nodes[index] })
-	return ChooseAdditionalNode(p.site.Racks, slices.Delete(slices.Clone(nodes), index, index+1), candidates, p.replicaCounts)
+	chooseAmong := func(candidates []ids.NodeID) ids.NodeID {
+		candidates = slices.DeleteFunc(candidates, func(node ids.NodeID) bool { return node == nodes[index] })
+		return ChooseAdditionalNode(p.site.Racks, slices.Delete(slices.Clone(nodes), index, index+1), candidates, p.replicaCounts)
+	}
+	if successor := chooseAmong(p.site.ListCandidatesWithSpace()); successor != 0 || !p.site.IsEvicted(nodes[index]) {
+		return successor
+	}
+	return chooseAmong(slices.Clone(p.site.Candidates))
 }
 
 func (p *planner) canImproveRackSpread(group, index int) bool {
@@ -132,8 +148,9 @@ func (p *planner) replaceReplicas(isSelected func(group, index int) bool) {
 func (p *planner) balanceOneReplica() (hasMoved bool) {
 	nodes := slices.Clone(p.site.Candidates)
 	slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(p.replicaCounts[a], p.replicaCounts[b]) })
+	targets := slices.DeleteFunc(slices.Clone(nodes), p.site.IsFull)
 	for _, source := range slices.Backward(nodes) {
-		for _, target := range nodes {
+		for _, target := range targets {
 			if p.replicaCounts[source] <= p.replicaCounts[target]+1 {
 				break
 			}

@@ -196,6 +196,10 @@ func (m *fileMover) announceMoves() {
 			return isMoved[index] && countNodesIn(replicaSets[index], m.site.Failed) > 0
 		}
 	}
+	replicaCounts := map[ids.NodeID]int{}
+	for _, node := range slices.Concat(replicaSets...) {
+		replicaCounts[node]++
+	}
 	// Groups whose replicas stay come second: they can only change their substitutes.
 	for _, hasNewReplica := range []bool{true, false} {
 		for index, replicas := range replicaSets {
@@ -204,6 +208,30 @@ func (m *fileMover) announceMoves() {
 			}
 		}
 	}
+	for index := range m.files.Groups {
+		m.redirectFromFullNodes(&m.files.Groups[index], replicaCounts, substituteCounts)
+	}
+}
+
+// redirectFromFullNodes replaces full target replicas of a moving group until a write quorum of them can copy.
+// It changes nothing if the site has too few nodes with space for that.
+func (m *fileMover) redirectFromFullNodes(group *placement.FileGroup, replicaCounts, substituteCounts map[ids.NodeID]int) {
+	if len(m.site.Full) == 0 || !group.IsMoving() || m.reports.hasWritableQuorum(placement.GetReplicas(group.GetTarget())) {
+		return
+	}
+	replicas := slices.Clone(placement.GetReplicas(group.GetTarget()))
+	for !m.reports.hasWritableQuorum(replicas) {
+		fullReplicas := slices.DeleteFunc(slices.Clone(replicas), func(node ids.NodeID) bool { return !m.site.IsFull(node) })
+		index := slices.Index(replicas, slices.MaxFunc(fullReplicas, func(a, b ids.NodeID) int { return replicaCounts[a] - replicaCounts[b] }))
+		successor := placement.ChooseAdditionalNode(m.site.Racks, slices.Delete(slices.Clone(replicas), index, index+1), m.site.ListCandidatesWithSpace(), replicaCounts)
+		if successor == 0 {
+			return
+		}
+		replicaCounts[replicas[index]]--
+		replicaCounts[successor]++
+		replicas[index] = successor
+	}
+	m.announceMove(group, replicas, substituteCounts)
 }
 
 func (m *fileMover) announceMove(group *placement.FileGroup, replicas []ids.NodeID, substituteCounts map[ids.NodeID]int) (isAnnounced bool) {

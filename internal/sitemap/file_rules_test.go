@@ -22,9 +22,11 @@ type fileModel struct {
 	random *rand.Rand
 	record *MapRecord
 	// history holds every committed placement. installed has each node's index into it.
-	history           []*placement.Files
-	installed         map[ids.NodeID]int
-	down, expired     map[ids.NodeID]bool
+	history       []*placement.Files
+	installed     map[ids.NodeID]int
+	down, expired map[ids.NodeID]bool
+	// isFull holds the nodes that store no file.
+	isFull            map[ids.NodeID]bool
 	copies            map[fileReplica]map[int]bool
 	progress          map[fileReplica]*FileProgressRecord
 	acknowledgedFiles [modelGroupCount][]int
@@ -68,7 +70,7 @@ func (m *fileModel) writeFile(id ids.FileGroup, files *placement.Files) {
 	nodes := files.Groups[id].Nodes
 	order := m.random.Perm(len(nodes))
 	first, second := nodes[order[0]], nodes[order[1]]
-	if m.fileCount++; m.isAccepting(first, id, files) && m.isAccepting(second, id, files) {
+	if m.fileCount++; m.isAccepting(first, id, files) && m.isAccepting(second, id, files) && !m.isFull[first] && !m.isFull[second] {
 		m.storeFile(first, id, m.fileCount)
 		m.storeFile(second, id, m.fileCount)
 		m.acknowledgedFiles[id] = append(m.acknowledgedFiles[id], m.fileCount)
@@ -84,7 +86,7 @@ func (m *fileModel) copyFiles(id ids.FileGroup, node ids.NodeID) {
 		m.progress[fileReplica{id, node}] = &FileProgressRecord{Version: group.Version}
 	}
 	for _, source := range group.GetMembers() {
-		if m.random.IntN(4) > 0 && !m.down[source] && m.getGroup(source, id).Version >= group.Version {
+		if m.random.IntN(4) > 0 && !m.down[source] && m.getGroup(source, id).Version >= group.Version && !m.isFull[node] {
 			for file := range m.copies[fileReplica{id, source}] {
 				m.storeFile(node, id, file)
 			}
@@ -95,7 +97,7 @@ func (m *fileModel) copyFiles(id ids.FileGroup, node ids.NodeID) {
 }
 
 func (m *fileModel) planMoves() {
-	input := repairInput{current: m.record, reports: reports{files: m.progress}}
+	input := repairInput{current: m.record, reports: reports{files: m.progress, isFull: m.isFull}}
 	for _, node := range m.getNodes() {
 		if !m.down[node] {
 			input.upNodes = append(input.upNodes, node)
@@ -176,6 +178,37 @@ func TestMovesLoseNoFileAndConverge(t *testing.T) {
 			}
 		}
 		clear(m.down)
+		for step := 0; step < recoveryStepCount && !m.isAtRest(); step++ {
+			m.runStep(false)
+		}
+		require.NoError(t, m.checkFiles(), "seed %d", seed)
+		for _, group := range m.history[len(m.history)-1].Groups {
+			require.False(t, group.IsMoving(), "seed %d: %+v", seed, group)
+			require.False(t, slices.ContainsFunc(group.Nodes, func(node ids.NodeID) bool { return m.record.findMember(node).IsDecommissioning }), "seed %d", seed)
+		}
+	}
+}
+
+func TestMovesLoseNoFileAndConvergeWithFullNodes(t *testing.T) {
+	t.Parallel()
+	const seedCount, faultStepCount, recoveryStepCount, checkInterval, fillInterval = 100, 4000, 100_000, 20, 500
+	for seed := range uint64(seedCount) {
+		m := newFileModel(seed)
+		for step := range faultStepCount {
+			if step%fillInterval == 0 {
+				m.isFull = map[ids.NodeID]bool{}
+				for range 1 + m.random.IntN(3) {
+					m.isFull[m.getNodes()[m.random.IntN(len(m.getNodes()))]] = true
+				}
+			}
+			if m.runStep(true); step%checkInterval == 0 {
+				require.NoError(t, m.checkFiles(), "seed %d, step %d", seed, step)
+			}
+		}
+		clear(m.down)
+		for range fileWriteQuorum {
+			m.record.insertMember(newMemberRecord(config.Node{ID: slices.Max(m.getNodes()) + 1}), 1)
+		}
 		for step := 0; step < recoveryStepCount && !m.isAtRest(); step++ {
 			m.runStep(false)
 		}

@@ -56,6 +56,8 @@ type Options struct {
 	Recovery            Recovery
 	// IsShardConfirmed reports whether this node's replica of a shard is known not to be an old copy. It must not block.
 	IsShardConfirmed func(ids.Shard) bool
+	// IsDiskFull reports whether this node refuses files. It may be nil.
+	IsDiskFull func() bool
 	// IsDegraded names the nodes that lead only if no other can. It may be nil. Call NotifyHealthChanged after a change.
 	IsDegraded func(ids.NodeID) bool
 }

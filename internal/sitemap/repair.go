@@ -12,6 +12,9 @@ import (
 // lossConfirmationDelay lets replicas apply configuration changes that they already know to be committed.
 const lossConfirmationDelay = time.Second
 
+// fullNodePollInterval is the delay until a node that has space again gets its share of the replicas.
+const fullNodePollInterval = 2 * time.Second
+
 // A query for file evidence calls every node of both sites. The pause after it is fileEvidenceIdleFactor
 // times its duration, and at least minFileEvidencePause.
 const (
@@ -52,7 +55,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		r.nextFileEvidenceTime = time.Now().Add(max(fileEvidenceIdleFactor*time.Since(startTime), minFileEvidencePause))
 	}
 	copyingNodes := input.current.getCopyingNodes()
-	input.reports = r.collectReports(ctx, copyingNodes, false)
+	input.reports = r.collectReports(ctx, input.upNodes, false)
 	vacatedNodes := input.current.listVacatedNodes()
 	input.removableNodes = r.selectRemovableNodes(ctx, input, vacatedNodes)
 	r.confirmLosses(&input)
@@ -67,6 +70,9 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	}
 	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 || len(vacatedNodes) > 0 || needsFileEvidence {
 		return r.getRetryDelay()
+	}
+	if len(input.reports.isFull) > 0 {
+		return min(timeout, fullNodePollInterval)
 	}
 	return timeout
 }

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"maps"
 	"slices"
 
 	"serafin.example/store/internal/ids"
@@ -76,7 +77,7 @@ type repairInput struct {
 	states map[multiraft.GroupID]replicaStates
 	// isLossConfirmed is true for the groups of which isMajorityLost has held for lossConfirmationDelay.
 	isLossConfirmed map[multiraft.GroupID]bool
-	// reports has the replies of the members of moving file groups.
+	// reports has the replies of upNodes.
 	reports reports
 	// fileEvidence was collected after current and expiredNodes.
 	fileEvidence placement.FileEvidence
@@ -124,7 +125,7 @@ func planRepair(input repairInput) *MapRecord {
 }
 
 func (input repairInput) getSite() placement.Site {
-	site := placement.Site{Racks: input.current.getRacks(), Failed: input.expiredNodes}
+	site := placement.Site{Racks: input.current.getRacks(), Failed: input.expiredNodes, Full: slices.Sorted(maps.Keys(input.reports.isFull))}
 	for _, member := range input.current.Members {
 		switch node := ids.NodeID(member.Node); {
 		case slices.Contains(input.expiredNodes, node):

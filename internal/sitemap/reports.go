@@ -12,6 +12,7 @@ import (
 
 // reports holds what the nodes that replied have said about their replicas.
 type reports struct {
+	isFull    map[ids.NodeID]bool
 	files     map[fileReplica]*FileProgressRecord
 	ledGroups map[uint32]*LedGroup
 }
@@ -22,10 +23,13 @@ type fileReplica struct {
 }
 
 func newReports() reports {
-	return reports{files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}}
+	return reports{isFull: map[ids.NodeID]bool{}, files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}}
 }
 
 func (r reports) addReport(node ids.NodeID, report *Report) {
+	if report.IsDiskFull {
+		r.isFull[node] = true
+	}
 	for _, progress := range report.Files {
 		r.files[fileReplica{ids.FileGroup(progress.Group), node}] = progress
 	}
@@ -46,18 +50,27 @@ func (r reports) findProgress(id ids.FileGroup, version uint64, node ids.NodeID)
 }
 
 // findCopiedSources returns the members whose files every target replica has, in the group's current phase.
+// One full replica is exempt, since it cannot copy and the others are a write quorum. Repair completes it once it has space.
 func (r reports) findCopiedSources(id ids.FileGroup, group *placement.FileGroup) []ids.NodeID {
 	sources := slices.Clone(group.GetMembers())
-	for _, replica := range placement.GetReplicas(group.GetTarget()) {
+	replicas := placement.GetReplicas(group.GetTarget())
+	for _, replica := range replicas {
 		progress := r.findProgress(id, group.Version, replica)
 		if progress == nil {
 			return nil
+		}
+		if r.isFull[replica] && r.hasWritableQuorum(replicas) {
+			continue
 		}
 		sources = slices.DeleteFunc(sources, func(source ids.NodeID) bool {
 			return source != replica && !slices.Contains(progress.CopiedFrom, uint32(source))
 		})
 	}
 	return sources
+}
+
+func (r reports) hasWritableQuorum(replicas []ids.NodeID) bool {
+	return len(slices.DeleteFunc(slices.Clone(replicas), func(node ids.NodeID) bool { return r.isFull[node] })) >= min(fileWriteQuorum, len(replicas))
 }
 
 // hasAllCopies reports whether node is known to hold every file of a group that it has acknowledged.
@@ -89,7 +102,7 @@ func (m *Manager) handleGetReport(ctx context.Context, request *transport.Reques
 	if !m.isAdmitted.Load() {
 		return nil, errNotAdmitted
 	}
-	report := new(Report)
+	report := &Report{IsDiskFull: m.options.IsDiskFull != nil && m.options.IsDiskFull()}
 	for _, progress := range m.options.GetFileProgress(query.IsComplete) {
 		report.Files = append(report.Files, &FileProgressRecord{
 			Group: uint32(progress.Group), Version: progress.Version, IsCurrent: progress.IsCurrent, CopiedFrom: convertNodes[uint32](progress.CopiedFrom),

@@ -1213,7 +1213,9 @@ type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*FileProgressRecord  `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	// The Raft groups that the node leads, by group id.
-	LedGroups     map[uint32]*LedGroup `protobuf:"bytes,2,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LedGroups map[uint32]*LedGroup `protobuf:"bytes,2,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node stores no file.
+	IsDiskFull    bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1262,13 @@ func (x *Report) GetLedGroups() map[uint32]*LedGroup {
 		return x.LedGroups
 	}
 	return nil
+}
+
+func (x *Report) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 // FileProgressRecord is a placement.FileProgress.
@@ -1541,11 +1550,13 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\vquarantined\x18\x1f \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\vquarantined\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isComplete\"\xec\x01\n" +
+	"isComplete\"\x8e\x02\n" +
 	"\x06Report\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.serafin.sitemap.v1.FileProgressRecordR\x05files\x12H\n" +
 	"\n" +
-	"led_groups\x18\x02 \x03(\v2).serafin.sitemap.v1.Report.LedGroupsEntryR\tledGroups\x1aZ\n" +
+	"led_groups\x18\x02 \x03(\v2).serafin.sitemap.v1.Report.LedGroupsEntryR\tledGroups\x12 \n" +
+	"\fis_disk_full\x18\x14 \x01(\bR\n" +
+	"isDiskFull\x1aZ\n" +
 	"\x0eLedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\xb5\x01\n" +
