@@ -17,6 +17,9 @@ const (
 	// The block cache includes the memtables, for which Pebble reserves space in the cache. If they leave
 	// none, every lookup reads its Bloom filters and index blocks from the file system again.
 	memTablesPerCache = 8
+	// A flush and a new log each take a memtable's size at once. That must be a small part of the disk's reserve of 5%.
+	minMemTablesPerDisk = 320
+	minMemTableSize     = 1 << 20
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey = 10
 )
@@ -25,7 +28,7 @@ const (
 // detected corruption, end the process with exit status 1: after a failed fsync the kernel may have
 // dropped the dirty pages, so a retry would prove nothing.
 func OpenDB(fs vfs.FS, directory string, adjustments ...func(*pebble.Options)) (*pebble.DB, error) {
-	options := newDBOptions(fs)
+	options := newDBOptions(fs, directory)
 	for _, adjust := range adjustments {
 		adjust(options)
 	}
@@ -44,14 +47,18 @@ func OpenReadOnlyDB(fs vfs.FS, directory string) (*pebble.DB, error) {
 	})
 }
 
-func newDBOptions(fs vfs.FS) *pebble.Options {
+func newDBOptions(fs vfs.FS, directory string) *pebble.Options {
 	// The cache has half the size of the memory budget: 512 MiB from 4 GiB of memory.
-	memTableSize := admission.GetMemoryBudget() / 2 / memTablesPerCache
+	cacheSize := admission.GetMemoryBudget() / 2
+	memTableSize := cacheSize / memTablesPerCache
+	if usage, err := fs.GetDiskUsage(directory); err == nil {
+		memTableSize = min(memTableSize, max(int64(usage.TotalBytes/minMemTablesPerDisk), minMemTableSize))
+	}
 	options := &pebble.Options{
 		FS:                 fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
-		CacheSize:          memTablesPerCache * memTableSize,
+		CacheSize:          cacheSize,
 		MemTableSize:       uint64(memTableSize),
 		// A write stall stops every group of the node, so these limits are far above the defaults of 2
 		// and 12. Installing a snapshot alone adds two entries to the memtable queue.

@@ -66,7 +66,7 @@ const (
 )
 
 // spaceLevelLifetime saves a system call per request and per Raft message.
-const spaceLevelLifetime = 20 * time.Millisecond
+const spaceLevelLifetime = time.Millisecond
 
 func (s diskSpace) getLevel() SpaceLevel {
 	switch {
