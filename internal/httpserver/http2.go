@@ -14,6 +14,12 @@ import (
 	"serafin.example/store/internal/connlimit"
 )
 
+// A connection's flow-control window is the sum of its streams' windows, so a body that is not being read blocks no other.
+const (
+	maxStreamCount   = 250
+	streamWindowSize = 256 << 10
+)
+
 // http2Server passes connections that have negotiated HTTP/2 to net/http, for which it is the net.Listener.
 type http2Server struct {
 	server   *http.Server
@@ -34,6 +40,11 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 	s := &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
 		Handler: http.HandlerFunc(serve), ReadHeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
 		MaxHeaderBytes: options.MaxHeaderLength, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamCount, MaxReceiveBufferPerStream: streamWindowSize, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowSize,
+			// A stream's write deadline only queues a reset, behind the blocked write to the socket.
+			WriteByteTimeout: options.WriteTimeout,
+		},
 	}}
 	s.server.ConnState = s.updateEntry
 	s.server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
