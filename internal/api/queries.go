@@ -1,10 +1,13 @@
 package api
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"strconv"
 
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/service"
 )
 
 func (c *call) listEnvelopes() error {
@@ -16,20 +19,44 @@ func (c *call) listEnvelopes() error {
 	if err != nil {
 		return err
 	}
-	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
-		buffer = append(buffer, `{"envelopes":[`...)
-		for index, item := range page.Items {
-			if index > 0 {
-				buffer = append(buffer, ',')
-			}
-			buffer = envelope.AppendSummaryJSON(buffer, item.EnvelopeID, item.Summary)
+	size := 0
+	for _, item := range page.Items {
+		size += item.Summary.SizeVT()
+	}
+	return c.writePage(size, func() ([]byte, error) { return appendListPage(make([]byte, 0, size), page), nil })
+}
+
+func appendListPage(buffer []byte, page service.ListPage) []byte {
+	buffer = append(buffer, `{"envelopes":[`...)
+	for index, item := range page.Items {
+		if index > 0 {
+			buffer = append(buffer, ',')
 		}
-		buffer = strconv.AppendBool(append(buffer, `],"complete":`...), page.IsComplete)
-		if page.NextCursor != "" {
-			buffer = append(append(append(buffer, `,"next_cursor":"`...), page.NextCursor...), '"')
-		}
-		return append(buffer, '}')
-	})
+		buffer = envelope.AppendSummaryJSON(buffer, item.EnvelopeID, item.Summary)
+	}
+	buffer = strconv.AppendBool(append(buffer, `],"complete":`...), page.IsComplete)
+	if page.NextCursor != "" {
+		buffer = append(append(append(buffer, `,"next_cursor":"`...), page.NextCursor...), '"')
+	}
+	return append(buffer, '}')
+}
+
+// writePage charges a large page, which stays in memory for as long as the client takes to read it:
+// minSize before encodeBody runs, and the rest afterwards.
+func (c *call) writePage(minSize int, encodeBody func() ([]byte, error)) error {
+	chargedSize := max(minSize, maxUnchargedRecordSize)
+	if err := c.reserveRecordMemory(int64(chargedSize - maxUnchargedRecordSize)); err != nil {
+		return err
+	}
+	body, err := encodeBody()
+	if err != nil {
+		return fmt.Errorf("encode a page: %w", err)
+	}
+	body = append(body, '\n')
+	if err := c.reserveRecordMemory(int64(max(cap(body)-chargedSize, 0))); err != nil {
+		return err
+	}
+	c.writeResponse(http.StatusOK, contentTypeJSON, body)
 	return nil
 }
 
@@ -54,5 +81,9 @@ func (c *call) listEvents() error {
 	if err != nil {
 		return err
 	}
-	return c.writeValue(page)
+	size := 0
+	for index := range page.Events {
+		size += page.Events[index].CountIDBytes()
+	}
+	return c.writePage(size, func() ([]byte, error) { return json.Marshal(page) })
 }

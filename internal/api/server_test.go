@@ -207,6 +207,16 @@ func TestLargeRecordsShareABudget(t *testing.T) {
 	require.Equal(t, http.StatusTooManyRequests, f.newMemoryExchange(read).runOn(limited))
 }
 
+func TestLargeListPagesAreChargedToTheMemoryBudget(t *testing.T) {
+	f := newFixture(t)
+	create := strings.Replace(createJSON, `"name":"`, `"name":"`+strings.Repeat("n", 3*maxUnchargedRecordSize), 1)
+	f.startServer().sendRequest("POST", "/v1/envelopes", create, nil).requireStatus(201)
+	for budget, expected := range map[int64]int{maxUnchargedRecordSize: http.StatusTooManyRequests, 16 * maxUnchargedRecordSize: http.StatusOK} {
+		f.options.Admission = admission.NewController(budget)
+		require.Equal(t, expected, f.newMemoryExchange(testRequest{method: "GET", path: "/v1/envelopes"}).runOn(newServer(f.options, f.limits)))
+	}
+}
+
 func TestAdmissionRefusesAndRecovers(t *testing.T) {
 	create, bulk := testRequest{"POST", "/v1/envelopes", createJSON, nil}, testRequest{"POST", "/v1/bulk-sends", bulkJSON, nil}
 	limitMemory := func(byteCount int) func(*fixture) {

@@ -248,21 +248,21 @@ func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) servi
 		remaining[id], merged.HasMore = page.GetEvents(), merged.HasMore || page == nil || page.HasMore || page.IsBlocked
 		cursor.startPage(id, page)
 	}
-	for {
+	for size := 0; ; {
 		oldest := -1
 		for id, events := range remaining {
 			if len(events) > 0 && (oldest < 0 || events[0].Row.GetTimeUnixMicro() < remaining[oldest][0].Row.GetTimeUnixMicro()) {
 				oldest = id
 			}
 		}
-		if oldest < 0 || len(merged.Events) == limit {
+		if oldest < 0 || len(merged.Events) == limit || size > maxListSize {
 			merged.HasMore = merged.HasMore || oldest >= 0
 			return merged
 		}
 		event := remaining[oldest][0]
 		remaining[oldest] = remaining[oldest][1:]
 		if cursor.takeEvent(oldest, event); !event.IsDeferred {
-			merged.Events = append(merged.Events, convertEvent(event))
+			merged.Events, size = append(merged.Events, convertEvent(event)), size+event.SizeVT()
 		}
 	}
 }

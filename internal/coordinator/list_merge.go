@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/shard"
@@ -17,6 +18,9 @@ type listMerge struct {
 	items        []*shard.ListItem
 	size         int
 	isIncomplete bool
+	// trimPosition precedes every dropped item. It is nil if there is none.
+	trimPosition []byte
+	mutex        sync.Mutex
 }
 
 func newListMerge(shardCount int, afterPosition []byte, limit int) *listMerge {
@@ -36,12 +40,32 @@ func (m *listMerge) selectShards() (shards []ids.Shard) {
 	return shards
 }
 
-func (m *listMerge) addPages(shards []ids.Shard, pages []*shard.ListPage) {
-	for index, page := range pages {
-		m.items, m.size, m.isIncomplete = append(m.items, page.Items...), m.size+page.SizeVT(), m.isIncomplete || page.IsIncomplete
-		m.lastPositions[shards[index]] = page.LastPosition
+// addPage may run concurrently for different shards. sortAndTrimItems must follow the last page of a round.
+func (m *listMerge) addPage(id ids.Shard, page *shard.ListPage) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items, m.size, m.isIncomplete = append(m.items, page.Items...), m.size+page.SizeVT(), m.isIncomplete || page.IsIncomplete
+	m.lastPositions[id] = bytes.Clone(page.LastPosition) // The original would retain the shard's whole reply.
+	if m.size > 2*maxListSize {
+		m.sortAndTrimItems()
 	}
+}
+
+// sortAndTrimItems drops the items after the one that takes the page past maxListSize.
+func (m *listMerge) sortAndTrimItems() {
 	slices.SortFunc(m.items, func(a, b *shard.ListItem) int { return bytes.Compare(a.Position, b.Position) })
+	if m.size <= maxListSize {
+		return
+	}
+	m.size = 0
+	for index, item := range m.items {
+		if m.size > maxListSize {
+			m.trimPosition = m.items[index-1].Position
+			m.items = slices.Delete(m.items, index, len(m.items))
+			return
+		}
+		m.size += item.SizeVT()
+	}
 }
 
 // cutPage returns the items up to which every shard has been read, and the position after which the
@@ -50,7 +74,7 @@ func (m *listMerge) cutPage() (items []*shard.ListItem, lastPosition []byte) {
 	if len(m.items) > m.limit {
 		lastPosition = m.items[m.limit-1].Position
 	}
-	for _, position := range m.lastPositions {
+	for _, position := range append(slices.Clip(m.lastPositions), m.trimPosition) {
 		if position != nil && (lastPosition == nil || bytes.Compare(position, lastPosition) < 0) {
 			lastPosition = position
 		}

@@ -18,7 +18,7 @@ import (
 const (
 	// extraShardRows is added to twice a shard's expected share of a page. A second round is then rare.
 	extraShardRows = 4
-	// After maxListRounds, or with maxListSize bytes of items, a page ends early.
+	// After maxListRounds, or with maxListSize bytes of items or events, a page ends early.
 	maxListRounds = 8
 	maxListSize   = 8 << 20
 )
@@ -50,25 +50,27 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 			break
 		}
 		limit := min(getShardLimit(query.Limit, c.options.ShardCount)<<round, shard.MaxPageLength)
-		pages := make([]*shard.ListPage, len(shards))
 		group, groupContext := errgroup.WithContext(ctx)
-		for index, id := range shards {
+		for _, id := range shards {
 			endCall, err := c.startFanOutCall(groupContext, tenant)
 			if err != nil {
 				return service.ListPage{}, cmp.Or(group.Wait(), err)
 			}
-			group.Go(func() (err error) {
+			group.Go(func() error {
 				defer endCall()
-				pages[index], err = c.readShardList(groupContext, id, &shard.ListQuery{
+				page, err := c.readShardList(groupContext, id, &shard.ListQuery{
 					Tenant: tenant[:], Term: query.Term[:], Status: query.Status, AfterPosition: merge.lastPositions[id], BeforePosition: before, Limit: limit,
 				})
+				if err == nil {
+					merge.addPage(id, page)
+				}
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return service.ListPage{}, err
 		}
-		merge.addPages(shards, pages)
+		merge.sortAndTrimItems()
 	}
 	items, lastPosition := merge.cutPage()
 	page := service.ListPage{IsComplete: !merge.isIncomplete}

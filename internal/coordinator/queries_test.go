@@ -39,12 +39,10 @@ func TestListMergeSkipsAndRepeatsNothing(t *testing.T) {
 		for cursor := []byte{0}; cursor != nil; {
 			merge := newListMerge(len(rowsByShard), cursor, 1+random.IntN(20))
 			for range 1 + random.IntN(3) {
-				shards := merge.selectShards()
-				var pages []*shard.ListPage
-				for _, id := range shards {
-					pages = append(pages, readShard(id, merge.lastPositions[id]))
+				for _, id := range merge.selectShards() {
+					merge.addPage(id, readShard(id, merge.lastPositions[id]))
 				}
-				merge.addPages(shards, pages)
+				merge.sortAndTrimItems()
 			}
 			var items []*shard.ListItem
 			items, cursor = merge.cutPage()

@@ -73,3 +73,12 @@ type Event struct {
 	ExternalID      string   `json:"external_id,omitempty"`
 	DuplicateOf     string   `json:"duplicate_of,omitempty"`
 }
+
+// CountIDBytes returns the length of the ids that the tenant chose. The rest of an event is short.
+func (e *Event) CountIDBytes() int {
+	byteCount := len(e.PartyID) + len(e.ExternalID)
+	for _, id := range e.PendingPartyIDs {
+		byteCount += len(id)
+	}
+	return byteCount
+}

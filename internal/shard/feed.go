@@ -46,7 +46,7 @@ func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply))
 	}
 	f.proposer.runAsLeader(func() {
 		switch {
-		case f.isStopped || !f.confirmer.canServe():
+		case f.isStopped || !f.confirmer.canServe(), f.pages.isPaused(ids.Tenant(request.Tenant), f.environment.GetTime()):
 			reply(&Reply{IsRefused: true})
 		case request.Mode == FeedMode_FEED_MODE_WATCH:
 			f.startFeedWatch(request, reply)
@@ -86,6 +86,7 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 		logs[peer] = slices.DeleteFunc(logs[peer], func(event *FeedEvent) bool { return event.Position > f.protocol.PeerWatermark })
 	}
 	reader, evidence := pageReader{histories: f.machine.histories}, f.peer.getEvidence()
+	defer f.pages.recordPage(tenant, &reader, f.environment.GetTime)
 	for len(logs[0])+len(logs[1]) > 0 {
 		site := ids.SiteA
 		if len(logs[0]) == 0 || len(logs[1]) > 0 && logs[1][0].Row.LogicalTime < logs[0][0].Row.LogicalTime {
@@ -118,6 +119,7 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 		if event.Row.Version == 1 {
 			event.DuplicateOf = f.machine.findDuplicateID(source.key, evidence)
 		}
+		reader.loadedSize += event.SizeVT()
 		page.Events, logs[site] = append(page.Events, event), logs[site][1:]
 	}
 	return page, nil

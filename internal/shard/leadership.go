@@ -22,6 +22,7 @@ type leadership struct {
 	cleanupEpoch uint64
 	// individualStepTime is when the latest step outside a bulk send applied.
 	individualStepTime time.Time
+	pages              pagePacer
 }
 
 // isDue reports whether deadline has passed, and otherwise arranges a Flush for it.

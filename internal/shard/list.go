@@ -56,6 +56,8 @@ func (q *ListQuery) isValid() bool {
 func (e *operationEvaluator) evaluateList(o *operation) {
 	switch {
 	case !e.ensureLeadership(o):
+	case e.pages.isPaused(ids.Tenant(o.ListQuery.Tenant), e.now):
+		e.operations.parkOperation(o)
 	case e.lease.hasCompleteLease():
 		page, _ := e.readListPage(o.ListQuery, func(*history) bool { return true })
 		// An envelope may have entered or left the page through a tentative step.
@@ -84,6 +86,8 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 	positions, isTruncated := scanListRows(e.machine.storage, query)
 	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain.
 	page, reader := &ListPage{IsIncomplete: e.machine.hasForkWithPrefix(query.Tenant)}, pageReader{histories: e.machine.histories}
+	defer e.pages.recordPage(ids.Tenant(query.Tenant), &reader, e.environment.GetTime)
+	summarySize := 0
 	for index := range positions {
 		source := reader.getCompactHistory(positions[index].getEnvelopeKey(ids.Tenant(query.Tenant)))
 		switch {
@@ -91,7 +95,9 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 			// Only a collision between the terms of two tenants leads here.
 		case e.machine.isForked(source.key):
 		case isShown(source):
-			page.Items = append(page.Items, &ListItem{Position: positions[index][:], Summary: source.buildSummary()})
+			summary := source.buildSummary()
+			page.Items, summarySize = append(page.Items, &ListItem{Position: positions[index][:], Summary: summary}), summarySize+source.estimateSummarySize()
+			reader.loadedSize = max(reader.loadedSize, summarySize)
 		default:
 			hasOmission = true
 		}
@@ -168,4 +174,14 @@ func (h *history) buildSummary() *envelope.Summary {
 		}
 	}
 	return h.state.BuildSummary(h.steps[0].decodeRequest(), reassignments)
+}
+
+// estimateSummarySize returns the size of the steps that buildSummary decodes.
+func (h *history) estimateSummarySize() (size int) {
+	for index := range h.steps {
+		if step := &h.steps[index]; index == 0 || step.stepDetails != nil && step.stepType == envelope.StepType_STEP_TYPE_REASSIGN {
+			size += step.estimateSize()
+		}
+	}
+	return size
 }

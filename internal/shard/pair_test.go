@@ -2,7 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +21,9 @@ type sitePair struct {
 	groups [2]*instantGroup
 	events []func()
 
+	// storesAllRows is for tests that read pages.
+	storesAllRows bool
+
 	readCount, writeCount, commandCount, messageCount int
 }
 
@@ -33,6 +38,8 @@ type instantGroup struct {
 	log      map[string][]byte
 	// isLeaderApplying selects the replica whose writes are stored.
 	isLeaderApplying bool
+	// frozenTime, unless zero, is the result of GetTime.
+	frozenTime time.Time
 }
 
 func newSitePair(t testing.TB) *sitePair {
@@ -90,7 +97,15 @@ func (g *instantGroup) Get(key []byte) []byte {
 	return g.log[string(key)]
 }
 
-func (g *instantGroup) Scan(start, _ []byte, visit func(key, value []byte) bool) {
+func (g *instantGroup) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	if g.pair.storesAllRows {
+		for _, key := range slices.Sorted(maps.Keys(g.log)) {
+			if key >= string(start) && key < string(end) && !visit([]byte(key), g.log[key]) {
+				break
+			}
+		}
+		return
+	}
 	if record := g.Get(start); record != nil {
 		visit(start, record)
 	}
@@ -98,7 +113,7 @@ func (g *instantGroup) Scan(start, _ []byte, visit func(key, value []byte) bool)
 
 func (g *instantGroup) Set(key, value []byte) {
 	g.pair.writeCount++
-	if g.isLeaderApplying && (key[0] == prefixLog || key[0] == prefixDenial) {
+	if g.isLeaderApplying && (g.pair.storesAllRows || key[0] == prefixLog || key[0] == prefixDenial) {
 		g.log[string(key)] = bytes.Clone(value)
 	}
 }
@@ -160,10 +175,11 @@ func (*instantGroup) IsFileDoubtful(ids.FileInfo) bool { return false }
 func (*instantGroup) HasDoubtfulFiles() bool      { return false }
 func (*instantGroup) HasLeaderLease() bool        { return true }
 func (*instantGroup) GetPinEpoch() uint64         { return 1 }
-func (*instantGroup) GetTime() time.Time          { return time.Now() }
 func (*instantGroup) ScheduleFlush(time.Duration) {}
 func (*instantGroup) IsPeerSiteGone() bool        { return false }
 func (*instantGroup) IsDraining() bool            { return false }
+
+func (g *instantGroup) GetTime() time.Time { return cmp.Or(g.frozenTime, time.Now()) }
 
 func encodeWriteCall(appends ...*Append) []byte {
 	call := &Call{Operations: &Operations{TimeoutMilliseconds: 60_000}}
