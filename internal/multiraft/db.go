@@ -28,7 +28,10 @@ const (
 // detected corruption, end the process with exit status 1: after a failed fsync the kernel may have
 // dropped the dirty pages, so a retry would prove nothing.
 func OpenDB(fs vfs.FS, directory string, adjustments ...func(*pebble.Options)) (*pebble.DB, error) {
-	options := newDBOptions(fs, directory)
+	options := newDBOptions(fs)
+	if usage, err := fs.GetDiskUsage(directory); err == nil {
+		options.MemTableSize = min(options.MemTableSize, max(usage.TotalBytes/minMemTablesPerDisk, minMemTableSize))
+	}
 	for _, adjust := range adjustments {
 		adjust(options)
 	}
@@ -47,18 +50,14 @@ func OpenReadOnlyDB(fs vfs.FS, directory string) (*pebble.DB, error) {
 	})
 }
 
-func newDBOptions(fs vfs.FS, directory string) *pebble.Options {
+func newDBOptions(fs vfs.FS) *pebble.Options {
 	// The cache has half the size of the memory budget: 512 MiB from 4 GiB of memory.
-	cacheSize := admission.GetMemoryBudget() / 2
-	memTableSize := cacheSize / memTablesPerCache
-	if usage, err := fs.GetDiskUsage(directory); err == nil {
-		memTableSize = min(memTableSize, max(int64(usage.TotalBytes/minMemTablesPerDisk), minMemTableSize))
-	}
+	memTableSize := admission.GetMemoryBudget() / 2 / memTablesPerCache
 	options := &pebble.Options{
 		FS:                 fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
-		CacheSize:          cacheSize,
+		CacheSize:          memTablesPerCache * memTableSize,
 		MemTableSize:       uint64(memTableSize),
 		// A write stall stops every group of the node, so these limits are far above the defaults of 2
 		// and 12. Installing a snapshot alone adds two entries to the memtable queue.

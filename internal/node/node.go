@@ -294,7 +294,7 @@ func (n *node) startServices() (err error) {
 	n.shards = shardhost.New(lifetime, shardhost.Options{
 		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys, throttle, n.clock), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
 		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return (*peerPlacement.Load())[id] },
-		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files, IsSpaceLow: n.newSpaceCheck(pack.SpaceLow),
+		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files, IsSpaceLow: n.newSpaceCheck(pack.SpaceLow), ChargeCommand: n.packs.ChargeCommand,
 		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
 		Recovery: shardhost.RecoveryOptions{
 			Evidence: n.evidence, Declaration: n.declaration, ListSources: n.merge.ListSources, RetireShard: n.siteMap.RetireShard, IsRecoveryRequested: n.siteMap.IsRecoveryRequested,

@@ -24,5 +24,9 @@ func (n *node) canStoreCommand(id multiraft.GroupID, command []byte) bool {
 			return false
 		}
 	}
-	return n.hasSpaceForGroup(id)
+	hasSpace := n.hasSpaceForGroup(id)
+	if hasSpace {
+		n.packs.ChargeCommand(len(command))
+	}
+	return hasSpace
 }

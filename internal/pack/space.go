@@ -3,6 +3,7 @@ package pack
 import (
 	"fmt"
 	"math"
+	"sync"
 	"time"
 )
 
@@ -65,24 +66,52 @@ const (
 	SpaceExhausted
 )
 
-// spaceLevelLifetime saves a system call per request and per Raft message.
-const spaceLevelLifetime = time.Millisecond
+const (
+	// spaceLevelLifetime saves a system call per request and per Raft message.
+	spaceLevelLifetime = time.Millisecond
+	// A command reaches the disk up to commandWriteFactor times, in logs and tables, and most of that after it was
+	// admitted. Its charge halves every chargeHalfLife.
+	commandWriteFactor = 6
+	chargeHalfLife     = 500 * time.Millisecond
+)
 
-func (s diskSpace) getLevel() SpaceLevel {
-	switch {
-	case s.availableBytes < s.reserveBytes/4:
+// spaceMonitor derives the SpaceLevel from the free space and the recent commands.
+type spaceMonitor struct {
+	mutex        sync.Mutex
+	space        diskSpace
+	readTime     time.Time
+	chargedBytes float64
+}
+
+// ChargeCommand counts a Raft command of byteCount bytes as used space, until the file system shows its writes.
+func (s *Store) ChargeCommand(byteCount int) {
+	m := s.lockSpaceMonitor()
+	defer m.mutex.Unlock()
+	m.chargedBytes += float64(commandWriteFactor * byteCount)
+}
+
+// GetSpaceLevel uses a reading of the free space that is at most spaceLevelLifetime old.
+func (s *Store) GetSpaceLevel() SpaceLevel {
+	m := s.lockSpaceMonitor()
+	defer m.mutex.Unlock()
+	switch unchargedBytes := m.space.availableBytes - int64(m.chargedBytes); {
+	case unchargedBytes < m.space.reserveBytes/4:
 		return SpaceExhausted
-	case s.availableBytes < s.reserveBytes/2:
+	case unchargedBytes < m.space.reserveBytes/2:
 		return SpaceLow
-	case s.availableBytes < s.reserveBytes:
+	case m.space.availableBytes < m.space.reserveBytes:
 		return SpaceInReserve
 	default:
 		return SpaceSufficient
 	}
 }
 
-// GetSpaceLevel returns a result that is at most spaceLevelLifetime old.
-func (s *Store) GetSpaceLevel() SpaceLevel {
-	s.spaceLevelRefresh.Do(func() { s.spaceLevel.Store(int32(s.disk.readSpace().getLevel())) })
-	return SpaceLevel(s.spaceLevel.Load())
+func (s *Store) lockSpaceMonitor() *spaceMonitor {
+	m := &s.spaceMonitor
+	m.mutex.Lock()
+	if age := time.Since(m.readTime); age >= spaceLevelLifetime {
+		m.chargedBytes *= math.Exp2(-float64(age) / float64(chargeHalfLife))
+		m.space, m.readTime = s.disk.readSpace(), time.Now()
+	}
+	return m
 }

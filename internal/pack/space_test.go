@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,4 +90,16 @@ func TestSpaceLevelFollowsTheFreeSpace(t *testing.T) {
 		time.Sleep(spaceLevelLifetime)
 		require.Equal(t, SpaceExhausted-SpaceLevel(index), s.GetSpaceLevel())
 	}
+}
+
+func TestRecentCommandsCountAsUsedSpace(t *testing.T) {
+	disk := &usageFS{FS: vfs.NewMem()}
+	disk.availableBytes.Store(maxReserveBytes)
+	s := openTestStore(t, disk, testDirectory, defaultLimits)
+	synctest.Test(t, func(t *testing.T) {
+		s.ChargeCommand(maxReserveBytes / commandWriteFactor)
+		require.Equal(t, SpaceExhausted, s.GetSpaceLevel())
+		time.Sleep(2 * chargeHalfLife)
+		require.Equal(t, SpaceSufficient, s.GetSpaceLevel())
+	})
 }

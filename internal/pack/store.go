@@ -19,7 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/connlimit"
@@ -98,8 +97,7 @@ type Store struct {
 	recentChecks   *lru.Cache[packID, recentCheck]
 	runningChecks  singleflight.Group
 
-	spaceLevelRefresh rate.Sometimes
-	spaceLevel        atomic.Int32
+	spaceMonitor spaceMonitor
 
 	// compactionMutex lets one pack be compacted at a time.
 	compactionMutex sync.Mutex
@@ -142,7 +140,6 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		writerSlots:    admission.NewBudget(limits.writerCount, admission.CauseRequestCount, "streamed files"),
 		writebackSlots: make(chan struct{}, writebackCount),
 	}
-	s.spaceLevelRefresh.Interval = spaceLevelLifetime
 	s.SetPutGuard(func(_ ids.FileKey, verify func() error) error { return verify() })
 	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {
 		return nil, err

@@ -89,11 +89,6 @@ func (r *logReceiver) rewindQueue(mirrorPosition uint64) {
 
 func (r *logReceiver) handleShipment(shipment *Shipment, reply func(*Reply)) {
 	lastPosition := shipment.PreviousPosition + uint64(len(shipment.Records))
-	if lastPosition > r.acceptedPosition && r.machine.options.lacksSpace() && slices.ContainsFunc(shipment.Records, hasStep) {
-		// The late reply keeps the sender from repeating the shipment at the speed of the link.
-		r.waiters = append(r.waiters, shipmentWaiter{lastPosition, r.now, r.now.Add(shipmentReplyTimeout), reply})
-		return
-	}
 	if shipment.PreviousPosition <= r.acceptedPosition && lastPosition > r.acceptedPosition && r.queuedSize < maxQueuedSize {
 		if err := r.queueRecords(shipment.Records[r.acceptedPosition-shipment.PreviousPosition:]); err != nil {
 			slog.Error("invalid shipment from the peer", "shard", r.machine.options.Shard, "error", err)
@@ -189,6 +184,10 @@ func (r *logReceiver) addIngest(command *Command) func(*outcome) {
 	size, shipmentCount, isGated := 0, 0, true
 	for ; len(r.queue) > 0 && size < maxCommandSize; r.queue = r.queue[1:] {
 		queued := r.queue[0]
+		if r.machine.options.lacksSpace() && slices.ContainsFunc(queued.records, hasStep) {
+			r.isDue(r.now.Add(retryDelay))
+			break
+		}
 		if !r.hasPassedGate(queued) {
 			if !r.protocol.SkipsAllEntries(confirmation) {
 				r.retryGates()

@@ -38,6 +38,8 @@ type Options struct {
 	Files             *blob.Service
 	// IsSpaceLow replaces that field of Replica.
 	IsSpaceLow func() bool
+	// ChargeCommand receives the length of each proposal.
+	ChargeCommand func(byteCount int)
 	// RequestGrant is witness.Client.RequestGrant.
 	RequestGrant func(witness.GrantRequest, func(witness.Grant))
 	Recovery     RecoveryOptions

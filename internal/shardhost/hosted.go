@@ -89,7 +89,10 @@ func (r *hostedReplica) NewSnapshot() shard.Snapshot {
 	return prefixedSnapshot{prefixedReader{r.host.options.DB.NewSnapshot(), r.prefix, func(_, _ []byte) {}}}
 }
 
-func (r *hostedReplica) Propose(command []byte) { r.group.Propose(command) }
+func (r *hostedReplica) Propose(command []byte) {
+	r.host.options.ChargeCommand(len(command))
+	r.group.Propose(command)
+}
 
 func (r *hostedReplica) HasLeaderLease() bool { return r.group.HasLease() }
 

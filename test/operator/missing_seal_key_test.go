@@ -2,8 +2,10 @@ package operator_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,11 +18,23 @@ import (
 func TestNodeWithoutTheSealKeyKeepsRunning(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
-	// A directory in place of the file keeps a3 from storing, and so from using, the new key.
-	obstaclePath := filepath.Join(f.Directory, "data", "a3", keyring.FileName)
-	require.NoError(t, os.RemoveAll(obstaclePath))
-	require.NoError(t, os.MkdirAll(filepath.Join(obstaclePath, "entry"), 0o700))
 	f.repeatSerafin("keys", "rotate-seal-key", "--dir", f.Directory)
+	f.ApplyFaults("kill a3")
+	obstaclePath := filepath.Join(f.Directory, "data", "a3", keyring.FileName)
+	require.NoError(t, os.Remove(obstaclePath))
+	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "a3", keyring.FileName)))
+	f.ApplyFaults("kill b", "pause a1", "pause a2", "start a3")
+	f.WaitUntil("a3 waits for the key changes", func() error {
+		result, err := f.tryRequest("a3", http.MethodGet, keyring.Path, f.File.OperatorToken, "")
+		if err == nil && !strings.Contains(result.body, "key changes") {
+			return fmt.Errorf("the answer is %s", result.body)
+		}
+		return err
+	})
+	// a3 has read its keys. A directory in place of their file keeps it from storing, and so from using, the new key.
+	require.NoError(t, os.MkdirAll(filepath.Join(obstaclePath, "entry"), 0o700))
+	f.ApplyFaults("resume a1", "resume a2", "start b")
+	f.WaitUntilHealthy()
 	api := f.NewSiteClient("a")
 	for index := range 40 {
 		_, err := api.CreateEnvelope(t.Context(), client.CreateRequest{
