@@ -52,18 +52,26 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content se
 	receipt := service.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: service.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
-			return receipt, err
+			return receipt, convertLateRefusal(err)
 		}
 		err := c.recordUpload(ctx, upload.FileInfo, upload.IsNew)
 		// The shard's leader may learn of the verdict, or of its withdrawal, at another time than this node.
 		if refusal, ok := errors.AsType[*problem.Error](err); !ok || refusal.Reason != problem.ReasonPeerUnreachable {
 			receipt.Durability = service.SingleSite
-			return receipt, err
+			return receipt, convertLateRefusal(err)
 		}
 		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return receipt, err
 		}
 	}
+}
+
+// convertLateRefusal is for an upload that this site has stored. A 429 would promise that it was not applied.
+func convertLateRefusal(err error) error {
+	if problem.HasCode(err, problem.Overloaded) {
+		return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the file is stored at this site, but an overload keeps it from being confirmed")
+	}
+	return err
 }
 
 // recordUpload puts a file that no step lists on the owed list of a peer site that is gone.
