@@ -59,7 +59,7 @@ func TestHTTP2ClientThatStopsReadingIsDisconnected(t *testing.T) {
 		return stallingConn{socket, &isStalled, t.Context().Done()}, err
 	}
 	for range streamCount {
-		response, err := client.Get(baseURL) //nolint:bodyclose // The cleanup closes it.
+		response, err := client.Get(baseURL)
 		require.NoError(t, err)
 		t.Cleanup(func() { response.Body.Close() })
 	}
@@ -77,8 +77,9 @@ func TestUnreadHTTP2BodiesBlockNoOtherUpload(t *testing.T) {
 			<-released
 		}
 		receivedSize, buffer := 0, make([]byte, 32<<10)
-		for length, err := 0, error(nil); err == nil; receivedSize += length {
-			length, err = exchange.ReadBody(buffer)
+		for hasMore := true; hasMore; {
+			length, err := exchange.ReadBody(buffer)
+			receivedSize, hasMore = receivedSize+length, err == nil
 		}
 		assert.Equal(t, bodySize, receivedSize)
 		exchange.WriteHeader(http.StatusNoContent, 0)
