@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -89,6 +91,9 @@ func (c *Client) SetSiteMode(ctx context.Context, site string, mode SiteMode) er
 	return restricted.send(ctx, &call{method: http.MethodPut, path: "/v1/admin/site/mode", body: body})
 }
 
+// ErrDeclarationPending accompanies an incomplete list of lost steps. Repeat the declaration once all shards have a leader.
+var ErrDeclarationPending = errors.New("the declaration is accepted, but waits for shards without a leader")
+
 // DeclarePeerDestroyed makes survivingSite give up on everything that only the other site held, and
 // returns the steps that are lost. It is irreversible and requires an operator's token.
 func (c *Client) DeclarePeerDestroyed(ctx context.Context, survivingSite string) ([]LostStep, error) {
@@ -107,11 +112,15 @@ func (c *Client) sendDeclaration(ctx context.Context, survivingSite, query strin
 		return nil, err
 	}
 	type response struct {
-		LostSteps []LostStep `json:"lost_steps"`
+		LostSteps     []LostStep `json:"lost_steps"`
+		PendingShards []int      `json:"pending_shards"`
 	}
 	result, err := sendForJSON[response](ctx, restricted, &call{
 		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", query: query, extraIdleTimeout: declareIdleTimeout,
 	})
+	if err == nil && len(result.PendingShards) > 0 {
+		err = fmt.Errorf("%w: %v", ErrDeclarationPending, result.PendingShards)
+	}
 	return result.LostSteps, err
 }
 

@@ -1,4 +1,4 @@
-# two_site for a backlog step while the peer lacked an earlier file
+# CI4: two_site for a backlog step while the peer lacked an earlier file
 
 **Found by** a full CI run on a busy machine: `TestStepIsNotTwoSiteWhileThePeerLacksAnEarlierFile` got `two_site` once, for an action that spanned the end of an outage.
 

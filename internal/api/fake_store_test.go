@@ -230,8 +230,8 @@ func (s *fakeStore) SetSiteMode(ctx context.Context, mode service.SiteMode) erro
 	})
 }
 
-func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) ([]service.LostStep, error) {
-	return nil, s.runLocked(ctx, func() error { return nil })
+func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) (service.DeclarationReport, error) {
+	return service.DeclarationReport{LostSteps: []service.LostStep{}}, s.runLocked(ctx, func() error { return nil })
 }
 
 func (s *fakeStore) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {

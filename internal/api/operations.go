@@ -77,11 +77,11 @@ func (c *call) declarePeerDestroyed() error {
 	if err := CheckDeclaration(c.request.RawQuery, c.CheckDisks); err != nil {
 		return err
 	}
-	lostSteps, err := c.Store.DeclarePeerDestroyed(c.ctx)
+	report, err := c.Store.DeclarePeerDestroyed(c.ctx)
 	if err != nil {
 		return err
 	}
-	return c.writeValue(map[string][]service.LostStep{"lost_steps": append([]service.LostStep{}, lostSteps...)})
+	return c.writeValue(report)
 }
 
 func (c *call) acceptLostFiles() error {

@@ -1,20 +1,27 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"time"
 
 	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
 
-// declarationTimeout bounds the walk over the owed lists of one node's shards.
-const declarationTimeout = 10 * time.Minute
+const (
+	// declarationTimeout bounds the walk over the owed lists of one node's shards.
+	declarationTimeout = 10 * time.Minute
+	// Further rounds reach the shards whose leader was changing.
+	maxDeclarationRounds  = 12
+	declarationRoundDelay = 250 * time.Millisecond
+)
 
 // SetSiteMode implements service.Store.
 func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
@@ -41,66 +48,45 @@ func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
 }
 
 // DeclarePeerDestroyed implements service.Store.
-func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) ([]service.LostStep, error) {
+func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (service.DeclarationReport, error) {
 	// The site's own verdict on the peer would not do, because it needs a majority of admitted nodes.
 	isPeerSilent, err := c.checkPeerStopped(ctx)
 	if err != nil {
-		return nil, err
+		return service.DeclarationReport{}, err
 	}
+	tally := declarationTally{
+		shardCount: c.options.ShardCount, peerSite: c.options.Transport.GetSelf().GetSite().GetPeer(), isPeerSilent: isPeerSilent,
+		canDefer: isPeerSilent && c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery),
+	}
+	for roundCount := 1; ; roundCount++ {
+		if err := tally.addRound(c.runDeclarationRound(ctx)); err != nil {
+			return service.DeclarationReport{}, err
+		}
+		if tally.isDecided() || roundCount == maxDeclarationRounds || ctxtime.Sleep(ctx, declarationRoundDelay) != nil {
+			break
+		}
+	}
+	report, err := tally.getReport()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return service.DeclarationReport{}, err
+	}
+	if tally.canDefer {
+		c.options.Shards.DeferDeclaration(ctx)
+	}
+	// The steps that listed these files are gone. After a failure the status still shows them.
+	_, _ = c.AcceptLostFiles(ctx)
+	return report, nil
+}
+
+func (c *Coordinator) runDeclarationRound(ctx context.Context) [][]byte {
 	replies := make(chan [][]byte)
 	go func() { replies <- c.callSiteNodes(ctx, methodDeclareDestroyed, nil) }()
 	for {
+		progress.Report(ctx)
 		select {
 		case <-time.After(time.Second):
-			progress.Report(ctx)
 		case collected := <-replies:
-			canDefer := isPeerSilent && c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
-			lostSteps, err := c.mergeDeclarations(collected, canDefer)
-			if err == nil && canDefer {
-				c.options.Shards.DeferDeclaration(ctx)
-			}
-			if err == nil {
-				// The steps that listed these files are gone. After a failure the status still shows them.
-				_, _ = c.AcceptLostFiles(ctx)
-			}
-			return lostSteps, err
+			return collected
 		}
-	}
-}
-
-// mergeDeclarations accepts shards without a leader if canDefer is set.
-func (c *Coordinator) mergeDeclarations(replies [][]byte, canDefer bool) ([]service.LostStep, error) {
-	lostSteps, isCompleted := []service.LostStep{}, map[ids.Shard]bool{}
-	var refusal *problem.Error
-	var refused []ids.Shard
-	for _, reply := range replies {
-		var declared declaration
-		if err := json.Unmarshal(reply, &declared); err != nil {
-			return nil, err
-		}
-		lostSteps = append(lostSteps, declared.LostSteps...)
-		refused = append(refused, declared.Refused...)
-		for _, id := range declared.Shards {
-			isCompleted[id] = true
-		}
-		if declared.Problem != nil {
-			refusal = declared.Problem
-		}
-	}
-	if len(isCompleted) > 0 {
-		// The site's new nodes are running, and the shards that they have already seeded have nothing to give up.
-		for _, id := range refused {
-			isCompleted[id] = true
-		}
-	}
-	switch {
-	case len(isCompleted) == c.options.ShardCount, canDefer && refusal == nil && len(replies) > 0:
-		return lostSteps, nil
-	case len(isCompleted) == 0 && len(lostSteps) == 0 && refusal != nil:
-		return nil, refusal
-	default:
-		return nil, problem.Unavailablef(problem.ReasonNoQuorum,
-			"%d of %d shards completed the declaration; repeat it. The %d steps lost so far are listed in the nodes' logs",
-			len(isCompleted), c.options.ShardCount, len(lostSteps))
 	}
 }

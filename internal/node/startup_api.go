@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/coordinator"
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/diagnostics"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/statuspage"
@@ -95,7 +96,11 @@ func (n *node) deferDeclaration(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	n.declaration.RecordOnNodes(request.Context(), n.members.GetNodeIDs(n.process.Self.GetSite()))
-	return api.WriteJSON(writer, map[string][]service.LostStep{"lost_steps": {}})
+	report := service.DeclarationReport{LostSteps: []service.LostStep{}}
+	for id := range ids.Shard(n.process.ShardCount) {
+		report.PendingShards = append(report.PendingShards, id)
+	}
+	return api.WriteJSON(writer, report)
 }
 
 func (n *node) newAdmissionError() error {

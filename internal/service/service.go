@@ -52,7 +52,7 @@ type Store interface {
 	// SetSiteMode sets the operating mode of this node's site.
 	SetSiteMode(ctx context.Context, mode SiteMode) error
 	// DeclarePeerDestroyed gives up on everything that only the other site held.
-	DeclarePeerDestroyed(ctx context.Context) ([]LostStep, error)
+	DeclarePeerDestroyed(ctx context.Context) (DeclarationReport, error)
 	// AcceptLostFiles gives up on the files that Status.FilesLost counts, and returns their hashes.
 	AcceptLostFiles(ctx context.Context) ([]ids.Hash, error)
 }
@@ -196,6 +196,14 @@ type Status struct {
 	// NodesDegraded counts the nodes that run, but have lost a route. DegradedNodes names them.
 	NodesDegraded int          `json:"nodes_degraded"`
 	DegradedNodes []ids.NodeID `json:"degraded_nodes,omitzero"`
+}
+
+// DeclarationReport is the result of Store.DeclarePeerDestroyed.
+type DeclarationReport struct {
+	// LostSteps is not nil.
+	LostSteps []LostStep `json:"lost_steps"`
+	// PendingShards have no leader. They carry out the declaration once they have one, and may then remove further steps.
+	PendingShards []ids.Shard `json:"pending_shards,omitempty"`
 }
 
 // LostStep is a single_site step that was removed because the only copies of its file, or of the

@@ -39,6 +39,9 @@ const (
 	prefixBranch = 'k'
 	// prefixLog and a position map to a record of this site's log that the peer has not confirmed.
 	prefixLog = 'l'
+	// prefixLostStep, an envelope key and a step's hash map to a StoredStep that a declaration has removed,
+	// with only its version and idempotency key, until the loss is acknowledged.
+	prefixLostStep = 'm'
 	// prefixDenial and a create key map to this site's takeover position at the time when it denied the key.
 	prefixDenial = 'n'
 	// prefixOwed and the complement of a sequence number map to an OwedRecord, so the newest is first.

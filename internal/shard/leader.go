@@ -107,6 +107,7 @@ func (l *leader) stopLeading() {
 	l.sender.backlog.flow.Close()
 	l.source.closeSnapshot()
 	l.feed.endAllWatches()
+	l.owedFiles.abortDeclarations()
 }
 
 // observeOutcome runs inside Apply, where the command's writes are not readable yet.

@@ -33,6 +33,7 @@ func (m *machine) applyMerge(merge *Merge) {
 	switch request := merge.Request; {
 	case !m.isVersionActive(clusterversion.Recovery):
 	case request.Action == MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS:
+		m.batch.DeleteRange(getPrefixRange(prefixLostStep))
 		m.header.Loss, m.header.UnmergedNodes = &LossReport{Id: m.header.Loss.GetId()}, nil
 		m.abandonOwnIDs()
 	case request.Action == MergeAction_MERGE_ACTION_MARK_SOURCE:

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 )
@@ -91,19 +93,44 @@ func (m *machine) applyCutBack(cutBack *CutBack) {
 		})
 		if firstLost >= 0 {
 			m.reportLostSteps(target.key, getEncodedSteps(target.steps[firstLost:]))
+			m.storeLostSteps(target.key, target.steps[firstLost:])
 			m.removeSteps(target, uint32(firstLost))
 		}
 	}
 }
 
-// reportLostSteps also logs each step, so that the list survives the loss of the operator's request.
-func (m *machine) reportLostSteps(key ids.EnvelopeKey, steps [][]byte) {
-	tenant := key.GetTenant()
-	for _, encoded := range steps {
+func newLostStep(key ids.EnvelopeKey, encoded []byte) service.LostStep {
+	tenant, step := key.GetTenant(), mustDecode[StoredStep](encoded).Step
+	return service.LostStep{
+		Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: key.GetID().String(), Version: step.GetVersion(), IdempotencyKey: strings.Clone(step.GetRequest().GetIdempotencyKey()),
+	}
+}
+
+// storeLostSteps lets a repeated declaration return the same list.
+func (m *machine) storeLostSteps(key ids.EnvelopeKey, steps []historyStep) {
+	if !m.isVersionActive(clusterversion.Recovery) {
+		return
+	}
+	for _, encoded := range getEncodedSteps(steps) {
 		step := mustDecode[StoredStep](encoded).Step
-		lost := service.LostStep{
-			Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: key.GetID().String(), Version: step.GetVersion(), IdempotencyKey: step.GetRequest().GetIdempotencyKey(),
-		}
+		reduced := &envelope.Step{Version: step.GetVersion(), Request: &envelope.Request{IdempotencyKey: step.GetRequest().GetIdempotencyKey()}}
+		m.batch.Set(slices.Concat([]byte{prefixLostStep}, key[:], step.GetHash()), mustEncode(&StoredStep{Step: reduced}))
+	}
+}
+
+func (m *machine) readLostSteps() (steps []service.LostStep) {
+	start, end := getPrefixRange(prefixLostStep)
+	m.storage.Scan(start, end, func(key, value []byte) bool {
+		steps = append(steps, newLostStep(ids.EnvelopeKey(key[1:]), value))
+		return true
+	})
+	return steps
+}
+
+// reportLostSteps also logs each step, so that the list survives its acknowledgement.
+func (m *machine) reportLostSteps(key ids.EnvelopeKey, steps [][]byte) {
+	for _, encoded := range steps {
+		lost := newLostStep(key, encoded)
 		if m.isVersionActive(clusterversion.Recovery) {
 			m.header.renewLossReport("").LostStepCount++
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"container/list"
 	"math"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type owedFileFetcher struct {
 	batchCount     int
 	nextPageTime   time.Time
 	settledBatches [][]uint64
+	// declarations holds a function that fails each running declaration.
+	declarations list.List
 }
 
 type owedItem struct {
@@ -204,9 +207,43 @@ func (d *owedFileFetcher) addSettledRecords(command *Command) func(*outcome) {
 	return func(*outcome) { d.batchCount -= batchCount }
 }
 
+// NewLivePeerError is the answer to a declaration while peerSite runs.
+func NewLivePeerError(peerSite ids.Site) error {
+	return problem.Errorf(problem.InvalidTransition, "site %s still answers, so it cannot be declared destroyed", peerSite)
+}
+
+// NewVerdictError is the answer to a declaration while peerSite is neither heard nor found gone.
+func NewVerdictError(peerSite ids.Site) error {
+	return problem.Unavailablef(problem.ReasonStarting, "there is no verdict yet on whether site %s is gone", peerSite)
+}
+
+// abortDeclarations runs at the end of the leadership, after which no proposal calls back.
+func (d *owedFileFetcher) abortDeclarations() {
+	for d.declarations.Len() > 0 {
+		d.declarations.Front().Value.(func())()
+	}
+}
+
+// trackDeclaration returns a function that calls done, unless abortDeclarations already has.
+func (d *owedFileFetcher) trackDeclaration(done func([]service.LostStep, error)) (finish func([]service.LostStep, error)) {
+	element := d.declarations.PushBack(func() { finish(nil, ErrNotLeader) })
+	return func(lostSteps []service.LostStep, err error) {
+		if element != nil {
+			d.declarations.Remove(element)
+			element = nil
+			done(lostSteps, err)
+		}
+	}
+}
+
 func (d *owedFileFetcher) declarePeerDestroyed(done func([]service.LostStep, error)) {
+	done = d.trackDeclaration(done)
+	if !d.peer.isOutOfService() && (d.peer.report == nil || d.peer.isAbsent) {
+		done(nil, NewVerdictError(d.machine.getPeerSite()))
+		return
+	}
 	if !d.peer.isGone() && !d.peer.isEmpty() {
-		done(nil, problem.Errorf(problem.InvalidTransition, "site %s still answers, so it cannot be declared destroyed", d.machine.getPeerSite()))
+		done(nil, NewLivePeerError(d.machine.getPeerSite()))
 		return
 	}
 	if !d.peer.isGone() && !d.machine.owesFiles() {

@@ -161,8 +161,11 @@ func (r *Replica) GetWitnessReport(done func(witness.Report)) {
 	}
 }
 
+// ListLostSteps returns the steps that declarations have removed since the last acknowledgement of loss.
+func (r *Replica) ListLostSteps() []service.LostStep { return r.machine.readLostSteps() }
+
 // DeclarePeerDestroyed gives up on the peer's group and on the files that only the peer site held.
-// done is called at most once, with the steps that were removed so far. Repeating it is safe.
+// done is called once, with the steps that were removed so far. Repeating it is safe.
 func (r *Replica) DeclarePeerDestroyed(done func([]service.LostStep, error)) {
 	switch {
 	case r.leader != nil:

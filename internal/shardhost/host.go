@@ -187,7 +187,13 @@ func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed, refused []i
 		err       error
 	}
 	declarations, err := collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(declaration)) {
-		leader.replica.DeclarePeerDestroyed(func(lost []service.LostStep, err error) { done(declaration{leader.shard, lost, err}) })
+		leader.replica.DeclarePeerDestroyed(func(lost []service.LostStep, err error) {
+			if !errors.Is(err, shard.ErrNotLeader) {
+				// Only lost has the steps at the initial cluster version. The caller removes duplicates.
+				lost = append(lost, leader.replica.ListLostSteps()...)
+			}
+			done(declaration{leader.shard, lost, err})
+		})
 	})
 	for _, declared := range declarations {
 		lostSteps, err = append(lostSteps, declared.lostSteps...), errors.Join(err, declared.err)

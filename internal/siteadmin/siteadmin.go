@@ -3,6 +3,7 @@ package siteadmin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -97,11 +98,16 @@ func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string
 		sendDeclaration = o.Client.DeclarePeerDestroyedOnOldDisks
 	}
 	lostSteps, err := sendDeclaration(ctx, survivingSite)
-	if err != nil {
+	isPending := errors.Is(err, client.ErrDeclarationPending)
+	if err != nil && !isPending {
 		return fmt.Errorf("declare site %s destroyed at site %s: %w", destroyedSite, survivingSite, err)
 	}
 	for _, step := range lostSteps {
 		fmt.Fprintf(o.Output, "lost step: tenant=%s envelope_id=%s version=%d idempotency_key=%q\n", step.Tenant, step.EnvelopeID, step.Version, step.IdempotencyKey)
+	}
+	if isPending {
+		fmt.Fprintf(o.Output, "Site %s: %v. Lost steps so far: %d.\nStart its nodes or run `serafin site recover %[1]s`, and repeat this command for the complete list.\n", survivingSite, err, len(lostSteps))
+		return nil
 	}
 	fmt.Fprintf(o.Output, "Site %s has declared site %s destroyed. Lost steps reported: %d.\n", survivingSite, destroyedSite, len(lostSteps))
 	return nil

@@ -73,6 +73,19 @@ func TestFencedSiteIsHandedOff(t *testing.T) {
 	s.FinishScenario()
 }
 
+// A restarted site has no verdict on its peer for the first 5 s.
+func TestDeclarationRightAfterARestartSucceeds(t *testing.T) {
+	s := scenario.Start(t)
+	id := s.CreateEnvelope("a")
+	s.InjectFaults("wipe a")
+	s.ViewEnvelope("b", id)
+	s.InjectFaults("stop b", "start b")
+	require.NoError(t, siteadmin.Operator{Client: s.GetOperator(), Output: io.Discard}.DeclareSiteDestroyed(t.Context(), "a", false))
+	s.WaitForStatus("b", "has all leaders", func(status client.SiteStatus) bool { return status.ShardsUnavailable == 0 })
+	require.NoError(t, siteadmin.Operator{Client: s.GetOperator(), Output: io.Discard}.DeclareSiteDestroyed(t.Context(), "a", false))
+	s.ViewEnvelope("b", id)
+}
+
 func TestLiveSiteCannotBeDeclaredDestroyed(t *testing.T) {
 	s := startScenario(t)
 	_, err := s.GetOperator().DeclarePeerDestroyed(t.Context(), "b")
@@ -110,6 +123,9 @@ func TestDeclarationReportsStepsWhoseFilesAreLost(t *testing.T) {
 			return step.EnvelopeID == write.EnvelopeID && step.Version == write.Result.Version && step.IdempotencyKey == write.Request.Key
 		}), "%s is not among the lost steps %v", write, lostSteps)
 	}
+	repeatedSteps, err := s.GetOperator().DeclarePeerDestroyed(t.Context(), "b")
+	require.NoError(t, err)
+	require.Equal(t, lostSteps, repeatedSteps)
 	require.Equal(t, 2, s.WaitForSuccess("b", s.NewRead(id)).Result.Version, "the step without a file has survived")
 	// Only the site that an id names as its origin can be certain that no such envelope exists.
 	s.RequireUnavailable("b", lostWrites[2].EnvelopeID)
