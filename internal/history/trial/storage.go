@@ -73,8 +73,8 @@ func (r storageRun) recoverAndAudit(ctx context.Context) error {
 		}
 	}
 	r.followRunbook(ctx)
-	if !AuditTogether(ctx, r.recorder, timeout) || !r.recorder.WaitForRecovery(ctx, timeout) {
-		return nil
+	if isRecovered, err := auditLocalCluster(ctx, r.recorder, r.faults, timeout); !isRecovered || !r.recorder.WaitForRecovery(ctx, timeout) {
+		return err
 	}
 	if err := r.faults.ApplyCommands(ctx, "kill "+history.GetPeerSite(r.Site)); err != nil {
 		return err

@@ -45,7 +45,7 @@ func RunExternal(ctx context.Context, cluster *clusterfile.File, options Options
 	loadContext, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
 	workload.Run(loadContext, recorder, options.Workload)
-	if AuditTogether(ctx, recorder, options.RecoveryTimeout) && options.FencesForAudit {
+	if options.FencesForAudit {
 		operator := injector.New("", recorder)
 		setMode := func(mode client.SiteMode) func(string) error {
 			return func(site string) error {
@@ -55,7 +55,13 @@ func RunExternal(ctx context.Context, cluster *clusterfile.File, options Options
 				return operator.SetMode(modeContext, site, mode)
 			}
 		}
-		err = auditAlone(ctx, recorder, options.RecoveryTimeout, setMode(client.ModeFenced), setMode(client.ModeActive))
+		fenceSite, resumeSite := setMode(client.ModeFenced), setMode(client.ModeActive)
+		var isRecovered bool
+		if isRecovered, err = auditIsolatedAndTogether(ctx, recorder, options.RecoveryTimeout, fenceSite, resumeSite); isRecovered {
+			err = auditAlone(ctx, recorder, options.RecoveryTimeout, fenceSite, resumeSite)
+		}
+	} else {
+		AuditTogether(ctx, recorder, options.RecoveryTimeout)
 	}
 	recorded := recorder.GetHistory()
 	recorded.HasUnrecordedFaults = true
@@ -106,20 +112,28 @@ func runFaultsAndAudit(ctx context.Context, recorder *history.Recorder, faults *
 	if err != nil {
 		return fmt.Errorf("inject faults: %w", err)
 	}
-	if !AuditTogether(ctx, recorder, options.RecoveryTimeout) {
-		return nil
+	if isRecovered, err := auditLocalCluster(ctx, recorder, faults, options.RecoveryTimeout); !isRecovered {
+		return err
 	}
 	return auditAlone(ctx, recorder, options.RecoveryTimeout,
 		func(site string) error { return faults.ApplyCommands(ctx, "kill "+site) },
 		func(site string) error { return faults.ApplyCommands(ctx, "start "+site) })
 }
 
+// waitForRecoveryOrAudit reports whether the cluster recovers. If not, it records one attempt at each read of the audit.
+func waitForRecoveryOrAudit(ctx context.Context, recorder *history.Recorder, timeout time.Duration) bool {
+	if recorder.WaitForRecovery(ctx, timeout) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	workload.Audit(ctx, recorder, 0, history.Sites...)
+	return false
+}
+
 // AuditTogether waits for the cluster to recover, which it reports, and audits both sites.
 func AuditTogether(ctx context.Context, recorder *history.Recorder, timeout time.Duration) bool {
-	if !recorder.WaitForRecovery(ctx, timeout) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		workload.Audit(ctx, recorder, 0, history.Sites...)
+	if !waitForRecoveryOrAudit(ctx, recorder, timeout) {
 		return false
 	}
 	workload.RepeatWrites(ctx, recorder, timeout)

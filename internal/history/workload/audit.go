@@ -36,6 +36,15 @@ type siteFile struct {
 // RepeatWrites repeats at both sites every write that has no final answer, and a sample of the others.
 // That reveals the envelopes whose receipts were lost. timeout bounds the retries of one request.
 func RepeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.Duration) {
+	repeatWrites(ctx, recorder, timeout, true)
+}
+
+// RepeatUndecidedWrites is RepeatWrites without the sample.
+func RepeatUndecidedWrites(ctx context.Context, recorder *history.Recorder, timeout time.Duration) {
+	repeatWrites(ctx, recorder, timeout, false)
+}
+
+func repeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.Duration, includesSample bool) {
 	defer recorder.ReportProgress(ctx, "the repeats of writes")()
 	a := &auditor{recorder: recorder, timeout: timeout}
 	lastAttempts := map[string]*history.Operation{}
@@ -51,7 +60,7 @@ func RepeatWrites(ctx context.Context, recorder *history.Recorder, timeout time.
 		if last.IsSuccess() {
 			successCount++
 		}
-		if !last.IsRetryable() && (!last.IsSuccess() || successCount%repeatStride != 0) {
+		if !last.IsRetryable() && (!includesSample || !last.IsSuccess() || successCount%repeatStride != 0) {
 			continue
 		}
 		envelopeID := last.EnvelopeID
