@@ -1,5 +1,7 @@
 # Back-pressure on backlog, repair and handoff
 
+The pause of repair, and the substitutes for late replicas of live writes, are [removed](removed-features.md).
+
 **Problem.** One run of 8945481 on 2 x 40 machines, at 3,000 actions/s with 400 KB files, cut the link for 15 s. The catch-up moved 11 GB at about 550 MB/s.
 
 | Phase | p99 of a second | Longest wait |

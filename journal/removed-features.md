@@ -12,6 +12,7 @@ failed in CI. The features were unfinished, and with 4 KiB files the result was 
 | The precondition `replaces` | A feature |
 | The cache of popular files, hedged reads | Speed |
 | Verdicts on slow nodes, partners by latency, the client's steering, `fault slow`, the HAProxy example | Speed. The checker's excuses for slowed nodes went with them. |
+| Hedged writes, live writes that avoid a late replica, the pause of repair beside late writes | Speed. They made [a repeated upload look new](bug-repeated-upload-is-new.md), and [starved repair](bug-repair-starved.md). A failed, silent or stalled node still gets a substitute. The gains in [packet loss](packet-loss.md) and [back-pressure](background-back-pressure.md) were measured with them. |
 | TCP retransmission options | Speed |
 | Stage timing, `Server-Timing`, the new workloads and measuring scripts | Tools for speed work. The published figures are those of the release again. |
 
@@ -21,5 +22,5 @@ failed in CI. The features were unfinished, and with 4 KiB files the result was 
 | Admission, memory budgets, connection limits, shared feed reads, paged records | They fix crashes and hangs: N38, N40 to N42, parts of K32 and K33. |
 | The verdict on a lost route, and relays | K31 |
 | Back-pressure on the backlog | K30 |
-| The streaming write path, with its lanes and its second attempt for a late write | The scripts of N47 and N48 pass with it, and admission and the recovery of files are built on it. Restoring the old path under them would have given a combination that no test had ever run. |
+| The streaming write path, with its lanes | The scripts of N47 and N48 pass with it, and admission and the recovery of files are built on it. Restoring the old path under them would have given a combination that no test had ever run. |
 | Parallel reference checks and larger batches in the cleanup, the compaction's copier, the choice of the least loaded replica | Speed work that was left in: it is small, changes no format or API, and shares its files with recovery code. |

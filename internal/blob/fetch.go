@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -88,14 +89,16 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 
 // fetchForRequest is startFetch for a caller that reports errAbsent to a client. A flight that began
 // before requestTime may have looked before the file's upload was acknowledged, so only a later
-// flight's errAbsent counts. An inconclusive search is repeated until searchRetryTimeout. wait returns the outcome of a flight.
+// flight's errAbsent counts. An inconclusive search is repeated for searchRetryTimeout. wait returns the outcome of a flight.
 func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, requestTime time.Time, wait func(*flight) error) error {
+	var retryStartTime time.Time
 	for {
 		state := p.startFetch(ids.FileInfo{Key: key, Size: UnknownSize})
 		switch err := wait(state); {
 		case errors.Is(err, errAbsent) && !state.startTime.After(requestTime):
-		case errors.Is(err, errUncertain) && time.Since(requestTime) < searchRetryTimeout:
-			if ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(requestTime), maxRetryDelay)) != nil {
+		case errors.Is(err, errUncertain):
+			retryStartTime = cmp.Or(retryStartTime, time.Now())
+			if time.Since(retryStartTime) > searchRetryTimeout || ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(retryStartTime), maxRetryDelay)) != nil {
 				return err
 			}
 		default:

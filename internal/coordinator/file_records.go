@@ -192,19 +192,38 @@ func (r *fileRecords) addPeerReferences(ctx context.Context, request *shard.File
 	ctx, cancel := context.WithTimeout(ctx, fileRequestTimeout)
 	defer cancel()
 	payload, _ := request.MarshalVT()
-	nodes := r.selectLiveNodes(r.options.GetPeerNodes())
-	for _, index := range rand.Perm(len(nodes)) {
-		attemptCtx, cancelAttempt := context.WithTimeout(ctx, fileAttemptTimeout)
-		encoded, err := r.options.Transport.Call(attemptCtx, nodes[index], transport.ChannelRequest, methodFindReferences, payload)
-		cancelAttempt()
-		if reply := new(shard.FileReply); err == nil && reply.UnmarshalVT(encoded) == nil && addReferences(total, reply) == nil {
-			return nil
+	reply := awaitFirstReply(r.selectLiveNodes(r.options.GetPeerNodes()), func(node ids.NodeID) *shard.FileReply {
+		encoded, err := r.options.Transport.Call(ctx, node, transport.ChannelRequest, methodFindReferences, payload)
+		if reply := new(shard.FileReply); err == nil && reply.UnmarshalVT(encoded) == nil {
+			return reply
 		}
-		if ctx.Err() != nil {
-			break
+		return nil
+	})
+	if reply == nil || addReferences(total, reply) != nil {
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot tell whether an envelope lists the file", r.site.GetPeer())
+	}
+	return nil
+}
+
+// awaitFirstReply asks a further one of nodes after a nil reply or fileAttemptTimeout. Earlier calls continue,
+// because a search that waits for a shard takes as long on every node.
+func awaitFirstReply(nodes []ids.NodeID, callNode func(ids.NodeID) *shard.FileReply) *shard.FileReply {
+	replies := make(chan *shard.FileReply, len(nodes))
+	for order, pendingCount := rand.Perm(len(nodes)), 0; len(order)+pendingCount > 0; {
+		if len(order) > 0 {
+			node := nodes[order[0]]
+			order, pendingCount = order[1:], pendingCount+1
+			go func() { replies <- callNode(node) }()
+		}
+		select {
+		case reply := <-replies:
+			if pendingCount--; reply != nil {
+				return reply
+			}
+		case <-time.After(fileAttemptTimeout):
 		}
 	}
-	return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot tell whether an envelope lists the file", r.site.GetPeer())
+	return nil
 }
 
 func (r *fileRecords) serveReferences(payload []byte) ([]byte, error) {

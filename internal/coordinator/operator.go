@@ -74,7 +74,7 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (service.Declara
 		c.options.Shards.DeferDeclaration(ctx)
 	}
 	// The steps that listed these files are gone. After a failure the status still shows them.
-	_, _ = c.AcceptLostFiles(ctx)
+	_, _ = c.acceptReportedLosses(ctx, c.sumNodeSummaries(false))
 	return report, nil
 }
 
