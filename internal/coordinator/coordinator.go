@@ -39,6 +39,8 @@ const (
 	methodAcceptLostFiles
 	// methodRelaySiteSummary returns the summary of the peer site.
 	methodRelaySiteSummary
+	// methodDeliverMap returns a sitemap.DeliveryReport in JSON.
+	methodDeliverMap
 )
 
 // Options configures a Coordinator.
@@ -86,6 +88,7 @@ func New(options Options) *Coordinator {
 	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
 	c.startFileRecords()
 	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
+	c.handleInBackground(methodDeliverMap, transport.ScopeSite, c.serveMapDelivery)
 	c.rejoin.isComplete(c.hasRejoined)
 	return c
 }
@@ -100,7 +103,7 @@ func (c *Coordinator) handleInBackground(method transport.Method, scope transpor
 // from accepting work that it could not replicate.
 func (c *Coordinator) checkNotFencedOrIsolated() error {
 	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
-		return problem.Unavailablef(problem.ReasonFenced, "site %s is fenced; use site %s", c.site, c.site.GetPeer())
+		return shard.NewFencedError(c.site, false)
 	}
 	if c.options.Liveness.IsIsolated() {
 		return problem.Unavailablef(problem.ReasonNoQuorum, "node %s cannot reach most of site %s", c.options.Transport.GetSelf(), c.site)

@@ -35,14 +35,31 @@ func (a fenceAction) getDelay() time.Duration {
 	return spaceFenceDelay
 }
 
+func hasAllShards(site *Summary, shardCount int) bool {
+	return computeStatus(&Summary{Shards: site.GetShards()}, nil, shardCount).ShardsUnavailable == 0
+}
+
 // canTakeOver reports whether a site has all its shards and reaches the witness. site may be nil.
 func canTakeOver(site *Summary, shardCount int) bool {
-	return computeStatus(&Summary{Shards: site.GetShards()}, nil, shardCount).ShardsUnavailable == 0 && site.GetWitnessReachableCount() > 0
+	return hasAllShards(site, shardCount) && site.reachesWitness() && !site.IsWitnessRecovering
 }
 
 func shouldFenceForQuorums(local, peer *Summary, shardCount int) bool {
 	leaderlessCount := shardCount - len(local.indexShards())
-	return leaderlessCount*fenceShardDivisor > shardCount && canTakeOver(peer, shardCount)
+	return leaderlessCount*fenceShardDivisor > shardCount && canTakeOver(peer, shardCount) && hasPeerCaughtUp(local, peer)
+}
+
+// hasPeerCaughtUp reports whether peer holds all that this site is known to have acknowledged. A fenced site
+// serves no reads and sends no backlog, so neither site would serve the rest.
+func hasPeerCaughtUp(local, peer *Summary) bool {
+	localShards := local.indexShards()
+	for index, summary := range peer.indexShards() {
+		own, other := localShards[index].GetHeader(), summary.GetHeader()
+		if own != nil && !isMirroredLive(own, other) || other.GetOwed().GetRecordCount() > 0 {
+			return false
+		}
+	}
+	return peer.UncoveredFileGroups == 0
 }
 
 // isOutOfSpace reports whether full disks leave a file group without a write quorum. One such group
@@ -61,18 +78,8 @@ func isOutOfSpace(files *placement.Files, liveNodes []ids.NodeID, site *Summary)
 	})
 }
 
-// shouldFenceForSpace decides for a site that is out of space. A fenced site serves no reads and stops
-// purges and cleanup at both sites, so the peer must have space and hold all that this site has acknowledged.
+// shouldFenceForSpace decides for a site that is out of space. A fence stops purges and cleanup at both sites,
+// so the peer must have space.
 func shouldFenceForSpace(local, peer *Summary, shardCount int) bool {
-	if !canTakeOver(peer, shardCount) || len(peer.FullNodes) > 0 {
-		return false
-	}
-	localShards, peerShards := local.indexShards(), peer.indexShards()
-	for index := range uint32(shardCount) {
-		own, other := localShards[index].GetHeader(), peerShards[index].GetHeader()
-		if !isMirroredLive(own, other) || other.GetOwed().GetRecordCount() > 0 {
-			return false
-		}
-	}
-	return true
+	return canTakeOver(peer, shardCount) && len(peer.FullNodes) == 0 && hasAllShards(local, shardCount) && hasPeerCaughtUp(local, peer)
 }

@@ -38,3 +38,26 @@ func TestFullSiteFencesItselfOnlyIfThePeerCanContinue(t *testing.T) {
 		require.False(t, shouldFenceForSpace(local, peer, 1), name)
 	}
 }
+
+func TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp(t *testing.T) {
+	// Shard 1 has no leader at the local site.
+	newSummary := func(shardCount uint32) *Summary {
+		summary := &Summary{NodeCount: 3, WitnessReachableCount: 3}
+		for index := range shardCount {
+			summary.Shards = append(summary.Shards, &shard.Summary{Shard: index, Header: &shard.Header{Protocol: &crosssite.State{}}})
+		}
+		return summary
+	}
+	require.True(t, shouldFenceForQuorums(newSummary(1), newSummary(2), 2))
+	for name, change := range map[string]func(local, peer *Summary){
+		"the peer owes files":                       func(_, peer *Summary) { peer.Shards[0].Header.Owed = &shard.OwedTotals{RecordCount: 1} },
+		"the peer owes files of a leaderless shard": func(_, peer *Summary) { peer.Shards[1].Header.Owed = &shard.OwedTotals{RecordCount: 1} },
+		"the peer lacks the records":                func(local, _ *Summary) { local.Shards[0].Header.Protocol.IsDetached = true },
+		"the peer may have lost files":              func(_, peer *Summary) { peer.UncoveredFileGroups = 1 },
+		"the witness cannot grant yet":              func(_, peer *Summary) { peer.IsWitnessRecovering = true },
+	} {
+		local, peer := newSummary(1), newSummary(2)
+		change(local, peer)
+		require.False(t, shouldFenceForQuorums(local, peer, 2), name)
+	}
+}

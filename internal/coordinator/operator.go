@@ -25,8 +25,8 @@ const (
 
 // SetSiteMode implements service.Store.
 func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
-	if mode == service.ModeFenced && !c.isFenced() {
-		return c.fenceForOperator(ctx)
+	if mode == service.ModeFenced {
+		return c.fenceAllNodes(ctx)
 	}
 	return c.options.SiteMap.SetSiteMode(ctx, mode)
 }

@@ -97,3 +97,13 @@ func TestFormatBytes(t *testing.T) {
 		require.Equal(t, expected, formatBytes(byteCount))
 	}
 }
+
+func TestFencedSiteKeepsItsFindings(t *testing.T) {
+	fenced := SiteReport{
+		Mode: service.ModeFenced, State: service.Alone, Witness: WitnessUnreachable, UnderReplicated: 5, FilesLost: 1, UncoveredFileGroups: 1,
+		Shards: ShardCounts{Led: 3, Empty: 1, Detached: 2},
+	}
+	report := &Report{ShardCount: 4, Sites: [2]SiteReport{fenced, {State: StateUnreachable}}}
+	expected := []string{"site_fenced", "no_leader", "shard_empty", "files_lost", "files_uncovered", "under_replicated", "site_unreachable"}
+	require.ElementsMatch(t, expected, listCodes(listClusterFindings(report)))
+}

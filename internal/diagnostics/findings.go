@@ -60,11 +60,14 @@ func listClusterFindings(report *Report) []Finding {
 				"Site %s does not answer. Writes are stored at one site only.", site.Site)
 		case site.Mode == service.ModeFenced:
 			findings.addFinding(SeverityCritical, "site_fenced", describeSiteRecovery(site, peer), "Site %s is fenced and refuses requests.", site.Site)
+			findings.addShardFindings(site, report.ShardCount)
 			findings.addNodeFindings(site)
+			findings.addSiteFindings(site, peer)
 		default:
 			findings.addShardFindings(site, report.ShardCount)
 			findings.addNodeFindings(site)
 			findings.addDegradedFinding(site)
+			findings.addWitnessFindings(site)
 			findings.addSiteFindings(site, peer)
 		}
 	}
@@ -91,7 +94,7 @@ func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 	if shards.Empty > 0 {
 		l.addFinding(SeverityCritical, "shard_empty", actionEmptyShard, "%d of %d shards are empty at site %s, and await a copy from the other site.", shards.Empty, shardCount, site.Site)
 	}
-	if site.State == service.Alone && shards.Granted < shards.Detached {
+	if site.State == service.Alone && site.Mode != service.ModeFenced && shards.Granted < shards.Detached {
 		l.addFinding(SeverityCritical, "no_grant", "Restore the link, the other site or the witness. If the other site runs and has the grants, send requests there.",
 			"%d of %d shards at site %s have no grant from the witness. There, envelopes that were open before the outage answer 503.", shards.Detached-shards.Granted, shardCount, site.Site)
 	}
@@ -115,13 +118,16 @@ func (l *findingList) addNodeFindings(site *SiteReport) {
 	}
 }
 
-func (l *findingList) addSiteFindings(site, peer *SiteReport) {
+func (l *findingList) addWitnessFindings(site *SiteReport) {
 	switch site.Witness {
 	case WitnessUnreachable:
 		l.addFinding(SeverityWarning, "witness_unreachable", "Start the witness, or restore the route to it.", "Site %s cannot reach the witness, so it cannot take over from the other site.", site.Site)
 	case WitnessRecovering:
 		l.addFinding(SeverityWarning, "witness_recovering", actionConfirmDisk, "The witness has restarted, and cannot grant site %s a handoff yet.", site.Site)
 	}
+}
+
+func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	if site.Mode == service.ModeDraining {
 		l.addFinding(SeverityWarning, "site_draining", fmt.Sprintf("After the maintenance, run 'serafin site resume %s'.", site.Site), "Site %s is draining.", site.Site)
 	}

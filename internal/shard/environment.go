@@ -105,6 +105,8 @@ type Environment interface {
 	IsPeerSiteGone() bool
 	// IsDraining reports whether an operator has asked this site to give up its homes.
 	IsDraining() bool
+	// IsFenced reports whether this site must refuse requests.
+	IsFenced() bool
 }
 
 // SealKeys holds the node's seal keys, which may change while it runs. An *envelope.Sealer is a fixed set.

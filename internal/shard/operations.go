@@ -184,6 +184,9 @@ func (s *operationScheduler) evaluateOperation(o *operation) {
 	if o.isAtPeer {
 		o.endForwarding(nil)
 	}
+	if o.Kind != OperationKind_OPERATION_KIND_MERGE && s.refuseIfFenced(o) {
+		return
+	}
 	if !s.confirmer.admitOperation(o) {
 		return
 	}

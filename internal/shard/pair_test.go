@@ -40,6 +40,8 @@ type instantGroup struct {
 	isLeaderApplying bool
 	// frozenTime, unless zero, is the result of GetTime.
 	frozenTime time.Time
+	// isPeerGone is the site's verdict. Calls to the peer then fail.
+	isPeerGone, isFenced bool
 }
 
 func newSitePair(t testing.TB) *sitePair {
@@ -144,6 +146,10 @@ func (g *instantGroup) Propose(command []byte) {
 func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, error)) {
 	g.pair.messageCount += 2
 	peer := g.pair.groups[g.site.GetPeer()]
+	if g.isPeerGone || peer.isPeerGone {
+		g.postEvent(func() { done(nil, errPeerRefused) })
+		return
+	}
 	peer.postEvent(func() {
 		peer.replicas[0].HandleCall(decodeCall(mustEncode(call)), true, func(reply *Reply) {
 			g.postEvent(func() { done(cloneMessage(reply), nil) })
@@ -161,6 +167,8 @@ func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, _ bool, done func(error)) {
 	g.postEvent(func() { done(nil) })
 }
 
+func (*instantGroup) RequestGrant(witness.GrantRequest, func(witness.Grant)) {}
+
 func (*instantGroup) QueryGrants(func(witness.GrantState, error)) {}
 
 func (*instantGroup) GetRestartEpoch() uint64       { return 0 }
@@ -176,7 +184,8 @@ func (*instantGroup) HasDoubtfulFiles() bool      { return false }
 func (*instantGroup) HasLeaderLease() bool        { return true }
 func (*instantGroup) GetPinEpoch() uint64         { return 1 }
 func (*instantGroup) ScheduleFlush(time.Duration) {}
-func (*instantGroup) IsPeerSiteGone() bool        { return false }
+func (g *instantGroup) IsPeerSiteGone() bool      { return g.isPeerGone }
+func (g *instantGroup) IsFenced() bool            { return g.isFenced }
 func (*instantGroup) IsDraining() bool            { return false }
 
 func (g *instantGroup) GetTime() time.Time { return cmp.Or(g.frozenTime, time.Now()) }

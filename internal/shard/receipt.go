@@ -49,6 +49,7 @@ func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, ste
 	isConfirmationOld := !o.awaitsPeer && !o.hasBeenAppended && !o.isForwarded && o.probeResult == nil && !o.isExpiry()
 	isTwoSite = isTwoSite && !isConfirmationOld
 	switch {
+	case !isTwoSite && e.operations.refuseIfFenced(o):
 	case !e.ensureLeadership(o):
 	case isConfirmationOld && !e.peer.isAbsent:
 		e.lease.waiters = append(e.lease.waiters, o.suspend())

@@ -239,7 +239,9 @@ func (e *operationEvaluator) addAppends(command *Command) func(*outcome) {
 			case o.isDenial:
 				e.operations.evaluateOperation(o)
 			case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD && result.isAppended[index]:
-				e.operations.finishOperation(o, &Result{})
+				if !e.operations.refuseIfFenced(o) {
+					e.operations.finishOperation(o, &Result{})
+				}
 			default:
 				o.hasBeenAppended = result.isAppended[index]
 				// An appended request now finds its own step, as any repeat would.

@@ -153,6 +153,10 @@ func (r *hostedReplica) IsDraining() bool {
 	return r.host.options.GetMap().GetSiteMode() == service.ModeDraining
 }
 
+func (r *hostedReplica) IsFenced() bool {
+	return r.host.options.GetMap().GetSiteMode() == service.ModeFenced
+}
+
 func (r *hostedReplica) GetPinEpoch() uint64 { return r.host.options.GetMap().GetEpoch() }
 
 func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {

@@ -252,6 +252,8 @@ func (p *process) IsPeerSiteGone() bool {
 
 func (p *process) IsDraining() bool { return p.isDraining }
 
+func (*process) IsFenced() bool { return false }
+
 func (p *process) GetPinEpoch() uint64 { return p.pinEpoch }
 
 func (*process) PrefetchPins([]ids.FileInfo) {}

@@ -129,7 +129,8 @@ func TestStopIsSafeOnlyWithTwoOtherCurrentCopies(t *testing.T) {
 	waitForVerdict(2)
 	site.crashNodes(3)
 	site.writeValue()
-	waitForVerdict(2, "the site map would have no quorum of current replicas",
+	waitForVerdict(2, "only 1 of the site's 3 members would run, which is no majority; start or decommission those that are down",
+		"the site map would have no quorum of current replicas",
 		"4 of the shards, including [0 1 2 3], would have no quorum of current replicas",
 		"1024 of the file groups, including [0 1 2 3 4], would have fewer than 2 current copies")
 	waitForVerdict(3)

@@ -15,6 +15,8 @@ type reports struct {
 	isFull    map[ids.NodeID]bool
 	files     map[fileReplica]*FileProgressRecord
 	ledGroups map[uint32]*LedGroup
+	// askedNodes holds the nodes that were up.
+	askedNodes, repliedNodes []ids.NodeID
 }
 
 type fileReplica struct {
@@ -83,12 +85,14 @@ func (r reports) hasAllCopies(id ids.FileGroup, node ids.NodeID) bool {
 func (m *Manager) collectReports(ctx context.Context, nodes []ids.NodeID, isComplete bool) reports {
 	collected, payload := newReports(), encodeMessage(&ReportRequest{IsComplete: isComplete})
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) })
+	collected.askedNodes = nodes
 	for reply := range m.callNodes(ctx, nodes, methodGetReport, callTimeout, func(ids.NodeID) []byte { return payload }) {
 		report := new(Report)
 		if err := errors.Join(reply.err, report.UnmarshalVT(reply.payload)); err != nil {
 			m.logger.Debug("a node's report is unavailable", "error", err)
 			continue
 		}
+		collected.repliedNodes = append(collected.repliedNodes, reply.node)
 		collected.addReport(reply.node, report)
 	}
 	return collected

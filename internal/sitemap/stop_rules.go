@@ -18,6 +18,9 @@ const (
 
 // findStopHazards returns one sentence per kind of group and hazard, in a fixed order.
 func findStopHazards(current *Map, node ids.NodeID, collected reports) (reasons []string) {
+	if hazard := findMajorityHazard(current, node, collected); hazard != "" {
+		reasons = append(reasons, hazard)
+	}
 	shards, fileGroups := map[string][]int{}, map[string][]int{}
 	for id, group := range current.record.iterateGroups() {
 		switch hazard := findRaftHazard(group, node, collected.ledGroups[uint32(id)]); {
@@ -34,6 +37,16 @@ func findStopHazards(current *Map, node ids.NodeID, collected reports) (reasons 
 		}
 	}
 	return slices.Concat(reasons, describeHazards("shards", shards), describeHazards("file groups", fileGroups))
+}
+
+// findMajorityHazard returns "" if most members run without node, or node is down. A site needs that majority to
+// serve and to find its peer gone, even if the other members hold no replica.
+func findMajorityHazard(current *Map, node ids.NodeID, collected reports) string {
+	remainingCount := len(slices.DeleteFunc(slices.Clone(collected.repliedNodes), func(other ids.NodeID) bool { return other == node }))
+	if !slices.Contains(collected.askedNodes, node) || isMajority(remainingCount, len(current.nodes)) {
+		return ""
+	}
+	return fmt.Sprintf("only %d of the site's %d members would run, which is no majority; start or decommission those that are down", remainingCount, len(current.nodes))
 }
 
 func describeHazards(kind string, hazards map[string][]int) (reasons []string) {
