@@ -6,8 +6,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/iobuffer"
@@ -19,13 +21,19 @@ import (
 // maxConcurrentParts bounds the buffered parts of one request that wait for their disk commit.
 const maxConcurrentParts = 32
 
+// maxConcurrentPartBytes bounds the size of those parts, so that one request cannot congest the link between the sites.
+const maxConcurrentPartBytes = 2 * transferBufferSize
+
 // partStager passes the file parts of one request to the store.
 type partStager struct {
 	call   *call
 	ctx    context.Context
 	target service.StageTarget
 	// group is nil if the request lists only one hash, which is then staged directly.
-	group *errgroup.Group
+	group      *errgroup.Group
+	partBudget *semaphore.Weighted
+	// stagedBytes is the size of the parts that the store has accepted.
+	stagedBytes atomic.Int64
 	// references has one entry for each distinct hash in the request.
 	references []fileReference
 	// staged never grows beyond its capacity, so goroutines can hold pointers into it.
@@ -64,6 +72,7 @@ func (c *call) stageParts(parts *partReader, target service.StageTarget) ([]serv
 	}
 	s.group, s.ctx = errgroup.WithContext(c.ctx)
 	s.group.SetLimit(maxConcurrentParts)
+	s.partBudget = semaphore.NewWeighted(maxConcurrentPartBytes)
 	readErr := s.readParts(parts)
 	// A failed goroutine cancels s.ctx, so its error is the cause of readErr.
 	return s.staged, cmp.Or(s.group.Wait(), readErr)
@@ -104,7 +113,7 @@ func (s *partStager) stagePart(content service.FileContent) error {
 	result := &s.staged[len(s.staged)-1]
 	memory, account := s.call.Admission.Memory, s.call.account
 	if len(s.staged) == len(s.references) || memory.ReserveAmount(account, transferBufferSize) != nil {
-		return s.stageFile(content, result)
+		return s.streamPart(content, result)
 	}
 	buffer := transferBuffers.Get().(*[transferBufferSize]byte)
 	releaseBuffer := func() {
@@ -114,9 +123,16 @@ func (s *partStager) stagePart(content service.FileContent) error {
 	prefix, err := iobuffer.AppendToCapacity(buffer[:0], content.Body)
 	if err == nil && len(prefix) < cap(prefix) {
 		content.Body = bytes.NewReader(prefix)
+		target, size := s.target, int64(len(prefix))
+		if err := s.partBudget.Acquire(s.ctx, size); err != nil {
+			releaseBuffer()
+			return err
+		}
+		s.target.PrecedingBytes += size
 		s.group.Go(func() error {
 			defer releaseBuffer()
-			return s.stageFile(content, result)
+			defer s.partBudget.Release(size)
+			return s.stageFile(target, content, result)
 		})
 		return nil
 	}
@@ -125,12 +141,18 @@ func (s *partStager) stagePart(content service.FileContent) error {
 		return err
 	}
 	content.Body = io.MultiReader(bytes.NewReader(prefix), content.Body)
-	return s.stageFile(content, result)
+	return s.streamPart(content, result)
 }
 
-func (s *partStager) stageFile(content service.FileContent, result *service.StagedFile) (err error) {
-	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, s.target, content); err == nil {
-		progress.ReportFile(s.ctx, result.Size)
+func (s *partStager) streamPart(content service.FileContent, result *service.StagedFile) error {
+	err := s.stageFile(s.target, content, result)
+	s.target.PrecedingBytes += result.Size
+	return err
+}
+
+func (s *partStager) stageFile(target service.StageTarget, content service.FileContent, result *service.StagedFile) (err error) {
+	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, target, content); err == nil {
+		progress.ReportFile(s.ctx, s.stagedBytes.Add(result.Size))
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// minWriteCost is the number of bytes that the index entry and messages of one file count as.
 	minWriteCost = 4 << 10
 )
+
+var errAlreadyDurable = errors.New("another transfer has made the file durable at this site")
 
 // BacklogFetcher fetches owed files with the capacity that live traffic leaves.
 type BacklogFetcher struct {
@@ -248,10 +251,17 @@ func getWriteCost(read *chunkRead) int64 {
 // copyBatchToSite writes a batch of splitBatches to this site at backlog priority. It returns the failed files.
 func (f *BacklogFetcher) copyBatchToSite(ctx context.Context, batch []ids.FileInfo, source batchSource) []ids.FileInfo {
 	if file := batch[0]; file.Size > pack.ChunkSize {
-		err := f.downloader.copyLargeFile(ctx, file, source.readChunk, func() transfer.Sink {
+		readChunk := func(ctx context.Context, read *chunkRead) error {
+			// A live fetch or push overtakes the paced copy.
+			if unpinned, _ := f.resolver.findUnpinned(ctx, batch); len(unpinned) == 0 {
+				return errAlreadyDurable
+			}
+			return source.readChunk(ctx, read)
+		}
+		err := f.downloader.copyLargeFile(ctx, file, readChunk, func() transfer.Sink {
 			return f.quorum.openVerifiedSiteWrite(transport.ChannelBulkBacklog, file.Key)
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, errAlreadyDurable) {
 			return batch
 		}
 		return nil

@@ -34,6 +34,12 @@ func getFetchCost(size int64) int64 {
 // site. The flight ends with errAbsent if neither has one.
 func (p *PeerReplicator) startFetch(file ids.FileInfo) *flight {
 	return p.startFlight(&p.fetches, file.Key, func(ctx context.Context, state *flight) error {
+		if file.Size > pack.ChunkSize {
+			if err := state.acquireBudget(ctx, p.largeFetchSlots, 1); err != nil {
+				return err
+			}
+			defer p.largeFetchSlots.Release(1)
+		}
 		first, isAtPeer, err := p.fetchFirstChunk(ctx, file, state)
 		if err != nil || first.answer <= pack.ChunkSize {
 			return err
@@ -44,7 +50,7 @@ func (p *PeerReplicator) startFetch(file ids.FileInfo) *flight {
 				read.answer, read.data = state.firstChunk.answer, state.firstChunk.data
 				return nil
 			case isAtPeer:
-				return p.readFromPeer(ctx, transport.ChannelBulkStream, read)
+				return p.fetchFromPeer(ctx, transport.ChannelBulkStream, read)
 			default:
 				return p.downloader.readLiveChunk(ctx, read)
 			}
@@ -58,7 +64,7 @@ func (p *PeerReplicator) startFetch(file ids.FileInfo) *flight {
 // fetchFirstChunk publishes the first chunk in state, and stores it if it is the whole file.
 func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo, state *flight) (read *chunkRead, isAtPeer bool, err error) {
 	cost := getFetchCost(file.Size)
-	if err := p.fetchBudget.Acquire(ctx, cost); err != nil {
+	if err := state.acquireBudget(ctx, p.fetchBudget, cost); err != nil {
 		return nil, false, err
 	}
 	defer p.fetchBudget.Release(cost)
@@ -66,7 +72,7 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 	p.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{read})
 	if isAtPeer = !read.answer.isHeld(); isAtPeer {
 		siteAnswer := read.answer
-		if err := p.readFromPeer(ctx, transport.ChannelBulk, read); err != nil {
+		if err := p.fetchFromPeer(ctx, transport.ChannelBulk, read); err != nil {
 			return nil, false, err
 		}
 		if siteAnswer == answerAbsent && read.answer == answerAbsent {

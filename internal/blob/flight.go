@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
@@ -15,7 +17,7 @@ const (
 	maxFlightCount = 4096
 	// maxFlightsPerCall keeps one call with many files from taking all flights.
 	maxFlightsPerCall = 128
-	// flightTimeout is the time without progress after which a flight ends.
+	// flightTimeout is the time without progress after which a flight ends. Calls to the peer site have their own timeouts instead.
 	flightTimeout = 10 * time.Second
 	// progressInterval is the period at which a flight's progress reaches its waiters.
 	progressInterval = 250 * time.Millisecond
@@ -37,6 +39,8 @@ type flight struct {
 	finished   chan struct{}
 	err        error
 	chunkCount atomic.Int64
+	// queuedContext is the flight's context while it waits in acquireBudget, and otherwise nil.
+	queuedContext atomic.Pointer[context.Context]
 }
 
 // startFlight returns the running flight of key, or starts one with run.
@@ -87,23 +91,47 @@ func (f *flight) observeReads(read chunkSource) chunkSource {
 	}
 }
 
+// acquireBudget times out only if the flight has had no waiter for flightTimeout. It precedes the first byte, so nothing is lost then.
+func (f *flight) acquireBudget(ctx context.Context, budget *semaphore.Weighted, cost int64) error {
+	f.queuedContext.Store(&ctx)
+	defer f.queuedContext.Store(nil)
+	defer progress.Report(ctx)
+	return budget.Acquire(ctx, cost)
+}
+
 func (f *flight) waitUntilFinished(ctx context.Context) error {
+	return waitForFirstFlight(ctx, []*flight{f})
+}
+
+// waitForFirstFlight returns the result of flights[0]. That one may be queued behind the others, so the chunks of all are progress.
+func waitForFirstFlight(ctx context.Context, flights []*flight) error {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	// The only chunk of a small file is no progress by itself.
-	for reportedCount := max(f.chunkCount.Load(), 1); ; {
+	for reportedCount := pollFlights(flights); ; {
 		select {
-		case <-f.finished:
-			return f.err
+		case <-flights[0].finished:
+			return flights[0].err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
-			if count := f.chunkCount.Load(); count > reportedCount {
+			if count := pollFlights(flights); count > reportedCount {
 				reportedCount = count
 				progress.Report(ctx)
 			}
 		}
 	}
+}
+
+// pollFlights restarts the timeouts of the queued flights, and returns a count that rises with each transferred chunk.
+func pollFlights(flights []*flight) (chunkCount int64) {
+	for _, state := range flights {
+		if queued := state.queuedContext.Load(); queued != nil {
+			progress.Report(*queued)
+		}
+		// The only chunk of a small file is no progress by itself.
+		chunkCount += max(state.chunkCount.Load(), 1)
+	}
+	return chunkCount
 }
 
 // runFlights transfers files, maxFlightsPerCall at a time, and returns each one's error. Files that
@@ -116,7 +144,7 @@ func runFlights(ctx context.Context, files []ids.FileInfo, start func(ids.FileIn
 			flights[startedCount] = start(files[startedCount])
 		}
 		if errs[index] = ctx.Err(); errs[index] == nil {
-			errs[index], flights[index] = flights[index].waitUntilFinished(ctx), nil
+			errs[index], flights[index] = waitForFirstFlight(ctx, flights[index:startedCount]), nil
 		}
 		if errs[index] == nil {
 			finishedSize += files[index].Size

@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
@@ -33,8 +34,9 @@ type PeerReplicator struct {
 	fetches, pushes flightTable
 	resender        resender
 	// peerPins holds the files that were recently confirmed as durable and pinned at the peer site.
-	peerPins    recentTable
-	fetchBudget *semaphore.Weighted
+	peerPins recentTable
+
+	fetchBudget, pushBudget, directPushBudget, largeFetchSlots, largePushSlots *semaphore.Weighted
 }
 
 // openPeerWrite first waits for a congested link. It sends no stamp, since partner uses that of its own site.
@@ -68,6 +70,11 @@ func (p *PeerReplicator) readFromPeer(ctx context.Context, channel transport.Cha
 	return err
 }
 
+// fetchFromPeer is readFromPeer for a flight, which waits for as long as the connection delivers bytes.
+func (p *PeerReplicator) fetchFromPeer(ctx context.Context, channel transport.Channel, read *chunkRead) error {
+	return progress.RunUntimed(ctx, func() error { return p.readFromPeer(ctx, channel, read) })
+}
+
 // Push makes files that this site holds durable at the peer site, at live priority. A small file takes
 // one round trip. The error wraps ErrPeerGone if the peer site is gone.
 func (p *PeerReplicator) Push(ctx context.Context, files []ids.FileInfo) error {
@@ -93,19 +100,25 @@ func (p *PeerReplicator) startPush(file ids.FileInfo) *flight {
 	})
 }
 
+// pushFile asks before it sends more than maxDirectPushBytes, since an earlier attempt or the backlog may have delivered the file.
 func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight) error {
-	cost := getFetchCost(file.Size)
-	if file.Size > pack.ChunkSize {
-		// The lookup costs a round trip, but may save many. The window limits the bytes of the transfer.
+	budget, cost := p.directPushBudget, max(file.Size, minWriteCost)
+	if !budget.TryAcquire(cost) {
 		if isDurable, err := p.isDurableAtPeer(ctx, partner, file.Key); isDurable || err != nil {
 			return err
 		}
-		cost = 0
+		if budget = p.pushBudget; file.Size > pack.ChunkSize {
+			budget, cost = p.largePushSlots, 1
+		}
+		if err := state.acquireBudget(ctx, budget, cost); err != nil {
+			return err
+		}
 	}
-	if err := p.fetchBudget.Acquire(ctx, cost); err != nil {
-		return err
-	}
-	defer p.fetchBudget.Release(cost)
+	defer budget.Release(cost)
+	return progress.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state) })
+}
+
+func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight) error {
 	if _, isFound := p.peerPins.getSize(file.Key, 0); isFound {
 		return nil
 	}

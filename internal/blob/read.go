@@ -66,17 +66,27 @@ func (c *QuorumClient) readFromNode(ctx context.Context, node ids.NodeID, channe
 	if err != nil {
 		return err
 	}
-	defer release()
 	message := transfer.Message{Node: node, Channel: channel, Method: methodRead, Timeout: siteReadTimeout}
 	if c.isPeer(node) {
 		message.Timeout = peerCallTimeout
-	} else if channel == transport.ChannelBulk {
+	}
+	if channel == transport.ChannelBulk {
 		message.Channel = transport.ChannelBulkRead
 	}
 	if isLiveRead(channel, reads) {
 		message.LoadCounter, message.Load = c.selector.readLoad.getCounter(node), reads[0].estimateSize()
 	}
-	reply, err := c.links.BeginCall(message, encodeReads(channel, reads)).WaitForReply(ctx)
+	call := c.links.BeginCall(message, encodeReads(channel, reads))
+	reply, err := call.WaitForReply(ctx)
+	if ctx.Err() != nil && c.isPeer(node) {
+		// The reply to a canceled read still uses the link.
+		go func() {
+			<-call.GetFinished()
+			release()
+		}()
+	} else {
+		release()
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -290,6 +291,8 @@ func (r *Resolver) Check(ctx context.Context, files []ids.FileInfo) error {
 			return newNoAnswerError(file.Key)
 		}
 	}
+	// Nodes that check one envelope at the same time then fetch different files, and find the others at this site.
+	rand.Shuffle(len(missing), func(left, right int) { missing[left], missing[right] = missing[right], missing[left] })
 	var lost []ids.FileInfo
 	for index, fetchErr := range r.peer.fetchFiles(ctx, missing, startTime) {
 		if file := missing[index]; errors.Is(fetchErr, errAbsent) {

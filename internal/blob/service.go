@@ -29,8 +29,14 @@ const (
 	maxTaskCount = 16384
 	// maxReadAheadChunks is shared by all readers, so that slow clients hold one chunk each.
 	maxReadAheadChunks = 128
-	// maxFetchBytes covers fetches and pushes, and keeps their replies below the transport's queue limit.
+	// maxFetchBytes keeps the first chunks of fetches below the transport's queue limit.
 	maxFetchBytes = 24 << 20
+	// maxPushBytes bounds the small pushed files in flight, behind which uploads queue. It allows 70 MB/s at a 30 ms round trip.
+	maxPushBytes = 2 << 20
+	// maxDirectPushBytes bounds the further files in flight that are pushed without a lookup at the peer site.
+	maxDirectPushBytes = 256 << 10
+	// maxLargeTransfers is the number of files over one chunk that are fetched at a time, and also that are pushed.
+	maxLargeTransfers = 4
 )
 
 // Options configures a Service. The functions must be fast and safe for concurrent use.
@@ -97,7 +103,8 @@ func connectComponents(shared *environment) *Service {
 	*s.Quorum = QuorumClient{environment: shared, local: s.Local, selector: s.selector, downloader: s.Downloader}
 	*s.Peer = PeerReplicator{
 		environment: shared, selector: s.selector, quorum: s.Quorum, downloader: s.Downloader,
-		fetchBudget: semaphore.NewWeighted(maxFetchBytes),
+		fetchBudget: semaphore.NewWeighted(maxFetchBytes), pushBudget: semaphore.NewWeighted(maxPushBytes), directPushBudget: semaphore.NewWeighted(maxDirectPushBytes),
+		largeFetchSlots: semaphore.NewWeighted(maxLargeTransfers), largePushSlots: semaphore.NewWeighted(maxLargeTransfers),
 	}
 	*s.Backlog = BacklogFetcher{
 		environment: shared, selector: s.selector, quorum: s.Quorum, downloader: s.Downloader, resolver: s.Resolver, losses: s.Losses,

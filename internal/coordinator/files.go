@@ -112,7 +112,7 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 	if err != nil {
 		return service.StagedFile{}, err
 	}
-	if err := waitBeforeStep(ctx, upload, upload.Size); err != nil {
+	if err := waitBeforeStep(ctx, upload, target.PrecedingBytes+upload.Size); err != nil {
 		return service.StagedFile{}, err
 	}
 	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload}}, nil

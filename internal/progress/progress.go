@@ -29,6 +29,8 @@ type operation struct {
 	queueTime   atomic.Int64
 	isSuspended atomic.Bool
 	isPaused    atomic.Bool
+	// untimedCount is the number of running calls of RunUntimed.
+	untimedCount atomic.Int32
 }
 
 func (o *operation) Value(key any) any {
@@ -39,7 +41,7 @@ func (o *operation) Value(key any) any {
 }
 
 func (o *operation) getRemainingTime() time.Duration {
-	if o.isSuspended.Load() {
+	if o.isSuspended.Load() || o.untimedCount.Load() > 0 {
 		return o.timeout
 	}
 	if o.isPaused.Load() {
@@ -173,6 +175,16 @@ func Suspend(ctx context.Context) { setSuspended(ctx, true) }
 func Resume(ctx context.Context) {
 	Report(ctx)
 	setSuspended(ctx, false)
+}
+
+// RunUntimed is Suspend and Resume around work that has a timeout of its own. Calls may overlap.
+func RunUntimed(ctx context.Context, work func() error) error {
+	if found, ok := ctx.Value(contextKey{}).(*operation); ok {
+		found.untimedCount.Add(1)
+		defer found.untimedCount.Add(-1)
+		defer Report(ctx)
+	}
+	return work()
 }
 
 func setSuspended(ctx context.Context, isSuspended bool) {

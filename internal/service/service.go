@@ -79,6 +79,8 @@ type StageTarget struct {
 	// Key is zero for a create, whose key follows from the idempotency key and the id of Request.
 	Key     ids.EnvelopeKey
 	Request *envelope.Request
+	// PrecedingBytes is the size of the earlier files in the same request.
+	PrecedingBytes int64
 }
 
 // StagedFile is a file that arrived in the same request as the step that references it.

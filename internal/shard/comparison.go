@@ -63,7 +63,8 @@ func (c *confirmer) observeComparison(peer *Header) (isComplete bool) {
 // forgetPeerRun drops what the leader has received from the peer and not committed.
 func (c *confirmer) forgetPeerRun() {
 	l := c.leader
-	l.peer.report, l.lease.expiry, l.express.confirmedVersions = nil, time.Time{}, nil
+	l.peer.report, l.lease.expiry = nil, time.Time{}
+	l.express.forgetConfirmations()
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
 	l.express.refuseCopies()
 	l.sender.resetStream()

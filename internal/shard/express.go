@@ -1,11 +1,13 @@
 package shard
 
 import (
-	"math"
 	"slices"
 
 	"serafin.example/store/internal/ids"
 )
+
+// maxExpressPieceSize is the size of steps after which an express copy continues in another call.
+const maxExpressPieceSize = 256 << 10
 
 // expressReplicator holds both ends of the express path, by which final steps and their files reach the
 // peer ahead of a backlog.
@@ -18,6 +20,10 @@ type expressReplicator struct {
 
 	// confirmedVersions maps an envelope to the version up to which the peer holds its steps and files.
 	confirmedVersions map[ids.EnvelopeKey]uint32
+	// generation rises whenever confirmedVersions becomes invalid, and with it the calls in flight.
+	generation uint64
+	// waiters has an entry for each envelope with a call in flight: the callbacks of the operations that wait for it.
+	waiters map[ids.EnvelopeKey][]func(error)
 	// received holds copies whose files are here, until they are proposed.
 	received []receivedCopy
 }
@@ -29,30 +35,70 @@ func (x *expressReplicator) recordConfirmation(key ids.EnvelopeKey, version uint
 	x.confirmedVersions[key] = max(x.confirmedVersions[key], version)
 }
 
-// sendExpress sends the peer what it may lack of steps, and resumes the operation when the peer holds it.
+func (x *expressReplicator) forgetConfirmations() {
+	x.confirmedVersions = nil
+	x.generation++
+}
+
+// sendExpress sends the next piece of what the peer may lack of steps, unless a piece of the envelope is in flight.
+// The operation is evaluated again after that piece, whose confirmation counts even if the operation has ended.
 func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps []historyStep) {
 	start := len(steps)
 	for start > int(x.confirmedVersions[key]) && !x.evaluator.isReplicated(steps[start-1].location) {
 		start--
 	}
-	missing, evidence := steps[start:], x.peer.getEvidence()
-	files := getStepFiles(key, missing)
-	request := &Express{Files: newFileReferences(files, false), EnvelopeKey: key[:]}
-	if last := missing[len(missing)-1].location; !x.protocol.IsAtBothSites(last, evidence) {
-		first := slices.IndexFunc(missing, func(step historyStep) bool { return !x.protocol.IsAtBothSites(step.location, evidence) })
-		copied, isFound := loadCompleteSteps(x.machine.storage, key, steps, start+first, math.MaxInt)
-		if !isFound {
-			x.operations.parkOperation(o)
-			return
-		}
-		request.Copy = &ExpressCopy{EnvelopeKey: key[:], Steps: getEncodedSteps(copied), Position: last.Position, TakeoverDoubt: x.protocol.TakeoverDoubt}
-	}
 	if !o.hasPushedFiles {
 		o.hasPushedFiles = true
-		x.evaluator.startPush(slices.DeleteFunc(files, func(file ids.FileInfo) bool { return o.isStaged(file.Key) }))
+		x.evaluator.startPush(o.removeStagedFiles(getStepFiles(key, steps[start:])))
 	}
-	resume := x.operations.awaitSuccess(o, func() { x.recordConfirmation(key, uint32(len(steps))) })
-	x.peer.callPeer(&Call{Express: request}, func(_ *Reply, err error) { resume(err) })
+	if waiters := x.waiters[key]; waiters != nil {
+		x.waiters[key] = append(waiters, x.operations.awaitSuccess(o, func() {}))
+		return
+	}
+	request, end := x.buildPiece(key, steps, start)
+	if request == nil {
+		x.operations.parkOperation(o)
+		return
+	}
+	if x.waiters == nil {
+		x.waiters = map[ids.EnvelopeKey][]func(error){}
+	}
+	x.waiters[key] = append(x.waiters[key], x.operations.awaitSuccess(o, func() {}))
+	generation := x.generation
+	x.peer.callPeer(&Call{Express: request}, func(_ *Reply, err error) {
+		if err == nil && generation == x.generation {
+			x.recordConfirmation(key, uint32(end))
+		}
+		waiters := x.waiters[key]
+		delete(x.waiters, key)
+		for _, resume := range waiters {
+			resume(err)
+		}
+	})
+}
+
+// buildPiece returns the request for steps[start:end], or nil if storage no longer has those steps.
+func (x *expressReplicator) buildPiece(key ids.EnvelopeKey, steps []historyStep, start int) (request *Express, end int) {
+	evidence := x.peer.getEvidence()
+	needsCopy := func(step historyStep) bool { return !x.protocol.IsAtBothSites(step.location, evidence) }
+	request, end = &Express{EnvelopeKey: key[:]}, len(steps)
+	if needsCopy(steps[end-1]) {
+		// The peer stores a copy under the log position of its last step, which the steps of one amendment share.
+		canEndAt := func(index int) bool {
+			return index == len(steps) || needsCopy(steps[index-1]) && steps[index-1].location.Position != steps[index].location.Position
+		}
+		request.Copy = &ExpressCopy{EnvelopeKey: key[:], TakeoverDoubt: x.protocol.TakeoverDoubt}
+		for end = start + slices.IndexFunc(steps[start:], needsCopy); len(request.Copy.Steps) == 0 || !canEndAt(end); {
+			copied, isFound := loadCompleteSteps(x.machine.storage, key, steps, end, maxExpressPieceSize)
+			if !isFound {
+				return nil, 0
+			}
+			request.Copy.Steps, end = append(request.Copy.Steps, getEncodedSteps(copied)...), end+len(copied)
+		}
+		request.Copy.Position = steps[end-1].location.Position
+	}
+	request.Files = newFileReferences(getStepFiles(key, steps[start:end]), false)
+	return request, end
 }
 
 func (x *expressReplicator) handleExpress(request *Express, reply func(*Reply)) {

@@ -117,7 +117,7 @@ func (l *leader) observeOutcome(result *outcome) {
 	l.operations.needsRestart = l.operations.needsRestart || result.hasRemovedSteps
 	l.operations.withdrawnCreates = append(l.operations.withdrawnCreates, result.withdrawnCreates...)
 	if result.hasRemovedSteps {
-		l.express.confirmedVersions = nil
+		l.express.forgetConfirmations()
 	}
 	if result.hasIndividualStep {
 		l.individualStepTime = l.now

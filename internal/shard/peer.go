@@ -217,7 +217,7 @@ func (p *peerView) forgetPeerGroup() {
 	p.observeEmptyPeer()
 	p.markPeerAbsent()
 	p.receiver.resetQueue(p.protocol.MirrorPosition)
-	p.express.confirmedVersions = nil
+	p.express.forgetConfirmations()
 	p.confirmer.forgetPeerGroup()
 }
 

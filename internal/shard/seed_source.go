@@ -12,7 +12,7 @@ import (
 
 const (
 	maxSeedPageSize = 256 << 10
-	// seedIdleTimeout releases the snapshot of a peer that stopped asking for pages.
+	// seedIdleTimeout releases the snapshot of a peer that sends neither page requests nor keep-alives.
 	seedIdleTimeout = 30 * time.Second
 	// cursorFiles starts the cursor of a page of files. The cursor of a page of rows is a storage key.
 	cursorFiles = 0xff
@@ -75,6 +75,9 @@ func (s *seedSource) awaitGrant() bool {
 
 func (s *seedSource) handleSeedRequest(request *SeedRequest, reply func(*Reply)) {
 	s.confirmer.isPeerRecovering = request.IsRecoveryRequested
+	if request.SeedId == s.seedID && s.seedID != 0 {
+		s.expiry = s.now.Add(seedIdleTimeout)
+	}
 	if s.machine.owesFiles() && !s.now.Before(s.nextWarning) {
 		s.nextWarning = s.now.Add(seedIdleTimeout)
 		slog.Warn("the peer's group is empty, but this site still owes files of it; if they are lost, run `serafin site declare-destroyed`",

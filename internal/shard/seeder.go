@@ -14,8 +14,10 @@ import (
 
 const (
 	seedRetryDelay = 100 * time.Millisecond
-	// maxPageFailures is the number of consecutive failures after which an attempt starts over.
+	// maxPageFailures is the number of consecutive refusals after which an attempt starts over.
 	maxPageFailures = 5
+	// seedKeepAliveInterval is the period at which an attempt that waits for a page renews the peer's snapshot.
+	seedKeepAliveInterval = seedIdleTimeout / 4
 	// sourcesLifetime spares most attempts a query of the whole site.
 	sourcesLifetime = 2 * time.Second
 )
@@ -53,6 +55,8 @@ type seedAttempt struct {
 	id           uint64
 	header       *Header
 	failureCount int
+	// keepAliveTime is when the next keep-alive is due. It is zero until the peer has a snapshot.
+	keepAliveTime time.Time
 	// isCompleting is set once the command that completes the seeding is proposed.
 	isCompleting bool
 }
@@ -70,6 +74,7 @@ func (s *seeder) flushWork() {
 		s.nextStage = s.startAttempt
 	}
 	if s.nextStage == nil {
+		s.keepSnapshotAlive()
 		return
 	}
 	if delay := s.nextStageTime.Sub(s.environment.GetTime()); delay > 0 {
@@ -79,6 +84,20 @@ func (s *seeder) flushWork() {
 	stage := s.nextStage
 	s.nextStage = nil
 	stage()
+	s.keepSnapshotAlive()
+}
+
+// keepSnapshotAlive covers a page that waits behind those of other shards for longer than seedIdleTimeout.
+func (s *seeder) keepSnapshotAlive() {
+	now := s.environment.GetTime()
+	if s.attempt == nil || s.attempt.keepAliveTime.IsZero() || s.nextStage != nil {
+		return
+	}
+	if !now.Before(s.attempt.keepAliveTime) {
+		s.attempt.keepAliveTime = now.Add(seedKeepAliveInterval)
+		s.callPeer(&Call{SeedRequest: &SeedRequest{SeedId: s.attempt.id, IsRecoveryRequested: s.environment.IsRecoveryRequested()}}, func(*Reply) {})
+	}
+	s.environment.ScheduleFlush(s.attempt.keepAliveTime.Sub(now))
 }
 
 // handleCall answers "empty", which entitles site a to start a new shard. So the answer to a seed
@@ -300,6 +319,7 @@ func (s *seeder) requestSeed(expectedClosed uint64) {
 		slog.Info("seeding the shard from the peer site", "shard", s.machine.options.Shard)
 		s.attempt.header = cloneMessage(reply.SeedHeader)
 		s.completeHeader(s.attempt.header)
+		s.attempt.keepAliveTime = s.environment.GetTime().Add(seedKeepAliveInterval)
 		s.requestPage(nil)
 	})
 }
@@ -317,6 +337,9 @@ func (s *seeder) requestPage(cursor []byte) {
 		case page != nil && !reply.IsRefused:
 			attempt.failureCount = 0
 			s.installPage(page)
+		case reply == nil && !s.isPeerDestroyed():
+			// Only a refusal shows that the peer has dropped the snapshot.
+			s.retryStage(func() { s.requestPage(cursor) })
 		case attempt.failureCount < maxPageFailures:
 			attempt.failureCount++
 			s.retryStage(func() { s.requestPage(cursor) })

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +70,41 @@ func TestSeedingWaitsForTheNodeThatMayHaveALostTakeover(t *testing.T) {
 		s.startSeeding(&Report{})
 		require.Equal(t, index == 0, len(s.proposer.inFlight) == 0, "%+v", test)
 	}
+}
+
+// manualPeerGroup leaves the clock and the replies of the peer to the test.
+type manualPeerGroup struct {
+	emptyGroup
+	currentTime time.Time
+	calls       []*Call
+	callbacks   []func(*Reply, error)
+}
+
+func (g *manualPeerGroup) GetTime() time.Time        { return g.currentTime }
+func (*manualPeerGroup) ScheduleFlush(time.Duration) {}
+func (*manualPeerGroup) IsPeerSiteGone() bool        { return false }
+func (g *manualPeerGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, error)) {
+	g.calls, g.callbacks = append(g.calls, call), append(g.callbacks, done)
+}
+
+func TestSeedingKeepsItsCursorAndSnapshotWhileAPageIsLate(t *testing.T) {
+	group, cursor := &manualPeerGroup{currentTime: time.Now()}, []byte("cursor")
+	attempt := &seedAttempt{id: 7, keepAliveTime: group.currentTime.Add(seedKeepAliveInterval)}
+	s := &seeder{environment: group, machine: &machine{header: &Header{}}, attempt: attempt}
+	s.requestPage(cursor)
+	for index := range 2 * maxPageFailures {
+		group.callbacks[index](nil, os.ErrDeadlineExceeded)
+		require.Same(t, attempt, s.attempt)
+		group.currentTime = group.currentTime.Add(seedRetryDelay)
+		s.flushWork()
+		require.Equal(t, cursor, group.calls[index+1].SeedPageRequest.Cursor)
+	}
+
+	group.calls, group.currentTime = nil, group.currentTime.Add(seedKeepAliveInterval)
+	s.flushWork()
+	require.Len(t, group.calls, 1)
+	source := newSitePair(t).groups[ids.SiteA].replicas[0].leader.source
+	source.seedID = attempt.id
+	source.handleSeedRequest(group.calls[0].SeedRequest, func(reply *Reply) { require.True(t, reply.IsRefused) })
+	require.Equal(t, source.now.Add(seedIdleTimeout), source.expiry)
 }

@@ -128,7 +128,7 @@ func (r *hostedReplica) CallPeer(call *shard.Call, timeout time.Duration, done f
 			r.host.options.Transport.PrepareConnection(leader, transport.ChannelRecord)
 		}
 	}
-	r.host.router.startCall(peerSite, r.shard, call, timeout, func(reply *shard.Reply, err error) {
+	r.host.router.startPeerCall(r.shard, call, timeout, func(reply *shard.Reply, err error) {
 		deliverReply := func() {
 			r.replyMutex.Lock()
 			defer r.replyMutex.Unlock()

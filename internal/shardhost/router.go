@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/transport"
@@ -35,7 +37,8 @@ type router struct {
 	host *Host
 	self ids.NodeID
 	// leaders caches the last known leader, by site and shard.
-	leaders [2][]atomic.Uint32
+	leaders       [2][]atomic.Uint32
+	transferSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// inFlight holds the calls that a node has not answered. The timer runs while it is not empty.
@@ -63,7 +66,7 @@ type routedCall struct {
 }
 
 func newRouter(host *Host) *router {
-	r := &router{host: host, self: host.options.Transport.GetSelf(), inFlight: map[*routedCall]struct{}{}}
+	r := &router{host: host, self: host.options.Transport.GetSelf(), inFlight: map[*routedCall]struct{}{}, transferSlots: semaphore.NewWeighted(maxTransferCalls)}
 	for site := range r.leaders {
 		r.leaders[site] = make([]atomic.Uint32, host.options.ShardCount)
 	}
@@ -126,7 +129,7 @@ func getChannel(call *shard.Call) transport.Channel {
 	switch {
 	case call.Shipment != nil:
 		return transport.ChannelRecord
-	case call.SeedPageRequest != nil:
+	case isTransferCall(call):
 		return transport.ChannelSnapshot
 	default:
 		return transport.ChannelRequest
@@ -247,7 +250,7 @@ func (r *router) checkCalls() {
 	r.mutex.Lock()
 	for routed := range r.inFlight {
 		switch {
-		case now.After(routed.deadline):
+		case now.After(routed.deadline) && (routed.site == r.self.GetSite() || !isTransferCall(routed.call)):
 			failed[routed] = transport.ErrTimeout
 		case r.isCutOff(routed):
 			failed[routed] = errIsolated

@@ -171,14 +171,26 @@ func (b *Backlog) Pull(ctx context.Context, node ids.NodeID, request []byte) ([]
 	return state.data, nil
 }
 
+// acquireTurn reports false if ctx has ended. Meanwhile it renews the export with empty reads, since the pulls before it may outlast exportTimeout.
+func (b *Backlog) acquireTurn(ctx context.Context, state *pull) bool {
+	for {
+		select {
+		case b.turn <- struct{}{}:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(exportTimeout / 3):
+			b.startExportRead(state, 0, 0, func([]byte, error) {})
+		}
+	}
+}
+
 // requestFragments returns when all fragments are requested or ctx has ended.
 func (b *Backlog) requestFragments(ctx context.Context, state *pull) {
-	select {
-	case b.turn <- struct{}{}:
-		defer func() { <-b.turn }()
-	case <-ctx.Done():
+	if !b.acquireTurn(ctx, state) {
 		return
 	}
+	defer func() { <-b.turn }()
 	for offset := 0; offset < len(state.data) && ctx.Err() == nil; {
 		b.pacerMutex.Lock()
 		now := time.Since(b.origin)
@@ -200,12 +212,16 @@ func (b *Backlog) requestFragments(ctx context.Context, state *pull) {
 	}
 }
 
-func (b *Backlog) requestFragment(state *pull, offset, size int, sendTime time.Duration) {
+func (b *Backlog) startExportRead(state *pull, offset, size int, done func([]byte, error)) {
 	request := binary.BigEndian.AppendUint64(make([]byte, 0, exportReadSize), state.id)
 	request = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(request, uint32(offset)), uint32(size))
-	state.pendingFragments.Add(1)
 	message := Message{Node: state.node, Channel: transport.ChannelBulkBacklog, Method: methodReadExport, Timeout: backlogCallTimeout}
-	b.links.StartCall(message, func(fragment []byte, err error) {
+	b.links.StartCall(message, done, request)
+}
+
+func (b *Backlog) requestFragment(state *pull, offset, size int, sendTime time.Duration) {
+	state.pendingFragments.Add(1)
+	b.startExportRead(state, offset, size, func(fragment []byte, err error) {
 		defer state.pendingFragments.Done()
 		b.pacerMutex.Lock()
 		b.pacer.FinishFragment(time.Since(b.origin), sendTime, size, err == nil)
@@ -219,5 +235,5 @@ func (b *Backlog) requestFragment(state *pull, offset, size int, sendTime time.D
 		default:
 			copy(state.data[offset:], fragment)
 		}
-	}, request)
+	})
 }

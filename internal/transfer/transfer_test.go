@@ -149,3 +149,14 @@ func TestConcurrentPullsReturnTheirReplies(t *testing.T) {
 	defer server.exportMutex.Unlock()
 	require.Zero(t, server.exportedBytes)
 }
+
+func TestQueuedPullRenewsItsExport(t *testing.T) {
+	pair := newTestPair(t)
+	server := NewBacklog(pair.server, pacing.NewPacer(), func(request []byte, done func([]byte, error)) { done(request, nil) })
+	client := NewBacklog(pair.client, pacing.NewPacer(), nil)
+	client.turn <- struct{}{}
+	time.AfterFunc(exportTimeout+2*time.Second, func() { <-client.turn })
+	reply, err := client.Pull(t.Context(), server.links.self, []byte("content"))
+	require.NoError(t, err)
+	require.Equal(t, "content", string(reply))
+}

@@ -26,13 +26,8 @@ type pendingCall struct {
 	timer      atomic.Pointer[time.Timer]
 	connection *connection
 	id         uint32
-}
-
-// startTimer does nothing for a nil call or a zero timeout.
-func (p *pendingCall) startTimer(timeout time.Duration) {
-	if p != nil && timeout != 0 {
-		p.timer.Store(time.AfterFunc(timeout, func() { p.finish(nil, ErrTimeout) }))
-	}
+	// startTime is a reading of monotime, or 0 for a call without a timeout.
+	startTime time.Duration
 }
 
 func (p *pendingCall) finish(payload []byte, err error) {
@@ -52,7 +47,8 @@ func (p *pendingCall) finish(payload []byte, err error) {
 type connection struct {
 	peer ids.NodeID
 	// failed is closed when the connection fails.
-	failed chan struct{}
+	failed   chan struct{}
+	progress connectionProgress
 
 	mutex sync.Mutex
 	// wakeWriter is nil until the handshake has completed. It must not block.

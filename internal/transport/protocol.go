@@ -30,9 +30,9 @@ const (
 	ChannelBulkStream
 	// ChannelBulkBacklog carries files for catch-up and repair.
 	ChannelBulkBacklog
-	// ChannelSnapshot carries snapshots of records.
+	// ChannelSnapshot carries snapshots of records, and large express copies.
 	ChannelSnapshot
-	// ChannelBulkRead carries the first chunks of reads inside a site, which are too long for the event loop.
+	// ChannelBulkRead carries the first chunks of reads, which are too long for the event loop.
 	ChannelBulkRead
 	// ChannelBulkWrite is the first of WriteLaneCount channels for the written files that a request waits for.
 	ChannelBulkWrite

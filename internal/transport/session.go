@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/connlimit"
 	"serafin.example/store/internal/dialer"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/rawsocket"
 )
 
@@ -71,6 +72,12 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	}
 	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
 	raw.onRead = monitor.recordResponse
+	if t.hasProgressTimeouts(key) {
+		raw.onRead = func() {
+			monitor.recordResponse()
+			outbound.progress.readTime.Store(int64(monotime.ReadClock()))
+		}
+	}
 	return t.runVersionedSession(&session{
 		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse, isOutbound: true,
 		handleFrame: func(received frame) { deliverReply(outbound, received) },
@@ -78,8 +85,12 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 }
 
 func deliverReply(outbound *connection, received frame) {
-	switch call := outbound.takeCall(received.callID); {
-	case call == nil:
+	call := outbound.takeCall(received.callID)
+	if call == nil {
+		return
+	}
+	outbound.progress.answeredStartTime.Store(int64(call.startTime))
+	switch {
 	case received.kind == frameReply:
 		call.finish(received.payload, nil)
 	case received.kind == frameRefusal && strings.Contains(string(received.payload), ErrNoHandler.Error()):
