@@ -4,6 +4,7 @@ package dialer
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,9 +15,25 @@ const dialInterval = 200 * time.Millisecond
 // maxAttemptCount bounds the sockets of a dial without a deadline.
 const maxAttemptCount = 10
 
-// DialContext is net.Dialer.DialContext with further attempts while none is answered.
+// DialContext is net.Dialer.DialContext with further attempts while none is answered. It waits only for the first
+// lookup of a host.
 func DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return dialRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	hostAddresses, err := hosts.resolveHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	var attemptCount atomic.Int32
+	return dialRepeatedly(ctx, func(ctx context.Context) (tcp net.Conn, err error) {
+		firstIndex := int(attemptCount.Add(1) - 1)
+		for offset := 0; offset < len(hostAddresses) && tcp == nil; offset++ {
+			tcp, err = new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(hostAddresses[(firstIndex+offset)%len(hostAddresses)], port))
+		}
+		return tcp, err
+	})
 }
 
 // dialRepeatedly returns the first outcome of attempts that start every dialInterval. dial must end with its context.
