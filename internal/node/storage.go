@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/datadir"
+	"serafin.example/store/internal/diskwatch"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/sitemap"
@@ -38,6 +40,9 @@ func (n *node) openStorage() error {
 		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
 	}
 	n.closeOnStop(n.packs)
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	n.cleanups = append(n.cleanups, endLifetime)
+	go diskwatch.WatchDisk(lifetime, n.dataDirectory, stopProcess)
 	return nil
 }
 

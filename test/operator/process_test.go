@@ -2,10 +2,12 @@ package operator_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -92,4 +94,23 @@ func TestStopFinishesSlowUpload(t *testing.T) {
 	require.NoError(t, err)
 	defer answer.Body.Close()
 	require.Equal(t, http.StatusCreated, answer.StatusCode)
+}
+
+func TestNodeWithHungDiskStops(t *testing.T) {
+	t.Parallel()
+	const diskCalls = "pread64,pwrite64,fsync,fdatasync,io_submit"
+	strace := requireTool(t, "strace")
+	if os.Geteuid() != 0 {
+		t.Skip("attaching strace to a node needs root")
+	}
+	f := startFixture(t, testcluster.Options{})
+	f.ApplyFaults("pause b1")
+	tracer := exec.CommandContext(t.Context(), strace, "--follow-forks", "--output=/dev/null", "--trace="+diskCalls,
+		"--inject="+diskCalls+":delay_enter=600s", fmt.Sprint("--attach=", f.GetNode("a1").PID))
+	require.NoError(t, tracer.Start())
+	t.Cleanup(func() { _ = tracer.Wait() })
+	f.waitForText("has not completed a write and a read", func() string { return readFile(t, f.Directory, "logs", "a1.log") })
+	f.ApplyFaults("resume b1")
+	completeEnvelope(t, f.NewSiteClient("a"))
+	f.WaitUntilRepaired("b") // An equally long pause is no stall of the disk.
 }
