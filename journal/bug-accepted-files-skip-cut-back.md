@@ -1,13 +1,16 @@
 # CI4: `accept-lost-files` skipped the removal of steps whose files were destroyed
 
-**Found by** an independent tester of the file channel, a model, as a lead from the code. The test below then showed the finding and the acceptance on real processes.
+**Found by** an independent tester of the file channel, a model, as a lead from the code. A process test then showed the finding and the acceptance on real processes.
 
 **Cause.** If a destroyed site starts empty before its declaration, the survivor finds its owed files at neither site and reports `files_lost`. The runbook's
 `accept-lost-files` then empties the owed list, from which the declaration finds the steps to remove. Their envelopes would answer 503 for good.
 
 **Fix.** The command answers 409, and names `declare-destroyed`, while a shard is owed files and is empty or silent at the other site.
 
-**Test.** `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration`. Without the fix the command succeeds. The first version of the test timed out in 2 of 7 runs:
-it wiped the site before the end of its grants was mirrored, so the empty nodes were rightly not admitted. It now waits for that.
+**Test.** `TestOwedFilesAreAcceptedOnlyIfThePeerHasTheirShard` tests the rule. In the process test the command succeeded without the fix. With it the command was
+refused, the declaration removed the step, and both sites returned to `in_sync`. That test is not in the suite, because of the following bug.
+
+**Open (CI5).** In 1 of 7 runs `declare-destroyed` hung for 8 minutes, until the run was ended; the site had just started empty. With 367b71f, 1 of 23 runs
+still stalled for about 90 s, until it was ended, at an unknown point. The cause was not found.
 
 **Cost.** Lost files cannot be accepted while files are owed and the other site is down. Owed files could not be settled then anyway.
