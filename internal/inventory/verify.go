@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -110,14 +111,16 @@ func (expected fileState) verifyFile(fileSystem vfs.FS, path string, budget *rea
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, errors.New("the file is missing")
 	} else if err != nil {
-		return false, err
+		return true, err
 	}
 	name := fileSystem.PathBase(path)
 	kind, actual := pebblefile.GetKind(name), expected.fingerprint
 	if expected.contentHash != 0 && budget.reserveFile(name, expected.length) {
 		actual, err = readFingerprint(fileSystem, path, expected.length)
 	}
-	switch {
+	switch _, isErrno := errors.AsType[syscall.Errno](err); {
+	case isErrno:
+		return true, err // A failed read does not show that the file is foreign.
 	case err != nil:
 	case info.Size() < expected.length || kind == pebblefile.Table && info.Size() != expected.length:
 		err = fmt.Errorf("the file has %d bytes, expected %d", info.Size(), expected.length)

@@ -22,7 +22,7 @@ func (s *Service) countUnderReplicated() (int, error) {
 }
 
 // releaseCoveredSources releases the merged sources of the shards that are confirmed and fully replicated, and
-// have no loss that the operator has yet to acknowledge.
+// have no loss that the operator has yet to acknowledge. Only the operator gives up bytes that an I/O error hides.
 func (s *Service) releaseCoveredSources(ctx context.Context) {
 	if s.GetInventory().DamagedCount == 0 {
 		return
@@ -32,7 +32,7 @@ func (s *Service) releaseCoveredSources(ctx context.Context) {
 		return
 	}
 	_, err = s.releaseSources(func(id ids.Shard) bool {
-		if int(id) >= s.options.ShardCount {
+		if int(id) >= s.options.ShardCount || s.options.Quarantine.HasFailedReads() {
 			return false
 		}
 		description, err := s.live.Load().describeShard(ctx, id, nil)
@@ -45,6 +45,9 @@ func (s *Service) releaseCoveredSources(ctx context.Context) {
 
 // releaseDamagedSources follows the operator's acknowledgement of the loss.
 func (s *Service) releaseDamagedSources() (releasedCount int, err error) {
+	if err := s.options.Quarantine.RetryFailedReads(); err != nil {
+		return 0, err
+	}
 	return s.releaseSources(func(ids.Shard) bool { return true })
 }
 

@@ -21,6 +21,9 @@ const (
 	releaseInterval = time.Second
 	// A replica that was intact counts as damaged after maxReadFailureCount passes with an error, which may be temporary.
 	maxReadFailureCount = 5
+	// The pause after a retry of failed reads is readRetryIdleFactor times its duration, and at least minReadRetryDelay.
+	readRetryIdleFactor = 20
+	minReadRetryDelay   = 5 * time.Second
 )
 
 // Start merges the replicas that are or will be in quarantine, until stop is called.
@@ -48,9 +51,20 @@ func (s *Service) Start(live *LiveSite) (stop func()) {
 			s.releaseCoveredSources(ctx)
 		}
 	})
+	workers.Go(func() { s.runReadRetries(ctx) })
 	return func() {
 		cancel()
 		workers.Wait()
+	}
+}
+
+func (s *Service) runReadRetries(ctx context.Context) {
+	for delay := minReadRetryDelay; ctxtime.Sleep(ctx, delay) == nil; {
+		startTime := time.Now()
+		if err := s.options.Quarantine.RetryFailedReads(); err != nil {
+			slog.Warn("cannot load quarantined records again", "error", err)
+		}
+		delay = max(minReadRetryDelay, readRetryIdleFactor*time.Since(startTime))
 	}
 }
 

@@ -18,15 +18,15 @@ const logFileName = "commit.wal"
 // DamagedDisk describes the files of a node that may have lost acknowledged writes.
 type DamagedDisk struct {
 	// DBDirectory and LogPath may be missing.
-	DBDirectory, LogPath string
-	LogSalt              uint64
-	Reason               string
+	DBDirectory, LogPath string `json:"-"`
+	LogSalt              uint64 `json:"log_salt"`
+	Reason               string `json:"reason"`
 	// UnusableFiles names the files in DBDirectory that must not be read.
-	UnusableFiles []string
+	UnusableFiles []string `json:"unusable_files"`
 	// IngestedSequences orders the tables of snapshots, by name, if the manifest is lost.
-	IngestedSequences map[string]uint64
+	IngestedSequences map[string]uint64 `json:"ingested_sequences"`
 	// IsDBIntact means that only the log is damaged, so that the DB names all replicas.
-	IsDBIntact bool
+	IsDBIntact bool `json:"is_db_intact"`
 }
 
 // PrepareDisk writes the description of a damaged disk into its DB's directory, and links the log there.
@@ -39,16 +39,16 @@ func (s *Store) PrepareDisk(disk DamagedDisk) error {
 	if err := vfs.LinkOrCopy(s.fs, disk.LogPath, linkPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	described, err := s.describeDisk(disk)
+	described, err := s.describeDisk(disk, new(failedReadSet))
 	if err != nil {
 		return fmt.Errorf("list the replicas in %s: %w", disk.DBDirectory, err)
 	}
 	return errors.Join(atomicfile.SyncPath(s.fs, disk.DBDirectory), s.writeDescription(described, disk.DBDirectory))
 }
 
-func (s *Store) describeDisk(disk DamagedDisk) (described source, err error) {
-	described = source{Reason: disk.Reason, LogSalt: disk.LogSalt}
-	if described.Layout, err = salvage.ReadLayout(s.fs, disk.DBDirectory, disk.UnusableFiles, multiraft.OpenReadOnlyDB); err != nil {
+func (s *Store) describeDisk(disk DamagedDisk, failedReads *failedReadSet) (described source, err error) {
+	described = source{Reason: disk.Reason, LogSalt: disk.LogSalt, failedReads: failedReads}
+	if described.Layout, err = salvage.ReadLayout(recordingFS{s.fs, failedReads}, disk.DBDirectory, disk.UnusableFiles, multiraft.OpenReadOnlyDB); err != nil {
 		return described, err
 	}
 	for index, table := range described.Layout.Tables {
@@ -65,6 +65,9 @@ func (s *Store) describeDisk(disk DamagedDisk) (described source, err error) {
 		return described, err
 	}
 	described.IsUnreadable = err != nil || !disk.IsDBIntact
+	if !failedReads.isEmpty() {
+		described.IsUnreadable, described.Incomplete = true, &disk
+	}
 	return described, nil
 }
 

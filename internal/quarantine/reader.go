@@ -40,11 +40,12 @@ func (s *Store) OpenReplica(replica Replica) (*Reader, error) {
 
 // openSource returns a reader of the DB at path and of the write-ahead log's records that follow it.
 func (s *Store) openSource(opened source, path string, spans ...salvage.Span) (*salvage.Reader, error) {
-	files, err := salvage.Open(s.fs, path, opened.Layout, spans...)
+	fileSystem := recordingFS{s.fs, opened.failedReads}
+	files, err := salvage.Open(fileSystem, path, opened.Layout, spans...)
 	if err != nil {
 		return nil, err
 	}
-	log, err := wal.ReadFile(s.fs, s.fs.PathJoin(path, logFileName))
+	log, err := wal.ReadFile(fileSystem, s.fs.PathJoin(path, logFileName))
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}

@@ -27,6 +27,11 @@ type source struct {
 	IsUnreadable  bool           `json:"is_unreadable"`
 	Layout        salvage.Layout `json:"layout"`
 	LogSalt       uint64         `json:"log_salt"`
+	// Incomplete is set if a read failed while the disk was described, so that each load describes it again.
+	Incomplete *DamagedDisk `json:"incomplete,omitempty"`
+
+	failedReads *failedReadSet
+	reloadCount int
 }
 
 func (s source) isReleased() bool { return len(s.Replicas) == 0 && !s.IsUnreadable }
@@ -42,16 +47,20 @@ func describeReplicas(scan multiraft.KeyScanner, groups []multiraft.GroupID, isD
 	return replicas, err
 }
 
-// loadSource describes the source at path anew if its description is damaged.
+// loadSource describes the source at path anew if its description is damaged or incomplete.
 func (s *Store) loadSource(path string) (loaded source, err error) {
-	switch err = atomicfile.ReadChecked(s.fs, s.fs.PathJoin(path, descriptionFileName), &loaded); {
+	failedReads := new(failedReadSet)
+	switch err = atomicfile.ReadChecked(recordingFS{s.fs, failedReads}, s.fs.PathJoin(path, descriptionFileName), &loaded); {
 	case atomicfile.IsDamage(err):
 		slog.Error("the description of quarantined replicas is damaged", "error", err)
-		loaded, err = s.describeDisk(DamagedDisk{DBDirectory: path, Reason: err.Error()})
+		loaded, err = s.describeDisk(DamagedDisk{DBDirectory: path, Reason: err.Error()}, failedReads)
 	case err == nil && loaded.FormatVersion != formatVersion:
 		err = fmt.Errorf("%s has format version %d, but this build reads %d", path, loaded.FormatVersion, formatVersion)
+	case err == nil && loaded.Incomplete != nil:
+		loaded.Incomplete.DBDirectory = path
+		loaded, err = s.describeDisk(*loaded.Incomplete, failedReads)
 	}
-	loaded.name = s.fs.PathBase(path)
+	loaded.name, loaded.failedReads = s.fs.PathBase(path), failedReads
 	return loaded, err
 }
 

@@ -44,6 +44,8 @@ type Replica struct {
 	// IsOldCopy means that a newer copy of the replica's disk has existed.
 	IsOldCopy bool   `json:"is_old_copy,omitzero"`
 	Reason    string `json:"-"`
+	// ReloadCount rises when more of the source has become readable, which makes earlier reads obsolete.
+	ReloadCount int `json:"-"`
 }
 
 // Store is the quarantine of one node. It is safe for concurrent use.
@@ -91,7 +93,7 @@ func (s *Store) getPath(name string) string { return s.fs.PathJoin(s.directory, 
 func (s *Store) ListReplicas() (replicas []Replica) {
 	for _, source := range *s.sources.Load() {
 		for _, replica := range source.Replicas {
-			replica.Source, replica.Reason = source.name, source.Reason
+			replica.Source, replica.Reason, replica.ReloadCount = source.name, source.Reason, source.reloadCount
 			replicas = append(replicas, replica)
 		}
 	}
@@ -101,6 +103,40 @@ func (s *Store) ListReplicas() (replicas []Replica) {
 // HasUnreadableDisk reports whether a damaged disk may have held replicas that ListReplicas omits. It does not block.
 func (s *Store) HasUnreadableDisk() bool {
 	return slices.ContainsFunc(*s.sources.Load(), func(source source) bool { return source.IsUnreadable })
+}
+
+// HasFailedReads reports whether an I/O error has hidden a part of a source. It does not block.
+func (s *Store) HasFailedReads() bool {
+	return slices.ContainsFunc(*s.sources.Load(), func(source source) bool { return !source.failedReads.isEmpty() })
+}
+
+// RetryFailedReads loads each source again of which a failed read now succeeds.
+func (s *Store) RetryFailedReads() (err error) {
+	for _, failed := range *s.sources.Load() {
+		if failed.failedReads.isAnyReadable(s.fs, s.getPath(failed.name)) {
+			err = errors.Join(err, s.reloadSource(failed))
+		}
+	}
+	return err
+}
+
+func (s *Store) reloadSource(previous source) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sources := slices.Clone(*s.sources.Load())
+	index := slices.IndexFunc(sources, func(other source) bool { return other.failedReads == previous.failedReads })
+	if index < 0 {
+		return nil
+	}
+	loaded, err := s.loadSource(s.getPath(previous.name))
+	if err != nil {
+		return err
+	}
+	slog.Info("quarantined records are readable again", "directory", s.getPath(previous.name), "replica_count", len(loaded.Replicas))
+	loaded.reloadCount = previous.reloadCount + 1
+	sources[index] = loaded
+	s.publishSources(sources)
+	return nil
 }
 
 // Subscribe calls onChange after every change of ListReplicas or HasUnreadableDisk. onChange must not
@@ -139,7 +175,7 @@ func (s *Store) AddReplicas(db *pebble.DB, groups []multiraft.GroupID, reason st
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added, path := source{Reason: reason, Replicas: replicas}, s.getPath("new"+temporarySuffix)
+	added, path := source{Reason: reason, Replicas: replicas, failedReads: new(failedReadSet)}, s.getPath("new"+temporarySuffix)
 	if err = s.writeCheckpoint(db, &added, path); err == nil {
 		err = s.moveSource(added, path)
 	}
@@ -167,10 +203,11 @@ func (s *Store) moveSource(added source, path string) error {
 	return nil
 }
 
-// ReleaseReplica deletes a replica, whose readers must be closed. It does nothing if that was done before.
+// ReleaseReplica deletes a replica, whose readers must be closed. It does nothing if that was done before,
+// or if its ReloadCount is obsolete.
 func (s *Store) ReleaseReplica(replica Replica) error {
 	return s.changeSources(func(changed *source) bool {
-		if changed.name != replica.Source {
+		if changed.name != replica.Source || changed.reloadCount != replica.ReloadCount {
 			return false
 		}
 		changed.Replicas = slices.DeleteFunc(slices.Clone(changed.Replicas), func(other Replica) bool { return other.Group == replica.Group })
