@@ -29,6 +29,7 @@ type Tracker struct {
 	mutex       sync.Mutex
 	announce    func(Version)
 	subscribers []func()
+	checkRaise  func() error
 }
 
 // Open starts at the highest version that is stored in any directory. It fails if that exceeds Current.
@@ -73,6 +74,18 @@ func (t *Tracker) SetAnnouncer(announce func(Version)) {
 	announce(t.GetActive())
 }
 
+// GuardRaise reports false if version is active. Otherwise each later rise calls check once it is stored, and an
+// error leaves it inactive until the next Open.
+func (t *Tracker) GuardRaise(version Version, check func() error) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.IsActive(version) {
+		return false
+	}
+	t.checkRaise = check
+	return true
+}
+
 // RaiseVersion stores and activates version, unless it is active. Every member must have supported it.
 func (t *Tracker) RaiseVersion(version Version) error {
 	if t.IsActive(version) {
@@ -91,6 +104,11 @@ func (t *Tracker) RaiseVersion(version Version) error {
 		return nil
 	}
 	t.storeVersion(version)
+	if t.checkRaise != nil {
+		if err := t.checkRaise(); err != nil {
+			return err
+		}
+	}
 	if t.announce != nil {
 		t.announce(version)
 	}

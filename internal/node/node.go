@@ -106,7 +106,7 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) (er
 		for index := range n.cleanups {
 			n.cleanups[len(n.cleanups)-1-index]()
 		}
-		if cause := context.Cause(ctx); errors.Is(cause, errFileLost) {
+		if cause := context.Cause(ctx); errors.Is(cause, errFileLost) || errors.Is(cause, ErrRestartNeeded) {
 			err = cause
 		}
 	}()
@@ -141,10 +141,7 @@ func Run(ctx context.Context, process *config.Process, dataDirectory string) (er
 		return nil
 	}
 	n.clock.WaitForFirstRound()
-	if err := n.serveAPI(ctx); err != nil || !errors.Is(context.Cause(ctx), ErrRestartNeeded) {
-		return err
-	}
-	return ErrRestartNeeded
+	return n.serveAPI(ctx)
 }
 
 // stopProcess exits without cleanup: after a failed fsync, no further write may be acknowledged.

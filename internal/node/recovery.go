@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,13 +25,29 @@ import (
 )
 
 // ErrRestartNeeded is the error of Run if the node has stopped in order to be admitted to its site again.
-var ErrRestartNeeded = errors.New("the site has returned to the disks of another bootstrap, so the node must restart")
+var ErrRestartNeeded = errors.New("the node must be admitted to its site again")
 
 // diskRecovery implements sitemap.Recovery.
 type diskRecovery struct{ *node }
 
 func (r diskRecovery) IsVerificationActive() bool {
 	return r.process.ClusterVersion.IsActive(clusterversion.Recovery)
+}
+
+// TrySkipVerification guards against a disk that was copied before the upgrade. Until its counter is compared, the
+// node restarts at the rise of the version, and so verifies its replicas before it gets any message of an upgraded process.
+func (r diskRecovery) TrySkipVerification() bool {
+	return r.process.ClusterVersion.GuardRaise(clusterversion.Recovery, func() error {
+		if r.isDiskCompared() {
+			return nil
+		}
+		r.RestartNode("the cluster version has risen, and the disk may be an old copy")
+		return ErrRestartNeeded
+	})
+}
+
+func (r diskRecovery) isDiskCompared() bool {
+	return r.evidence.GetVerdict(r.process.Self) >= evidence.ComparedByWitness
 }
 
 func (r diskRecovery) getMarkerPath() string {
@@ -73,7 +90,12 @@ func (r diskRecovery) IsDiskBehind() bool {
 	return r.evidence.GetVerdict(r.process.Self) == evidence.Behind
 }
 
-func (r diskRecovery) MarkDiskChecked() { r.evidence.MarkChecked() }
+func (r diskRecovery) MarkDiskChecked() (isMarked bool) {
+	if isMarked = r.IsVerificationActive() || r.isDiskCompared(); isMarked {
+		r.evidence.MarkChecked()
+	}
+	return isMarked
+}
 
 // CopyToQuarantine skips the site map's group, because every node has the map in its cache.
 func (r diskRecovery) CopyToQuarantine(id multiraft.GroupID, reason string) error {
@@ -111,4 +133,7 @@ func (r diskRecovery) ListShardWaits(ctx context.Context) []string {
 	return append(r.shards.ListRecoveryWaits(ctx), r.merge.ListRecoveryWaits()...)
 }
 
-func (r diskRecovery) RestartNode() { r.stop(ErrRestartNeeded) }
+func (r diskRecovery) RestartNode(reason string) {
+	slog.Warn("stopping for a new admission", "reason", reason)
+	r.stop(ErrRestartNeeded)
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -100,6 +99,12 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 		return errNotAdmitted
 	}
 	replies = replies.selectBootstrap(bootstrapID)
+	if replies.hasAbandonedMap(a.self) {
+		if err := a.replaceAbandonedMap(ctx, replies); err != nil {
+			return fmt.Errorf("%w: the site was restored to a state before this disk's site map: %w", errNotAdmitted, err)
+		}
+		return errNotAdmitted
+	}
 	if err := a.installNewestMap(ctx, replies); err != nil {
 		return fmt.Errorf("%w: %w", errNotAdmitted, err)
 	}
@@ -134,15 +139,25 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 	}
 }
 
+// replaceAbandonedMap needs a ballot, because the version of a node's map never decreases.
+func (a *admission) replaceAbandonedMap(ctx context.Context, replies survey) error {
+	holder, _ := replies.findNewestMap()
+	newest, err := a.fetchMap(ctx, holder)
+	if err == nil && !a.isDiskNew && !newest.isRegistered(a.self, a.host.GetDiskState().StoreID) {
+		err = a.resetDisk(reasonUnregistered)
+	}
+	if err != nil {
+		return err
+	}
+	return a.startBallot(ctx, replies)
+}
+
 // registerOrRecover returns nil once the cached map lists this node's disk. It bootstraps the site
 // or re-creates the site map's group if that is necessary and this node's turn.
 func (m *Manager) registerOrRecover(ctx context.Context, replies survey) error {
 	newest := m.cache.getRecord()
 	if replies.allowsBallot(m.IsRecoveryRequested()) && replies.findBallotLeader() == m.self && m.isBallotRequired(ctx, newest, replies) {
-		if err := m.checkDisksAreDispensable(ctx, replies); err != nil {
-			return err
-		}
-		return m.runBallot(ctx, replies.chooseBallot(rand.Uint32()))
+		return m.startBallot(ctx, replies)
 	}
 	storeID := m.host.GetDiskState().StoreID
 	if newest.isRegistered(m.self, storeID) {

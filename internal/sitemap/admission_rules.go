@@ -43,10 +43,22 @@ func (s survey) getHighestBallot() (ballot uint32) {
 	return ballot
 }
 
-// findNewestMap returns the node with the highest map version, or 0 if no node has a map.
+// hasAbandonedMap reports whether most of the site has gone on from an older map than that of node, without passing
+// its version. Within one history no map has both a higher placement version than another and no higher version.
+func (s survey) hasAbandonedMap(node ids.NodeID) bool {
+	own, laterCount := s.states[node], 0
+	for _, state := range s.states {
+		if state.PlacementVersion > own.GetPlacementVersion() && state.MapVersion <= own.GetMapVersion() {
+			laterCount++
+		}
+	}
+	return own.GetPlacementVersion() != 0 && isMajority(laterCount, s.nodeCount)
+}
+
+// findNewestMap returns the node with the highest version of a map that is not abandoned, or 0 if no node has a map.
 func (s survey) findNewestMap() (holder ids.NodeID, version uint64) {
 	for node, state := range s.states {
-		if state.MapVersion > version {
+		if state.MapVersion > version && !s.hasAbandonedMap(node) {
 			holder, version = node, state.MapVersion
 		}
 	}

@@ -54,6 +54,18 @@ func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) 
 	return nil
 }
 
+// startBallot runs a ballot above all those in replies, unless it could not complete or would give up a disk.
+func (m *Manager) startBallot(ctx context.Context, replies survey) error {
+	if !replies.allowsBallot(m.IsRecoveryRequested()) {
+		return fmt.Errorf("a new site map requires all %d nodes, or most of them and `serafin site recover %s`, and %d replied",
+			replies.nodeCount, m.self.GetSite(), len(replies.states))
+	}
+	if err := m.checkDisksAreDispensable(ctx, replies); err != nil {
+		return err
+	}
+	return m.runBallot(ctx, replies.chooseBallot(rand.Uint32()))
+}
+
 func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 	promises, err := m.surveySite(ctx, ballot)
 	isRecoveryRequested := m.IsRecoveryRequested()
@@ -83,7 +95,7 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 			m.options.Members.InstallRoster(m.self.GetSite(), roster)
 			return fmt.Errorf("ballot %d: the newest map has members that have not promised", ballot)
 		}
-		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot)
+		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot, time.Now())
 		record.MembersVersion = max(record.MembersVersion, promises.getHighestMembersVersion()+1)
 		m.logger.Warn("re-creating the site map's group from the newest cached map", "ballot", ballot, "source_node", holder, "map_version", newest.Version)
 	}
@@ -117,6 +129,37 @@ func (m *Manager) finishBallot(ctx context.Context) time.Duration {
 	return max(m.getSurveyInterval(), m.getRetryDelay())
 }
 
+// stuckGroupTimeout, plus up to as much at random, is how long a node leaves the site map's group to repair itself.
+const stuckGroupTimeout = 3 * time.Second
+
+type mapGroupMonitor struct {
+	*Manager
+	// ballotTime is zero unless the group of generation is stuck.
+	ballotTime time.Time
+	generation uint64
+}
+
+// recreateStuckGroup is the step of a loop. A replica that has stopped for quarantine is replaced by a commit of the
+// site map's group, which is impossible if that group itself needs the replica for its majority.
+func (m *mapGroupMonitor) recreateStuckGroup(ctx context.Context) time.Duration {
+	group := m.host.GetGroup(GroupID)
+	if group == nil || group.GetQuarantineReason() == "" && (group.GetLeader() != 0 || !m.IsRecoveryRequested()) {
+		m.ballotTime = time.Time{}
+		return noTimeout
+	}
+	if m.ballotTime.IsZero() || m.generation != group.GetGeneration() {
+		m.ballotTime, m.generation = time.Now().Add(stuckGroupTimeout+rand.N(stuckGroupTimeout)), group.GetGeneration()
+	}
+	if time.Now().After(m.ballotTime) {
+		m.ballotTime = time.Time{}
+		replies, _ := m.surveySite(ctx, 0) // startBallot checks which nodes replied.
+		if err := m.startBallot(ctx, replies.selectBootstrap(m.cache.getRecord().BootstrapId)); err != nil && ctx.Err() == nil {
+			m.logger.Warn("cannot re-create the site map's group", "error", err)
+		}
+	}
+	return m.getRetryDelay()
+}
+
 // checkBootstrap is the step of a loop. It finds out whether the site has returned to the disks of another bootstrap.
 func (m *Manager) checkBootstrap(ctx context.Context) time.Duration {
 	if !m.hasForeignMap.Swap(false) {
@@ -124,7 +167,7 @@ func (m *Manager) checkBootstrap(ctx context.Context) time.Duration {
 	}
 	replies, _ := m.surveySite(ctx, 0) // chooseBootstrap checks which nodes replied.
 	if ownID := m.cache.getRecord().BootstrapId; replies.chooseBootstrap(ownID) != ownID {
-		m.options.Recovery.RestartNode()
+		m.options.Recovery.RestartNode("the site has returned to the disks of another bootstrap")
 	}
 	return noTimeout
 }

@@ -2,6 +2,7 @@ package sitemap
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,7 +50,7 @@ func TestPromiseFencesOlderBallots(t *testing.T) {
 	require.Equal(t, second.Version, opened.getRecord().Version)
 	require.ErrorContains(t, opened.promiseBallot(2), "not above the promised ballot 2")
 	require.ErrorContains(t, opened.installMap(second.newSuccessor()), "below the promised ballot 2")
-	recovered := newRecoveredMap(second, nil, 2)
+	recovered := newRecoveredMap(second, nil, 2, time.Now())
 	foreign := recovered.newSuccessor()
 	foreign.BootstrapId++
 	require.ErrorContains(t, opened.installMap(foreign), "bootstrap id")

@@ -89,6 +89,7 @@ func (m *Manager) handleGetNodeState(_ context.Context, request *transport.Reque
 		SeenCounter:    seen.Counter,
 		MembersVersion: m.getRoster().Version,
 
+		PlacementVersion:      record.GetFiles().GetVersion(),
 		HasBootstrapMarker:    m.options.Recovery.HasBootstrapMarker(),
 		HasQuarantinedRecords: m.options.Recovery.HasQuarantinedRecords(),
 	}), nil

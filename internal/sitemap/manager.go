@@ -142,7 +142,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	if err := m.reconcileReplicas(); err != nil {
 		return err
 	}
-	if isDiskNew || !m.options.Recovery.IsVerificationActive() {
+	if isDiskNew || m.options.Recovery.TrySkipVerification() {
 		host.SkipVerification()
 	}
 	if err := host.Start(); err != nil {
@@ -152,6 +152,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.options.Liveness.Subscribe(m.wakeLoops)
 	m.startLoop(m.maintainReplicas)
 	m.startLoop(m.finishBallot)
+	m.startLoop((&mapGroupMonitor{Manager: m}).recreateStuckGroup)
 	m.startLoop(m.checkBootstrap)
 	m.startLoop(m.replaceStoppedReplicas)
 	m.startLoop((&verifier{Manager: m, startTime: time.Now()}).waiveMissingVoters)

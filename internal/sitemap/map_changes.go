@@ -1,7 +1,9 @@
 package sitemap
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +22,8 @@ const (
 	recoveryIncarnationGap = 1 << 16
 	// recoveryVersionGap does the same for versions of the map, of the roster and of the file placement.
 	recoveryVersionGap = 1 << 16
+	// unknownRestartEpoch is that of no replica. One that only a forgotten map lists is therefore quarantined, not deleted.
+	unknownRestartEpoch = math.MaxUint64
 )
 
 // newInitialMap returns the first map of a site whose nodes have the given stores.
@@ -62,10 +66,10 @@ func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
 }
 
 // newRecoveredMap returns a copy of newest with the given stores and a new Raft group for the site map.
-func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot uint32) *MapRecord {
+func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot uint32, now time.Time) *MapRecord {
 	record := newest.newSuccessor()
 	record.Version = uint64(ballot) << ballotShift
-	record.skipLostNumbers()
+	record.skipLostNumbers(now)
 	record.replaceStores(storeIDs)
 	record.MapGroup = record.MapGroup.newGeneration(record.Version)
 	return record
@@ -73,21 +77,26 @@ func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot u
 
 // newMapAfterRestart returns the first map of a restart epoch of the site map's group. The disks may be old
 // copies, so it skips the numbers that forgotten maps may have used.
-func newMapAfterRestart(newest *MapRecord, restartEpoch uint64) *MapRecord {
+func newMapAfterRestart(newest *MapRecord, restartEpoch uint64, now time.Time) *MapRecord {
 	record := proto.CloneOf(newest)
 	record.Version, record.VersionBeforeRestart = newest.Version+recoveryVersionGap, newest.Version
 	record.MapGroup.RestartEpoch = restartEpoch
-	record.skipLostNumbers()
+	record.skipLostNumbers(now)
 	return record
 }
 
-func (r *MapRecord) skipLostNumbers() {
+// skipLostNumbers also uses the wall clock, because the forgotten maps may have skipped the same gaps several times.
+func (r *MapRecord) skipLostNumbers(now time.Time) {
 	for _, group := range r.iterateGroups() {
 		group.NextIncarnation += recoveryIncarnationGap
 	}
-	r.MembersVersion += recoveryVersionGap
-	r.Files.Version += recoveryVersionGap
-	r.Epoch += recoveryEpochGap
+	for _, group := range r.Shards {
+		group.RestartEpoch = unknownRestartEpoch
+	}
+	minimum := uint64(max(now.UnixMicro(), 0))
+	r.MembersVersion = max(r.MembersVersion+recoveryVersionGap, minimum)
+	r.Files.Version = max(r.Files.Version+recoveryVersionGap, minimum)
+	r.Epoch = max(r.Epoch+recoveryEpochGap, minimum)
 }
 
 // canFollow reports whether r may replace the committed map of the given version. After a cold start a

@@ -22,6 +22,8 @@ const recoveryRequestLifetime = 3 * time.Second
 type Recovery interface {
 	// IsVerificationActive is false while a node may run a program that answers no query of a restarted replica.
 	IsVerificationActive() bool
+	// TrySkipVerification reports false if verification is active. Otherwise the node may restart when it becomes so.
+	TrySkipVerification() bool
 	// HasBootstrapMarker reports whether the node belongs to a new cluster and has never been admitted.
 	HasBootstrapMarker() bool
 	RemoveBootstrapMarker() error
@@ -32,8 +34,8 @@ type Recovery interface {
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool
-	// MarkDiskChecked is called once all replicas of the node are verified and confirmed.
-	MarkDiskChecked()
+	// MarkDiskChecked is called once all replicas of the node are verified and confirmed, until it reports true.
+	MarkDiskChecked() (isMarked bool)
 	CopyToQuarantine(id multiraft.GroupID, reason string) error
 	HasQuarantinedRecords() bool
 	HasUnmergedData() bool
@@ -41,7 +43,7 @@ type Recovery interface {
 	// ListShardWaits describes the shards of an admitted node that have not recovered yet.
 	ListShardWaits(ctx context.Context) []string
 	// RestartNode is called if the node needs a new admission.
-	RestartNode()
+	RestartNode(reason string)
 }
 
 // IsRecoveryRequested reports whether the operator is stating that the site's missing disks will not return.

@@ -164,7 +164,7 @@ func (r *repairer) enterRestartEpoch(ctx context.Context, current *MapRecord) bo
 	replies, _ := r.surveyNodes(ctx, slices.DeleteFunc(slices.Clone(r.getSurveyedNodes()), func(node ids.NodeID) bool { return !r.isUp(node) }), 0)
 	err := r.installNewestMap(ctx, replies.selectBootstrap(current.BootstrapId))
 	if err == nil {
-		err = r.commitMap(ctx, newMapAfterRestart(r.cache.getRecord(), restartEpoch))
+		err = r.commitMap(ctx, newMapAfterRestart(r.cache.getRecord(), restartEpoch, time.Now()))
 	}
 	if err != nil {
 		r.logger.Debug("the first site map after a restart was not committed", "error", err)

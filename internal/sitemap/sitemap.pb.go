@@ -864,8 +864,10 @@ type NodeState struct {
 	HasBootstrapMarker bool `protobuf:"varint,30,opt,name=has_bootstrap_marker,json=hasBootstrapMarker,proto3" json:"has_bootstrap_marker,omitempty"`
 	// The node's quarantine holds records, so its disk is not just unmounted.
 	HasQuarantinedRecords bool `protobuf:"varint,31,opt,name=has_quarantined_records,json=hasQuarantinedRecords,proto3" json:"has_quarantined_records,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The version of the file placement in the node's map. It is 0 without a map, and from release 05315de.
+	PlacementVersion uint64 `protobuf:"varint,40,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -966,6 +968,13 @@ func (x *NodeState) GetHasQuarantinedRecords() bool {
 		return x.HasQuarantinedRecords
 	}
 	return false
+}
+
+func (x *NodeState) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
 }
 
 // ReplicaStatesRequest fails unless the receiver's map has map_version and its replicas match that map.
@@ -1518,7 +1527,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\x92\x03\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xbf\x03\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
@@ -1530,7 +1539,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\fseen_counter\x18\a \x01(\x04R\vseenCounter\x12'\n" +
 	"\x0fmembers_version\x18\b \x01(\x04R\x0emembersVersion\x120\n" +
 	"\x14has_bootstrap_marker\x18\x1e \x01(\bR\x12hasBootstrapMarker\x126\n" +
-	"\x17has_quarantined_records\x18\x1f \x01(\bR\x15hasQuarantinedRecords\"\x81\x01\n" +
+	"\x17has_quarantined_records\x18\x1f \x01(\bR\x15hasQuarantinedRecords\x12+\n" +
+	"\x11placement_version\x18( \x01(\x04R\x10placementVersion\"\x81\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +

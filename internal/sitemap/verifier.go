@@ -41,9 +41,9 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 			areShardsConfirmed = areShardsConfirmed && group.HasAppliedRestartEpoch() && v.options.IsShardConfirmed(ids.Shard(group.GetID()))
 		}
 	}
-	if v.isDiskChecked = len(unverified) == 0 && areShardsConfirmed; v.isDiskChecked {
+	if len(unverified) == 0 && areShardsConfirmed {
 		v.awaitedDisks.Store(nil)
-		v.options.Recovery.MarkDiskChecked()
+		v.isDiskChecked = v.options.Recovery.MarkDiskChecked()
 	} else if time.Since(v.startTime) >= waiverDelay {
 		v.waiveCoveredShards(ctx, v.waiveWithoutPeer(ctx, unverified))
 	}

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/trial"
 	"serafin.example/store/internal/membership"
@@ -222,4 +224,36 @@ func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
 	f.WaitForRecovery()
 	f.upgradeInTurn("a1", "a3", "b2", "b3")
 	f.requireCompleteUpgrade()
+}
+
+func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
+	f := startPreviousRelease(t)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("snapshot a")
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("kill witness", "kill a", "kill b", "start a", "start b")
+	f.WaitForState("a", client.StateInSync)
+	// A witness that ran during the restart could grant site a a detachment, which would bar its later takeover.
+	f.InjectFaults("start witness")
+	f.requireCompleteUpgrade()
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+
+	f.InjectFaults("cut a witness", "cut b witness", "kill b", "kill a", "rollback a")
+	for _, node := range siteANodes {
+		for _, name := range []string{membership.FileName, clusterversion.FileName, config.AnchorFileName} {
+			require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", node, name)))
+		}
+	}
+	f.InjectFaults("start a")
+	f.createEnvelopes("a", 12)
+	f.InjectFaults("heal")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
+	f.waitForStatusText("shard_in_doubt")
+	f.InjectFaults("start b")
+	var commands sync.WaitGroup
+	for _, site := range history.Sites {
+		commands.Go(func() { f.requireCommand("site", "recover", site) })
+	}
+	commands.Wait()
+	f.requireRecovery()
 }
