@@ -43,8 +43,10 @@ func (g *Group) receiveRaftMessage(from uint64, wire *WireMessage) {
 		if slices.ContainsFunc(wire.Entries, g.isEntryRefused) {
 			return
 		}
+		g.detectReplacedEntries(wire)
 	case raftpb.MsgHeartbeat:
 		g.detectLostEntries(wire)
+		g.withholdUnverifiedCommit(wire)
 	default:
 	}
 	g.stepRemoteMessage(decodeMessage(from, g.self.getRaftID(), wire), wire)
@@ -97,11 +99,41 @@ func (g *Group) detectLostEntries(heartbeat *WireMessage) {
 	if heartbeat.Commit <= g.log.lastIndex {
 		return
 	}
-	if !g.hasLostEntries() {
-		g.logger.Error("the log lacks acknowledged entries", "last_index", g.log.lastIndex, "commit_index", heartbeat.Commit)
-	}
-	g.lostIndex, g.lostTerm = max(g.lostIndex, heartbeat.Commit), heartbeat.Term
+	g.recordLostEntries(logPosition{heartbeat.Term, heartbeat.Commit})
 	heartbeat.Commit, heartbeat.QuiescenceIndex = 0, 0
+}
+
+// withholdUnverifiedCommit leaves the commit index to the appends, which compare terms. An old disk may hold
+// other entries at the indexes that the leader takes for acknowledged, and Raft would apply them.
+func (g *Group) withholdUnverifiedCommit(heartbeat *WireMessage) {
+	if g.IsVerified() {
+		return
+	}
+	state := &g.verification
+	state.withheldCommit = logPosition{heartbeat.Term, heartbeat.Commit}
+	if heartbeat.Commit >= max(state.floor.index, 1) && (logPosition{g.log.lastTerm, g.log.lastIndex}).isBefore(state.floor) {
+		g.recordLostEntries(state.withheldCommit) // An idle leader sends no append.
+	}
+	heartbeat.Commit, heartbeat.QuiescenceIndex = 0, 0
+}
+
+// detectReplacedEntries finds another entry at an index that this replica has acknowledged.
+func (g *Group) detectReplacedEntries(message *WireMessage) {
+	withheld := g.verification.withheldCommit
+	if message.Term != withheld.term || message.Index > withheld.index {
+		return
+	}
+	if term, err := g.log.Term(message.Index); err == nil && term != message.LogTerm {
+		g.recordLostEntries(withheld)
+	}
+}
+
+// recordLostEntries takes the term and commit index of a heartbeat.
+func (g *Group) recordLostEntries(commit logPosition) {
+	if !g.hasLostEntries() {
+		g.logger.Error("the log lacks acknowledged entries", "last_index", g.log.lastIndex, "commit_index", commit.index)
+	}
+	g.lostIndex, g.lostTerm = max(g.lostIndex, commit.index), commit.term
 }
 
 func (g *Group) hasLostEntries() bool { return g.log.applied.Index < g.lostIndex }

@@ -33,6 +33,8 @@ type verificationState struct {
 	isRepeated bool
 	// comparedTerm is the term of the last leader whose log was compared with this one.
 	comparedTerm uint64
+	// withheldCommit is the term and commit index of the last heartbeat that found the replica unverified.
+	withheldCommit logPosition
 }
 
 // IsVerified reports whether the replica is known to have all entries that it has acknowledged, as far

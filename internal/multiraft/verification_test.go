@@ -220,3 +220,28 @@ func TestLeaderWithAnInheritedPromotionAnswersAsUnverified(t *testing.T) {
 	c.setFilter(nil)
 	waitUntil(t, "node2 answers as verified", func() bool { return describeReplica(node2).Condition == ReplicaCondition_REPLICA_CONDITION_VERIFIED })
 }
+
+// The leader still takes the indexes that the newer disk has acknowledged for matching.
+func TestOldDiskDoesNotApplyItsUncommittedEntries(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.moveLeadership(0, node1)
+	c.waitForReplicas(0, threeNodes...)
+	c.isolateNode(node1)
+	for range 10 {
+		c.startProposal(node1, 0, c.newCommand(8))
+	}
+	c.setDown(node1, true)
+	c.waitForLeader(node2, node3)
+	require.NoError(t, c.getProcess(node1).host.writer.waitForWrites())
+	oldDisk := c.getProcess(node1).memory.CrashClone(vfs.CrashCloneCfg{})
+	c.setFilter(nil)
+	c.setDown(node1, false)
+	c.commitCommands(0, 2)
+	c.moveLeadership(0, node2)
+	c.waitForReplicas(0, threeNodes...)
+
+	c.stopNode(node1)
+	c.startNode(node1, oldDisk)
+	waitUntil(t, "the replica is verified", c.getGroup(node1, 0).IsVerified)
+	c.waitForReplicas(0, threeNodes...)
+}
