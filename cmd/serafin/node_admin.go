@@ -210,7 +210,9 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(nodeadmin.Pr
 		}
 		if len(progress.DownNodes) > 0 && len(previous.DownNodes) == 0 && !progress.IsRemoved {
 			command.PrintErrln("If a node that is down may have the only copies of files, the removal waits until it returns or the other site has supplied them. " +
-				"If neither can happen, give them up with `serafin node decommission --confirm-data-loss NAME` for each lost node.")
+				"If neither can happen, give them up with `serafin node decommission --confirm-data-loss NAME` for each lost node. " +
+				"A shard that has lost its majority is rebuilt from the other site. If that may lack steps, the shard waits for its nodes or for `serafin site recover`. " +
+				"A fenced site needs `serafin site resume` before it can fetch anything.")
 		}
 		previous = progress
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
@@ -90,6 +91,16 @@ func (c *QuorumClient) listFromNode(ctx context.Context, node ids.NodeID, keys k
 // ListGroup returns, in ascending order, the first limit files of group at this site whose keys are
 // above after, which may be nil. It misses no durable file, and fails if too few nodes answer.
 func (c *QuorumClient) ListGroup(ctx context.Context, group ids.FileGroup, after *ids.FileKey, limit int) ([]ids.FileInfo, error) {
+	return c.listGroup(ctx, group, after, limit, true)
+}
+
+// ListGroupForSeed is ListGroup, but may miss a file whose last copy is on the one member that is down. The
+// comparison of the sites finds that file when the member returns.
+func (c *QuorumClient) ListGroupForSeed(ctx context.Context, group ids.FileGroup, after *ids.FileKey, limit int) ([]ids.FileInfo, error) {
+	return c.listGroup(ctx, group, after, limit, !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery))
+}
+
+func (c *QuorumClient) listGroup(ctx context.Context, group ids.FileGroup, after *ids.FileKey, limit int, needsAuthority bool) ([]ids.FileInfo, error) {
 	if group >= ids.FileGroupCount || limit < 1 || limit > maxListLimit {
 		return nil, fmt.Errorf("group %d is not below %d, or limit %d is not in [1, %d]", group, ids.FileGroupCount, limit, maxListLimit)
 	}
@@ -113,7 +124,7 @@ func (c *QuorumClient) ListGroup(ctx context.Context, group ids.FileGroup, after
 		})
 	}
 	running.Wait()
-	if !unlisted.isAbsent() {
+	if !unlisted.isAbsent() && (needsAuthority || !unlisted.isAbsentFromLiveNodes(order.upCount)) {
 		return nil, newUnavailableError(problem.ReasonNoQuorum, fmt.Sprintf("too few nodes can list file group %d", group), ctx.Err())
 	}
 	slices.SortFunc(union, func(left, right ids.FileInfo) int { return bytes.Compare(left.Key[:], right.Key[:]) })

@@ -87,6 +87,12 @@ func (c *answerCounts) isAbsent() bool {
 	return c.holderCount == 0 && coversWriteQuorums(c.listLength, c.lackingCount, c.absentCount)
 }
 
+// isAbsentFromLiveNodes is isAbsent without the need for authority, which a restarted node cannot regain while a member
+// is down. The file may have been durable if its copies were on that member and on a node that has lost its own.
+func (c *answerCounts) isAbsentFromLiveNodes(upCount int) bool {
+	return c.holderCount == 0 && c.lackingCount >= upCount && coversWriteQuorums(c.listLength, c.lackingCount, c.lackingCount)
+}
+
 // nodeOrder is a group's list in order of preference.
 type nodeOrder struct {
 	nodes [placement.MaxFileMemberCount]ids.NodeID

@@ -23,6 +23,8 @@ const (
 	LevelPresumed
 	// LevelProven means that the peer has mirrored the end of every grant of this site.
 	LevelProven
+	// LevelDeclared means that an operator has declared this site destroyed, which gives up all its disks.
+	LevelDeclared
 )
 
 func (l Level) String() string {
@@ -32,6 +34,7 @@ func (l Level) String() string {
 		"this site may have accepted envelopes in isolation that the other site lacks",
 		"the witness has restarted, and may have forgotten a grant",
 		"the other site has every acknowledged step",
+		"this site has been declared destroyed",
 	}[l]
 }
 
@@ -51,8 +54,11 @@ type Mirror struct {
 // decideLevel takes the peer's mirror of site. grants is nil if the witness has not answered. detachNumber
 // is the highest that a replica at site is known to have.
 func decideLevel(site ids.Site, mirror Mirror, grants *witness.GrantState, detachNumber uint64) Level {
+	if mirror.IsDeclaredDestroyed {
+		return LevelDeclared
+	}
 	level := judgeGrants(site, mirror, grants)
-	if !mirror.IsDeclaredDestroyed && (mirror.IsOpen || detachNumber > mirror.Closed) {
+	if mirror.IsOpen || detachNumber > mirror.Closed {
 		return min(level, LevelDetached)
 	}
 	return level
@@ -60,7 +66,7 @@ func decideLevel(site ids.Site, mirror Mirror, grants *witness.GrantState, detac
 
 func judgeGrants(site ids.Site, mirror Mirror, grants *witness.GrantState) Level {
 	switch {
-	case mirror.HasTakeover || mirror.IsDeclaredDestroyed:
+	case mirror.HasTakeover:
 		return LevelProven
 	case grants == nil || grants.Trust == witness.TrustNone || grants.Granted[site] > mirror.Closed:
 		return LevelPartial

@@ -21,7 +21,7 @@ func TestDecideLevel(t *testing.T) {
 		"silent witness":               {Mirror{Closed: 2}, nil, LevelPartial},
 		"empty witness":                {Mirror{Closed: 2}, &witness.GrantState{Trust: witness.TrustNone}, LevelPartial},
 		"restarted witness":            {Mirror{Closed: 2}, &witness.GrantState{Trust: witness.TrustDisk}, LevelPresumed},
-		"declared destroyed":           {Mirror{Closed: 2, IsDeclaredDestroyed: true}, nil, LevelProven},
+		"declared destroyed":           {Mirror{Closed: 2, IsDeclaredDestroyed: true}, nil, LevelDeclared},
 		"takeover":                     {Mirror{Closed: 2, HasTakeover: true}, nil, LevelProven},
 	} {
 		require.Equal(t, test.expected, decideLevel(ids.SiteA, test.mirror, test.grants, 0), name)

@@ -32,12 +32,21 @@ func Serve(endpoint *transport.Transport, listMirrors func(context.Context) []Mi
 	})
 }
 
-// FindLevels asks the witness and peerNodes about shards. It returns as soon as all are at LevelProven.
+// FindLevels asks the witness and peerNodes about shards. It returns as soon as all have reached LevelProven.
 func FindLevels(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]Level {
-	return compareWithPeer(ctx, endpoint, peerNodes, shards, nil)
+	return compareWithPeer(ctx, endpoint, peerNodes, shards, nil, LevelProven)
 }
 
-func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64) map[ids.Shard]Level {
+// QueryDeclaration reports whether the peer site has recorded, for each of shards, that this site is destroyed.
+func QueryDeclaration(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) bool {
+	return hasLevel(compareWithPeer(ctx, endpoint, peerNodes, shards, nil, LevelDeclared), shards, LevelDeclared)
+}
+
+func hasLevel(levels map[ids.Shard]Level, shards []ids.Shard, minimum Level) bool {
+	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < minimum })
+}
+
+func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64, sufficientLevel Level) map[ids.Shard]Level {
 	replies := make(chan []byte, len(peerNodes))
 	for _, node := range peerNodes {
 		endpoint.StartCall(node, transport.ChannelRequest, methodListMirrors, callTimeout, func(payload []byte, _ error) { replies <- payload })
@@ -58,7 +67,7 @@ func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNod
 				levels[mirror.Shard] = max(levels[mirror.Shard], decideLevel(endpoint.GetSelf().GetSite(), mirror, state, detachNumbers[mirror.Shard]))
 			}
 		}
-		if !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] != LevelProven }) {
+		if hasLevel(levels, shards, sufficientLevel) {
 			break
 		}
 	}

@@ -156,14 +156,7 @@ func (e *exchanger) startExchanges(ctx context.Context, nodes []ids.NodeID) {
 	getPayload := sync.OnceValue(func() []byte { return encodeDocument(sent) })
 	for _, node := range nodes {
 		e.calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-			defer cancel()
-			reply, err := e.network.Call(ctx, node, transport.ChannelControl, methodExchange, getPayload())
-			if err == nil {
-				_, err = e.directory.installDocument(reply)
-			}
-			if err != nil {
-				slog.Debug("exchange of rosters failed", "node", node, "error", err)
+			if !e.directory.exchangeRosters(ctx, e.network, node, getPayload()) {
 				return
 			}
 			e.mutex.Lock()
@@ -171,4 +164,35 @@ func (e *exchanger) startExchanges(ctx context.Context, nodes []ids.NodeID) {
 			e.confirmed[node] = sent.getVersions()
 		})
 	}
+}
+
+func (d *Directory) exchangeRosters(ctx context.Context, network *transport.Transport, node ids.NodeID, payload []byte) (hasSucceeded bool) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	reply, err := network.Call(ctx, node, transport.ChannelControl, methodExchange, payload)
+	if err == nil {
+		_, err = d.installDocument(reply)
+	}
+	if err != nil {
+		slog.Debug("exchange of rosters failed", "node", node, "error", err)
+	}
+	return err == nil
+}
+
+// FetchRosters installs the newer rosters of processes, and returns those that have answered.
+func (d *Directory) FetchRosters(ctx context.Context, network *transport.Transport, processes []ids.NodeID) (responders []ids.NodeID) {
+	payload := encodeDocument(d.newDocument(versions{}))
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, process := range processes {
+		calls.Go(func() {
+			if d.exchangeRosters(ctx, network, process, payload) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				responders = append(responders, process)
+			}
+		})
+	}
+	calls.Wait()
+	return responders
 }

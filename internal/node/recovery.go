@@ -69,6 +69,14 @@ func (r diskRecovery) RemoveBootstrapMarker() error {
 	return nil
 }
 
+func (r diskRecovery) FetchRosters(ctx context.Context, processes []ids.NodeID) []ids.NodeID {
+	return r.members.FetchRosters(ctx, r.transport, processes)
+}
+
+func (r diskRecovery) QueryDeclaration(ctx context.Context, shards []ids.Shard) bool {
+	return coverage.QueryDeclaration(ctx, r.transport, r.getPeerNodes(), shards)
+}
+
 func (r diskRecovery) FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level {
 	return coverage.FindLevels(ctx, r.transport, r.getPeerNodes(), shards)
 }

@@ -77,7 +77,7 @@ type Files interface {
 	PushFiles(files []ids.FileInfo, done func(error))
 	// DrainFiles is EnsureFiles at backlog priority.
 	DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure))
-	// FindAbsentFiles returns the files that are certainly not at this site.
+	// FindAbsentFiles returns the files that no running node of this site has. It fails if a write quorum has not answered.
 	FindAbsentFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error))
 	// ListFiles pages through this shard's share of the site's files. An empty cursor is the start and the end.
 	ListFiles(cursor []byte, done func(files []ids.FileInfo, nextCursor []byte, err error))

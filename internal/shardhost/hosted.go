@@ -189,13 +189,13 @@ func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]service.Dra
 
 func (r *hostedReplica) FindAbsentFiles(files []ids.FileInfo, done func([]ids.FileInfo, error)) {
 	r.runInBackground(func(ctx context.Context) func() {
-		absent, err := r.host.options.Files.Resolver.FindAbsent(ctx, files)
+		absent, err := r.host.options.Files.Resolver.FindAbsentForDeclaration(ctx, files)
 		return func() { done(absent, err) }
 	})
 }
 
 func (r *hostedReplica) ListFiles(cursor []byte, done func([]ids.FileInfo, []byte, error)) {
-	lister := fileLister{shard: r.shard, shardCount: r.host.options.ShardCount, listGroup: r.host.options.Files.Quorum.ListGroup}
+	lister := fileLister{shard: r.shard, shardCount: r.host.options.ShardCount, listGroup: r.host.options.Files.Quorum.ListGroupForSeed}
 	r.runInBackground(func(ctx context.Context) func() {
 		files, nextCursor, err := lister.listPage(ctx, cursor)
 		return func() { done(files, nextCursor, err) }

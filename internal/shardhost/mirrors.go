@@ -10,7 +10,12 @@ import (
 // ListMirrors describes the replicas on this node that have a state and answer before ctx ends.
 func (h *Host) ListMirrors(ctx context.Context) []coverage.Mirror {
 	mirrors, _ := collectFromReplicas(ctx, h, (*shard.Replica).IsSeeded, func(hosted *hostedReplica, done func(coverage.Mirror)) {
-		done(hosted.replica.DescribeMirror())
+		describeMirror := func(isLeadershipConfirmed bool) { done(hosted.replica.DescribeMirror(isLeadershipConfirmed)) }
+		if hosted.replica.DescribeMirror(true).IsDeclaredDestroyed {
+			hosted.group.ConfirmLeadership(describeMirror)
+		} else {
+			describeMirror(false)
+		}
 	})
 	return mirrors
 }

@@ -116,6 +116,7 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 		return fmt.Errorf("%w: the members have changed since the survey began", errNotAdmitted)
 	}
 
+	a.isDeclaredDestroyed.Store(newest == nil && a.needsDeclaration(replies) && a.options.Recovery.QueryDeclaration(ctx, a.listShards()))
 	disk := a.host.GetDiskState()
 	switch decideAdmission(admissionInput{
 		self: a.self, disk: disk, isDiskNew: a.isDiskNew, newest: newest, survey: replies, hasWaitExpired: hasWaitExpired,
@@ -167,13 +168,12 @@ func (m *Manager) registerOrRecover(ctx context.Context, replies survey) error {
 		return fmt.Errorf("node %s has not bootstrapped the site yet, and reports the reason in its log and its answers", replies.findBallotLeader())
 	}
 	if newest == nil {
-		return fmt.Errorf("no node has a site map; a bootstrap requires all %d nodes, and %d replied", replies.nodeCount, len(replies.states))
+		return fmt.Errorf("no node has a site map; a bootstrap %s", m.describeMissingReplies(replies))
 	}
 	successor := newest.newSuccessor()
 	successor.replaceStores(map[ids.NodeID]uint64{m.self: storeID})
 	if err := m.commitMap(ctx, successor); err != nil {
-		return fmt.Errorf("register the empty disk (if the site map has lost its majority, recovery requires all %d nodes, and %d replied): %w",
-			replies.nodeCount, len(replies.states), err)
+		return fmt.Errorf("register the empty disk (if the site map has lost its majority, recovery %s): %w", m.describeMissingReplies(replies), err)
 	}
 	m.logger.Info("registered an empty disk", "store_id", storeID)
 	return nil

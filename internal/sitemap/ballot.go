@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/coverage"
-	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -19,7 +18,7 @@ import (
 // The ballot's first map continues the newest of those. This is safe at any time: a node acts on a map
 // only after it has installed it, so the older group can no longer have an effect, and every version
 // that had one on a surviving node is kept. Only a site in which no node has a map starts from nothing.
-// At the operator's request a majority of the nodes suffices.
+// At the operator's request, or for the bootstrap of a site that is declared destroyed, a majority of the nodes suffices.
 
 // isBallotRequired reports whether the site has no map, an unfinished ballot or a lost site map group.
 func (m *Manager) isBallotRequired(ctx context.Context, newest *MapRecord, replies survey) bool {
@@ -40,10 +39,7 @@ func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) 
 	if len(nodes) == 0 || m.IsRecoveryRequested() {
 		return nil
 	}
-	shards := make([]ids.Shard, m.options.ShardCount)
-	for index := range shards {
-		shards[index] = ids.Shard(index)
-	}
+	shards := m.listShards()
 	levels := m.options.Recovery.FindRebuildCoverage(ctx, slices.Collect(maps.Keys(replies.states)), shards)
 	for _, shard := range shards {
 		if level := levels[shard]; level < coverage.LevelPresumed {
@@ -67,6 +63,11 @@ func (m *Manager) startBallot(ctx context.Context, replies survey) error {
 }
 
 func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
+	if m.cache.getRecord() == nil {
+		if err := m.refreshRoster(ctx); err != nil {
+			return err
+		}
+	}
 	promises, err := m.surveySite(ctx, ballot)
 	isRecoveryRequested := m.IsRecoveryRequested()
 	if !promises.allowsBallot(isRecoveryRequested) {
@@ -80,6 +81,10 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		roster := m.getRoster()
 		if !isRecoveryRequested && !promises.hasAllNodes(roster.GetNodeIDs()) || promises.getHighestMembersVersion() > roster.Version {
 			return fmt.Errorf("ballot %d: a node has a newer roster than the one that was surveyed", ballot)
+		}
+		// The roster may have grown since the survey.
+		if err := m.checkDisksAreDispensable(ctx, promises); err != nil {
+			return err
 		}
 		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
 		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(roster.Nodes))
@@ -99,6 +104,7 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		record.MembersVersion = max(record.MembersVersion, promises.getHighestMembersVersion()+1)
 		m.logger.Warn("re-creating the site map's group from the newest cached map", "ballot", ballot, "source_node", holder, "map_version", newest.Version)
 	}
+	record.ensureMapGroupMajority(promises)
 	if err := m.cache.installMap(record); err != nil {
 		return fmt.Errorf("ballot %d: %w", ballot, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
@@ -125,4 +126,19 @@ func TestWipedSiteBootstrapsAgain(t *testing.T) {
 	site.waitUntilHealthy()
 	site.requireValues(0, 1, 2, 3)
 	require.Equal(t, service.ModeActive, site.nodes[1].manager.GetMap().GetSiteMode())
+}
+
+func TestMapAdoptsMembersOfANewerRoster(t *testing.T) {
+	site := startHealthySite(t, 3)
+	site.racks[4], site.disks[4] = "", vfs.NewCrashableMem()
+	roster := newTestRoster(site.racks)
+	roster.Version, roster.Removed = site.getRecord().MembersVersion+2, []ids.NodeID{5}
+	site.startNodes(4)
+	for _, node := range site.nodes {
+		node.manager.options.Members.InstallRoster(ids.SiteA, *roster)
+	}
+	site.waitUntilHealthy()
+	site.requireValues()
+	require.Len(t, site.getRecord().Members, 4)
+	require.Equal(t, []uint32{5}, site.getRecord().RemovedNodes)
 }

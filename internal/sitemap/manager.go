@@ -81,6 +81,8 @@ type Manager struct {
 	mapRestartEpoch atomic.Uint64
 	// recoveryDeadline is when the operator's last request for recovery ends, or nil.
 	recoveryDeadline atomic.Pointer[time.Time]
+	// isDeclaredDestroyed is the last result of Recovery.QueryDeclaration.
+	isDeclaredDestroyed atomic.Bool
 	// admissionWait is the last reason why the node was not admitted, or nil.
 	admissionWait atomic.Pointer[string]
 	// awaitedDisks holds the missing voters of this node's unverified replicas, or nil.
@@ -149,6 +151,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 		return err
 	}
 	m.isAdmitted.Store(true)
+	m.options.Members.Subscribe(m.wakeLoops)
 	m.options.Liveness.Subscribe(m.wakeLoops)
 	m.startLoop(m.maintainReplicas)
 	m.startLoop(m.finishBallot)

@@ -58,6 +58,28 @@ func (r *MapRecord) admitInvitedNodes(storeIDs map[ids.NodeID]uint64) {
 	})
 }
 
+// adoptRoster applies a roster that a lost map has published. The nodes that r lacks become members without a disk.
+func (r *MapRecord) adoptRoster(roster membership.Roster) (hasChanged bool) {
+	if roster.Version <= r.MembersVersion {
+		return false
+	}
+	r.MembersVersion = roster.Version
+	for _, node := range roster.Nodes {
+		if r.findMember(node.ID) == nil && !slices.Contains(r.RemovedNodes, uint32(node.ID)) {
+			r.Invited = slices.DeleteFunc(r.Invited, func(invited *MemberRecord) bool { return invited.Node == uint32(node.ID) })
+			r.insertMember(newMemberRecord(node), 0)
+		}
+	}
+	for _, node := range roster.Removed {
+		if member := r.findMember(node); member != nil {
+			member.IsDecommissioning = true
+		} else if !slices.Contains(r.RemovedNodes, uint32(node)) {
+			r.removeNode(node)
+		}
+	}
+	return true
+}
+
 // startDecommission removes an invited node at once, and has no effect on a removed one.
 func (r *MapRecord) startDecommission(node ids.NodeID, isRackLossAllowed bool) error {
 	member := r.findMember(node)

@@ -7,6 +7,7 @@ import (
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/problem"
 )
 
 func (m *Manager) getRoster() *membership.Roster {
@@ -33,16 +34,25 @@ func (m *Manager) publishRoster() {
 	}
 }
 
+// changeMembers is changeMap, but fails at once if the site map's group has no majority.
+func (m *Manager) changeMembers(ctx context.Context, description string, change func(successor *MapRecord) error) error {
+	if group := m.cache.getRecord().GetMapGroup(); group != nil && m.isAdmitted.Load() && m.findGroupWait(GroupID, group) == waitNoMajority {
+		return problem.Unavailablef(problem.ReasonNoQuorum, "cannot %s: the site map has no majority; start nodes %v, or run `serafin site recover %s` if they are lost",
+			description, slices.DeleteFunc(group.getNodes(), m.isUp), m.self.GetSite())
+	}
+	return m.changeMap(ctx, description, change)
+}
+
 // AddNode invites node. It becomes a member when its process has registered a disk, so a machine that
 // is not running yet counts in no majority. A refusal is a *problem.Error.
 func (m *Manager) AddNode(ctx context.Context, node config.Node) error {
-	return m.changeMap(ctx, "add node "+node.ID.String(), func(successor *MapRecord) error { return successor.inviteNode(node) })
+	return m.changeMembers(ctx, "add node "+node.ID.String(), func(successor *MapRecord) error { return successor.inviteNode(node) })
 }
 
 // StartDecommission starts to move all replicas away from node, which is removed once it has none.
 // A refusal is a *problem.Error.
 func (m *Manager) StartDecommission(ctx context.Context, node ids.NodeID, isRackLossAllowed bool) error {
-	return m.changeMap(ctx, "decommission node "+node.String(), func(successor *MapRecord) error {
+	return m.changeMembers(ctx, "decommission node "+node.String(), func(successor *MapRecord) error {
 		return successor.startDecommission(node, isRackLossAllowed)
 	})
 }

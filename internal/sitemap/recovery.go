@@ -27,6 +27,10 @@ type Recovery interface {
 	// HasBootstrapMarker reports whether the node belongs to a new cluster and has never been admitted.
 	HasBootstrapMarker() bool
 	RemoveBootstrapMarker() error
+	// FetchRosters updates Options.Members from processes, and returns those that have answered.
+	FetchRosters(ctx context.Context, processes []ids.NodeID) []ids.NodeID
+	// QueryDeclaration reports whether the peer site has recorded that this site is destroyed.
+	QueryDeclaration(ctx context.Context, shards []ids.Shard) bool
 	// FindCoverage tells how much of this site's shards the peer site holds.
 	FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level
 	// FindRebuildCoverage is FindCoverage for shards without a majority, whose surviving replicas are on nodes.
@@ -47,9 +51,10 @@ type Recovery interface {
 }
 
 // IsRecoveryRequested reports whether the operator is stating that the site's missing disks will not return.
+// A declaration that the site is destroyed states that too, until the node has a new map.
 func (m *Manager) IsRecoveryRequested() bool {
 	deadline := m.recoveryDeadline.Load()
-	return deadline != nil && time.Now().Before(*deadline)
+	return deadline != nil && time.Now().Before(*deadline) || m.isDeclaredDestroyed.Load() && m.cache.getRecord() == nil
 }
 
 // RecoveryProgress is the state of a site during `serafin site recover`.
@@ -117,12 +122,14 @@ func (m *Manager) listGroupWaits() (waits []string) {
 	return append(waits, describeHazards("shards", shards)...)
 }
 
+const waitNoMajority = "had no majority"
+
 // findGroupWait returns "" if this node sees nothing that keeps the group from serving.
 func (m *Manager) findGroupWait(id multiraft.GroupID, target *GroupRecord) string {
 	group, nodes := m.host.GetGroup(id), target.getNodes()
 	switch upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) }); {
 	case target.State == GroupState_GROUP_STATE_LOST || !isMajority(len(upNodes), len(target.Replicas)):
-		return "had no majority"
+		return waitNoMajority
 	case !slices.Contains(target.getTargetNodes(), m.self):
 		return ""
 	case group == nil || !isReplicaListed(group, target) || !group.IsVerified():

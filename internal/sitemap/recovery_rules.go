@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"maps"
 	"slices"
 
 	"serafin.example/store/internal/coverage"
@@ -28,10 +29,21 @@ func (input repairInput) selectUpReplicas(group *GroupRecord) *GroupRecord {
 	return &GroupRecord{Replicas: convertToReplicas(slices.DeleteFunc(group.getListedMembers(), isDown))}
 }
 
+// blocksDecommission reports whether a group's majority is on expired nodes, of which the operator is removing one.
+// No replica of such a group can move.
+func (input repairInput) blocksDecommission(group *GroupRecord) bool {
+	nodes := group.getNodes()
+	upCount := countNodesIn(nodes, input.upNodes)
+	return !isMajority(upCount, len(nodes)) && upCount+countNodesIn(nodes, input.expiredNodes) == len(nodes) &&
+		slices.ContainsFunc(nodes, func(node ids.NodeID) bool {
+			return slices.Contains(input.expiredNodes, node) && input.current.findMember(node).GetIsDecommissioning()
+		})
+}
+
 // isGroupLost counts the disks of nodes that are down as lost only at the operator's request.
 func (input repairInput) isGroupLost(id multiraft.GroupID) bool {
 	group := input.current.getGroup(id)
-	if input.isRecoveryRequested {
+	if input.isRecoveryRequested || input.blocksDecommission(group) {
 		return group.State != GroupState_GROUP_STATE_LOST && isMajorityLost(input.selectUpReplicas(group), input.states[id])
 	}
 	return group.State == GroupState_GROUP_STATE_RECONFIGURING && isMajorityLost(group, input.states[id])
@@ -41,7 +53,7 @@ func (input repairInput) isGroupLost(id multiraft.GroupID) bool {
 func (input repairInput) canRecreateGroup(id multiraft.GroupID) bool {
 	group := input.current.getGroup(id)
 	up := input.selectUpReplicas(group)
-	return isDeleted(up, input.states[id]) && (input.isRecoveryRequested || isMajority(len(up.Replicas), len(group.getNodes())))
+	return isDeleted(up, input.states[id]) && (input.isRecoveryRequested || input.blocksDecommission(group) || isMajority(len(up.Replicas), len(group.getNodes())))
 }
 
 // chooseRecreatedNodes replaces the nodes that are down, as far as the site has others.
@@ -67,4 +79,13 @@ func canRebuildUnaided(group *GroupRecord, states replicaStates, level coverage.
 	}
 	hasAllReplicas := len(voters) > 0 && countCommon(voters, available) == len(voters)
 	return level >= coverage.LevelPresumed || level >= coverage.LevelPartial && hasAllReplicas
+}
+
+// ensureMapGroupMajority places the new group of a ballot on the nodes that have promised, if it would have no majority there.
+func (r *MapRecord) ensureMapGroupMajority(promises survey) {
+	racks, nodes := r.getRacks(), r.MapGroup.getTargetNodes()
+	maps.DeleteFunc(racks, func(node ids.NodeID, _ string) bool { return promises.states[node] == nil })
+	if !isMajority(countNodesIn(nodes, placement.GetSortedNodes(racks)), len(nodes)) {
+		r.MapGroup = newGroup(r.Version, chooseMapGroupNodes(racks))
+	}
 }

@@ -57,6 +57,12 @@ func (r *fakeRecovery) FindRebuildCoverage(ctx context.Context, _ []ids.NodeID, 
 	return r.FindCoverage(ctx, shards)
 }
 
+func (r *fakeRecovery) FetchRosters(_ context.Context, processes []ids.NodeID) []ids.NodeID {
+	return processes
+}
+
+func (r *fakeRecovery) QueryDeclaration(context.Context, []ids.Shard) bool { return false }
+
 func (r *fakeRecovery) RemoveBootstrapMarker() error {
 	r.isMarkerRemoved.Store(true)
 	return nil

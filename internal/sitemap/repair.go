@@ -32,7 +32,7 @@ type repairer struct {
 
 // repairMap is the step of a loop.
 func (r *repairer) repairMap(ctx context.Context) time.Duration {
-	input := repairInput{current: r.cache.getRecord()}
+	input := repairInput{current: r.cache.getRecord(), roster: *r.getRoster()}
 	timeout := r.classifyNodes(&input)
 	if !r.isMapLeader.Load() {
 		r.lostSince = nil
@@ -44,7 +44,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	input.isRecoveryRequested = r.IsRecoveryRequested()
 	unstable := map[multiraft.GroupID]*GroupRecord{}
 	for id, group := range input.current.iterateGroups() {
-		if group.State != GroupState_GROUP_STATE_STABLE || input.isRecoveryRequested {
+		if group.State != GroupState_GROUP_STATE_STABLE || input.isRecoveryRequested || input.blocksDecommission(group) {
 			unstable[id] = group
 		}
 	}
@@ -150,7 +150,7 @@ func (r *repairer) postponeUncoveredLosses(ctx context.Context, input *repairInp
 	states := r.addUnlistedVoters(ctx, *input, lost)
 	for _, shard := range lost {
 		id := multiraft.GroupID(shard)
-		input.isLossConfirmed[id] = canRebuildUnaided(input.current.getGroup(id), states[id], levels[shard])
+		input.isLossConfirmed[id] = canRebuildUnaided(input.selectUpReplicas(input.current.getGroup(id)), states[id], levels[shard])
 	}
 }
 

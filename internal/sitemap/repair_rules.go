@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/placement"
 )
@@ -73,6 +74,8 @@ func isDeleted(group *GroupRecord, states replicaStates) bool {
 
 type repairInput struct {
 	current *MapRecord
+	// roster is the newest that this node knows of its site.
+	roster membership.Roster
 	// states has an entry for each group that is not stable.
 	states map[multiraft.GroupID]replicaStates
 	// isLossConfirmed is true for the groups of which isMajorityLost has held for lossConfirmationDelay.
@@ -116,6 +119,7 @@ func planRepair(input repairInput) *MapRecord {
 		moveRaftReplicas(successor, site, input.upNodes),
 		moveFileGroups(successor, site, input),
 		successor.removeVacatedNodes(input.removableNodes, input.fileEvidence),
+		successor.adoptRoster(input.roster),
 		input.isRecoveryRequested && successor.endQuorumFence(),
 	}
 	if slices.Contains(changes, true) {

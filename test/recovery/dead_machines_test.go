@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+func TestRebuildFinishesWithADeadAndARestartedSourceNode(t *testing.T) {
+	f := startFixture(t)
+	f.createEnvelopes("a", 12)
+	f.WaitForRecovery()
+	f.InjectFaults("kill a3", "kill a2", "start a2")
+	f.requireServed("a")
+	f.requireEveryShardConfirms("a")
+	f.InjectFaults("wipe b")
+	f.declareDestroyed("b")
+	f.InjectFaults("start b")
+	f.WaitForState("b", client.StateInSync)
+	f.InjectFaults("start a3")
+	f.requireRecovery()
+}
+
+func TestDeclarationFinishesWithoutOneNodeOfTheSurvivor(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.WaitForRecovery()
+	f.InjectFaults("kill b")
+	f.WaitForStatus("a", "has taken over", func(status client.SiteStatus) bool { return status.ShardsTakenOver == status.ShardsTotal })
+	f.SendConcurrently("a", len(envelopeIDs), func(index int) scenario.AttemptFunc {
+		return f.NewAction(envelopeIDs[index], client.StepSign, history.NewFile(scenario.SmallFileSize))
+	})
+	f.InjectFaults("hold bulk", "start b1", "start b2")
+	f.WaitForStatus("b", "owes only files", func(status client.SiteStatus) bool {
+		return status.ShardsUnavailable == 0 && status.RecordsOwed == 0 && int(status.FilesOwed) >= len(envelopeIDs)
+	})
+	f.InjectFaults("wipe a")
+	f.declareDestroyed("a")
+	report := f.requireCommand("site", "declare-destroyed", "a", "--confirm-data-loss")
+	for _, id := range envelopeIDs {
+		require.Contains(t, report, id)
+		f.WaitForSuccess("b", f.NewRead(id))
+	}
+}
+
+func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
+	envelopeIDs := f.createEnvelopes("a", 40)
+	f.WaitForRecovery()
+	f.InjectFaults("wipe a4", "wipe a5")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	var decommissions errgroup.Group
+	lostNodes := []ids.NodeID{ids.NewNodeID(ids.SiteA, 4), ids.NewNodeID(ids.SiteA, 5)}
+	for _, node := range lostNodes {
+		admin, err := nodeadmin.NewClient(f.File)
+		require.NoError(t, err)
+		decommissions.Go(func() error { return admin.DecommissionNode(ctx, node, false, func(nodeadmin.Progress) {}) })
+	}
+	require.NoError(t, decommissions.Wait())
+	for _, node := range lostNodes {
+		require.NoError(t, devcluster.RemoveNode(ctx, f.Directory, node))
+	}
+	f.reloadClusterFile()
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.requireRecovery()
+}
