@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -31,5 +32,24 @@ func TestDecommissionRebuildsAShardOnlyIfThePeerHasAllSteps(t *testing.T) {
 		}
 		return nil
 	})
+	site.writeValue()
+}
+
+func TestRecoveryMovesTheSiteMapOffTwoDeadNodes(t *testing.T) {
+	site := startHealthySite(t, 5)
+	nodes := site.getRecord().MapGroup.getNodes()
+	site.crashNodes(nodes[1:]...)
+	survivor := site.nodes[nodes[0]].manager
+	site.waitUntil(func() error {
+		if slices.ContainsFunc(nodes[1:], survivor.isUp) {
+			return errors.New("a crashed node counts as up")
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, survivor.StartDecommission(ctx, nodes[1], false), "serafin site recover a")
+	site.recoverSite(nodes[0])
+	site.waitUntil(func() error { return survivor.StartDecommission(t.Context(), nodes[1], false) })
 	site.writeValue()
 }
