@@ -2,7 +2,9 @@ package nodeadmin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"serafin.example/store/internal/adminclient"
@@ -38,13 +40,18 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 	if len(urls) == 0 {
 		return nil, fmt.Errorf("the cluster file lists no node of site %s", site)
 	}
+	var reportedErr error
 	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
 		result, err := adminclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodesPath+suffix, body)
 		if err == nil || adminclient.IsRefusal(err) {
 			return result, err
 		}
+		// A running node's answer names the cause, so a dead node's connection error must not replace it.
+		if reportedErr == nil || errors.As(reportedErr, new(*url.Error)) || !errors.As(err, new(*url.Error)) {
+			reportedErr = err
+		}
 		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, err)
+			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
 		}
 		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
