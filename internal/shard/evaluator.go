@@ -4,13 +4,12 @@ package shard
 // suspended. An operation carries what it has learned.
 type operationEvaluator struct {
 	*leadership
-	peer       *peerView
-	lease      *peerLease
-	failover   *failoverController
-	operations *operationScheduler
-	forwarder  *forwarder
-	express    *expressReplicator
-	readPacer  readPacer
-	// overlappedPushBytes counts the running pushes whose steps did not wait for them.
-	overlappedPushBytes int64
+	peer        *peerView
+	lease       *peerLease
+	failover    *failoverController
+	operations  *operationScheduler
+	forwarder   *forwarder
+	express     *expressReplicator
+	readPacer   readPacer
+	filesAtPeer fileCache
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/crosssite"
@@ -132,4 +133,23 @@ func (s *expiryScanner) scanExpiryRows(now int64) (operations []*Operation) {
 		s.isDue(s.retryTime)
 	}
 	return operations
+}
+
+// ensureExpiryFiles is ensureStepFiles, except that it fails at once for a file that this site still owes, because the
+// scan waits for its whole batch. A later pass repeats the expiry. A doubtful file may never arrive, so the peer is asked for it.
+func (e *operationEvaluator) ensureExpiryFiles(o *operation, steps []historyStep) {
+	files, waiter := getStepFiles(o.key, e.machine.findUngatedSteps(steps)), o.suspend()
+	e.environment.FindAbsentFiles(files, func(absent []ids.FileInfo, err error) {
+		if err != nil {
+			absent = files
+		}
+		isOwed := func(file ids.FileInfo) bool { return e.peer.isGone() || !e.environment.IsFileDoubtful(file) }
+		switch {
+		case !waiter.isCurrent():
+		case slices.ContainsFunc(absent, isOwed):
+			e.operations.failOperation(o, problem.Unavailablef(problem.ReasonFileUnavailable, "site %s owes a file of envelope %s", e.machine.options.Site, o.key.GetID()))
+		default:
+			e.ensureStepFiles(o, o.key, steps)
+		}
+	})
 }

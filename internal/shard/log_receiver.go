@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
+	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 )
 
@@ -108,7 +109,12 @@ func hasStep(record []byte) bool {
 	return entry.decodeRecord(record) == nil && entry.Step != nil
 }
 
-// newQueuedShipment also gates the doubtful files of earlier steps, since a confirmation covers them.
+func hasExpireStep(entry *Entry) bool {
+	stored := &StoredStep{}
+	return stored.UnmarshalVTUnsafe(entry.Step) == nil && stored.GetStep().GetRequest().GetType() == envelope.StepType_STEP_TYPE_EXPIRE
+}
+
+// newQueuedShipment also gates the doubtful files of earlier steps, since a receipt covers them. An expire step has none.
 func newQueuedShipment(p *peerView, records [][]byte) (*queuedShipment, error) {
 	queued := &queuedShipment{records: records}
 	var gated fileSet
@@ -120,7 +126,7 @@ func newQueuedShipment(p *peerView, records [][]byte) (*queuedShipment, error) {
 		if needsGate(entry) {
 			gated.addReferences(entry.Files)
 		}
-		if !entry.IsBacklog {
+		if !entry.IsBacklog && p.environment.HasDoubtfulFiles() && !hasExpireStep(entry) {
 			gated.addReferences(newFileReferences(findDoubtfulEnvelopeFiles(p, entry.EnvelopeKey), false))
 		}
 		queued.size += len(record)

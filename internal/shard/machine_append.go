@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -168,7 +169,8 @@ func (m *machine) appendEntryFiles(references []*FileReference, target *history,
 			references[index].IsNew = true
 		}
 	}
-	if m.header.Protocol.IsDetached {
+	// No receipt depends on the gate of an expire step: it has none, and no step follows it.
+	if m.header.Protocol.IsDetached || requested.Request.Type == envelope.StepType_STEP_TYPE_EXPIRE && m.isVersionActive(clusterversion.Recovery) {
 		return references
 	}
 	return appendFileReferences(references, getStepFiles(target.key, m.findUngatedSteps(target.steps)), false)

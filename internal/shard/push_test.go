@@ -19,33 +19,3 @@ func TestFilesOfThePeersBacklogAreNotPushedBack(t *testing.T) {
 	}
 	require.Equal(t, steps[:2], source.findStepsToPush(steps))
 }
-
-// pushRecorder leaves each push running.
-type pushRecorder struct {
-	*instantGroup
-	callbacks []func(error)
-}
-
-func (r *pushRecorder) PushFiles(_ []ids.FileInfo, done func(error)) {
-	r.callbacks = append(r.callbacks, done)
-}
-
-func TestOverlappedPushesOfAShardAreLimitedToMaxGatedSize(t *testing.T) {
-	group := &pushRecorder{instantGroup: newSitePair(t).groups[ids.SiteA]}
-	shardLeader := group.replicas[0].leader
-	shardLeader.environment = group
-	canAppend := func() bool {
-		create := newLifecycleAppend(0, 0)
-		target := shardLeader.machine.histories.findHistory(ids.EnvelopeKey(create.EnvelopeKey))
-		target.steps[0].location.IsBacklog = true
-		return shardLeader.evaluator.pushOwedFiles(&operation{Operation: &Operation{Request: create.Request}, key: target.key, call: &operationCall{}}, target)
-	}
-	create := newLifecycleAppend(0, 0)
-	create.Request.Files[0].Size = MaxGatedSize * 2 / 3
-	require.NotNil(t, group.pair.submitCall(ids.SiteA, encodeWriteCall(create))[0].Receipt)
-	shardLeader.peer.report.OwesFiles = true
-	require.True(t, canAppend())
-	require.False(t, canAppend())
-	group.callbacks[0](nil)
-	require.True(t, canAppend())
-}

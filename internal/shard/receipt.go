@@ -20,6 +20,10 @@ type receivedCopy struct {
 func (e *operationEvaluator) answerFromStep(o *operation, target *history, version uint32) {
 	key, steps := target.key, target.steps[:version]
 	e.operations.awaitFinality(o, target, version, func() {
+		if o.isExpiry() {
+			e.operations.finishOperation(o, &Result{})
+			return
+		}
 		if steps[version-1].fingerprint == newRequestDigest(o.Request.Fingerprint) {
 			e.issueReceipt(o, key, steps)
 			return
@@ -43,10 +47,10 @@ func newKeyReusedError(o *operation) *problem.Error {
 func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, steps []historyStep) {
 	last, version := &steps[len(steps)-1], uint32(len(steps))
 	isTwoSite := e.isReplicated(last.location) || e.express.confirmedVersions[key] >= version
-	isTwoSite = isTwoSite && (o.isExpiry() || len(o.fileChecks.findMissingAtPeer(e.peer, key, steps)) == 0)
+	isTwoSite = isTwoSite && len(o.fileChecks.findMissingAtPeer(e.peer, key, steps)) == 0
 	// The peer may have lost its disks since a confirmation that is older than the request.
 	o.awaitsPeer = o.awaitsPeer || !isTwoSite
-	isConfirmationOld := !o.awaitsPeer && !o.hasBeenAppended && !o.isForwarded && o.probeResult == nil && !o.isExpiry()
+	isConfirmationOld := !o.awaitsPeer && !o.hasBeenAppended && !o.isForwarded && o.probeResult == nil
 	isTwoSite = isTwoSite && !isConfirmationOld
 	switch {
 	case !isTwoSite && e.operations.refuseIfFenced(o):
@@ -55,7 +59,7 @@ func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, ste
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	case o.checkedVersion < version && e.machine.mayOweFiles(last):
 		e.ensureStepFiles(o, key, steps)
-	case !o.isExpiry() && !o.fileChecks.checkBeforeReceipt(e, o, key, steps):
+	case !o.fileChecks.checkBeforeReceipt(e, o, key, steps):
 	case isTwoSite || e.peer.isAbsent:
 		e.operations.finishOperation(o, &Result{Receipt: &Receipt{
 			Origin: uint32(key.GetOrigin()), EpochMask: uint32(key.GetMask(o.key)), Version: version, Status: last.status, StepHash: last.hash[:], IsTwoSite: isTwoSite,

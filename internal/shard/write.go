@@ -41,7 +41,11 @@ func (e *operationEvaluator) evaluateWrite(o *operation) {
 	case verdictNeedsGrant:
 		e.operations.awaitHandoff(o)
 	case verdictNeedsFiles:
-		e.ensureStepFiles(o, decision.history.key, decision.history.steps)
+		if o.isExpiry() {
+			e.ensureExpiryFiles(o, decision.history.steps)
+		} else {
+			e.ensureStepFiles(o, decision.history.key, decision.history.steps)
+		}
 	case verdictAppend:
 		e.evaluateNewStep(o, decision.history)
 	}
@@ -78,10 +82,12 @@ func (e *operationEvaluator) appendRequest(o *operation, target *history) {
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the leader of shard %d at site %s is full", e.machine.options.Shard, e.machine.options.Site))
 	case isBlocked:
 		e.operations.parkOperation(o)
+	case o.isExpiry():
+		e.queueAppend(o)
 	case e.needsPin(o):
 		e.pinOperationFiles(o, o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded)
 	case target != nil && !o.fileChecks.checkBeforeAppend(e, o, target):
-	case e.pushOwedFiles(o, target):
+	case e.transferFilesBeforeAppend(o, target):
 		e.queueAppend(o)
 	}
 }
@@ -100,34 +106,6 @@ func (e *operationEvaluator) pinOperationFiles(o *operation, files []ids.FileInf
 	e.environment.EnsureFiles(files, isExpected, e.operations.awaitSuccess(o, func() { o.pinEpoch = epoch }))
 }
 
-// pushOwedFiles sends the files that the peer's gate will need and that the peer may still owe. It
-// reports whether the step can be appended now.
-func (e *operationEvaluator) pushOwedFiles(o *operation, target *history) bool {
-	if o.hasPushedFiles || o.isExpiry() || e.protocol.IsDetached || !e.peer.mayOweFiles() {
-		return true
-	}
-	// A small referenced file is probably at the peer already, and cheap to fetch if it is not.
-	files := slices.DeleteFunc(o.Request.GetFileInfos(o.key.GetTenant()), func(file ids.FileInfo) bool {
-		return file.Size <= MaxGatedSize || o.isStaged(file.Key)
-	})
-	if target != nil {
-		files = append(files, getStepFiles(o.key, e.machine.findStepsToPush(target.steps))...)
-	}
-	if size := getTotalSize(files); size > 0 && size+e.overlappedPushBytes > MaxGatedSize {
-		resume := e.operations.awaitSuccess(o, func() { o.hasPushedFiles = true })
-		e.environment.PushFiles(files, func(err error) {
-			if size <= MaxGatedSize {
-				err = nil // The peer's gate fetches the files.
-			}
-			resume(err)
-		})
-		return false
-	}
-	e.startPush(files)
-	o.hasPushedFiles = true
-	return true
-}
-
 // findStepsToPush omits the steps of the peer's own backlog, whose files the peer held when it appended them.
 func (m *machine) findStepsToPush(steps []historyStep) []historyStep {
 	return slices.DeleteFunc(slices.Clone(m.findUngatedSteps(steps)), func(step historyStep) bool {
@@ -137,15 +115,13 @@ func (m *machine) findStepsToPush(steps []historyStep) []historyStep {
 
 // mayOweFiles is also true while the end of a backlog is in flight, which the peer's report cannot show yet.
 func (p *peerView) mayOweFiles() bool {
-	return p.report != nil && (p.report.OwesFiles || p.report.Closed < p.protocol.DetachNumber)
+	return p.report == nil || p.report.OwesFiles || p.report.Closed < p.protocol.DetachNumber
 }
 
 // startPush saves the peer's gate a round trip. If the push fails, the gate fetches the files.
 func (e *operationEvaluator) startPush(files []ids.FileInfo) {
 	if len(files) > 0 {
-		size := getTotalSize(files)
-		e.overlappedPushBytes += size
-		e.environment.PushFiles(files, func(error) { e.overlappedPushBytes -= size })
+		e.environment.PushFiles(files, func(error) {})
 	}
 }
 

@@ -240,14 +240,17 @@ func (v *view) observeEnvelope(key ids.EnvelopeKey, command *shard.Command) {
 		case command.Reseed != nil:
 			v.coverage["express copy adopted"]++
 			v.checkFilesPresent(key, steps)
+		case !added.IsBacklog && isExpiry(added.Step.Request):
+			v.checkFilesPresent(key, steps, v.listOwedFiles()...)
 		case !added.IsBacklog:
 			v.checkFilesPresent(key, steps)
 		}
 	}
 }
 
-func (v *view) checkFilesPresent(key ids.EnvelopeKey, steps chain) {
-	if absent := v.site.files.findAbsent(steps.listFiles()); len(absent) > 0 && !v.isPurgeOrdered(key) {
+func (v *view) checkFilesPresent(key ids.EnvelopeKey, steps chain, owedFiles ...ids.FileInfo) {
+	absent := slices.DeleteFunc(v.site.files.findAbsent(steps.listFiles()), func(file ids.FileInfo) bool { return slices.Contains(owedFiles, file) })
+	if len(absent) > 0 && !v.isPurgeOrdered(key) {
 		v.failCheck("files before entry", "site %s commits version %d of %v without file %v",
 			v.site.id, len(steps), keyDescription(key), fileDescription(absent[0].Key))
 	}
