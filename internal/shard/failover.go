@@ -100,7 +100,7 @@ func (c *failoverController) chooseMarker() crosssite.MarkerKind {
 // peer. A new leader cannot tell, because the requests of its predecessor are still on their way.
 func (c *failoverController) abandonsCreates() bool {
 	return c.machine.isVersionActive(clusterversion.Recovery) &&
-		(c.confirmer.isUnconfirmed() || c.now.After(c.peer.firstReportDeadline) && !c.operations.awaitsCreate())
+		(c.confirmer.isUnconfirmed() || c.isTakeoverBehindBacklog() || c.now.After(c.peer.firstReportDeadline) && !c.operations.awaitsCreate())
 }
 
 func (c *failoverController) needsDetach() bool {
@@ -113,7 +113,16 @@ func (c *failoverController) needsDetach() bool {
 	if c.operations.activeCount == 0 {
 		timeout = idleDetachTimeout
 	}
-	return c.peer.isGone() || c.peer.isOutOfService() && (c.isDetachRequested || c.isDue(cmp.Or(c.peer.emptyTime, c.peer.suspensionTime).Add(timeout)))
+	return c.peer.isGone() || c.isTakeoverBehindBacklog() ||
+		c.peer.isOutOfService() && (c.isDetachRequested || c.isDue(cmp.Or(c.peer.emptyTime, c.peer.suspensionTime).Add(timeout)))
+}
+
+// isTakeoverBehindBacklog reports whether the peer has appended a Takeover that this site ingests only after a backlog.
+// No confirmation counts until then, so the shard detaches and forwards the requests for its older envelopes.
+// That Detach must abandon the unconfirmed creates, because the Takeover has freed their keys at the peer.
+func (c *failoverController) isTakeoverBehindBacklog() bool {
+	return c.machine.isVersionActive(clusterversion.Recovery) && c.protocol.IsMirrorOpen && !c.peer.isAbsent &&
+		c.peer.report.GetConfirmation().GetTakeoverPosition() > c.protocol.MirrorPosition+maxUnpacedBacklog
 }
 
 // needsTakeover is false once this Detach has a Takeover and nothing of the peer was mirrored since.

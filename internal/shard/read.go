@@ -133,7 +133,7 @@ func (e *operationEvaluator) ensureFreshness(o *operation, target *history) bool
 		e.operations.awaitHandoff(o)
 	case o.probeResult == nil && (isHome || e.lease.isProbeUseful() && !o.isForwarded):
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
-	case isHome:
+	case isHome && !e.failover.isTakeoverBehindBacklog():
 		// The peer has appended a Takeover that this site has yet to ingest.
 		e.operations.parkOperation(o)
 	default:

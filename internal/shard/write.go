@@ -39,7 +39,11 @@ func (e *operationEvaluator) evaluateWrite(o *operation) {
 	case verdictNotHome:
 		e.forwarder.forwardOperation(o)
 	case verdictNeedsGrant:
-		e.operations.awaitHandoff(o)
+		if e.failover.isTakeoverBehindBacklog() {
+			e.forwarder.forwardOperation(o)
+		} else {
+			e.operations.awaitHandoff(o)
+		}
 	case verdictNeedsFiles:
 		if o.isExpiry() {
 			e.ensureExpiryFiles(o, decision.history.steps)

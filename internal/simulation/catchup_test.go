@@ -9,7 +9,9 @@ import (
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/shard"
+	"serafin.example/store/test/knownbug"
 )
 
 const (
@@ -143,4 +145,15 @@ func TestFileThatCannotCrossDelaysOnlyItsEnvelope(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge(t *testing.T) {
+	knownbug.ExpectFailure(t, "K34")
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		w.requireReceipt(t, w.home, w.workload.newWrite(w.key, &envelope.Request{Type: envelope.StepType_STEP_TYPE_VOID}, 0, false))
+		w.away.stopSite()
+		w.awaitResult(w.workload.sendOperation(w.home, shard.OperationKind_OPERATION_KIND_PURGE, w.key))
+		result := w.awaitResult(w.workload.sendOperation(w.home, shard.OperationKind_OPERATION_KIND_READ, w.key))
+		require.NotEqualValues(t, problem.Unavailable, result.Problem.GetCode(), "the result is %v", result)
+	})
 }
