@@ -22,8 +22,8 @@ const sourceQueryTimeout = time.Second
 type sourceState struct {
 	quarantine.Replica
 	// getSummary reads the replica at its first call. protocol is nil if the replica is empty or unreadable.
-	getSummary                        func() (protocol *crosssite.State, lastTerm uint64)
-	isStarted, areVoidedCreatesMerged atomic.Bool
+	getSummary                                    func() (protocol *crosssite.State, lastTerm uint64)
+	isStarted, areVoidedCreatesMerged, isDeferred atomic.Bool
 	// isMerged is set for a damaged replica whose readable steps are all in the live shard.
 	isMerged      atomic.Bool
 	comparedCount atomic.Int64
@@ -116,7 +116,7 @@ func (s *Service) describeSource(state *sourceState) shard.Source {
 	protocol, lastTerm := state.getSummary()
 	return shard.Source{
 		Node: s.options.Transport.GetSelf(), Protocol: protocol, IsDamaged: state.IsDamaged || isMerged, IsMerged: isMerged,
-		LastTerm: lastTerm, AreVoidedCreatesMerged: state.areVoidedCreatesMerged.Load(),
+		LastTerm: lastTerm, AreVoidedCreatesMerged: state.areVoidedCreatesMerged.Load(), IsDeferred: state.isDeferred.Load(),
 		Generation: state.Generation, Incarnation: state.Member.Incarnation, IsDiskCompared: s.options.IsDiskCompared(state.StoreID),
 	}
 }

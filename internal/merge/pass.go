@@ -39,6 +39,8 @@ type pass struct {
 	node     ids.NodeID
 	// isMarked means that the live shard lists node among its unmerged nodes.
 	isMarked bool
+	// needsSecondPass is the result of NeedsSecondPass.
+	needsSecondPass bool
 
 	// missingPurges holds the envelopes whose purge the live shard lacks.
 	missingPurges map[ids.EnvelopeKey]shard.SourceEnvelope
@@ -103,7 +105,7 @@ func (p *pass) mergeSource(ctx context.Context) error {
 	if findShardChanges(p.source.GetHeader(), description) != p.changes {
 		return errors.New("the shard was rebuilt during the merge")
 	}
-	return p.markSource(ctx, false)
+	return p.markSource(ctx, p.isMarked && p.needsSecondPass)
 }
 
 // markSource records in the live shard whether the removal of this node would lose steps.
@@ -157,8 +159,14 @@ func (p *pass) readBatches(yield func([]shard.SourceEnvelope) bool) {
 
 func (p *pass) mergeBatch(ctx context.Context, batch []shard.SourceEnvelope) error {
 	var tasks []task
+	isFinalOnly := p.needsSecondPass && !p.state.IsDamaged
 	for _, read := range batch {
 		for _, chain := range read.Chains {
+			if isFinalOnly {
+				if chain = SelectFinalSteps(chain); len(chain.Branch) == 0 {
+					continue
+				}
+			}
 			added := task{key: read.Key, createTimeUnixMicro: chain.Branch[0].Step.TimeUnixMicro, planChange: func(live *shard.Comparison) (*shard.MergeRequest, error) {
 				return p.planChain(ctx, read.Key, chain, live)
 			}}
@@ -167,7 +175,7 @@ func (p *pass) mergeBatch(ctx context.Context, batch []shard.SourceEnvelope) err
 			}
 			tasks = append(tasks, added)
 		}
-		if read.Tombstone != nil {
+		if read.Tombstone != nil && (!isFinalOnly || read.PurgeFinality == shard.FinalityFinal) {
 			read.Chains = nil
 			tasks = append(tasks, task{key: read.Key, planChange: func(live *shard.Comparison) (*shard.MergeRequest, error) {
 				if decidePurge(read, nil, live, p.changes) != nil {

@@ -111,19 +111,45 @@ func CompareSources(s, other *shard.Source) int {
 		return source.Protocol.GetLogPosition() + source.Protocol.GetMirrorPosition()
 	}
 	switch {
-	case s.IsDamaged == other.IsDamaged:
-		return cmp.Or(crosssite.CompareGroups(other.Protocol.GetLogPosition(), s.Protocol.GetLogPosition()),
-			cmp.Compare(other.LastTerm, s.LastTerm), cmp.Compare(getProgress(other), getProgress(s)), cmp.Compare(s.Node, other.Node))
-	case s.IsDamaged:
+	case s.IsDeferred == other.IsDeferred && s.IsDamaged == other.IsDamaged:
+		return cmp.Or(compareTerms(other, s), cmp.Compare(getProgress(other), getProgress(s)), cmp.Compare(s.Node, other.Node))
+	case s.IsDeferred && !other.IsDeferred, s.IsDeferred == other.IsDeferred && s.IsDamaged:
 		return 1
 	default:
 		return -1
 	}
 }
 
+// compareTerms orders sources by their group, and then by the term of their last entry.
+func compareTerms(s, other *shard.Source) int {
+	return cmp.Or(crosssite.CompareGroups(s.Protocol.GetLogPosition(), other.Protocol.GetLogPosition()), cmp.Compare(s.LastTerm, other.LastTerm))
+}
+
+// NeedsSecondPass reports whether s, whose turn it is, must be merged again after other. An intact source then gives
+// only its final steps at first, because a damaged one of a later term may show that the rest was never committed.
+// That rest may in turn fill gaps of the damaged source.
+func NeedsSecondPass(s, other *shard.Source) bool {
+	switch {
+	case s.IsDeferred || other.IsMerged || s.IsDamaged == other.IsDamaged:
+		return false
+	case s.IsDamaged:
+		return other.IsDeferred
+	default:
+		return !other.IsDeferred && (compareTerms(other, s) > 0 || other.Protocol == nil && other.LastTerm > s.LastTerm)
+	}
+}
+
+// SelectFinalSteps returns the part of chain that its source has applied and shows as final.
+func SelectFinalSteps(chain shard.SourceChain) shard.SourceChain {
+	if index := slices.IndexFunc(chain.Finalities, func(finality shard.Finality) bool { return finality != shard.FinalityFinal }); index >= 0 {
+		chain.Branch = chain.Branch[:index]
+	}
+	return chain
+}
+
 func precedesSource(s, other *shard.Source) bool { return !s.IsMerged && CompareSources(s, other) < 0 }
 
 // NeedsVoidedCreates reports whether s is merged before other, but only after other's records of voided creates.
 func NeedsVoidedCreates(s, other *shard.Source) bool {
-	return precedesSource(s, other) && s.Protocol.HasUnservedDetach() && !other.IsMerged && !other.IsDamaged && !other.AreVoidedCreatesMerged
+	return precedesSource(s, other) && s.Protocol.HasUnservedDetach() && !other.IsMerged && !other.IsDamaged && !other.IsDeferred && !other.AreVoidedCreatesMerged
 }

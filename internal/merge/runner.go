@@ -91,7 +91,8 @@ func (s *Service) mergeUntilDone(ctx context.Context, state *sourceState) {
 }
 
 func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailure bool) (damage, err error) {
-	if err := s.checkTurn(ctx, state); err != nil {
+	needsSecondPass, err := s.checkTurn(ctx, state)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.passSlots.Acquire(ctx, 1); err != nil {
@@ -100,7 +101,7 @@ func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailur
 	defer s.passSlots.Release(1)
 	p := &pass{
 		live: s.live.Load(), shard: state.getShard(), node: s.options.Transport.GetSelf(), state: state, sealKeys: s.options.SealKeys,
-		missingPurges: map[ids.EnvelopeKey]shard.SourceEnvelope{},
+		missingPurges: map[ids.EnvelopeKey]shard.SourceEnvelope{}, needsSecondPass: needsSecondPass,
 	}
 	var readLiveSteps shard.StepReader
 	if state.IsDamaged || hasReadFailure {
@@ -108,35 +109,39 @@ func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailur
 	}
 	damage = s.readSource(state.Replica, readLiveSteps, func(source *shard.ReplicaCopy) {
 		p.source = source
-		if err = p.mergeSource(ctx); err == nil {
+		if err = p.mergeSource(ctx); err == nil && !needsSecondPass {
 			slog.Info("merged a quarantined replica", "shard", state.Group, "source", state.Source, "compared_count", p.comparedCount, "changed_count", p.changedCount)
 		}
 	})
+	if err == nil && needsSecondPass {
+		state.isDeferred.Store(true)
+		err = errors.New("the replica is compared again after the others")
+	}
 	return damage, err
 }
 
-// checkTurn returns nil if the live shard is confirmed, and no other source must be merged first. It merges the
+// checkTurn succeeds if the live shard is confirmed, and no other source must be merged first. It merges the
 // records of voided creates for which an earlier source waits.
-func (s *Service) checkTurn(ctx context.Context, state *sourceState) error {
+func (s *Service) checkTurn(ctx context.Context, state *sourceState) (needsSecondPass bool, err error) {
 	own := s.describeSource(state)
 	description, err := s.live.Load().describeShard(ctx, state.getShard(), nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if description.IsUnconfirmed {
 		// The confirmation would count the voter of a released replica as missing.
-		return errors.New("the live shard is not confirmed yet")
+		return false, errors.New("the live shard is not confirmed yet")
 	}
 	sources, err := s.ListSources(ctx, state.getShard())
 	if slices.ContainsFunc(sources, func(other shard.Source) bool { return NeedsVoidedCreates(&other, &own) }) {
 		if err := s.mergeVoidedCreates(ctx, state); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if index := slices.IndexFunc(sources, func(other shard.Source) bool { return precedesSource(&other, &own) || NeedsVoidedCreates(&own, &other) }); index >= 0 {
-		return fmt.Errorf("the replica on node %s is merged first", sources[index].Node)
+		return false, fmt.Errorf("the replica on node %s is merged first", sources[index].Node)
 	}
-	return err
+	return slices.ContainsFunc(sources, func(other shard.Source) bool { return NeedsSecondPass(&own, &other) }), err
 }
 
 func (s *Service) mergeVoidedCreates(ctx context.Context, state *sourceState) (err error) {

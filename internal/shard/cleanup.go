@@ -88,10 +88,11 @@ func (m *machine) readReleasedPage(afterSequence uint64) (page []*ReleasedFiles)
 
 // isInSync reports whether the index holds every reference for which this site must keep a file. Owed
 // files and express copies are not in it, and the peer may still fetch what it owes or the files of a withdrawn create.
+// Until a loss is acknowledged, a disk may return with steps whose files are on other disks.
 func (l *leader) isInSync() bool {
 	report := l.peer.report
 	isSelfInSync := l.confirmer.canServe() && !l.protocol.IsRecovering() && !l.protocol.IsDetached && !l.protocol.IsMirrorOpen && !l.machine.owesFiles() &&
-		l.machine.header.ExpressPosition <= l.protocol.MirrorPosition && len(l.protocol.WithdrawnPositions) == 0
+		l.machine.header.ExpressPosition <= l.protocol.MirrorPosition && len(l.protocol.WithdrawnPositions) == 0 && !l.machine.header.Loss.IsPending()
 	return isSelfInSync && !l.peer.isAbsent && report != nil && !report.IsDetached && !report.OwesFiles &&
 		// Until the peer has mirrored the Resync, the backlog may still add to what it owes.
 		report.Closed == l.protocol.DetachNumber

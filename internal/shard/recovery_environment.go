@@ -16,6 +16,8 @@ type Source struct {
 	LastTerm uint64
 	// AreVoidedCreatesMerged means that the live shard has the replica's records of voided creates, ahead of its envelopes.
 	AreVoidedCreatesMerged bool
+	// IsDeferred means that the replica has had a first pass, and gets another after the sources that have had none.
+	IsDeferred bool
 	// IsNodeDown, which is set with IsMerged, stands for the unknown quarantine of a node that was not asked.
 	IsNodeDown bool
 	// Generation and Incarnation identify the Raft member that the replica was.

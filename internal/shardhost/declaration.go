@@ -13,6 +13,8 @@ import (
 const (
 	methodRecordDeclaration = methodRelay + 1
 	declarationTimeout      = time.Second
+	// firstVerdictTimeout is ample for a node that has just been admitted to find a dead peer site gone.
+	firstVerdictTimeout = 10 * time.Second
 )
 
 // PeerDeclaration keeps `serafin site declare-destroyed` for the shards that have no leader yet. It exists
@@ -42,6 +44,15 @@ func (d *PeerDeclaration) RecordOnNodes(ctx context.Context, siteNodes []ids.Nod
 		calls.Go(func() { _, _ = d.transport.Call(ctx, node, transport.ChannelRequest, methodRecordDeclaration) })
 	}
 	calls.Wait()
+}
+
+// scheduleExpiry is called at admission. The peer site may have been rebuilt before that, and a node that leads no shard gets no call from it.
+func (d *PeerDeclaration) scheduleExpiry(isPeerSiteGone func() bool) {
+	time.AfterFunc(firstVerdictTimeout, func() {
+		if !isPeerSiteGone() {
+			d.observePeerSite()
+		}
+	})
 }
 
 func (d *PeerDeclaration) observePeerSite() {

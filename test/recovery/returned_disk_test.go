@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -81,5 +83,47 @@ func TestReturnedDiskRestoresAStepWhoseFileArrivesLater(t *testing.T) {
 	f.waitUntilLogContains("a1", "a quarantined replica has steps that the live shard lacks")
 	f.WaitForStatus("b", "owes the file of the signature", func(status client.SiteStatus) bool { return status.FilesOwed > 0 || status.FilesLost > 0 })
 	f.WaitForSuccess("a", f.NewUpload(file))
+	f.requireRecovery()
+}
+
+// Only site b has the document, and only the unmounted disk has the envelope that lists it.
+func TestCleanupKeepsTheFilesOfStepsThatMayStillReturn(t *testing.T) {
+	const gracePeriod = 2 * time.Second
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = gracePeriod, gracePeriod/8
+	})
+	document := history.NewFile(1<<20 + 1)
+	firstID := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	f.signEnvelopes("a", []string{firstID}, signerIDs...)
+	f.InjectFaults("kill b")
+	f.WaitForSuccess("a", f.NewCreate(document))
+	f.InjectFaults("stop a")
+	f.damageDiskFiles("a", "streamed/*/*.pack", os.Remove)
+	f.InjectFaults("unmount a", "start a", "start b")
+	f.requireCommand("site", "recover", "a")
+	f.WaitForSuccess("a", f.NewPurge(firstID))
+	f.waitForFindings("steps_lost")
+	time.Sleep(3 * gracePeriod)
+	require.Equal(t, http.StatusOK, f.WaitForAnswer("b", f.NewDownload(document)).Status)
+
+	for _, node := range siteANodes {
+		f.InjectFaults("kill "+node, "remount "+node, "start "+node)
+		f.WaitUntilRepaired("a")
+	}
+	f.requireRecovery()
+}
+
+// The shards that a1 led have a later term on the damaged disk, so both of their replicas get two passes.
+func TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopes("a", 24)
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	f.InjectFaults("kill a1")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	f.InjectFaults("kill a", "wipe a3")
+	f.damageDiskFiles("a2", "records/MANIFEST-*", os.Remove)
+	f.InjectFaults("start a", "start b")
+	f.requireCommand("site", "recover", "a")
 	f.requireRecovery()
 }

@@ -1,12 +1,12 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -250,10 +250,13 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
 	f.waitForStatusText("shard_in_doubt")
 	f.InjectFaults("start b")
-	var commands sync.WaitGroup
-	for _, site := range history.Sites {
-		commands.Go(func() { f.requireCommand("site", "recover", site) })
-	}
-	commands.Wait()
+	f.WaitUntil("both sites have recovered", func() (err error) {
+		for _, site := range history.Sites {
+			if progress, requestErr := f.GetOperator().RequestRecovery(t.Context(), site); requestErr != nil || len(progress.Waits) > 0 {
+				err = errors.Join(err, requestErr, fmt.Errorf("the progress of site %s is %v", site, progress))
+			}
+		}
+		return err
+	})
 	f.requireRecovery()
 }

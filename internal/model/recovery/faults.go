@@ -42,7 +42,7 @@ func (w *world) injectFault(s *site, injected fault) {
 	case faultTwoDisksOld, faultDisksUnmounted:
 		s.missingDisk, s.awaitsDisk = s.group, true
 	case faultTwoDisksOldOneQuarantined, faultTwoDisksEmpty:
-		w.addSource(s, source{group: s.group})
+		w.addSource(s, source{group: s.group, isDamaged: w.damagesQuarantinedDisks})
 	case faultTwoDisksEmptyOneDamaged:
 		w.addSource(s, s.newDamagedSource())
 	default:

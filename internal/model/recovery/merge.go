@@ -25,11 +25,17 @@ func (w *world) addSource(s *site, added source) {
 }
 
 func (w *world) describeSource(described source) *shard.Source {
-	result := &shard.Source{Node: described.node, Protocol: described.protocol, IsDamaged: described.isDamaged, LastTerm: described.term}
+	result := &shard.Source{Node: described.node, Protocol: described.protocol, IsDamaged: described.isDamaged, IsDeferred: described.isDeferred, LastTerm: described.term}
 	if w.mutation == sourceOrderIgnoresTerm {
 		result.LastTerm = 0
 	}
 	return result
+}
+
+func (w *world) needsSecondPass(s *site) bool {
+	return w.mutation != damagedSourceIsMergedLast && slices.ContainsFunc(s.sources[1:], func(other source) bool {
+		return merge.NeedsSecondPass(w.describeSource(s.sources[0]), w.describeSource(other))
+	})
 }
 
 // getVoidedCreates returns the records that s has when it merges its first source.
@@ -96,6 +102,9 @@ func (w *world) findMissingSteps(owner *site, index int) (extension []storedStep
 		for stepIndex := range slices.Backward(kept.chain) {
 			finality = max(finality, w.mutation.weakenFinality(w.getFinality(owner, index, stepIndex)))
 			chain.Finalities[stepIndex] = finality
+		}
+		if w.needsSecondPass(owner) && !merged.isDamaged {
+			chain = merge.SelectFinalSteps(chain)
 		}
 		comparison, changes := w.compareEnvelope(owner, index, kept.chain), merge.ShardChanges{
 			HasNewLoss: owner.loss.ConcernsSource(&shard.Header{Protocol: merged.protocol, Loss: merged.loss}),
@@ -199,10 +208,15 @@ func (g *group) getCommittedVoidedCreates() stepSet {
 	return records
 }
 
-// releaseSource first copies the source's committed records of voided creates.
+// releaseSource first copies the source's committed records of voided creates. It keeps a source that needs a second pass.
 func (w *world) releaseSource(s *site) {
 	records := s.sources[0].getCommittedVoidedCreates() &^ s.voidedCreates
-	if s.sources = s.sources[1:]; records != 0 && w.mutation != voidedCreateIsNotMerged {
+	merged, needsSecondPass := s.sources[0], w.needsSecondPass(s)
+	if s.sources = s.sources[1:]; needsSecondPass {
+		merged.isDeferred = true
+		w.addSource(s, merged)
+	}
+	if records != 0 && w.mutation != voidedCreateIsNotMerged {
 		s.protocol.AppendEntry()
 		w.writeEntry(s, entry{voidedCreates: records, isBacklog: true})
 	}

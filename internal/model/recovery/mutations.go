@@ -55,6 +55,7 @@ const (
 	loggedStepIsFinal           mutation = "logged-step-is-final"
 	mergeIgnoresLoss            mutation = "merge-ignores-loss"
 	mergeIgnoresReplacement     mutation = "merge-ignores-replacement"
+	damagedSourceIsMergedLast   mutation = "damaged-source-is-merged-last"
 	damagedCreateIsTrusted      mutation = "damaged-create-is-trusted"
 	voidedCreateIsNotRecorded   mutation = "voided-create-is-not-recorded"
 	duplicateCreateIsDropped    mutation = "duplicate-create-is-dropped"

@@ -24,6 +24,7 @@ var scenarios = []struct {
 	{"3 faults", model{budget: newBudget(3, 0)}, nil},
 	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
+	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
 }
 
 func TestInvariantsHold(t *testing.T) {

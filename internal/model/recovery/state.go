@@ -93,8 +93,8 @@ type takeoverRecord struct{ position, hashPosition, hash uint64 }
 // source is a quarantined replica.
 type source struct {
 	*group
-	node      ids.NodeID
-	isDamaged bool
+	node                  ids.NodeID
+	isDamaged, isDeferred bool
 }
 
 // cloneProtocol is several times faster than proto.Clone.
@@ -214,9 +214,9 @@ func (s *site) isEmpty() bool { return s.group == nil && !s.awaitsDisk }
 type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts int }
 
 type world struct {
-	mutation   mutation
-	hasAnchors bool
-	sites      [2]site
+	mutation                            mutation
+	hasAnchors, damagesQuarantinedDisks bool
+	sites                               [2]site
 	// granted and takeover are the witness's numbers.
 	granted, takeover [2]uint64
 	remaining         budget

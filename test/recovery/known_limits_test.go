@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/history"
+	"serafin.example/store/test/knownbug"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+// No process can tell this from TestLoneSiteResumesAfterASilentStop.
+func TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice(t *testing.T) {
+	knownbug.ExpectFailure(t, "U3")
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopesAtBothSites()
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	time.Sleep(historySaveTime)
+	f.InjectFaults("cut a witness", "snapshot a")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	f.InjectFaults("kill a", "rollback a")
+	f.damageAnchors("a", os.Remove)
+	time.Sleep(historySaveTime)
+	f.InjectFaults("heal", "start a")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
+}
+
+// No process can tell this from TestIsolatedSiteWithoutStepsIsSeededUnaided.
+func TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope(t *testing.T) {
+	knownbug.ExpectFailure(t, "U3")
+	f := startFixture(t)
+	f.isolateSiteA()
+	create := f.NewCreate(history.NewFile(scenario.SmallFileSize))
+	first := f.WaitForSuccess("a", create)
+	f.InjectFaults("kill a", "unmount a")
+	f.damageAnchors("a", os.Remove)
+	f.InjectFaults("heal", "start a")
+	require.Equal(t, first.EnvelopeID, f.WaitForSuccess("a", create).EnvelopeID)
+}
+
+func TestRecoveryWithoutUnmountedDisksSealsNothingTwice(t *testing.T) {
+	knownbug.ExpectFailure(t, "U3")
+	f := startFixture(t)
+	envelopeIDs := f.signWhileAlone()
+	f.InjectFaults("kill a", "unmount a", "start a", "start b")
+	f.requireCommand("site", "recover", "a")
+	f.probeEnvelopes(time.Second, envelopeIDs, "a")
+}
+
+func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
+	knownbug.ExpectFailure(t, "U4")
+	f := startFixture(t)
+	var signatures []scenario.AttemptFunc
+	envelopeIDs := f.createEnvelopes("b", 12)
+	for _, id := range envelopeIDs {
+		signatures = append(signatures, f.newSignature(id, signerIDs[0]))
+	}
+	f.InjectFaults("cut b witness", "cut a b")
+	var senders sync.WaitGroup
+	for _, signature := range signatures {
+		senders.Go(func() { f.SendOnce("b", signature) })
+	}
+	senders.Wait()
+	f.InjectFaults("kill b")
+	f.SendConcurrently("a", len(signatures), func(index int) scenario.AttemptFunc { return signatures[index] })
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	f.InjectFaults("kill a")
+	f.damageDiskFiles("a", "records/MANIFEST-*", os.Remove)
+	f.InjectFaults("heal", "start a", "start b")
+	f.requireCommand("site", "recover", "a")
+	f.WaitForRecovery()
+	require.Contains(t, f.requireCommand("fork", "list"), "No envelope is forked")
+}
+
+// The paused witness delays the confirmation of the cold start.
+func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
+	knownbug.ExpectFailure(t, "U4")
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = 5 })
+	f.InjectFaults("pause witness", "kill a1", "pause a2", "start a1")
+	for deadline := time.Now().Add(witnessSettleTime); time.Now().Before(deadline); {
+		for _, create := range f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) }) {
+			require.Equal(t, client.TwoSite, create.Durability)
+		}
+	}
+}
+
+func TestLeasesDoNotSurviveASuspensionOfAllClocks(t *testing.T) {
+	knownbug.ExpectFailure(t, "U4")
+	f := startClockFixture(t)
+	f.sealDuringSuspension("a", siteANodes, "b", func(pause time.Duration) clockOffsets { return clockOffsets{-pause, -pause, -pause} })
+}
