@@ -252,8 +252,8 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	f.InjectFaults("start b")
 	f.WaitUntil("both sites have recovered", func() (err error) {
 		for _, site := range history.Sites {
-			if progress, requestErr := f.GetOperator().RequestRecovery(t.Context(), site); requestErr != nil || len(progress.Waits) > 0 {
-				err = errors.Join(err, requestErr, fmt.Errorf("the progress of site %s is %v", site, progress))
+			if waits, requestErr := f.GetOperator().RequestRecovery(t.Context(), site); requestErr != nil || len(waits) > 0 {
+				err = errors.Join(err, requestErr, fmt.Errorf("site %s waits for %q", site, waits))
 			}
 		}
 		return err

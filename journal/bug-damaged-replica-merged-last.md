@@ -1,0 +1,15 @@
+# U3: a deposed leader's step preceded that of a damaged replica
+
+**Found by** the [recovery model](model-checks.md), in an earlier round.
+
+**Symptom.** The other site showed a step that was never committed, in place of an acknowledged one.
+
+**Cause.** Intact replicas were merged whole before damaged ones, because their steps fill the gaps.
+
+**Fix.** If a damaged replica has a later term, an intact one first gives only its final steps. The damaged one follows, then the rest of the intact one, and the damaged one again.
+Ordering by term alone was rejected on paper: logged commands that are replayed over a gap compute other steps. The cost is a second pass over those replicas.
+
+**What remains.** The uncommitted step can still open a fork. If the damage has destroyed the later term too, the old order applies; no test shows that.
+
+**Tests.** The model's scenario `damaged disks`, whose mutation `damaged-source-is-merged-last` restores the old order and violates an invariant.
+`TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne` merges such replicas on processes, without an uncommitted step.
