@@ -19,7 +19,7 @@ import (
 
 const (
 	maxPartnerAttempts = 3
-	peerSilenceTimeout = 1500 * time.Millisecond
+	peerSilenceTimeout = 3 * time.Second
 	// peerCallTimeout is long because repeating a call that only queues would add to the congestion.
 	peerCallTimeout = 20 * time.Second
 )

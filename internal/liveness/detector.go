@@ -9,7 +9,7 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// startGraceTicks delays the first vote of a process that has never reached the peer site.
+	// startGraceTicks delays the first vote of a process that has never reached most of the peer site.
 	startGraceTicks = 100
 	// auditTicks is the interval of sweeps while a part of the peer site is unreachable. They find a
 	// majority that failed gradually, whose last members were nobody's partner.
@@ -19,7 +19,7 @@ const (
 )
 
 // timing holds the intervals for one size of site. A peer site is voted gone after up to
-// peer.heartbeatTicks for the first lost heartbeat, the ticks until the sweep and peer.silenceTicks.
+// peer.heartbeatTicks for the first lost heartbeat, the ticks until the sweep, peer.silenceTicks and the vote delay.
 type timing struct{ site, peer proberConfig }
 
 // maxSmallSiteSize separates the two timings. An idle node's cost is its wake-ups, so the nodes of a large
@@ -252,7 +252,11 @@ func (d *detector) claimUnreachableNodes() {
 }
 
 func (d *detector) updateVote() {
-	isVoting := d.remainingGraceTicks == 0 && isMajority(d.peer.countTargets(d.peer.isSilent), len(d.peer.targets))
+	countsForVote := d.peer.countsForVote
+	if d.isPeerSiteGone() {
+		countsForVote = d.peer.isSilent // The vote delay cannot prevent a verdict that already holds.
+	}
+	isVoting := d.remainingGraceTicks == 0 && isMajority(d.peer.countTargets(countsForVote), len(d.peer.targets))
 	if d.isVoting {
 		// Only replies withdraw a vote, not a longer allowance for a connection that must be dialed again.
 		isVoting = isMajority(d.peer.countUnreachable(), len(d.peer.targets))
@@ -277,7 +281,9 @@ func (d *detector) recordReply(sent probe, delay time.Duration) {
 	p.recordReply(sent, int(delay/tickInterval))
 	delete(d.isClaimed, sent.node)
 	if p == d.peer {
-		d.remainingGraceTicks = 0
+		if d.remainingGraceTicks > 0 && isMajority(p.countTargets(func(t *target) bool { return t.isConnected }), len(p.targets)) {
+			d.remainingGraceTicks = 0
+		}
 		if d.isVoting {
 			d.updateVote()
 		}

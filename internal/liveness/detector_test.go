@@ -160,7 +160,7 @@ func TestVerdictFollowsOutageOfPeerSite(t *testing.T) {
 				}
 				for range 2 {
 					outage.begin(s)
-					s.requireThroughout(750*ms, siteA, hasNoVerdict)
+					s.requireThroughout(750*ms+voteDelay, siteA, hasNoVerdict)
 					s.requireWithin(280*ms+s.getPeerLag(), siteA, hasVerdict)
 					s.requireThroughout(s.drawDuration(6*time.Second), siteA, hasVerdict)
 					outage.end(s)
@@ -242,7 +242,7 @@ func TestVerdictIsPromptAfterOneStallAndAfterStarvationHasEnded(t *testing.T) {
 		s.runFor(25 * time.Second)
 		s.stallRepeatedly(s.drawNodes(siteA, 1), hasNoVerdict, 300*ms, 2*time.Second)
 		s.killNodes(s.sites[siteB]...)
-		s.requireWithin(1030*ms+s.getPeerLag(), siteA, hasVerdict)
+		s.requireWithin(1030*ms+voteDelay+s.getPeerLag(), siteA, hasVerdict)
 	})
 }
 
@@ -253,7 +253,7 @@ func TestVerdictAtFortyNodes(t *testing.T) {
 	s.runFor(3 * time.Second)
 	require.Equal(t, 80*(10+10), s.probeCount, "idle heartbeats in 3 s")
 	s.killNodes(s.sites[siteB]...)
-	s.requireWithin(1030*ms+s.getPeerLag(), siteA, hasVerdict)
+	s.requireWithin(1030*ms+voteDelay+s.getPeerLag(), siteA, hasVerdict)
 	s.runFor(5 * time.Second)
 	s.probeCount = 0
 	s.runFor(6 * time.Second)
@@ -378,7 +378,7 @@ func TestLateTicksStillSendHeartbeats(t *testing.T) {
 func TestCutGivesVerdictAtBothSites(t *testing.T) {
 	runSeeds(t, startSimulation, func(s *simulation) {
 		s.isCut = isCrossSite
-		s.requireWithin(1030*ms+s.getPeerLag(), siteB, hasVerdict)
+		s.requireWithin(1030*ms+voteDelay+s.getPeerLag(), siteB, hasVerdict)
 		s.requireWithin(280*ms+s.getPeerLag(), siteA, hasVerdict)
 	})
 }
@@ -417,6 +417,6 @@ func TestOneSlowCallPerNodeSetsTheTimeOfTheVerdict(t *testing.T) {
 		for index, caller := range s.listRunning(siteA) {
 			s.applyEvent(caller, func() { caller.reportFailure(s.sites[siteB][index]) })
 		}
-		s.requireWithin(770*ms, siteA, hasVerdict)
+		s.requireWithin(770*ms+voteDelay, siteA, hasVerdict)
 	}
 }

@@ -30,7 +30,7 @@ type probe struct {
 type proberConfig struct {
 	heartbeatTicks int
 	// These are the times beyond the round trip after which the partner's missing reply causes a sweep,
-	// and any node's missing reply makes it unreachable and then silent. Only a silent node counts for a vote.
+	// and any node's missing reply makes it unreachable and then silent. A vote needs more: see countsForVote.
 	sweepTicks, timeoutTicks, silenceTicks int
 	// retryTicks is the interval at which one of the unreachable nodes is probed again.
 	retryTicks int
@@ -75,6 +75,8 @@ type prober struct {
 	// slack never delays the verdict on the peer site. starvation does, and belongs to the detector.
 	slack      slack
 	starvation *starvation
+	// isHeardByWitness is true while the witness reports that the targets' site runs.
+	isHeardByWitness bool
 }
 
 // setTargets orders nodes as a ring that starts at firstIndex. A node that was a target keeps its state.
@@ -143,7 +145,8 @@ func (p *prober) countUnreachable() int {
 // needsEveryTick reports whether a timeout or a retry may be due before the next heartbeat.
 func (p *prober) needsEveryTick() bool {
 	return p.countTargets(func(t *target) bool {
-		return t.remainingRetryTicks > 0 || t.isAwaited && (t.isSuspected || t.awaitedTicks != 0) && !p.isSilent(t)
+		hasPendingTimeout := !p.isSilent(t) || p.config.isRemote && !p.countsForVote(t)
+		return t.remainingRetryTicks > 0 || t.isAwaited && (t.isSuspected || t.awaitedTicks != 0) && hasPendingTimeout
 	}) > 0
 }
 

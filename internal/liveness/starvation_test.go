@@ -18,5 +18,5 @@ func TestStallsOfAFewNodesDoNotDelayTheVerdict(t *testing.T) {
 		s.runFor(600 * ms)
 	}
 	s.killNodes(s.sites[siteB]...)
-	s.requireWithin(1030*ms+s.getPeerLag(), siteA, hasVerdict)
+	s.requireWithin(1030*ms+voteDelay+s.getPeerLag(), siteA, hasVerdict)
 }

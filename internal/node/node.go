@@ -307,6 +307,7 @@ func (n *node) startServices() (err error) {
 	})
 	n.witness, err = witness.NewClient(witness.ClientOptions{
 		Transport: n.transport, DB: n.records, ShardCount: process.ShardCount, GetReport: n.shards.GetWitnessReport, SetSilent: n.setWitnessSilent,
+		SetPeerHeard: n.liveness.SetPeerHeardByWitness,
 	})
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ func (a *arbiter) handleHeartbeat(from ids.NodeID, request *HeartbeatRequest) *H
 		a.ledger.RecordReport(site, ids.Shard(answer.Shard), request.QueryNonce, Report{answer.DetachNumber, answer.WitnessCounter})
 	}
 	reply := &HeartbeatReply{QueriedShards: a.ledger.ListQueriedShards(site), IsRecovering: a.ledger.IsRecovering(site)}
+	reply.IsPeerSiteHeard = !a.presence.isSilent(site.GetPeer())
 	if len(reply.QueriedShards) > 0 {
 		reply.QueryNonce = a.ledger.GetNonce()
 	}

@@ -39,6 +39,15 @@ func TestSiteIsGoneWhenMostNodesAreSilent(t *testing.T) {
 	require.False(t, a.presence.isGone(siteB))
 }
 
+func TestReplyTellsWhetherPeerSiteIsHeard(t *testing.T) {
+	a := &arbiter{ledger: newRecoveredLedger(), presence: newPresence(allNodes)}
+	runTicks(a, 1, allNodes...)
+	require.True(t, a.handleHeartbeat(a1, &HeartbeatRequest{}).IsPeerSiteHeard)
+	runTicks(a, silenceTicks, a1, a2, b1)
+	require.False(t, a.handleHeartbeat(a1, &HeartbeatRequest{}).IsPeerSiteHeard)
+	require.True(t, a.handleHeartbeat(b1, &HeartbeatRequest{}).IsPeerSiteHeard)
+}
+
 func TestOwnStartOrIsolationIsNoEvidence(t *testing.T) {
 	a := &arbiter{ledger: newRecoveredLedger(), presence: newPresence(allNodes)}
 	for range 2 {

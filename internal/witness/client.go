@@ -40,6 +40,8 @@ type ClientOptions struct {
 	GetReport func(shard ids.Shard, done func(Report))
 	// SetSilent is told at each heartbeat whether the last maxToleratedCount are unanswered. It must not block.
 	SetSilent func(isSilent bool)
+	// SetPeerHeard is told HeartbeatReply.IsPeerSiteHeard, and false while the witness is silent. It must not block.
+	SetPeerHeard func(isHeard bool)
 }
 
 type queuedRequest struct {
@@ -125,6 +127,9 @@ func (c *Client) sendHeartbeat() {
 	isSilent := c.unansweredCount > maxToleratedCount
 	c.mutex.Unlock()
 	c.options.SetSilent(isSilent)
+	if isSilent {
+		c.options.SetPeerHeard(false)
+	}
 	if isLost {
 		slog.Warn("witness is unreachable")
 		c.options.Transport.ResetConnections(ids.Witness, func(transport.Channel) bool { return true })
@@ -195,6 +200,7 @@ func (c *Client) handleReply(payload []byte, queued []queuedRequest) error {
 	}
 	isClosed := c.isClosed
 	c.mutex.Unlock()
+	c.options.SetPeerHeard(reply.IsPeerSiteHeard)
 	for index, grant := range reply.Grants {
 		queued[index].done(Grant{GrantKind(min(grant.Kind, uint32(GrantTakeover))), grant.DetachNumber, grant.WitnessCounter})
 	}

@@ -56,7 +56,7 @@ func startSites(t *testing.T) *testCluster {
 func (c *testCluster) startClient(node ids.NodeID, site *testSite) {
 	var err error
 	site.Client, err = NewClient(ClientOptions{
-		Transport: c.network.StartTransport(node), DB: site.db, ShardCount: testShardCount, SetSilent: func(bool) {},
+		Transport: c.network.StartTransport(node), DB: site.db, ShardCount: testShardCount, SetSilent: func(bool) {}, SetPeerHeard: func(bool) {},
 		GetReport: func(_ ids.Shard, done func(Report)) { done(Report{DetachNumber: site.detachNumber.Load()}) },
 	})
 	require.NoError(c.t, err)

@@ -230,9 +230,11 @@ type HeartbeatReply struct {
 	// True if the witness cannot yet grant to the node's site for some shard.
 	IsRecovering bool `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// One for each of the request's requests, in order.
-	Grants        []*ShardGrant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Grants []*ShardGrant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	// True if the heartbeats of most nodes of the other site arrive, and that site is not fenced. It only delays a verdict.
+	IsPeerSiteHeard bool `protobuf:"varint,6,opt,name=is_peer_site_heard,json=isPeerSiteHeard,proto3" json:"is_peer_site_heard,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -298,6 +300,13 @@ func (x *HeartbeatReply) GetGrants() []*ShardGrant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetIsPeerSiteHeard() bool {
+	if x != nil {
+		return x.IsPeerSiteHeard
+	}
+	return false
 }
 
 type ShardGrant struct {
@@ -849,14 +858,15 @@ const file_internal_witness_witness_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\x04R\x06closed\x12%\n" +
-	"\x0ewants_takeover\x18\x04 \x01(\bR\rwantsTakeover\"\xcf\x01\n" +
+	"\x0ewants_takeover\x18\x04 \x01(\bR\rwantsTakeover\"\xfc\x01\n" +
 	"\x0eHeartbeatReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1f\n" +
 	"\vquery_nonce\x18\x02 \x01(\x06R\n" +
 	"queryNonce\x12%\n" +
 	"\x0equeried_shards\x18\x03 \x03(\rR\rqueriedShards\x12#\n" +
 	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x126\n" +
-	"\x06grants\x18\x05 \x03(\v2\x1e.serafin.witness.v1.ShardGrantR\x06grants\"n\n" +
+	"\x06grants\x18\x05 \x03(\v2\x1e.serafin.witness.v1.ShardGrantR\x06grants\x12+\n" +
+	"\x12is_peer_site_heard\x18\x06 \x01(\bR\x0fisPeerSiteHeard\"n\n" +
 	"\n" +
 	"ShardGrant\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12#\n" +
