@@ -49,6 +49,8 @@ type connection struct {
 	// failed is closed when the connection fails.
 	failed   chan struct{}
 	progress connectionProgress
+	// hasDroppedCall is set on an inbound connection once a call has been dropped because of isolation.
+	hasDroppedCall atomic.Bool
 
 	mutex sync.Mutex
 	// wakeWriter is nil until the handshake has completed. It must not block.

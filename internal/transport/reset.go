@@ -2,6 +2,8 @@ package transport
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -24,6 +26,19 @@ func (t *Transport) ResetOldConnections(node ids.NodeID, minAge time.Duration, i
 		t.mutex.RUnlock()
 		if outbound != nil && isSelected(channel) && outbound.isEstablishedFor(minAge) {
 			outbound.fail(errReset)
+		}
+	}
+}
+
+// resetConnectionsWithDroppedCalls fails the dropped calls at their callers, where they would otherwise count as
+// pending until their timeout.
+func (t *Transport) resetConnectionsWithDroppedCalls() {
+	t.mutex.RLock()
+	connections := slices.Collect(maps.Keys(t.inbound))
+	t.mutex.RUnlock()
+	for _, inbound := range connections {
+		if inbound.hasDroppedCall.Load() {
+			inbound.fail(errReset)
 		}
 	}
 }

@@ -157,6 +157,9 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *co
 
 func (t *Transport) dispatchRequest(inbound *connection, received frame) {
 	if t.isBlocked(inbound.peer, received.method) {
+		if received.callID != 0 {
+			inbound.hasDroppedCall.Store(true)
+		}
 		return
 	}
 	handler, err := t.findHandler(inbound.peer, received.method)

@@ -94,7 +94,9 @@ func (t *Transport) SetIsolated(isIsolated bool) {
 	if !isIsolated && t.isIsolated.Load() {
 		t.isolationEndTime.Store(new(time.Now()))
 	}
-	t.isIsolated.Store(isIsolated)
+	if t.isIsolated.Swap(isIsolated) && !isIsolated {
+		t.resetConnectionsWithDroppedCalls()
+	}
 }
 
 // WasIsolatedWithin reports whether IsIsolated was true at some time in the last period.
