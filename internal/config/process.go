@@ -86,6 +86,15 @@ func LoadProcess(directory string) (*Process, error) {
 	return process, nil
 }
 
+// GetCertificates returns the certificates that the process presents, by file name.
+func (p *Process) GetCertificates() map[string]*x509.Certificate {
+	certificates := map[string]*x509.Certificate{CertificateFileName: p.Certificate.Leaf}
+	if p.APITLS != nil {
+		certificates[APICertificateFileName] = p.APITLS.Certificates[0].Leaf
+	}
+	return certificates
+}
+
 func (p *Process) loadSettings(directory string) error {
 	if err := ReadJSON(filepath.Join(directory, SettingsFileName), &p.Settings); err != nil {
 		return err

@@ -64,9 +64,11 @@ func (s *Service) findWaitingNodes(site ids.Site) []ids.NodeID {
 	return report.listWaitingNodes()
 }
 
-func (s *SiteReport) listWaitingNodes() (names []ids.NodeID) {
+func (s *SiteReport) listWaitingNodes() []ids.NodeID { return s.listNodes(NodeNotAdmitted) }
+
+func (s *SiteReport) listNodes(state NodeState) (names []ids.NodeID) {
 	for _, node := range s.Nodes {
-		if node.State == NodeNotAdmitted {
+		if node.State == state {
 			names = append(names, node.Name)
 		}
 	}

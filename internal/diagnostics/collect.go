@@ -49,7 +49,9 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	for _, member := range members {
 		node := NodeReport{Name: member.ID, State: NodeUnknown}
 		if own != nil {
-			node.State = NodeDown
+			if !slices.Contains(own.UnresponsiveNodes, member.ID) {
+				node.State = NodeDown
+			}
 			if sample := own.findNode(member.ID); sample != nil {
 				node, conditions = sample.NodeReport, append(conditions, sample.Conditions...)
 				isWitnessRecovering = isWitnessRecovering || sample.Witness == WitnessRecovering
@@ -63,7 +65,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 		return report
 	}
 	status := coordinator.ComputeSiteStatus(own.listSummaries(), peer.listSummaries(), shardCount)
-	report.State, report.Mode, report.NodesUp = status.State, own.Mode, status.NodesUp
+	report.State, report.Mode, report.NodesUp = status.State, own.Mode, status.NodesUp+len(own.UnresponsiveNodes)
 	report.Witness = getWitnessState(status.WitnessReachable, isWitnessRecovering)
 	report.Shards, report.HaltedShards = CountShards(conditions)
 	slices.SortFunc(report.HaltedShards, func(a, b HaltedShard) int { return cmp.Compare(a.Shard, b.Shard) })
@@ -82,22 +84,30 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 // refineCatchingUp separates the cases of service.CatchingUp in which no catch-up can finish.
 func refineCatchingUp(own, peer *siteSample, shardCount int) service.SiteState {
 	switch {
-	case own.countLedShards() < shardCount:
+	case own.lacksLeaders(shardCount):
 		return StateNoQuorum
-	case !slices.ContainsFunc(own.Nodes, func(node *NodeSample) bool { return !node.IsPeerSiteGone }):
+	case len(own.Nodes) > 0 && !slices.ContainsFunc(own.Nodes, func(node *NodeSample) bool { return !node.IsPeerSiteGone }):
 		return service.Alone
-	case peer.countLedShards() < shardCount:
+	case peer.lacksLeaders(shardCount):
 		return StateAwaitingPeer
 	default:
 		return service.CatchingUp
 	}
 }
 
-func (s *siteSample) countLedShards() int {
+// minQuorumLossCount is the number of down nodes that can leave a shard without a quorum.
+const minQuorumLossCount = 2
+
+// mayHideLeaders reports whether shards without a known leader are probably led by unresponsive nodes.
+func mayHideLeaders(unresponsiveCount, downCount int) bool {
+	return unresponsiveCount > 0 && downCount < minQuorumLossCount
+}
+
+func (s *siteSample) lacksLeaders(shardCount int) bool {
 	var conditions []shard.Condition
 	for _, node := range s.Nodes {
 		conditions = append(conditions, node.Conditions...)
 	}
 	counts, _ := CountShards(conditions)
-	return counts.Led
+	return counts.Led < shardCount && !mayHideLeaders(len(s.UnresponsiveNodes), s.DownNodeCount)
 }

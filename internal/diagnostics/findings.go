@@ -48,6 +48,7 @@ func listClusterFindings(report *Report) []Finding {
 	for index, site := range []*SiteReport{a, b} {
 		peer := &report.Sites[ids.Site(index).GetPeer()]
 		findings.addAdmissionFindings(site, report.ShardCount)
+		findings.addCertificateFindings(site)
 		if site.Shards.AwaitingTakeover > 0 && site.Mode != service.ModeFenced && (peer.Shards.Led == 0 || peer.Mode == service.ModeFenced) {
 			findings.addFinding(SeverityCritical, "no_takeover", describeSiteRecovery(peer, site),
 				"Site %s has not taken over %d of %d shards. There, open envelopes whose home is site %s answer 503.", site.Site, site.Shards.AwaitingTakeover, report.ShardCount, peer.Site)
@@ -81,7 +82,7 @@ func listClusterFindings(report *Report) []Finding {
 
 func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 	shards := site.Shards
-	if shards.Led < shardCount {
+	if shards.Led < shardCount && !mayHideLeaders(len(site.listNodes(NodeUnknown)), len(site.Nodes)-site.NodesUp) {
 		l.addFinding(SeverityCritical, "no_leader", describeQuorumRecovery(site), "%d of %d shards have no leader at site %s.", shardCount-shards.Led, shardCount, site.Site)
 	}
 	if shards.Halted > 0 {
@@ -112,6 +113,10 @@ func (l *findingList) addNodeFindings(site *SiteReport) {
 	if len(downNodes) > 0 {
 		l.addFinding(SeverityWarning, "node_down", "Start the node, on an empty data directory if its disk is lost.", "Down at site %s: %s.", site.Site, strings.Join(downNodes, ", "))
 	}
+	if names := site.listNodes(NodeUnknown); len(names) > 0 {
+		l.addFinding(SeverityWarning, "node_unresponsive", "Repeat the query. If this lasts, check the load and the disk of the machine.",
+			"Running at site %s, but too slow for this report: %s. The site's figures are incomplete.", site.Site, formatNodeNames(names))
+	}
 	if len(fullNodes) > 0 {
 		l.addFinding(SeverityWarning, "disk_nearly_full", "Enlarge the disk, or add nodes with 'serafin node add'.",
 			"Less than %d%% of the disk is free on %s.", 100/minFreeDiskDivisor, strings.Join(fullNodes, ", "))
@@ -119,6 +124,9 @@ func (l *findingList) addNodeFindings(site *SiteReport) {
 }
 
 func (l *findingList) addWitnessFindings(site *SiteReport) {
+	if count := len(site.listNodes(NodeUnknown)); count > 0 && count == site.NodesUp {
+		return // No node has reported its view of the witness.
+	}
 	switch site.Witness {
 	case WitnessUnreachable:
 		l.addFinding(SeverityWarning, "witness_unreachable", "Start the witness, or restore the route to it.", "Site %s cannot reach the witness, so it cannot take over from the other site.", site.Site)

@@ -121,7 +121,7 @@ const (
 	NodeNotReady NodeState = "not_ready"
 	// NodeNotAdmitted runs, but serves no requests. It has a NotReadyReason.
 	NodeNotAdmitted NodeState = "not_admitted"
-	// NodeDown does not answer its own site. NodeUnknown is at an unreachable site.
+	// NodeDown does not answer its own site. NodeUnknown is at an unreachable site, or runs but sent no sample in time.
 	NodeDown    NodeState = "down"
 	NodeUnknown NodeState = "unknown"
 )
@@ -145,6 +145,8 @@ type NodeReport struct {
 	KeyChangeCount int          `json:"key_change_count"`
 	// AwaitedDisks lists the nodes for whose disks this node's restarted replicas wait.
 	AwaitedDisks []ids.NodeID `json:"awaited_disks,omitempty"`
+	// ExpiredCertificates holds the file names of the expired certificates that the node uses.
+	ExpiredCertificates []string `json:"expired_certificates,omitempty"`
 	ProgramReport
 }
 

@@ -44,6 +44,9 @@ type siteSample struct {
 	MovingShards, MovingFileGroups int
 	UncoveredFileGroups            int
 	GCRoundsCompleted              uint64
+	// UnresponsiveNodes answer heartbeats, but sent no sample. DownNodeCount counts the other nodes without one.
+	UnresponsiveNodes []ids.NodeID
+	DownNodeCount     int
 }
 
 // getUsableSize leaves out the file system's reserved blocks, as the percentage of df does.
@@ -78,6 +81,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 		GCRoundsCompleted: siteMap.GetCleanupRoundCount(), Quarantine: options.Merge.GetInventory(),
 	}
 	sample.ProgramReport, sample.AwaitedDisks = s.sampleProgram(), options.SiteMap.ListAwaitedDisks()
+	sample.ExpiredCertificates = listExpiredCertificates(options.Certificates, options.GetAgreedTime())
 	s.sampleHealth(sample)
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {
@@ -109,6 +113,15 @@ func (s *Service) sampleSite() *siteSample {
 	sample := &siteSample{
 		Nodes: callSiteNodes[NodeSample](s, siteMap.GetNodes(), methodSampleNode, struct{}{}),
 		Mode:  siteMap.GetSiteMode(), GCRoundsCompleted: siteMap.GetCleanupRoundCount(),
+	}
+	for _, node := range siteMap.GetNodes() {
+		switch {
+		case sample.findNode(node) != nil:
+		case s.options.Liveness.IsUp(node):
+			sample.UnresponsiveNodes = append(sample.UnresponsiveNodes, node)
+		default:
+			sample.DownNodeCount++
+		}
 	}
 	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
 	sample.UncoveredFileGroups = <-uncoveredCounts

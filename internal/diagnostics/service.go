@@ -2,6 +2,7 @@ package diagnostics
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -42,6 +43,8 @@ const (
 
 const (
 	nodeCallTimeout = 1200 * time.Millisecond
+	// downNodeCallTimeout applies to a node that counts as down, which one late heartbeat can cause.
+	downNodeCallTimeout = 400 * time.Millisecond
 	// wideAreaMargin is added to the time that a node of the peer site needs to ask its own site.
 	wideAreaMargin = 800 * time.Millisecond
 	// hedgeDelay is the wait before another node of the peer site is asked as well.
@@ -62,6 +65,8 @@ type Options struct {
 	Witness       *witness.Client
 	Merge         *merge.Service
 	Store         service.Store
+	// Certificates holds the certificates in use, by file name.
+	Certificates map[string]*x509.Certificate
 
 	GetKeyChangeCount     func() int
 	CountDivergedReplicas func() int64
@@ -164,16 +169,20 @@ func callNode[Result any](ctx context.Context, s *Service, node ids.NodeID, meth
 	return result
 }
 
-// callSiteNodes returns the results of the live nodes that answered in time, in the order of nodes.
+// callSiteNodes returns the results of the nodes that answered in time, in the order of nodes.
 func callSiteNodes[Result any](s *Service, nodes []ids.NodeID, method transport.Method, argument any) []*Result {
-	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
-	defer cancel()
 	results := make([]*Result, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
-		if s.options.Liveness.IsUp(node) {
-			calls.Go(func() { results[index] = callNode[Result](ctx, s, node, method, argument) })
+		timeout := nodeCallTimeout
+		if !s.options.Liveness.IsUp(node) {
+			timeout = downNodeCallTimeout
 		}
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			defer cancel()
+			results[index] = callNode[Result](ctx, s, node, method, argument)
+		})
 	}
 	calls.Wait()
 	return slices.DeleteFunc(results, func(result *Result) bool { return result == nil })

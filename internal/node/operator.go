@@ -44,6 +44,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store, GetKeyChangeCount: n.keys.GetChangeCount,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
 		GetAgreedTime:         n.clock.GuessTime,
+		Certificates:          n.process.GetCertificates(),
 	})
 	registry := metrics.New(metrics.Options{Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest

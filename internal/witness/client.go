@@ -22,6 +22,8 @@ const (
 	// maxToleratedCount is lower, so that SetSilent has had its effect when the witness is reported unreachable.
 	maxToleratedCount = 2
 	callTimeout       = time.Second
+	// heartbeatTimeout lets the late replies of a busy witness count. A silent connection is reset sooner.
+	heartbeatTimeout = 3 * time.Second
 	// batchDelay lets the shards of a node, which detach on the same verdict, share one call.
 	batchDelay = time.Millisecond
 	// saveInterval bounds the age of the counter on disk. The node presents the one in memory.
@@ -162,7 +164,7 @@ func (c *Client) flushQueue() {
 		refuseRequests(queued)
 		return
 	}
-	c.options.Transport.StartCall(ids.Witness, transport.ChannelControl, methodHeartbeat, callTimeout, func(reply []byte, err error) {
+	c.options.Transport.StartCall(ids.Witness, transport.ChannelControl, methodHeartbeat, heartbeatTimeout, func(reply []byte, err error) {
 		if err == nil {
 			err = c.handleReply(reply, queued)
 		}
