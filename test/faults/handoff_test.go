@@ -137,7 +137,7 @@ func TestOneWayCuts(t *testing.T) {
 func TestFlappingLink(t *testing.T) {
 	s := startScenario(t)
 	// The cuts end before, around and after the failure detector's verdict.
-	for _, milliseconds := range []int{300, 900, 1100, 1300, 1000, 1600} {
+	for _, milliseconds := range []int{300, 900, 1100, 1300, 1000, 1600, 2300, 3000} {
 		cutDuration := time.Duration(milliseconds) * time.Millisecond
 		s.InjectFaults("cut a b")
 		time.Sleep(cutDuration)

@@ -13,7 +13,7 @@ const (
 	// writeDuration lets the workload write enough between two faults, and exceeds several heartbeat intervals.
 	writeDuration = 1200 * time.Millisecond
 	// handoffDuration is the time after which a site that is alone has its grants.
-	handoffDuration = 1500 * time.Millisecond
+	handoffDuration = 2900 * time.Millisecond
 	// maxStartDelay exceeds every timeout after which a process might give up on a silent one.
 	maxStartDelay = 3 * time.Second
 )
