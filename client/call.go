@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"serafin.example/store/internal/commanddeadline"
 )
 
 const (
@@ -112,7 +114,12 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 			call.outcome.recordFailure(target.site, err)
 		}
 	}()
-	response, err := c.sendRequest(request, stream != nil)
+	var response *http.Response
+	if call.isAdminWrite() {
+		response, err = commanddeadline.SendRequest(parent, request, c.transport.RoundTrip)
+	} else {
+		response, err = c.sendRequest(request, stream != nil)
+	}
 	if stream != nil {
 		call.uploadDuration = time.Since(startTime) - watchdog.progressTime.getAge()
 	}

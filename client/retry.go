@@ -34,11 +34,14 @@ const (
 // send runs a call. The refusal of an operator's request becomes a *WriteError if it follows an attempt with an unknown outcome.
 func (c *Client) send(ctx context.Context, call *call) error {
 	err := c.runAttempts(ctx, call)
-	isAdminWrite := call.method != http.MethodGet && strings.HasPrefix(call.path, "/v1/admin/")
-	if problem, ok := errors.AsType[*Problem](err); ok && isAdminWrite && problem.isDefinite() && call.outcome.isUnknown {
+	if problem, ok := errors.AsType[*Problem](err); ok && call.isAdminWrite() && problem.isDefinite() && call.outcome.isUnknown {
 		return &WriteError{Err: err, IsOutcomeUnknown: true}
 	}
 	return err
+}
+
+func (c *call) isAdminWrite() bool {
+	return c.method != http.MethodGet && strings.HasPrefix(c.path, "/v1/admin/")
 }
 
 // runAttempts runs attempts of a call until one succeeds, one fails permanently, or time runs out.

@@ -59,6 +59,10 @@ type SiteStatus struct {
 	// NodesDegraded counts the nodes that run, but are slow or have lost a route. DegradedNodes names them.
 	NodesDegraded int      `json:"nodes_degraded"`
 	DegradedNodes []string `json:"degraded_nodes"`
+	// DownNodes names the members that the answering node does not reach.
+	DownNodes []string `json:"down_nodes"`
+	// TakeoverObstacle is set while the site drains, if the other site could not take over after a stop.
+	TakeoverObstacle string `json:"takeover_obstacle"`
 }
 
 // LostStep is a single_site step that was removed when the other site was declared destroyed.

@@ -81,13 +81,14 @@ func runSiteCommand(t *testing.T, arguments ...string) (string, error) {
 
 func TestSiteDrainWaitsForEveryCondition(t *testing.T) {
 	drained := client.SiteStatus{Mode: client.ModeDraining, State: client.StateInSync, ShardsTotal: 4, ShardsHandedOff: 4}
-	partial, catchingUp, takenOver := drained, drained, drained
+	partial, catchingUp, takenOver, obstructed := drained, drained, drained, drained
+	obstructed.TakeoverObstacle = "no witness"
 	partial.ShardsHandedOff, catchingUp.State, takenOver.ShardsTakenOver = 3, client.StateCatchingUp, 1
-	sites := startFakeSites(t, partial, catchingUp, takenOver, drained)
+	sites := startFakeSites(t, partial, catchingUp, takenOver, obstructed, drained)
 
 	output, err := runSiteCommand(t, "drain", "b", "--cluster", sites.clusterPath)
 	require.NoError(t, err)
-	require.Equal(t, 4, strings.Count(output, "shards handed off"), output)
+	require.Equal(t, 5, strings.Count(output, "shards handed off"), output)
 	require.True(t, strings.HasSuffix(output, "Site b is drained and safe to stop.\n"), output)
 	require.Equal(t, []string{`b PUT /v1/admin/site/mode{"mode":"draining"}`}, sites.getCommands())
 }

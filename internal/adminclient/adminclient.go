@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/commanddeadline"
 )
 
 const (
@@ -56,6 +57,13 @@ func IsTokenRejected(err error) bool {
 	return isRefusal && refusal.status == http.StatusUnauthorized
 }
 
+func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return c.http.Do(request)
+	}
+	return commanddeadline.SendRequest(request.Context(), request, c.http.Do)
+}
+
 // CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
 func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body any) (*T, error) {
 	method, payload := http.MethodGet, &bytes.Buffer{}
@@ -71,7 +79,7 @@ func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body 
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
-	response, err := c.http.Do(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
 		return nil, err
 	}

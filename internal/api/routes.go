@@ -126,6 +126,11 @@ func (c *call) dispatchRequest() error {
 			return err
 		}
 	}
+	if c.identity.IsOperator {
+		if err := c.checkCommandDeadline(); err != nil {
+			return err
+		}
+	}
 	// Probes and operators must get through to a node that tenants have overloaded.
 	if r.access != AccessPublic && !c.identity.IsOperator {
 		return c.runAdmitted(handle)

@@ -7,14 +7,13 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/sitemap"
 )
 
 // fenceAllNodes returns nil once every node that can acknowledge a write has stored the fence.
 func (c *Coordinator) fenceAllNodes(ctx context.Context) (err error) {
 	if c.isFenced() {
-		err = c.options.SiteMap.SetSiteMode(ctx, service.ModeFenced)
+		err = c.options.SiteMap.RenewFence(ctx)
 	} else {
 		err = c.fenceForOperator(ctx)
 	}

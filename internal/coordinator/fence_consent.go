@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	causeOperator sitemap.FenceCause = "an operator's command"
 	// consentNodeCount nodes are asked at once, since one may be down or have an obsolete site map.
 	consentNodeCount = 3
 	// operatorConsentTimeout leaves time to ask the witness within the API's limit of 4 s.
@@ -26,6 +25,8 @@ var (
 	// The text of errSiteFenced is part of the wire format.
 	errSiteFenced = errors.New("the site is fenced")
 	errNoConsent  = errors.New("no node of the peer site has consented")
+
+	errPeerModeUnknown = errors.New("neither the other site nor the witness answers, so that site may be fenced too; restore a route, or stop this site's nodes instead")
 )
 
 func (c *Coordinator) isFenced() bool {
@@ -33,15 +34,18 @@ func (c *Coordinator) isFenced() bool {
 }
 
 // fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness
-// decides. A site that reaches neither is fenced, since it can take nothing over.
+// decides. It fails if neither answers.
 func (c *Coordinator) fenceForOperator(ctx context.Context) error {
-	err := c.options.SiteMap.FenceSelf(ctx, causeOperator, func(ctx context.Context) error {
+	err := c.options.SiteMap.FenceSelf(ctx, sitemap.CauseOperator, func(ctx context.Context) error {
 		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
 		defer cancel()
 		if err := c.requestFenceConsent(consentContext); !errors.Is(err, errNoConsent) {
 			return err
 		}
-		if peer, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceClaimed); err == nil && peer.IsFenced {
+		switch peer, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceClaimed); {
+		case err != nil:
+			return errPeerModeUnknown
+		case peer.IsFenced:
 			return errSiteFenced
 		}
 		return nil

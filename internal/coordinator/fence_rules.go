@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,17 @@ func hasAllShards(site *Summary, shardCount int) bool {
 // canTakeOver reports whether a site has all its shards and reaches the witness. site may be nil.
 func canTakeOver(site *Summary, shardCount int) bool {
 	return hasAllShards(site, shardCount) && site.reachesWitness() && !site.IsWitnessRecovering
+}
+
+// findTakeoverObstacle returns "" if a peer that is in sync can find this site gone and obtain its grants. peer may be nil.
+func findTakeoverObstacle(peer *Summary, memberCount int) string {
+	switch {
+	case 2*int(peer.GetNodeCount()) <= memberCount:
+		return fmt.Sprintf("only %d of the other site's %d members answer; start or decommission the others", peer.GetNodeCount(), memberCount)
+	case !peer.reachesWitness():
+		return "the other site does not reach the witness; start it, or restore the route to it"
+	}
+	return ""
 }
 
 func shouldFenceForQuorums(local, peer *Summary, shardCount int) bool {

@@ -61,3 +61,10 @@ func TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp(t *testing.T) {
 		require.False(t, shouldFenceForQuorums(local, peer, 2), name)
 	}
 }
+
+func TestDrainNeedsAPeerThatCanTakeOver(t *testing.T) {
+	require.Empty(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 2}, 3))
+	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 3}, 3), "witness")
+	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 2}, 4), "only 2 of")
+	require.Contains(t, findTakeoverObstacle(nil, 3), "only 0 of")
+}

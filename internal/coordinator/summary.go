@@ -35,6 +35,14 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 		status.Site, status.Node = c.site.String(), c.options.Transport.GetSelf().String()
 		status.Mode, status.NodesTotal = siteMap.GetSiteMode(), len(siteMap.GetNodes())
 		status.GCRoundsCompleted = int64(siteMap.GetCleanupRoundCount())
+		for _, node := range siteMap.GetNodes() {
+			if !c.options.Liveness.IsUp(node) {
+				status.DownNodes = append(status.DownNodes, node)
+			}
+		}
+		if status.Mode == service.ModeDraining {
+			status.TakeoverObstacle = findTakeoverObstacle(peer, len(c.options.GetPeerNodes()))
+		}
 		return status, nil
 	})
 	return shared.(service.Status), nil

@@ -198,6 +198,10 @@ type Status struct {
 	// NodesDegraded counts the nodes that run, but have lost a route. DegradedNodes names them.
 	NodesDegraded int          `json:"nodes_degraded"`
 	DegradedNodes []ids.NodeID `json:"degraded_nodes,omitzero"`
+	// DownNodes names the members that the answering node does not reach.
+	DownNodes []ids.NodeID `json:"down_nodes,omitzero"`
+	// TakeoverObstacle is set while the site drains, if the peer could not take over after a stop.
+	TakeoverObstacle string `json:"takeover_obstacle,omitzero"`
 }
 
 // DeclarationReport is the result of Store.DeclarePeerDestroyed.

@@ -15,6 +15,9 @@ import (
 
 const statusPollInterval = 250 * time.Millisecond
 
+// takeoverObstacleTimeout is how long a drain waits for the other site to become able to take over.
+const takeoverObstacleTimeout = 15 * time.Second
+
 // Operator runs procedures through the API and prints their progress.
 type Operator struct {
 	// Client has an operator's token.
@@ -44,19 +47,27 @@ func (o Operator) DrainSite(ctx context.Context, site string) error {
 }
 
 func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
-	for previousProgress := ""; ; {
+	for previousProgress, obstacleStartTime := "", time.Now(); ; {
 		status, err := o.Client.GetStatus(ctx, site)
 		if err != nil {
 			return err
 		}
 		progress := fmt.Sprintf("mode %s, state %s, %d of %d shards handed off, %d taken over",
 			status.Mode, status.State, status.ShardsHandedOff, status.ShardsTotal, status.ShardsTakenOver)
+		if status.TakeoverObstacle != "" {
+			progress += "; " + status.TakeoverObstacle
+		}
 		if progress != previousProgress {
 			fmt.Fprintln(o.Output, progress)
 			previousProgress = progress
 		}
-		if isDrained(status) {
+		switch {
+		case !isDrained(status):
+			obstacleStartTime = time.Now()
+		case status.TakeoverObstacle == "":
 			return nil
+		case time.Since(obstacleStartTime) > takeoverObstacleTimeout:
+			return errors.New(status.TakeoverObstacle)
 		}
 		if err := ctxtime.Sleep(ctx, statusPollInterval); err != nil {
 			return err
@@ -76,7 +87,17 @@ func (o Operator) ResumeSite(ctx context.Context, site string) error {
 
 // FenceSite makes a site refuse requests and go silent towards the other site and the witness.
 func (o Operator) FenceSite(ctx context.Context, site string) error {
-	return o.setMode(ctx, site, client.ModeFenced)
+	if err := o.setMode(ctx, site, client.ModeFenced); err != nil {
+		return err
+	}
+	status, err := o.Client.GetStatus(ctx, site)
+	if err != nil {
+		return fmt.Errorf("list the nodes of site %s that are down: %w", site, err)
+	}
+	if len(status.DownNodes) > 0 {
+		fmt.Fprintf(o.Output, "Nodes %v are down, and receive the fence when they return.\n", status.DownNodes)
+	}
+	return nil
 }
 
 func (o Operator) setMode(ctx context.Context, site string, mode client.SiteMode) error {

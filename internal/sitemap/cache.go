@@ -24,6 +24,8 @@ type cache struct {
 	writeMutex     sync.Mutex
 	current        atomic.Pointer[Map]
 	promisedBallot atomic.Uint32
+	// pendingFence is guarded by writeMutex, and may be nil or obsolete.
+	pendingFence *pendingFence
 }
 
 // openCache binds an unused data directory to identity, and refuses one that has another identity.
@@ -42,12 +44,15 @@ func openCache(db *pebble.DB, identity *Identity, onChange func()) (*cache, erro
 	if err := checkIdentity(stored.Identity, identity); err != nil {
 		return nil, fmt.Errorf("data directory does not match the configuration: %w", err)
 	}
+	if err := c.readPendingFence(); err != nil {
+		return nil, fmt.Errorf("read the pending fence: %w", err)
+	}
 	c.promisedBallot.Store(stored.PromisedBallot)
 	if stored.Map != nil {
 		if err := stored.Map.validate(int(identity.ShardCount)); err != nil {
 			return nil, fmt.Errorf("read the site map cache: %w", err)
 		}
-		c.current.Store(newMap(stored.Map))
+		c.current.Store(c.buildMap(stored.Map))
 	}
 	return c, nil
 }
@@ -103,7 +108,7 @@ func (c *cache) writeRecord(promisedBallot uint32, record *MapRecord) error {
 	if record == nil {
 		c.current.Store(nil)
 	} else if record != c.getRecord() {
-		c.current.Store(newMap(record))
+		c.current.Store(c.buildMap(record))
 	}
 	c.promisedBallot.Store(promisedBallot)
 	c.onChange()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport"
 )
 
 // DeliveryTimeout bounds Manager.DeliverMap.
@@ -18,18 +19,22 @@ type DeliveryReport struct {
 	LiveNodes []ids.NodeID `json:"live_nodes"`
 }
 
-// DeliverMap sends this node's map to all members, and waits for those that are up.
+// DeliverMap sends this node's map, or its pending fence, to all members, and waits for those that are up.
 func (m *Manager) DeliverMap(ctx context.Context) (report DeliveryReport) {
 	current := m.cache.getMap()
-	payload := encodeMessage(current.record)
+	method, payload := methodInstallMap, encodeMessage(current.record)
+	if current.pendingFence != nil {
+		method, payload = methodInstallFence, encodeMessage(current.pendingFence)
+	}
 	for _, node := range current.GetNodes() {
 		if m.isUp(node) {
 			report.LiveNodes = append(report.LiveNodes, node)
 		} else {
-			m.pushMap(node, payload, func(error) {}) // A starting node counts as down, and may have read an older map.
+			// A starting node counts as down, and may have read an older map.
+			m.options.Transport.StartCall(node, transport.ChannelRequest, method, DeliveryTimeout, func([]byte, error) {}, payload)
 		}
 	}
-	for reply := range m.callNodes(ctx, report.LiveNodes, methodInstallMap, DeliveryTimeout, func(ids.NodeID) []byte { return payload }) {
+	for reply := range m.callNodes(ctx, report.LiveNodes, method, DeliveryTimeout, func(ids.NodeID) []byte { return payload }) {
 		if reply.err == nil {
 			report.ConfirmedNodes = append(report.ConfirmedNodes, reply.node)
 		}

@@ -2,6 +2,8 @@ package sitemap
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,4 +52,26 @@ func (d *distributor) finishDelivery(node ids.NodeID, version uint64, err error)
 		version = 0
 	}
 	d.deliveries[node] = delivery{installedVersion: version}
+}
+
+const mapPollInterval = time.Second
+
+// newMapPoller returns the step of a loop that asks the live nodes in turn for a newer map. It serves a node that
+// the leader of the site map's group cannot reach.
+func (m *Manager) newMapPoller() func(context.Context) time.Duration {
+	nodeIndex, nextPollTime := int(m.self.GetNumber()), time.Now().Add(mapPollInterval)
+	return func(ctx context.Context) time.Duration {
+		if delay := time.Until(nextPollTime); delay > 0 {
+			return delay
+		}
+		nodeIndex, nextPollTime = nodeIndex+1, time.Now().Add(mapPollInterval)
+		nodes := slices.DeleteFunc(slices.Clone(m.cache.getMap().GetNodes()), func(node ids.NodeID) bool { return node == m.self || !m.isUp(node) })
+		if len(nodes) > 0 {
+			replies, err := m.surveyNodes(ctx, []ids.NodeID{nodes[nodeIndex%len(nodes)]}, 0)
+			if err = errors.Join(err, m.installNewestMap(ctx, replies)); err != nil {
+				m.logger.Debug("the poll for a newer site map failed", "error", err)
+			}
+		}
+		return mapPollInterval
+	}
 }

@@ -14,6 +14,9 @@ import (
 // proposal still stands. A consent deletes the consenting site's own proposal, and a fenced site gives
 // none. So if both were fenced, each consent would precede the proposal of the site that gave it. But
 // each proposal precedes the consent that it asks for, which makes a cycle.
+//
+// For a pendingFence, the value that FenceProposal already has serves as the proposal. A deleted proposal
+// therefore leaves a new random value.
 
 var (
 	errFenced            = errors.New("the site is fenced")
@@ -25,6 +28,8 @@ var (
 type FenceCause string
 
 const (
+	// CauseOperator lasts until an operator sets a mode.
+	CauseOperator FenceCause = "an operator's command"
 	// CauseLostQuorums lasts until an operator sets a mode or requests recovery.
 	CauseLostQuorums FenceCause = "too many shards have no quorum"
 	// CauseNoSpace also ends with ResumeAfterSpaceFence.
@@ -34,7 +39,14 @@ const (
 // FenceSelf fences this site, unless requestConsent fails. That function must return nil only once
 // ConsentToPeerFence, called after it began, has succeeded at the peer site.
 func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsent func(context.Context) error) error {
-	proposal := rand.Uint64() | 1
+	if m.needsPendingFence() {
+		record := m.cache.getRecord()
+		if err := requestConsent(ctx); err != nil {
+			return err
+		}
+		return m.setPendingFence(ctx, record, cause)
+	}
+	proposal := rand.Uint64()
 	if err := m.setFenceProposal(ctx, proposal); err != nil {
 		return err
 	}
@@ -45,21 +57,27 @@ func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsen
 		if successor.FenceProposal != proposal {
 			return errProposalWithdrawn
 		}
-		previousMode := successor.Mode
-		if successor.setMode(service.ModeFenced); cause == CauseNoSpace {
-			successor.ModeAfterSpaceFence = previousMode
-		}
-		successor.IsFencedForQuorums = cause == CauseLostQuorums
+		successor.setFence(cause)
 		return nil
 	})
 }
 
+// RenewFence gives the fence of a site that is fenced already CauseOperator.
+func (m *Manager) RenewFence(ctx context.Context) error {
+	if m.needsPendingFence() {
+		return m.setPendingFence(ctx, m.cache.getRecord(), CauseOperator)
+	}
+	return m.SetSiteMode(ctx, service.ModeFenced)
+}
+
 // ConsentToPeerFence fails if this site is fenced, and otherwise aborts a FenceSelf that is in progress here.
-func (m *Manager) ConsentToPeerFence(ctx context.Context) error { return m.setFenceProposal(ctx, 0) }
+func (m *Manager) ConsentToPeerFence(ctx context.Context) error {
+	return m.setFenceProposal(ctx, rand.Uint64())
+}
 
 func (m *Manager) setFenceProposal(ctx context.Context, proposal uint64) error {
 	return m.changeMap(ctx, "set the proposal to fence the site", func(successor *MapRecord) error {
-		if successor.Mode == string(service.ModeFenced) {
+		if successor.Mode == string(service.ModeFenced) || m.cache.getMap().pendingFence != nil {
 			return errFenced
 		}
 		successor.FenceProposal = proposal
@@ -80,8 +98,18 @@ func (m *Manager) ResumeAfterSpaceFence(ctx context.Context) error {
 }
 
 // IsFencedForSpace reports whether the site has fenced itself with CauseNoSpace.
-func (m *Map) IsFencedForSpace() bool { return m.record.ModeAfterSpaceFence != "" }
+func (m *Map) IsFencedForSpace() bool {
+	return m.record.ModeAfterSpaceFence != "" && m.pendingFence == nil
+}
 
 func (r *MapRecord) setMode(mode service.SiteMode) {
-	r.Mode, r.FenceProposal, r.ModeAfterSpaceFence, r.IsFencedForQuorums = string(mode), 0, "", false
+	r.Mode, r.FenceProposal, r.ModeAfterSpaceFence, r.IsFencedForQuorums = string(mode), rand.Uint64(), "", false
+}
+
+func (r *MapRecord) setFence(cause FenceCause) {
+	previousMode := r.Mode
+	if r.setMode(service.ModeFenced); cause == CauseNoSpace {
+		r.ModeAfterSpaceFence = previousMode
+	}
+	r.IsFencedForQuorums = cause == CauseLostQuorums
 }

@@ -2,10 +2,14 @@ package sitemap
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/commanddeadline"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
 )
 
@@ -43,4 +47,52 @@ func TestOnlyAFenceForSpaceEndsByItself(t *testing.T) {
 	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeActive))
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseLostQuorums, giveConsent))
 	require.ErrorIs(t, manager.ResumeAfterSpaceFence(t.Context()), errNotFencedForSpace)
+}
+
+func TestFenceWithoutTheMapsQuorumIsDurableAndEndsWithAResume(t *testing.T) {
+	site := startHealthySite(t, 5)
+	waitForMode := func(expected service.SiteMode, nodes ...ids.NodeID) {
+		site.waitUntil(func() error {
+			for _, node := range nodes {
+				if mode := site.nodes[node].manager.cache.getMap().GetSiteMode(); mode != expected {
+					return fmt.Errorf("node %s has mode %s, expected %s", node, mode, expected)
+				}
+			}
+			return nil
+		})
+	}
+	manager := site.nodes[3].manager
+	site.crashNodes(1, 2)
+	site.waitUntil(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return manager.FenceSelf(ctx, CauseOperator, func(context.Context) error { return nil })
+	})
+	waitForMode(service.ModeFenced, 3, 4, 5)
+	require.ErrorIs(t, manager.ConsentToPeerFence(t.Context()), errFenced)
+
+	site.crashNodes(3, 4, 5)
+	site.startNodes(1, 2, 3, 4)
+	site.waitUntilAdmitted(1, 2, 3, 4)
+	waitForMode(service.ModeFenced, 1, 2, 3, 4)
+	require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), service.ModeActive))
+
+	// Node 5 returns with a pending fence that is obsolete.
+	site.startNodes(5)
+	site.waitUntilHealthy()
+	waitForMode(service.ModeActive, site.getAllNodes()...)
+}
+
+func TestExpiredCommandChangesNoMap(t *testing.T) {
+	manager := startHealthySite(t, 4).nodes[1].manager
+	ctx := commanddeadline.AttachDeadline(t.Context(), time.Now().Add(-time.Second))
+	require.ErrorIs(t, manager.StartDecommission(ctx, 4, true), errCommandExpired)
+	require.False(t, manager.GetMap().IsDecommissioning(4))
+}
+
+func TestDrainDoesNotEndAFence(t *testing.T) {
+	manager := startHealthySite(t, 3).nodes[1].manager
+	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeFenced))
+	require.ErrorContains(t, manager.SetSiteMode(t.Context(), service.ModeDraining), "is fenced")
+	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
 }

@@ -41,6 +41,7 @@ func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 func (m *Manager) registerHandlers() {
 	for method, handle := range map[transport.Method]func(context.Context, *transport.Request) ([]byte, error){
 		methodGetNodeState:     m.handleGetNodeState,
+		methodInstallFence:     m.handleInstallFence,
 		methodGetMap:           m.handleGetMap,
 		methodInstallMap:       m.handleInstallMap,
 		methodProposeMap:       m.handleProposeMap,
@@ -61,7 +62,7 @@ func (m *Manager) registerHandlers() {
 	}
 }
 
-func (m *Manager) handleGetNodeState(_ context.Context, request *transport.Request) ([]byte, error) {
+func (m *Manager) handleGetNodeState(ctx context.Context, request *transport.Request) ([]byte, error) {
 	var query NodeStateRequest
 	if err := query.UnmarshalVT(request.Payload); err != nil {
 		return nil, err
@@ -71,6 +72,7 @@ func (m *Manager) handleGetNodeState(_ context.Context, request *transport.Reque
 	if err := checkIdentity(query.Sender, expected); err != nil {
 		return nil, fmt.Errorf("configuration of node %s does not match that of node %s: %w", request.From, m.self, err)
 	}
+	m.sendPendingFence(ctx, request.From)
 	if query.Ballot != 0 {
 		if err := m.cache.promiseBallot(query.Ballot); err != nil {
 			return nil, err

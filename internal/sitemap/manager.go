@@ -21,12 +21,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"serafin.example/store/internal/commanddeadline"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
 	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transport"
 )
@@ -34,7 +36,10 @@ import (
 // GroupID is the id of the site map's Raft group.
 const GroupID multiraft.GroupID = 1 << 31
 
-var errClosed = errors.New("site map manager is closed")
+var (
+	errClosed         = errors.New("site map manager is closed")
+	errCommandExpired = problem.Unavailablef(problem.ReasonTimeout, "the time in header %s passed before the site map was changed", commanddeadline.HeaderName)
+)
 
 // Options configures a Manager.
 type Options struct {
@@ -160,6 +165,8 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop(m.replaceStoppedReplicas)
 	m.startLoop((&verifier{Manager: m, startTime: time.Now()}).waiveMissingVoters)
 	m.startLoop(m.newNotifier())
+	m.startLoop(m.newMapPoller())
+	m.startLoop(m.completePendingFence)
 	m.startLoop(newGroupMaintainer(m).maintainGroups)
 	m.startLoop((&repairer{Manager: m, downSince: map[ids.NodeID]time.Time{}}).repairMap)
 	m.startLoop((&distributor{Manager: m, deliveries: map[ids.NodeID]delivery{}}).distributeMap)
@@ -215,6 +222,9 @@ func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error 
 		return err
 	}
 	return m.changeMap(ctx, fmt.Sprintf("set site mode %q", mode), func(successor *MapRecord) error {
+		if mode == service.ModeDraining && m.cache.getMap().GetSiteMode() == service.ModeFenced {
+			return problem.Errorf(problem.InvalidTransition, "site %[1]s is fenced, and a drain would end the fence; run 'serafin site resume %[1]s' first", m.self.GetSite())
+		}
 		successor.setMode(mode)
 		return nil
 	})
@@ -230,6 +240,10 @@ func (m *Manager) changeMap(ctx context.Context, description string, change func
 		successor := m.cache.getRecord().newSuccessor()
 		if err := change(successor); err != nil {
 			return err
+		}
+		// After this check, any later command takes the version of successor first.
+		if commanddeadline.HasExpired(ctx) {
+			return errCommandExpired
 		}
 		err := m.commitMap(ctx, successor)
 		if err == nil {

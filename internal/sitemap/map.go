@@ -27,6 +27,8 @@ type Map struct {
 	nodes      []ids.NodeID
 	shardNodes [][]ids.NodeID
 	files      *placement.Files
+	// pendingFence is nil unless it applies to record.
+	pendingFence *pendingFence
 }
 
 func newMap(record *MapRecord) *Map {
@@ -57,7 +59,12 @@ func (m *Map) GetNodes() []ids.NodeID { return m.nodes }
 func (m *Map) GetEpoch() uint64 { return m.record.Epoch }
 
 // GetSiteMode returns the mode that an operator has set.
-func (m *Map) GetSiteMode() service.SiteMode { return service.SiteMode(m.record.Mode) }
+func (m *Map) GetSiteMode() service.SiteMode {
+	if m.pendingFence != nil {
+		return service.ModeFenced
+	}
+	return service.SiteMode(m.record.Mode)
+}
 
 func convertNodes[To, From ~uint32](nodes []From) []To {
 	if len(nodes) == 0 {

@@ -105,8 +105,9 @@ func (m *Manager) handleRequestRecovery(ctx context.Context, _ *transport.Reques
 }
 
 func (m *Manager) listGroupWaits() (waits []string) {
-	record, shards := m.cache.getRecord(), map[string][]int{}
-	if record.IsFencedForQuorums {
+	current := m.cache.getMap()
+	record, shards := current.record, map[string][]int{}
+	if record.IsFencedForQuorums || current.pendingFence != nil {
 		waits = append(waits, "the site has fenced itself")
 	}
 	for id, target := range record.iterateGroups() {

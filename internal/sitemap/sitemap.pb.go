@@ -92,7 +92,7 @@ type MapRecord struct {
 	// A service.SiteMode.
 	Mode              string `protobuf:"bytes,9,opt,name=mode,proto3" json:"mode,omitempty"`
 	CleanupRoundCount uint64 `protobuf:"varint,10,opt,name=cleanup_round_count,json=cleanupRoundCount,proto3" json:"cleanup_round_count,omitempty"`
-	// Identifies the attempt of this site to fence itself that may still succeed, or is 0.
+	// Identifies the attempt of this site to fence itself that may still succeed. A consent or a change of mode sets a new random value.
 	FenceProposal uint64 `protobuf:"fixed64,11,opt,name=fence_proposal,json=fenceProposal,proto3" json:"fence_proposal,omitempty"`
 	// The mode to return to. It is set only while the site has fenced itself for lack of space.
 	ModeAfterSpaceFence string `protobuf:"bytes,12,opt,name=mode_after_space_fence,json=modeAfterSpaceFence,proto3" json:"mode_after_space_fence,omitempty"`

@@ -60,26 +60,11 @@ func checkSigningContinues(x *index, report reportFunc) {
 			if !isSelfContained || e.purgeStart <= o.End || e.getSeenVersion(o.Start) == 0 || !x.isSettled(o.Target, o.Interval) {
 				continue
 			}
-			if evidence := x.findHandoffEvidence(o); evidence != nil && !x.isOnlyAtFencedSite(e, o) {
+			if evidence := x.findHandoffEvidence(o); evidence != nil {
 				report("%s, although no fault but a machine's, the witness's or the other site's followed %s", o, evidence)
 			}
 		}
 	}
-}
-
-// isOnlyAtFencedSite reports whether the other site is fenced during o, and has acknowledged as single_site a create
-// of e that was in flight when that fence took effect. A site that has already returned e has a copy.
-func (x *index) isOnlyAtFencedSite(e *envelope, o *operation) bool {
-	hasCopy := slices.ContainsFunc(e.operations, func(earlier *operation) bool {
-		return earlier.Site == o.Site && earlier.Result != nil && earlier.End <= o.Start
-	})
-	return !hasCopy && slices.ContainsFunc(x.Faults, func(fence history.Fault) bool {
-		isPeerFenced := fence.Kind == history.Fence && fence.Target != o.Site && fence.Contains(o.Interval)
-		return isPeerFenced && slices.ContainsFunc(e.operations, func(create *operation) bool {
-			wasInFlight := create.Overlaps(history.Interval{Start: fence.Start, End: fence.Start + settleTime})
-			return create.Kind == history.Create && create.Site == fence.Target && create.Durability == client.SingleSite && wasInFlight
-		})
-	})
 }
 
 // findHandoffEvidence returns a status by which the site of o needs only the witness, or else only the other site.

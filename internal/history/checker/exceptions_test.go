@@ -24,16 +24,16 @@ func TestEventRepeatsOnlyIfAnotherNodeWasDownBesideAFaultyDisk(t *testing.T) {
 	}
 }
 
-func TestFenceExcusesOnlyASingleSiteCreate(t *testing.T) {
+func TestFenceExcusesNoUnavailableEnvelope(t *testing.T) {
 	for name, test := range map[string]struct {
-		kind                      history.FaultKind
-		isSingleSite, isViolation bool
+		kind         history.FaultKind
+		isSingleSite bool
 	}{
-		"single_site at a fence": {history.Fence, true, false},
-		"two_site at a fence":    {history.Fence, false, true},
-		"single_site at a kill":  {history.Kill, true, true},
+		"single_site at a fence": {history.Fence, true},
+		"two_site at a fence":    {history.Fence, false},
+		"single_site at a kill":  {history.Kill, true},
 	} {
-		require.Equal(t, test.isViolation, hasViolation(t, "signing_continues", func(b *builder, create *operation) {
+		require.True(t, hasViolation(t, "signing_continues", func(b *builder, create *operation) {
 			b.readStatus("b", client.StateInSync)
 			if create.End = b.now + settleTime; test.isSingleSite {
 				create.Durability = client.SingleSite
