@@ -49,6 +49,7 @@ func (p *PeerReplicator) openPeerWrite(ctx context.Context, partner ids.NodeID, 
 	}
 	stream := p.links.OpenStream(partner, transport.ChannelBulk, writeHeader{key: key}.encodeHeader())
 	stream.AdmitSegment = (&admission.SegmentGate{Controller: p.options.Admission, Tenant: key.GetTenant()}).AdmitSegment
+	stream.OnProgress = func() { progress.Report(ctx) }
 	return stream, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/iobuffer"
+	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/transport"
 )
 
@@ -66,6 +67,8 @@ func (l *Links) GetSegmentSize(offset int64) int {
 type Stream struct {
 	// AdmitSegment, unless nil, precedes each acknowledged segment of WriteSegment. release follows the acknowledgement.
 	AdmitSegment func(ctx context.Context, length int) (release func(), err error)
+	// OnProgress, unless nil, is called on any goroutine while a stream over InitialWindow advances in the queue of its link.
+	OnProgress func()
 	// releaseSegment is the latest such result until sendSegment takes it.
 	releaseSegment func()
 
@@ -86,6 +89,8 @@ type Stream struct {
 	hasEnded, isCanceled atomic.Bool
 	failure              atomic.Pointer[error]
 	window               streamWindow
+	// lastSendTime is the reading of monotime at the latest segment.
+	lastSendTime atomic.Int64
 }
 
 // OpenStream sends nothing yet. The receiver creates its Sink from description. Unless channel is
@@ -171,10 +176,16 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 	header, length := s.encodeHeader(kindSegment, s.segmentCount), len(segment.Data)
 	s.segmentCount++
 	s.addLaneBytes(length)
+	sendTime := int64(monotime.ReadClock())
+	s.lastSendTime.Store(sendTime)
 	if s.size += int64(length); s.size < InitialWindow {
 		s.oneWayBytes += length
 		s.sendOneWay(header, transport.Body{Shared: segment, IsCanceled: &s.isCanceled})
+		s.requestAcknowledgement(sendTime)
 		return
+	}
+	if s.OnProgress != nil && s.size-int64(length) < InitialWindow {
+		s.watchProgress(s.link.deliveredSendTime.Load())
 	}
 	s.addUnacknowledgedBytes(length)
 	message, release := s.message, s.takeRelease()
@@ -182,6 +193,7 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 	message.Body, message.IsWrite = segment, s.isInsideSite()
 	s.links.StartCall(message, func(_ []byte, err error) {
 		s.recordFailure(err)
+		s.recordDelivery(sendTime, err)
 		s.addLaneBytes(-length)
 		s.addUnacknowledgedBytes(-length)
 		release()

@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -148,12 +151,29 @@ func TestCreateWithManyPartsCompletesOnSlowLink(t *testing.T) {
 }
 
 func TestLargeUploadCompletesOnSlowLink(t *testing.T) {
-	s := scenario.Start(t, scenario.WithBandwidthMbit(6), scenario.WithoutCleanup)
+	s := scenario.Start(t, scenario.WithBandwidthMbit(2), scenario.WithoutCleanup)
 	siteClient := newSingleAttemptClient(t, s)
 	var receipt client.FileReceipt
 	s.WaitUntil("one attempt uploads a new file", func() (err error) {
-		receipt, err = siteClient.UploadFile(t.Context(), client.NewFile("document", history.NewFile(5_000_000).GetContent()))
+		receipt, err = siteClient.UploadFile(t.Context(), client.NewFile("document", history.NewFile(2_500_000).GetContent()))
 		return err
 	})
 	require.Equal(t, client.TwoSite, receipt.Durability)
+}
+
+func TestSimultaneousLargeUploadsDoNotTimeOut(t *testing.T) {
+	knownbug.ExpectFailure(t, "N48")
+	s := scenario.Start(t, scenario.WithBandwidthMbit(4), scenario.WithoutCleanup)
+	uploads, ctx := errgroup.WithContext(t.Context())
+	for range 12 {
+		siteClient, file := newSingleAttemptClient(t, s), client.NewFile("document", history.NewFile(1_200_000).GetContent())
+		uploads.Go(func() error {
+			_, err := siteClient.UploadFile(ctx, file)
+			if refusal, isProblem := errors.AsType[*client.Problem](err); isProblem && refusal.Status == http.StatusTooManyRequests {
+				return nil
+			}
+			return err
+		})
+	}
+	require.NoError(t, uploads.Wait())
 }
