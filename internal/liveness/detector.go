@@ -16,6 +16,8 @@ const (
 	auditTicks = 200
 	// isolationTicks is how long most of its own site must be silent before a node counts as isolated.
 	isolationTicks = 12
+	// inboundOnlyTicks covers the redials after an outage, during which only the peer site's calls may arrive.
+	inboundOnlyTicks = 60
 )
 
 // timing holds the intervals for one size of site. A peer site is voted gone after up to
@@ -65,6 +67,8 @@ type detector struct {
 	// isCutFromSite is true while the peer site confirms an isolation, which is sooner than silence would.
 	isCutFromSite       bool
 	remainingGraceTicks int
+	// inboundOnlyDeadlineTick is the peer prober's tickCount from which isInboundOnly holds, or 0.
+	inboundOnlyDeadlineTick int
 	// lastClockTick and plannedClockTick are the previous and the next tick, numbered by the wall clock.
 	lastClockTick, plannedClockTick int
 	// isClaimed holds the unreachable nodes that this node has announced as down. It announces each
@@ -151,6 +155,20 @@ func (d *detector) isIsolated() bool {
 	silenceTicks := isolationTicks + d.starvation.getExtensionTicks()
 	silentCount := d.site.countTargets(func(t *target) bool { return t.isUnreachable && t.awaitedTicks >= silenceTicks })
 	return d.isCutFromSite || isMajority(silentCount, len(d.table))
+}
+
+// isInboundOnly reports whether the peer site's heartbeats arrive, while this site finds it gone and no probe of this
+// node gets a response. The node then fails those heartbeats, so that both sites see a cut and the witness decides.
+func (d *detector) isInboundOnly() bool {
+	return d.inboundOnlyDeadlineTick != 0 && d.peer.tickCount >= d.inboundOnlyDeadlineTick && d.isPeerSiteGone()
+}
+
+// recordResponse takes a reply to a probe, or its refusal. A refusal must count: two sites would otherwise
+// keep failing each other's heartbeats after the fault.
+func (d *detector) recordResponse(from ids.NodeID) {
+	if d.getProber(from) == d.peer {
+		d.inboundOnlyDeadlineTick = 0
+	}
 }
 
 // updateIsolation ends the calls that wait for this site when the node becomes isolated, so that its
@@ -274,7 +292,13 @@ func (d *detector) reportFailure(node ids.NodeID) {
 }
 
 // recordMessage takes a heartbeat or broadcast that another node originated.
-func (d *detector) recordMessage(from ids.NodeID) { d.getProber(from).recordHint(from) }
+func (d *detector) recordMessage(from ids.NodeID) {
+	p := d.getProber(from)
+	p.recordHint(from)
+	if p == d.peer && d.inboundOnlyDeadlineTick == 0 && d.isPeerSiteGone() {
+		d.inboundOnlyDeadlineTick = p.tickCount + inboundOnlyTicks
+	}
+}
 
 func (d *detector) recordReply(sent probe, delay time.Duration) {
 	p := d.getProber(sent.node)

@@ -200,7 +200,7 @@ func (m *Monitor) handleHeartbeat(request *transport.Request) {
 	isAnswered := false
 	m.updateDetector(func(d *detector) {
 		d.recordMessage(request.From)
-		isAnswered = d.isReady && !d.isIsolated() || m.isInSite(request.From)
+		isAnswered = d.isReady && !d.isIsolated() && !d.isInboundOnly() || m.isInSite(request.From)
 		if m.isInSite(request.From) && !bytes.Equal(request.Payload, encodeDigest(d.table)) {
 			reply = d.table.encode()
 		}
@@ -237,6 +237,9 @@ func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []b
 	m.updateDetector(func(d *detector) {
 		if !d.isMember(sent.node) {
 			return
+		}
+		if _, isRefused := errors.AsType[*transport.RemoteError](err); err == nil || isRefused {
+			d.recordResponse(sent.node)
 		}
 		if err != nil {
 			d.recordError(sent)

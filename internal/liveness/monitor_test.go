@@ -115,6 +115,32 @@ func TestOnlyRepliesPreventVerdict(t *testing.T) {
 	}
 }
 
+// The stall also cuts the nodes of site b from each other, so they cannot count their votes.
+func TestSiteWithoutOutboundConnectionsFailsHeartbeats(t *testing.T) {
+	c := startCluster(t)
+	for _, isStalled := range []bool{true, false} {
+		for _, node := range sites[ids.SiteB] {
+			c.network.SetStalled(node, isStalled)
+		}
+		c.waitForVerdict(isStalled, a1, a2, a3)
+		for _, node := range sites[ids.SiteA] {
+			c.waitForLiveness(node, !isStalled, b1, b2, b3)
+		}
+	}
+}
+
+// Site b fails site a's heartbeats and sends its own. If site a failed those, neither verdict could end.
+func TestRefusedHeartbeatsProveOutboundConnections(t *testing.T) {
+	c := startCluster(t)
+	for _, node := range sites[ids.SiteB] {
+		c.monitors[node].SetCutFromSite(true)
+	}
+	c.waitForVerdict(true, a1, a2, a3)
+	// The sleep exceeds inboundOnlyTicks plus the time of a verdict.
+	time.Sleep(6 * time.Second)
+	c.waitForVerdict(false, b1, b2, b3)
+}
+
 func TestFencedSiteIsGone(t *testing.T) {
 	c := startCluster(t)
 	for _, isIsolated := range []bool{true, false} {
