@@ -77,5 +77,5 @@ broadcast and a second round of probes to the time of the verdict.
 
 - A dial that began during an outage cannot be aborted. On a network that never completes such a dial, the simulation
   allows 2.6 s for the withdrawal of the verdict. Real TCP repeats its SYN after 1 s.
-- If the last nodes of a failing majority are nobody's partner, the verdict waits for the next sweep, up to 10 s.
+- If the last nodes of a failing majority are nobody's partner, the verdict waits for the next sweep, up to 2 s.
 - A node whose only watcher has lost its route to it is found silent only through a caller's report.

@@ -13,7 +13,7 @@ const (
 	startGraceTicks = 100
 	// auditTicks is the interval of sweeps while a part of the peer site is unreachable. They find a
 	// majority that failed gradually, whose last members were nobody's partner.
-	auditTicks = 200
+	auditTicks = 40
 	// isolationTicks is how long most of its own site must be silent before a node counts as isolated.
 	isolationTicks = 12
 	// inboundOnlyTicks covers the redials after an outage, during which only the peer site's calls may arrive.

@@ -271,7 +271,7 @@ func TestVerdictNeedsOnlyMostOfPeerSiteToFail(t *testing.T) {
 					s.requireThroughout(gap, siteA, hasNoVerdict)
 					s.killNodes(id)
 				}
-				s.requireWithin(auditTicks*tickInterval+2*time.Second, siteA, hasVerdict)
+				s.requireWithin(4*time.Second, siteA, hasVerdict)
 				s.requireThroughout(5*time.Second, siteA, hasVerdict)
 			})
 		})
