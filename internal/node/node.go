@@ -56,7 +56,7 @@ const (
 	maxFewShardsCount = 64
 	leaseIdleTimeout  = 5 * time.Second
 
-	// plannedShutdownTimeout and handOverTimeout fit into TimeoutStopSec of the systemd unit.
+	// plannedShutdownTimeout and twice handOverTimeout fit into TimeoutStopSec of the systemd unit.
 	plannedShutdownTimeout = 25 * time.Second
 	// shutdownTimeout applies if the node stops because of its disk.
 	shutdownTimeout = 5 * time.Second
@@ -384,5 +384,10 @@ func (n *node) stopServing(server *httpserver.Server, timeout time.Duration) {
 	defer cancel()
 	if err := n.siteMap.HandOverLeadership(ctx); err != nil {
 		slog.Info("stopping without handing over all leadership", "error", err)
+	}
+	drainContext, cancelDrain := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancelDrain()
+	if err := n.shards.WaitForOpenWrites(drainContext); err != nil {
+		slog.Info("stopping without answering all writes", "error", err)
 	}
 }

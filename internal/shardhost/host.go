@@ -53,6 +53,8 @@ type Host struct {
 	router   *router
 	activity activityTracker
 	ctx      context.Context
+	// openWriteCount is the number of calls with a write that serveCall has not answered.
+	openWriteCount atomic.Int64
 }
 
 // verdictRenewalTimeout is how long after a fence the site may take to find that its peer answers.

@@ -1,10 +1,14 @@
 package shardhost
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/transport"
@@ -80,6 +84,22 @@ func (h *Host) serveRequest(request *transport.Request, isFromPeer bool) {
 	h.serveCall(id, call, isFromPeer, func(result response) { sendResponse(request, result) })
 }
 
+func isWrite(operation *shard.Operation) bool {
+	return operation.GetKind() == shard.OperationKind_OPERATION_KIND_WRITE
+}
+
+// WaitForOpenWrites returns once this node's replicas have answered every write. A former leader holds a forwarded
+// write until the home has answered, and the end of the process before that would make its outcome unknown.
+func (h *Host) WaitForOpenWrites(ctx context.Context) error {
+	const pollInterval = 5 * time.Millisecond
+	for h.openWriteCount.Load() > 0 {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("wait for %d calls with writes: %w", h.openWriteCount.Load(), err)
+		}
+	}
+	return nil
+}
+
 // serveCall calls respond at most once, from any goroutine.
 func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respond func(response)) {
 	if isFromPeer {
@@ -92,6 +112,14 @@ func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respon
 	}
 	if call.Operations != nil {
 		h.activity.recordUse()
+	}
+	if slices.ContainsFunc(call.Operations.GetOperations(), isWrite) {
+		h.openWriteCount.Add(1)
+		sendResult := respond
+		respond = func(result response) {
+			sendResult(result)
+			h.openWriteCount.Add(-1)
+		}
 	}
 	hosted := h.findReplica(id)
 	isQueued := hosted != nil && hosted.group.Do(func() {
