@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/test/knownbug"
 )
 
 // Each case begins with envelope testID, which the operation create has made at site a.
@@ -92,6 +93,16 @@ func TestUnrecordedFaultsExcuseOnlyChecksThatNeedFaults(t *testing.T) {
 	}})
 	require.Len(t, violations, 1)
 	require.Equal(t, "no_going_backwards", violations[0].Check)
+}
+
+func TestShortStallExcusesNoLateSingleSiteAnswer(t *testing.T) {
+	knownbug.ExpectFailure(t, "T3")
+	violations := findViolations(t, historyCase{build: func(b *builder, _ *operation) {
+		b.Faults = append(b.Faults, history.Fault{Kind: history.Stall, Interval: history.Interval{Start: b.now, End: b.now + 250*time.Millisecond}})
+		b.now += 25 * time.Second
+		b.viewEnvelope("a").Durability = client.SingleSite
+	}})
+	require.True(t, slices.ContainsFunc(violations, func(found Violation) bool { return !found.IsTiming }), "only warnings: %v", violations)
 }
 
 func TestEachCheckIsDocumented(t *testing.T) {

@@ -41,6 +41,20 @@ var plantedBugs = map[string][]historyCase{
 			first := b.viewEnvelope("a")
 			b.runDuringFault(history.Fault{Kind: history.Wipe, Target: "a"}, func() { b.repeatAtSiteB(first) })
 		}},
+		{"two_site in a one-way cut after the other site refused the step", func(b *builder, _ *operation) {
+			b.runDuringFault(oneWayCut, func() {
+				request := b.newRequest(client.StepView, "p1")
+				b.rejectAction(request, client.CodeUnavailable)
+				b.Operations[len(b.Operations)-1].IsNotApplied = true
+				b.applyWrite("a", testID, request)
+			})
+		}},
+		{"two_site upload of a held file that never reached the other site", func(b *builder, _ *operation) {
+			b.runDuringFault(bulkHold, func() {
+				b.addOperation("b", operation{Kind: history.Upload, FileHash: uploadedHash, IsUnsent: true})
+				b.uploadFile(uploadedHash)
+			})
+		}},
 		{"two_site upload in a cut", func(b *builder, _ *operation) { b.runDuringFault(linkCut, func() { b.uploadFile(uploadedHash) }) }},
 		{"two_site step before its file", func(b *builder, _ *operation) { b.runDuringFault(bulkHold, func() { b.createEnvelope("a", "second") }) }},
 		{"purge in a cut", func(b *builder, _ *operation) {
