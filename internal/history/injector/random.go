@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/history/workload"
 )
 
 const (
@@ -36,6 +37,7 @@ type schedule struct {
 	// loadContext ends with the workload, after which no episode starts and every fault is lifted at once.
 	// procedureContext ends a recovery timeout later.
 	loadContext, procedureContext context.Context
+	recoveryTimeout               time.Duration
 	// exclusion is shared by all episodes, except for isolated ones.
 	exclusion sync.RWMutex
 	// siteMutex keeps `serafin site recover`, which gives up on silent nodes, apart from the faults of whole sites.
@@ -63,7 +65,7 @@ func (i *Injector) InjectRandomFaults(ctx context.Context, seed uint64, recovery
 		history.Sleep(procedureContext, recoveryTimeout)
 		cancel()
 	})()
-	s := &schedule{Injector: i, loadContext: ctx, procedureContext: procedureContext}
+	s := &schedule{Injector: i, loadContext: ctx, procedureContext: procedureContext, recoveryTimeout: recoveryTimeout}
 	for index, current := range s.listTracks(drawDuration(rand.New(rand.NewPCG(seed, 0)), minMeanGap, maxMeanGap)) {
 		group.Go(func() error { return s.runTrack(current, rand.New(rand.NewPCG(seed, uint64(index+1)))) })
 	}
@@ -214,7 +216,7 @@ func (s *schedule) failSite(random *rand.Rand) error {
 			return s.applyEpisode(random, drawSiteEpisode(random, site))
 		})
 	}
-	err := s.applyIsolated(pickUniform(random, newWipeEpisode(site), newRollbackEpisode(site), newUnmountEpisode(site), newKillEpisode(site), newPauseEpisode(site)))
+	err := s.applyIsolated(site, pickUniform(random, newWipeEpisode(site), newRollbackEpisode(site), newUnmountEpisode(site), newKillEpisode(site), newPauseEpisode(site)))
 	// The other tracks continue during the recovery. After a wipe the survivor has the only copy, so it must stay up.
 	s.waitForBothSites(history.IsRecovered)
 	return err
@@ -222,7 +224,7 @@ func (s *schedule) failSite(random *rand.Rand) error {
 
 // applyIsolated applies each phase but the last while the sites are in sync and no other fault is in force. All
 // acknowledged writes are then two_site, and the other site must take over.
-func (s *schedule) applyIsolated(phases episode) error {
+func (s *schedule) applyIsolated(site string, phases episode) error {
 	s.exclusion.Lock()
 	defer s.exclusion.Unlock()
 	ctx := context.WithoutCancel(s.loadContext)
@@ -233,7 +235,9 @@ func (s *schedule) applyIsolated(phases episode) error {
 		if err := s.ApplyCommands(ctx, phase...); err != nil {
 			return err
 		}
-		history.Sleep(s.loadContext, isolatedFaultDuration)
+		if faultTime := s.recorder.GetTime(); history.Sleep(s.loadContext, isolatedFaultDuration) {
+			workload.ProbeAvailability(s.procedureContext, s.recorder, s.recoveryTimeout, history.GetPeerSite(site), faultTime)
+		}
 	}
 	return s.ApplyCommands(ctx, phases[len(phases)-1]...)
 }

@@ -33,7 +33,7 @@ func TestIsolatedFaultWaitsUntilTheSitesReachTheWitness(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(recorder.Close)
 		// The directory has no control socket, so an attempt to inject the fault returns an error.
-		err = (&schedule{Injector: New(t.TempDir(), recorder), loadContext: ctx}).applyIsolated(newWipeEpisode("a"))
+		err = (&schedule{Injector: New(t.TempDir(), recorder), loadContext: ctx}).applyIsolated("a", newWipeEpisode("a"))
 		require.Equal(t, isWitnessReachable, err != nil, "applyIsolated returned %v", err)
 	}
 }
