@@ -13,5 +13,6 @@ keys the `Takeover` has freed. It forwards requests for older envelopes; the pee
 throwaway build in which every pending `Takeover` triggers the new paths. None failed.
 
 **Test.** `TestSiteSignsWhileSecondTakeoverIsBehindBacklog` fails without the fix. In the tester's script 0 of 312 requests failed.
+At a load average over 400, one run in 20 killed site b during its setup, and site a never got a grant. The logs suggest that b had not yet answered the new witness, so the setup now waits for that.
 
 **Cost.** By the code, a create takes the extra round trip of a detached shard until the backlog ends, and a step that was appended just before the `Detach` gets 503 until then, also when it is repeated.

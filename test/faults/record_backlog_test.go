@@ -26,8 +26,10 @@ const recordBacklogBandwidthMbit, recordBacklogCount, recordMetadataKB = 1, 625,
 const knownBugTimeout = 8 * time.Second
 
 func startSlowSingleShard(t *testing.T) *fixture {
-	return &fixture{scenario.Start(t, scenario.WithBandwidthMbit(recordBacklogBandwidthMbit), scenario.WithoutCleanup,
+	s := &fixture{scenario.Start(t, scenario.WithBandwidthMbit(recordBacklogBandwidthMbit), scenario.WithoutCleanup,
 		func(options *testcluster.Options) { options.ShardCount = 1 }), t}
+	s.WaitUntilWitnessGrants()
+	return s
 }
 
 // createRecordBacklog creates large envelopes with one document at site a, once it is alone. The requests are not recorded.

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"serafin.example/store/client"
+	"serafin.example/store/internal/adminclient"
+	"serafin.example/store/internal/diagnostics"
 )
 
 // Sites holds the names of both sites.
@@ -50,4 +54,25 @@ func (c *Cluster) WaitUntilHealthy() time.Duration {
 		c.WaitForState(site, client.StateInSync)
 	}
 	return time.Since(start)
+}
+
+// WaitUntilWitnessGrants waits until both sites have answered the witness since its start. in_sync does not imply that.
+func (c *Cluster) WaitUntilWitnessGrants() {
+	c.t.Helper()
+	admin, err := adminclient.New(c.File, c.File.OperatorToken)
+	require.NoError(c.t, err)
+	c.WaitUntil("the witness can grant", func() error {
+		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
+		defer cancel()
+		report, err := adminclient.GetFromAnyNode[diagnostics.Report](ctx, admin, c.File.GetURLs("a"), diagnostics.StatusPath)
+		if err != nil {
+			return err
+		}
+		for _, site := range report.Sites {
+			if site.Witness != diagnostics.WitnessReachable {
+				return fmt.Errorf("site %s reports the witness as %q", site.Site, site.Witness)
+			}
+		}
+		return nil
+	})
 }
