@@ -1,4 +1,4 @@
-# CI4: `accept-lost-files` skipped the removal of steps whose files were destroyed
+# CI6: `accept-lost-files` skipped the removal of steps whose files were destroyed
 
 **Found by** an independent tester of the file channel, a model, as a lead from the code. A process test then showed the finding and the acceptance on real processes.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A node watches its files, saves an unlinked one from its descriptor, and stops. See [damaged files](damaged-files.md).
 
-**Test.** `TestLogsDeletedUnderAllRunningNodesLoseNothing` fails on `05315de`, and passes since 423ab7f. The script ends there in a timeout of one of its commands, and was not adapted.
+**Test.** `TestLogsDeletedUnderAllRunningNodesLoseNothing` fails on `05315de`, and passes since 423ab7f. The script assumes that the nodes keep running. A copy that starts them again passes.
 
 **Cost.** The node must be started again.

@@ -52,8 +52,10 @@ func (t *declarationTally) addRound(replies [][]byte) error {
 	return nil
 }
 
-// isRefused means that the peer site runs, and no shard has found its peer group lost.
-func (t *declarationTally) isRefused() bool { return len(t.completed) == 0 && len(t.refused) > 0 }
+// isRefused means that the peer site runs, no shard has found its peer group lost, and no earlier attempt has removed a step.
+func (t *declarationTally) isRefused() bool {
+	return len(t.completed) == 0 && len(t.refused) > 0 && len(t.lostSteps) == 0
+}
 
 // listPendingShards omits refusing shards: the site's new nodes have seeded them, so they have nothing to give up.
 func (t *declarationTally) listPendingShards() (pending []ids.Shard) {

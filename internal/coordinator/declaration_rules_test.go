@@ -24,6 +24,7 @@ func TestDeclarationReportsOnlyWhatEveryShardHasDone(t *testing.T) {
 		"one leader has no verdict":  {true, []declaration{partlyRefused}, problem.Unavailable, nil},
 		"verdict in the next round":  {true, []declaration{partlyRefused, {Shards: []ids.Shard{0, 1}, LostSteps: lostSteps}}, "", nil},
 		"one shard has no leader":    {true, []declaration{{Shards: []ids.Shard{0}, LostSteps: lostSteps}}, "", []ids.Shard{1}},
+		"repeat after the seeding":   {false, []declaration{{Refused: []ids.Shard{0, 1}, LostSteps: lostSteps}}, "", nil},
 		"peer site runs":             {false, []declaration{{Refused: []ids.Shard{0, 1}}}, problem.InvalidTransition, nil},
 		"new nodes have seeded half": {false, []declaration{partlyRefused}, "", nil},
 	} {

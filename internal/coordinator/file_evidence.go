@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/placement"
 )
 
@@ -26,10 +27,12 @@ func computeFileEvidence(local, peer *Summary, shardCount int) placement.FileEvi
 	// A failed node may have the only copy of a lost file, or of a file that a quarantined step lists.
 	isPeerComplete := peer.lacksNoFile(shardCount) && len(local.LostFileKeys) == 0 && !local.HasUnmergedReplicas
 	localShards, peerShards := local.indexShards(), peer.indexShards()
+	var peerGeneration uint64
 	for index := range uint32(shardCount) {
+		peerGeneration += crosssite.GetGroupNumber(localShards[index].GetHeader().GetProtocol().GetMirrorPosition())
 		isPeerComplete = isPeerComplete && isMirroredLive(localShards[index].GetHeader(), peerShards[index].GetHeader())
 	}
-	return placement.FileEvidence{IsPeerComplete: isPeerComplete, IsSiteComplete: local.lacksNoFile(shardCount)}
+	return placement.FileEvidence{IsPeerComplete: isPeerComplete, IsSiteComplete: local.lacksNoFile(shardCount), PeerGeneration: peerGeneration}
 }
 
 // lacksNoFile reports whether a site holds every file that its shards and its comparisons know of. s may be nil.

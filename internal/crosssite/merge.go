@@ -74,6 +74,9 @@ func AreOfSameGroup(position, otherPosition uint64) bool {
 	return CompareGroups(position, otherPosition) == 0
 }
 
+// GetGroupNumber takes a position of a site's log. The result rises with each re-seeding.
+func GetGroupNumber(position uint64) uint64 { return getNextFloor(position) / getNextFloor(0) }
+
 // CompareGroups takes two positions of one site's log, and is positive if position belongs to the later group.
 func CompareGroups(position, otherPosition uint64) int {
 	return cmp.Compare(getNextFloor(position), getNextFloor(otherPosition))

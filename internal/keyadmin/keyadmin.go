@@ -24,6 +24,9 @@ import (
 	"serafin.example/store/internal/provision"
 )
 
+// tokenKeySequenceFileName holds the sequence of the last rotation, which the reachable nodes may have missed.
+const tokenKeySequenceFileName = "token-key-sequence.json"
+
 // A new key stays in one of these files until its rotation is complete, so a repeat uses the same key.
 const (
 	pendingTokenKeyFileName = "pending-token-key.json"
@@ -106,8 +109,16 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 	if err := a.restoreTokenKey(ctx, known); err != nil {
 		return err
 	}
-	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: new(key.Public()), Sequence: known.getNextSequence()})
+	sequencePath, sequence := filepath.Join(a.directory, tokenKeySequenceFileName), 0
+	if err := config.ReadJSON(sequencePath, &sequence); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	sequence = max(sequence+1, known.getNextSequence())
+	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: new(key.Public()), Sequence: sequence})
 	if err != nil {
+		return err
+	}
+	if err := atomicfile.WriteJSON(sequencePath, sequence, atomicfile.Sync); err != nil {
 		return err
 	}
 	if err := a.operator.ReplaceTokenKey(key, func(id string) bool { return slices.Contains(result.Newest.RevokedTokenIDs, id) }); err != nil {

@@ -85,4 +85,6 @@ type FileEvidence struct {
 	IsPeerComplete bool
 	// IsSiteComplete means that this site has compared every file group with the peer site, and is owed no file.
 	IsSiteComplete bool
+	// PeerGeneration rises whenever a shard of the peer site is seeded. It is valid if either other field is set.
+	PeerGeneration uint64
 }

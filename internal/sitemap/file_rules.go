@@ -91,10 +91,16 @@ func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (
 
 func (m *fileMover) clearMemberMarks() (hasChanged bool) {
 	for _, member := range m.record.Members {
-		if member.HasUncopiedFiles && m.evidence.IsSiteComplete {
+		isUp := slices.Contains(m.upNodes, ids.NodeID(member.Node))
+		switch {
+		case !member.HasUncopiedFiles || !m.evidence.IsSiteComplete:
+		case member.PeerGeneration == m.evidence.PeerGeneration:
 			member.HasUncopiedFiles, hasChanged = false, true
+		case isUp:
+			// A rebuilt peer site is only a copy of this one. A running member reports its files as stray groups.
+			member.PeerGeneration, hasChanged = m.evidence.PeerGeneration, true
 		}
-		if member.AreFilesGivenUp && slices.Contains(m.upNodes, ids.NodeID(member.Node)) {
+		if member.AreFilesGivenUp && isUp {
 			member.AreFilesGivenUp, hasChanged = false, true
 		}
 	}
@@ -111,7 +117,9 @@ func (m *fileMover) advanceIfComplete(id ids.FileGroup) {
 	}
 	if len(group.Next) == 0 && !m.areFilesOnOtherMembers(id, missing) {
 		for _, node := range missing {
-			m.record.findMember(node).HasUncopiedFiles = true
+			if member := m.record.findMember(node); !member.HasUncopiedFiles {
+				member.HasUncopiedFiles, member.PeerGeneration = true, m.evidence.PeerGeneration
+			}
 		}
 	}
 	*group = advanceMove(group, m.files.Version)

@@ -290,6 +290,21 @@ func TestFailedNodesAreRemovedOnlyAfterThePeerSiteHasSuppliedTheirFiles(t *testi
 	require.True(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
 }
 
+func TestRebuiltPeerSiteDoesNotReplaceAFailedNode(t *testing.T) {
+	input := newCopiedMove(switchedGroup, 4, 5)
+	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, PeerGeneration: 1}
+	input.current.findMember(4).IsDecommissioning = true
+	require.True(t, tryEndingPhase(input))
+
+	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true, PeerGeneration: 2}
+	for range 2 {
+		tryEndingPhase(input)
+		require.False(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
+	}
+	input.current.findMember(4).AreFilesGivenUp = true
+	require.True(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
+}
+
 func TestDecommissionKeepsRackSpread(t *testing.T) {
 	record := newInitialMap(newTestRoster(map[ids.NodeID]string{1: "r1", 2: "r2", 3: "r3", 4: "r1", 5: "r1"}), 1, nil, testBootstrapID, 1)
 	require.ErrorContains(t, record.startDecommission(2, false), `last active node in rack "r2"`)

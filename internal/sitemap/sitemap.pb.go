@@ -272,6 +272,8 @@ type MemberRecord struct {
 	AreFilesGivenUp bool `protobuf:"varint,12,opt,name=are_files_given_up,json=areFilesGivenUp,proto3" json:"are_files_given_up,omitempty"`
 	// A move has completed without this node because the peer site had all files. It ends once this site has them too.
 	HasUncopiedFiles bool `protobuf:"varint,13,opt,name=has_uncopied_files,json=hasUncopiedFiles,proto3" json:"has_uncopied_files,omitempty"`
+	// The placement.FileEvidence.PeerGeneration on which has_uncopied_files relies.
+	PeerGeneration uint64 `protobuf:"varint,30,opt,name=peer_generation,json=peerGeneration,proto3" json:"peer_generation,omitempty"`
 	// A bitmap of the file groups that do not list this node, and of which it may have the only copies.
 	StrayGroups   []byte `protobuf:"bytes,14,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -369,6 +371,13 @@ func (x *MemberRecord) GetHasUncopiedFiles() bool {
 		return x.HasUncopiedFiles
 	}
 	return false
+}
+
+func (x *MemberRecord) GetPeerGeneration() uint64 {
+	if x != nil {
+		return x.PeerGeneration
+	}
+	return 0
 }
 
 func (x *MemberRecord) GetStrayGroups() []byte {
@@ -1478,7 +1487,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
 	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\x124\n" +
 	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
-	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xe9\x02\n" +
+	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\x92\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
@@ -1489,7 +1498,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x0eremote_address\x18\x06 \x01(\tR\rremoteAddress\x12-\n" +
 	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\x12+\n" +
 	"\x12are_files_given_up\x18\f \x01(\bR\x0fareFilesGivenUp\x12,\n" +
-	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12!\n" +
+	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12'\n" +
+	"\x0fpeer_generation\x18\x1e \x01(\x04R\x0epeerGeneration\x12!\n" +
 	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroups\"\x81\x03\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +

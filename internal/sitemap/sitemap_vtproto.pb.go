@@ -234,6 +234,13 @@ func (m *MemberRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.StrayGroups) > 0 {
 		i -= len(m.StrayGroups)
 		copy(dAtA[i:], m.StrayGroups)
@@ -1527,6 +1534,9 @@ func (m *MemberRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PeerGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2740,6 +2750,25 @@ func (m *MemberRecord) UnmarshalVT(dAtA []byte) error {
 				m.StrayGroups = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerGeneration", wireType)
+			}
+			m.PeerGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,8 @@ type presence struct {
 	remainingReconnectTicks int
 	// contactTicks counts the ticks, up to reconnectTicks, since all nodes were last silent.
 	contactTicks int
+	// remainingQueryTicks is positive after a query. That is contact too: a node that is not admitted sends no heartbeats.
+	remainingQueryTicks int
 	// remainingFenceTicks is positive while a site counts as fenced.
 	remainingFenceTicks [2]int
 }
@@ -66,7 +68,8 @@ func (p *presence) advanceTick() {
 		}
 	}
 	p.contactTicks = min(p.contactTicks+1, reconnectTicks)
-	if len(p.listHeardNodes(ids.SiteA)) == 0 && len(p.listHeardNodes(ids.SiteB)) == 0 {
+	p.remainingQueryTicks = max(p.remainingQueryTicks-1, 0)
+	if p.remainingQueryTicks == 0 && len(p.listHeardNodes(ids.SiteA)) == 0 && len(p.listHeardNodes(ids.SiteB)) == 0 {
 		p.contactTicks = 0
 	}
 	switch isSilentA, isSilentB := p.isSilent(ids.SiteA), p.isSilent(ids.SiteB); {
@@ -97,6 +100,7 @@ func (p *presence) isGone(site ids.Site) bool { return p.isSettled() && p.isSile
 
 // exchangePresence records the fence of site, and describes its peer. Of two claims only the first counts.
 func (p *presence) exchangePresence(site ids.Site, state FenceState) *Presence {
+	p.remainingQueryTicks = silenceTicks
 	peer := &Presence{IsFenced: p.remainingFenceTicks[site.GetPeer()] > 0, IsSettled: p.hasHeardRunningNodes(), HeardNodes: p.listHeardNodes(site.GetPeer())}
 	switch {
 	case state == fenceInForce:

@@ -82,6 +82,22 @@ func TestSurvivorThatMissedRotationIsAdministered(t *testing.T) {
 	f.waitForTokenStatus(http.StatusOK, missed, siteBNodes)
 }
 
+func TestRotationAtASiteThatMissedOneIsTheNewest(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	f.ApplyFaults("kill b")
+	for range 5 {
+		f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
+	}
+	missed := f.issueOperatorToken()
+	f.ApplyFaults("kill a", "start b")
+	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
+	f.ApplyFaults("start a")
+	f.waitForTokenStatus(http.StatusOK, f.issueOperatorToken(), siteANodes)
+	f.repeatSerafin("keys", "retire-token-keys", "--dir", f.Directory)
+	f.waitForTokenStatus(http.StatusUnauthorized, missed, siteANodes)
+}
+
 func TestRevocationFailsUntilBothSitesHaveIt(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
