@@ -45,7 +45,7 @@ func (c *Coordinator) chooseFenceAction() fenceAction {
 		}
 		return actionNone
 	}
-	mayLackQuorums := isFirstLiveNode && len(siteMap.GetNodes())-len(liveNodes) >= 2
+	mayLackQuorums := isFirstLiveNode && canJudgeQuorums(len(liveNodes), len(siteMap.GetNodes()))
 	if !mayLackQuorums && !c.options.IsDiskFull() {
 		return actionNone
 	}

@@ -56,6 +56,12 @@ func findTakeoverObstacle(peer *Summary, memberCount int) string {
 	return ""
 }
 
+// canJudgeQuorums reports whether enough nodes are down to break a quorum, while this node reaches half of its site.
+// With fewer the fault may be its own. If it is not, the peer finds the site gone without a fence.
+func canJudgeQuorums(liveCount, nodeCount int) bool {
+	return nodeCount-liveCount >= 2 && 2*liveCount >= nodeCount
+}
+
 func shouldFenceForQuorums(local, peer *Summary, shardCount int) bool {
 	leaderlessCount := shardCount - len(local.indexShards())
 	return leaderlessCount*fenceShardDivisor > shardCount && canTakeOver(peer, shardCount) && hasPeerCaughtUp(local, peer)

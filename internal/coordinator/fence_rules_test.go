@@ -68,3 +68,11 @@ func TestDrainNeedsAPeerThatCanTakeOver(t *testing.T) {
 	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 2}, 4), "only 2 of")
 	require.Contains(t, findTakeoverObstacle(nil, 3), "only 0 of")
 }
+
+func TestNodeThatReachesAMinorityDoesNotFenceItsSite(t *testing.T) {
+	require.False(t, canJudgeQuorums(1, 3))
+	require.False(t, canJudgeQuorums(2, 5))
+	require.False(t, canJudgeQuorums(4, 5))
+	require.True(t, canJudgeQuorums(2, 4))
+	require.True(t, canJudgeQuorums(3, 5))
+}
