@@ -6,7 +6,7 @@
 It now runs every 2 s. `TestVerdictNeedsOnlyMostOfPeerSiteToFail` demands 4 s of simulated time, and failed in two seeds before.
 **Cost:** while a node of the other site is unreachable, each node that knows it probes that site five times as often. This was not measured.
 
-**Not reproduced: the silences.** Seeds 1700000 to 1700003 ran for 60 s each at `--rate 40`, at a load average of 280 to 700 on 32 cores, and `no_hang` found nothing.
+**Not reproduced: the silences.** Seeds 1700000 to 1700005 ran for 60 s each at `--rate 40`, at a load average of 280 to 700 on 32 cores, and `no_hang` found nothing.
 The faults of a seed have changed since, and the 4.3 s were [probably a documented exception](random-fault-check.md). But `no_hang` skips the times in which the recorder itself
 stalls, and other runs on that machine did abandon uploads after 6 s. No timer can answer in a process that is not scheduled, so that limit stays.
 

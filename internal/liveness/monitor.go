@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// methodHeartbeat carries the digest of the sender's table inside a site, and nothing across sites.
+	// methodHeartbeat carries the digest of the sender's table and padding inside a site, and nothing across sites.
 	// The reply is the receiver's table if its digest differs.
 	methodHeartbeat = transport.MethodBaseLiveness + iota
 	// methodTable carries the sender's table and has no reply.
@@ -33,6 +33,8 @@ const (
 const (
 	// probeTimeout ends a probe that a fenced node has dropped on a working connection.
 	probeTimeout = 3 * time.Second
+	// siteHeartbeatSize fills a jumbo frame, so that a node behind a port that drops large frames is down.
+	siteHeartbeatSize = 9000
 	// reportTicks is the least interval between two probes that reports of one node cause.
 	reportTicks = 2
 	// minOutageLength is the least silence that causes a reset. A younger connection was made after it, and has live calls.
@@ -201,7 +203,7 @@ func (m *Monitor) handleHeartbeat(request *transport.Request) {
 	m.updateDetector(func(d *detector) {
 		d.recordMessage(request.From)
 		isAnswered = d.isReady && !d.isIsolated() && !d.isInboundOnly() || m.isInSite(request.From)
-		if m.isInSite(request.From) && !bytes.Equal(request.Payload, encodeDigest(d.table)) {
+		if m.isInSite(request.From) && !bytes.HasPrefix(request.Payload, encodeDigest(d.table)) {
 			reply = d.table.encode()
 		}
 	})
@@ -324,7 +326,8 @@ func (m *Monitor) runEffects(output effects, snapshot table) {
 	for _, sent := range output.probes {
 		var payload []byte
 		if m.isInSite(sent.node) {
-			payload = encodeDigest(snapshot)
+			payload = make([]byte, siteHeartbeatSize)
+			copy(payload, encodeDigest(snapshot))
 		}
 		network.StartCall(sent.node, transport.ChannelControl, methodHeartbeat, probeTimeout,
 			func(reply []byte, err error) { m.handleProbeResult(sent, time.Since(sendTime), reply, err) }, payload)

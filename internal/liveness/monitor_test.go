@@ -141,6 +141,20 @@ func TestRefusedHeartbeatsProveOutboundConnections(t *testing.T) {
 	c.waitForVerdict(false, b1, b2, b3)
 }
 
+func TestNodeThatReceivesOnlySmallFramesIsDown(t *testing.T) {
+	t.Parallel()
+	const maxFrameSize = 1500
+	network := transporttest.NewNetwork(t)
+	network.StartTransport(a2).Handle(transport.MethodBaseLiveness, transport.ScopeCluster, func(request *transport.Request) {
+		if len(request.Payload) < maxFrameSize {
+			request.Reply(nil)
+		}
+	})
+	monitor := liveness.New(liveness.Options{Transport: network.StartTransport(a1), SiteNodes: []ids.NodeID{a1, a2}})
+	t.Cleanup(monitor.Close)
+	require.Eventually(t, func() bool { return !monitor.IsUp(a2) }, waitTimeout, pollInterval)
+}
+
 func TestFencedSiteIsGone(t *testing.T) {
 	c := startCluster(t)
 	for _, isIsolated := range []bool{true, false} {
