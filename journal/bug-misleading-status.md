@@ -16,3 +16,6 @@
 | Replacing a machine fired `SerafinShardsWithoutLeader` | Earlier: an unscraped node fires `SerafinNodeNotScraped` instead. | `TestAlertRulesFireAsSpecified` |
 
 **Cost.** A report takes up to 0.4 s longer while a node is silent. A lost request for a grant is repeated after up to 3 s instead of 1 s.
+
+**Open.** `nodes_up` of `GET /v1/status` still omits a node that has just missed a heartbeat. `TestSiteStatusCountsNodeThatStallsBriefly` showed that in 6 of 10 runs.
+No fix was tried, because the fence rules share that query.
