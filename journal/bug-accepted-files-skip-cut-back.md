@@ -8,9 +8,6 @@
 **Fix.** The command answers 409, and names `declare-destroyed`, while a shard is owed files and is empty or silent at the other site.
 
 **Test.** `TestOwedFilesAreAcceptedOnlyIfThePeerHasTheirShard` tests the rule. In the process test the command succeeded without the fix. With it the command was
-refused, the declaration removed the step, and both sites returned to `in_sync`. That test is not in the suite, because of the following bug.
-
-**Open (CI5).** In 1 of 7 runs `declare-destroyed` hung for 8 minutes, until the run was ended; the site had just started empty. With 367b71f, 1 of 23 runs
-still stalled for about 90 s, until it was ended, at an unknown point. The cause was not found.
+refused, the declaration removed the step, and both sites returned to `in_sync`. That test is `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration`.
 
 **Cost.** Lost files cannot be accepted while files are owed and the other site is down. Owed files could not be settled then anyway.

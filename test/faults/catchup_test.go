@@ -31,12 +31,17 @@ func (s *fixture) killIdleSiteB() {
 // pauses for the same reason as in killIdleSiteB.
 func (s *fixture) startSiteBWithoutFiles() {
 	s.t.Helper()
+	s.startIdleSiteBWithoutFiles()
+	s.StartLoad()
+}
+
+func (s *fixture) startIdleSiteBWithoutFiles() {
+	s.t.Helper()
 	s.StopLoad()
 	s.InjectFaults("hold bulk", "start b")
 	s.WaitForStatus("b", "lacks only files", func(status client.SiteStatus) bool {
 		return status.State == client.StateCatchingUp && status.ShardsUnavailable == 0 && status.RecordsOwed == 0 && status.FilesOwed > 0
 	})
-	s.StartLoad()
 }
 
 // startCatchUp returns when site b, which was down, has drained a part of a backlog.

@@ -21,14 +21,20 @@ const partialPartitionLimit = time.Second
 // waitForFirstNode waits until isExpected accepts the report of node a2 on node a1.
 func (s *fixture) waitForFirstNode(description string, isExpected func(diagnostics.NodeReport) bool) {
 	s.t.Helper()
+	s.waitForReportOnSiteA(description, func(site diagnostics.SiteReport) bool { return isExpected(site.Nodes[0]) })
+}
+
+// waitForReportOnSiteA waits until isExpected accepts the report of node a2 on its site.
+func (s *fixture) waitForReportOnSiteA(description string, isExpected func(diagnostics.SiteReport) bool) {
+	s.t.Helper()
 	s.WaitUntil(description, func() error {
 		output, err := exec.CommandContext(s.t.Context(), testcluster.GetExecutable(s.t), "status", "--json", "--url", s.GetNode("a2").URL, "--token", s.File.OperatorToken).Output()
 		var report diagnostics.Report
 		if err == nil {
 			err = json.Unmarshal(output, &report)
 		}
-		if err == nil && !isExpected(report.Sites[ids.SiteA].Nodes[0]) {
-			err = fmt.Errorf("the report is %+v", report.Sites[ids.SiteA].Nodes[0])
+		if err == nil && !isExpected(report.Sites[ids.SiteA]) {
+			err = fmt.Errorf("the report is %+v", report.Sites[ids.SiteA])
 		}
 		return err
 	})

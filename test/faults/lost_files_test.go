@@ -1,13 +1,16 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
 )
 
 func (s *fixture) waitForLostFiles(site string, state client.SiteState, count int) {
@@ -47,5 +50,29 @@ func TestAcceptingALostFileEndsTheCatchUp(t *testing.T) {
 		s.RequireUnavailable(site, id)
 	}
 	s.WaitForSuccess("a", s.NewUpload(document))
+	s.FinishScenario()
+}
+
+func TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration(t *testing.T) {
+	s := startScenario(t, func(options *testcluster.Options) { options.ShardCount = 1 })
+	id, otherID := s.CreateEnvelope("a"), s.CreateEnvelope("a")
+	s.killIdleSiteB()
+	s.WaitForSuccess("a", s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize)))
+	s.startIdleSiteBWithoutFiles()
+	// Empty nodes are admitted only if site b has mirrored the end of their site's grant.
+	s.waitForReportOnSiteA("site a is attached", func(site diagnostics.SiteReport) bool { return site.Shards.Led == 1 && site.Shards.Detached == 0 })
+	s.ViewEnvelope("a", otherID)
+	s.WaitForStatus("b", "has every record", func(status client.SiteStatus) bool {
+		return status.State == client.StateCatchingUp && status.RecordsOwed == 0
+	})
+
+	lostSteps := s.destroySiteA(func() {
+		s.InjectFaults("start a")
+		s.WaitForStatus("b", "has lost files", func(status client.SiteStatus) bool { return status.FilesLost > 0 })
+		_, err := s.GetOperator().AcceptLostFiles(t.Context(), "b")
+		require.ErrorContains(t, err, "serafin site declare-destroyed a")
+	})
+	require.True(t, slices.ContainsFunc(lostSteps, func(step client.LostStep) bool { return step.EnvelopeID == id && step.Version == 2 }), lostSteps)
+	require.Equal(t, 1, s.WaitForSuccess("b", s.NewRead(id)).Result.Version)
 	s.FinishScenario()
 }

@@ -28,7 +28,6 @@ const knownBugTimeout = 8 * time.Second
 func startSlowSingleShard(t *testing.T) *fixture {
 	s := &fixture{scenario.Start(t, scenario.WithBandwidthMbit(recordBacklogBandwidthMbit), scenario.WithoutCleanup,
 		func(options *testcluster.Options) { options.ShardCount = 1 }), t}
-	s.WaitUntilWitnessGrants()
 	return s
 }
 
