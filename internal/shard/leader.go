@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"container/list"
 	"slices"
 	"time"
 )
@@ -28,9 +27,8 @@ type leader struct {
 	// nextCommand has no parts yet. Most flushes leave it so.
 	nextCommand *Command
 
-	// peerCalls holds the reply functions of the peer's unanswered calls. They are refused when
-	// leadership ends, so that the peer repeats them at once instead of after their timeout.
-	peerCalls list.List
+	// calls excludes the operations of this site, which abortOperations answers.
+	calls openCalls
 
 	confirmer     *confirmer
 	peer          *peerView
@@ -101,12 +99,10 @@ func connectComponents(shared *leadership) *leader {
 func (l *leader) stopLeading() {
 	l.isStopped = true
 	l.operations.abortOperations()
-	for l.peerCalls.Len() > 0 {
-		l.peerCalls.Front().Value.(func(*Reply))(&Reply{IsRefused: true})
-	}
+	l.feed.endAllWatches()
+	l.calls.refuseCalls()
 	l.sender.backlog.flow.Close()
 	l.source.closeSnapshot()
-	l.feed.endAllWatches()
 	l.owedFiles.abortDeclarations()
 }
 
@@ -133,15 +129,15 @@ func (l *leader) observeOutcome(result *outcome) {
 func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	l.now = l.environment.GetTime()
 	if !isFromPeer && call.FileRequest != nil {
-		handleFileRequest(l, call.FileRequest, reply)
+		handleFileRequest(l, call.FileRequest, l.calls.trackCall(reply))
 		return
 	}
 	if !isFromPeer && call.CleanupRequest != nil {
-		l.handleCleanup(call.CleanupRequest, reply)
+		l.handleCleanup(call.CleanupRequest, l.calls.trackCall(reply))
 		return
 	}
 	if !isFromPeer && call.FeedRequest != nil {
-		l.feed.handleFeedRequest(call.FeedRequest, reply)
+		l.feed.handleFeedRequest(call.FeedRequest, l.calls.trackCall(reply))
 		return
 	}
 	if !isFromPeer {
@@ -171,20 +167,12 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 
 // trackPeerCall returns a function that adds this site's report to the first reply and drops any other.
 func (l *leader) trackPeerCall(reply func(*Reply)) func(*Reply) {
-	element := l.peerCalls.PushBack(nil)
-	replyOnce := func(answer *Reply) {
-		if element == nil {
-			return
-		}
-		l.peerCalls.Remove(element)
-		element = nil
+	return l.calls.trackCall(func(answer *Reply) {
 		if !l.isStopped {
 			answer.Report = l.peer.newReport()
 		}
 		reply(answer)
-	}
-	element.Value = replyOnce
-	return replyOnce
+	})
 }
 
 // flushWork has one ordering constraint: operations that refer to removed steps restart before any is

@@ -89,6 +89,7 @@ func (r *Replica) stopRoles() {
 	}
 	if r.seeder != nil {
 		r.seeder.abandonAttempt()
+		r.seeder.calls.refuseCalls()
 	}
 	r.leader, r.seeder = nil, nil
 }

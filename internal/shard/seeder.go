@@ -28,6 +28,7 @@ type seeder struct {
 	environment Environment
 	machine     *machine
 	proposer    *proposer
+	calls       openCalls
 
 	// attempt is nil between attempts.
 	attempt *seedAttempt
@@ -103,6 +104,7 @@ func (s *seeder) keepSnapshotAlive() {
 // handleCall answers "empty", which entitles site a to start a new shard. So the answer to a seed
 // request must stay true until then: site b gives up an attempt that could still complete.
 func (s *seeder) handleCall(call *Call, reply func(*Reply)) {
+	reply = s.calls.trackCall(reply)
 	s.proposer.runAsLeader(func() {
 		lacksSources := call.SeedRequest != nil && s.sources == nil && s.machine.canRecover()
 		if !s.machine.isEmpty() || s.attempt != nil && s.attempt.isCompleting || lacksSources {

@@ -13,6 +13,8 @@ import (
 // whether the result is a rejection after which the write must never take effect.
 func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool) {
 	code := problem.Code(result.Problem.GetCode())
+	// A 503 promises that the write never takes effect only if it is marked as not applied.
+	isFinal := code != problem.Unavailable || result.Problem.GetIsNotApplied()
 	// The workload's ids have valid check values before they are issued, so this answer must meet the conditions of 404.
 	if problem.Reason(result.Problem.GetReason()) == problem.ReasonEnvelopeMissing {
 		code = problem.NotFound
@@ -35,7 +37,7 @@ func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool
 		return true
 	default:
 		o.checkRejection(r, code)
-		return r.operation.Request != nil
+		return r.operation.Request != nil && isFinal
 	}
 	return false
 }

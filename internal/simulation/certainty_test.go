@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/envelope"
@@ -145,6 +146,31 @@ func TestDeposedLeaderServesNoFeedPage(t *testing.T) {
 	})
 }
 
+func TestDeposedLeaderRefusesOpenCallsWhenItStepsDown(t *testing.T) {
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		deposed, replies := w.home.group.leader, map[string]*shard.Reply{}
+		w.home.group.endTerm(100 * time.Millisecond)
+		files := []*shard.FileReference{shard.NewFileReference(w.create.staged[0], false)}
+		calls := map[string]*shard.Call{
+			"feed watch":      {FeedRequest: newFeedRequest(shard.FeedMode_FEED_MODE_WATCH)},
+			"feed read":       {FeedRequest: newFeedRequest(shard.FeedMode_FEED_MODE_READ)},
+			"file references": {FileRequest: &shard.FileRequest{Files: files}},
+			"file difference": {FileRequest: &shard.FileRequest{Files: files, IsDifference: true}},
+			"cleanup check":   {CleanupRequest: &shard.CleanupRequest{FileKeys: [][]byte{w.create.staged[0].Key[:]}}},
+			"cleanup epoch":   {CleanupRequest: &shard.CleanupRequest{Epoch: 1000}},
+		}
+		deposed.postTask(func() {
+			for name, call := range calls {
+				deposed.replica.HandleCall(call, false, func(reply *shard.Reply) { replies[name] = reply })
+			}
+		})
+		w.advanceTime(time.Second)
+		for name := range calls {
+			assert.True(t, replies[name].GetIsRefused(), "the reply to %s is %v", name, replies[name])
+		}
+	})
+}
+
 // A restored step keeps its time, so it can be older than the rows before it.
 func TestCursorBeyondTheMirrorMayHaveAnOldTime(t *testing.T) {
 	runScript(t, func(t *testing.T, w scriptedWorld) {
@@ -170,5 +196,37 @@ func TestRepeatIsTwoSiteOnlyWhileThePeerHasTheStep(t *testing.T) {
 		for range 2 {
 			require.False(t, w.awaitResult(w.workload.sendWrite(w.home, sign)).Receipt.IsTwoSite)
 		}
+	})
+}
+
+func TestDeposedLeaderOfEmptyGroupRefusesOpenCalls(t *testing.T) {
+	w := newWorld(1, nil)
+	w.profile.faultPhaseDuration, w.profile.triggerRate = 0, 0
+	empty := w.sites[ids.SiteB]
+	empty.startSite()
+	w.advanceTime(operationTimeout)
+	deposed := empty.group.leader
+	require.False(t, deposed.replica.IsSeeded())
+	empty.group.endTerm(100 * time.Millisecond)
+	var received *shard.Reply
+	deposed.postTask(func() {
+		deposed.replica.HandleCall(&shard.Call{FeedRequest: newFeedRequest(shard.FeedMode_FEED_MODE_WATCH)}, false, func(reply *shard.Reply) { received = reply })
+	})
+	w.advanceTime(time.Second)
+	require.True(t, received.GetIsRefused(), "the reply is %v", received)
+}
+
+func TestOracleTreatsEnvelopeMissingAsFinalOnlyIfNotApplied(t *testing.T) {
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		checkMissing := func(key ids.EnvelopeKey, isNotApplied bool) bool {
+			sent := w.workload.newRequest(w.home, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: w.workload.newView(key).request})
+			return w.oracle.checkResult(sent, &shard.Result{Problem: &shard.Problem{
+				Code: string(problem.Unavailable), Reason: string(problem.ReasonEnvelopeMissing), IsNotApplied: isNotApplied,
+			}})
+		}
+		unknownKey := w.workload.newCreate(false).key
+		require.False(t, checkMissing(unknownKey, false))
+		require.True(t, checkMissing(unknownKey, true))
+		require.Panics(t, func() { checkMissing(w.key, false) }, "the oracle accepts envelope_missing for an envelope that was shown")
 	})
 }
