@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
@@ -108,7 +111,20 @@ func (c *QuorumClient) listGroup(ctx context.Context, group ids.FileGroup, after
 	if after != nil && !keys.skipThrough(*after) {
 		return nil, nil
 	}
-	current := c.options.GetPlacement()
+	// A member's answer is inconclusive while it reads a file of the group, or is briefly unresponsive.
+	files, err := c.listFromMembers(ctx, keys, limit, needsAuthority)
+	for failureTime := time.Now(); err != nil && time.Since(failureTime) < searchRetryTimeout; {
+		if ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(failureTime), maxRetryDelay)) != nil {
+			break
+		}
+		files, err = c.listFromMembers(ctx, keys, limit, needsAuthority)
+	}
+	return files, err
+}
+
+// listFromMembers asks each live member of the group of keys once.
+func (c *QuorumClient) listFromMembers(ctx context.Context, keys keyRange, limit int, needsAuthority bool) ([]ids.FileInfo, error) {
+	group, current := keys.start.GetGroup(), c.options.GetPlacement()
 	order := c.selector.orderNodes(current.Groups[group].GetMembers())
 	unlisted := answerCounts{listLength: order.length}
 	var union []ids.FileInfo
