@@ -1,4 +1,4 @@
-# Small deviations from the HTTP and time formats
+# AP1: Small deviations from the HTTP and time formats
 
 **Found by** an independent tester of the API, a model.
 

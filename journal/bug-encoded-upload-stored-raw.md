@@ -1,4 +1,4 @@
-# `POST /v1/files` stored an encoded or partial body as the file
+# CL13: `POST /v1/files` stored an encoded or partial body as the file
 
 - **Id:** none; it was a lead. Found by an independent tester of the Go client and the CLI, a model.
 - **Symptom:** It answered 201 under `Content-Encoding: gzip`, `Content-Range` and `multipart/mixed`.

@@ -1,4 +1,4 @@
-# A node that is cut from its own site fences that site
+# CI12: A node that is cut from its own site fences that site
 
 **Found by** the rerun of [N57](bug-port-drops-large-frames.md)'s script.
 

@@ -1,4 +1,4 @@
-# Plural and joined CSV headers lost their meaning
+# CL14: Plural and joined CSV headers lost their meaning
 
 - **Id:** none; it was a lead. Found by an independent tester of the Go client and the CLI, a model.
 - **Symptom:** `CCs::Email` and `Approvers::Email` made signers, and `SignerPIN` became metadata.

@@ -1,4 +1,4 @@
-# An upload can get 429 after it was stored
+# AP2: An upload can get 429 after it was stored
 
 **Found by** a review of the code, by a model. It was not reproduced on a cluster.
 

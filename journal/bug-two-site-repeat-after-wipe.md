@@ -1,4 +1,4 @@
-# K23: a repeat got `two_site` while the other site was wiped
+# T3: K23: a repeat got `two_site` while the other site was wiped
 
 **Found by** a reviewer, a model.
 

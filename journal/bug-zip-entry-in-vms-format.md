@@ -1,4 +1,4 @@
-# `verify` accepted an entry that `unzip` does not extract
+# CL15: `verify` accepted an entry that `unzip` does not extract
 
 - **Id:** none; it was a lead. Found by an independent tester of the Go client and the CLI, a model.
 - **Symptom:** Four bit flips in an export verified, although `unzip -p` gave other output.

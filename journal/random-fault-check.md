@@ -324,3 +324,35 @@ The site was then killed, and b1 was wiped 0.2 s after a cut ended. The limit of
 The command still needs a lost disk, a restart, a possible grant and a wait of 8 s, and no check of the history changed. The new scenario passed in one run.
 Two weaknesses remain. `serafin status` names the command also for a shard that may only be waiting for the witness, so the checker can run it before it is needed,
 and so hide a failure to recover unaided. And `IsRecoveryAdvised` matches the finding's text.
+
+## Runs of the unreleased recovery code
+
+**`4e2ecc6` has had about 8 minutes on each of 7 VMs with 8 cores, not a full hour.** The journal has the other runs of the
+[random faults](random-fault-check.md#the-last-runs) and the [storage sweep](storage-sweep.md#runs).
+
+```sh
+serafin check --storage --seed 2509000 --repeat-for 420s --parallel 4 --rate 100 --recovery-timeout 45s
+serafin check --seed 2512000 --repeat-for 420s --duration 1m --rate 200 --enforce-timing --recovery-timeout 60s
+```
+
+| Mode | VMs | Seeds | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Storage sweep | 3 | 157, from 2509000, 2510000 and 2511000 | 1,788,622 | 1,710 | 0 |
+| Random faults | 4 | 21, from 2512000, 2513000 and so on | 2,220,996 | 1,030 | 2 |
+
+In seed 2512001 one action was silent for 4.7 s before its 503. In 2513002 a status showed two of three nodes up, 3 s after one node's log was replaced
+and 0.2 s before its recorded stop. Neither has been traced.
+
+**Real machines**, on `dda4c20`: 3 nodes per site with 256 shards had 22 power losses in 250 s. The 283,653 operations had no violation.
+Partitions inside a site and clock jumps were last [checked on real machines](random-fault-check.md) with `1ad84fa`.
+
+The power loss is simulated, and keeps direct writes. So it tests the replay of `commit.log` and the loss of unsynced Pebble and pack
+writes, but not that log's own flush.
+
+**Under CPU or disk overload, faults break the time limits.** On an overloaded machine the check has found silences of 6 s, after which
+it abandons a request, late `single_site` answers, and 429 for a saturated link.
+
+**CPU starvation that [silences a site](../docs/guarantees.md#known-limits) gives `single_site` answers.** On real VMs with 2 cores, two copies of `TestOverloadGivesNoSingleSiteAnswer` at
+once got them in 1 of 79 runs (`c33f5e8`), when a site was silent for about 1 s at the onset of the load. That commit
+allowed 0.6 s, and today's limits were not measured there. With three clusters on 2 cores of a larger VM, and heartbeat replies up to 2.8 s late, 48 runs
+had none (`17a42b0`).

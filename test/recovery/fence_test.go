@@ -8,11 +8,13 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/commanddeadline"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -31,6 +33,22 @@ func TestFenceNamesTheNodesThatMayStillAcknowledge(t *testing.T) {
 	f.InjectFaults("start a3")
 	f.requireCommand("site", "fence", "a")
 	f.WaitForState("b", client.StateAlone)
+}
+
+func TestAbandonedFenceWithoutDeadlineDoesNotApplyLater(t *testing.T) {
+	knownbug.ExpectFailure(t, "N8")
+	f := startFixture(t)
+	f.InjectFaults("pause a1")
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, f.GetNode("a1").URL+"/v1/admin/site/mode", strings.NewReader(`{"mode":"fenced"}`))
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + f.File.OperatorToken}, "Content-Type": {"application/json"}}
+	_, err = (&http.Client{Timeout: 100 * time.Millisecond}).Do(request) //nolint:bodyclose // The paused node sends no response.
+	require.Error(t, err)
+	f.InjectFaults("resume a1")
+	require.Never(t, func() bool {
+		status, err := f.GetOperator().GetStatus(t.Context(), "a")
+		return err == nil && status.Mode == client.ModeFenced
+	}, 5*time.Second, probeInterval)
 }
 
 func TestAbandonedFenceDoesNotApplyLater(t *testing.T) {

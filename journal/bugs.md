@@ -1,0 +1,168 @@
+# Bugs
+
+One row per id, open ones first. A bug counts as open while any part of it is. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids
+gaps in the checks. Later finds are named by where they were found: AP in the API, CI by the test suite, CL in the clients, FE in the fences, FI in the fixes to files and
+declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are no bugs: a missing feature and a rate.
+
+| Id | State | Tests | Entry |
+| --- | --- | --- | --- |
+| K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage` | [damaged-file-answers](bug-damaged-file-answers.md) |
+| K27 | open | `TestSiteStatusCountsNodeThatStallsBriefly` | [misleading-status](bug-misleading-status.md) |
+| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp` | [open-waits-during-catch-up](bug-open-waits-during-catch-up.md) |
+| K35 | open | `TestWitnessThatStartsDuringCutGrants`, `TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp` | [open-waits-during-catch-up](bug-open-waits-during-catch-up.md) |
+| K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite` | [records-ignore-reserve](bug-records-ignore-reserve.md) |
+| K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail` | [late-verdict](bug-late-verdict.md) |
+| K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous` | [stop-leaves-writes-ambiguous](bug-stop-leaves-writes-ambiguous.md) |
+| K43 | open | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
+| K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile` | [missed-delete](bug-missed-delete.md) |
+| N8 | open | `TestAbandonedFenceDoesNotApplyLater`, `TestExpiredCommandChangesNoMap`, `TestAbandonedFenceWithoutDeadlineDoesNotApplyLater` | [abandoned-command-applies](bug-abandoned-command-applies.md) |
+| N48 | open | `TestSimultaneousLargeUploadsDoNotTimeOut` | [upload-on-slow-link](bug-upload-on-slow-link.md) |
+| N52 | open | `TestOpenEnvelopeIsSignedDuringCatchUpWithoutWitness` | [open-waits-during-catch-up](bug-open-waits-during-catch-up.md) |
+| T3 | open | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md), [wide-excuses](bug-wide-excuses.md) |
+| T4 | open | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard` | [faults-without-tests](bug-faults-without-tests.md) |
+| U3 | open | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
+| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
+| U5 | open | None | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
+| K1 | fixed | `TestUnmountedDisksLoseNothing` | [start-on-empty-disks](bug-start-on-empty-disks.md) |
+| K2 | fixed | `TestLastReplicaSurvivesTwoWipedDisks` | [last-replica-deleted](bug-last-replica-deleted.md) |
+| K3 | fixed | `TestDamagedDiskDoesNotOutvoteIntactOne` | [damaged-log-votes](bug-damaged-log-votes.md) |
+| K4 | fixed | `TestOldDiskWaitsForTheLateVoter` | [old-disks-vote](bug-old-disks-vote.md) |
+| K5 | fixed | `TestLogsDeletedUnderAllRunningNodesLoseNothing` | [unlinked-logs](bug-unlinked-logs.md) |
+| K6 | fixed | `TestRestoredWitnessGrantsNothingToOneSite` | [restored-witness](bug-restored-witness.md) |
+| K7 | fixed | `TestExpressCopyDoesNotReplaceFinalSteps` | [halt-after-fork](bug-halt-after-fork.md) |
+| K8 | fixed | `TestSecondSiteIsNotFencedWithoutAVerdict`, `TestOnlyOneSiteCanBeFenced`, `TestRunningSiteCannotBeDeclaredDestroyed` | [both-sites-fenced](bug-both-sites-fenced.md) |
+| K9 | fixed | `TestSiteThatLosesHalfItsDisksFetchesTheirFiles`, `TestMoveWithoutTwoFailedNodesVoidsACertificate` | [in-sync-without-files](bug-in-sync-without-files.md) |
+| K10 | fixed | `TestTransientReadErrorLosesNothing` | [read-error-deletes-copies](bug-read-error-deletes-copies.md) |
+| K11 | fixed | `TestPinCountsOnlyIntactCopies`, `TestScrubBypassesThePageCache` | [pin-trusts-index](bug-pin-trusts-index.md) |
+| K12 | fixed | `TestDecommissionWaitsForTheNodeWithTheOnlyCopies`, `TestMoveSkipsAFailedNodeOnlyIfNoOtherMemberHasLostCopies` | [move-skips-last-copy](bug-move-skips-last-copy.md) |
+| K13 | fixed | `TestReinstalledNodesOfAGrownSiteStartNoSecondSite` | [second-site](bug-second-site.md) |
+| K14 | fixed | `TestStallOfSiteThatWitnessHearsGivesNoVerdict` | [short-stall-gives-single-site](bug-short-stall-gives-single-site.md) |
+| K16 | fixed | `TestDetachedSiteAsksForAKeyDespiteItsLease`, `TestSeedsSatisfyAllChecks` | [simultaneous-creates](bug-simultaneous-creates.md) |
+| K17 | fixed | `TestSiteThatDiesAndRestartsInACutMakesNoDuplicates`, `TestBulkSendStopsWhenItsSiteLosesTheOther`, `TestRepeatedBulkSendRequestsOnlyRowsWithoutAResult`, `TestCreateReportsAnUnknownAttemptToTheOtherSite` | [bulk-failover-duplicates](bug-bulk-failover-duplicates.md) |
+| K18 | fixed | `TestWrongWallClockChangesNoStepTimeAndNoExpiry`, `TestLeasesDoNotSurviveSuspension` | [wrong-clock](bug-wrong-clock.md) |
+| K19 | fixed | `TestProgramWithAnotherRuleServesNoOtherSeal` | [replicas-diverge](bug-replicas-diverge.md) |
+| K20 | fixed | `TestFeedDeliversAPurgeOnlyOnceBothSitesHaveIt`, `TestFeedCursorFromBeforeARestoreIsRefused` | [feed-announces-lost-purge](bug-feed-announces-lost-purge.md) |
+| K21 | fixed | `TestInputIsStoredAsGivenOrRefused` | [input-silently-altered](bug-input-silently-altered.md) |
+| K23 | fixed | `TestRepeatIsTwoSiteOnlyWhileThePeerHasTheStep` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md) |
+| K24 | fixed | `TestFileOfARejectedRequestCountsAsOwed` | [rejected-file-not-owed](bug-rejected-file-not-owed.md) |
+| K26 | fixed | `TestWritesThatFencedSiteDroppedEndWithTheFence` | [false-congestion](bug-false-congestion.md) |
+| K28 | fixed | `TestLostFileBlocksNoLog`, `TestFileThatCannotCrossDelaysOnlyItsEnvelope` | [owed-file-blocks-shard](bug-owed-file-blocks-shard.md) |
+| K29 | fixed | `TestCreatesInFlightAtCutNeedNoWitness`, `TestIsolatedSiteThatClientsReachMakesNoDuplicates` | [creates-in-flight-at-a-cut](bug-creates-in-flight-at-a-cut.md) |
+| K30 | fixed | `TestBothSitesSignDuringRecordCatchUp` | [resync-before-backlog](bug-resync-before-backlog.md) |
+| K31 | fixed | `TestDegradedNodeHandsOverAndReturns` | [node-without-route](bug-node-without-route.md) |
+| K32 | fixed | `TestStalledDownloadsLeaveRoomForOthers` | [slow-clients-exhaust-node](bug-slow-clients-exhaust-node.md) |
+| K33 | fixed | `TestBulkSendLimitsTheExpandedSharedMembers` | [bulk-send-amplification](bug-bulk-send-amplification.md) |
+| K39 | fixed | `TestDestroyedSiteIsRebuiltWithoutOneMachine` | [bootstrap-needs-every-machine](bug-bootstrap-needs-every-machine.md) |
+| K40 | fixed | `TestNodeWithoutTheSealKeyKeepsRunning` | [missing-seal-key-panics](bug-missing-seal-key-panics.md) |
+| K42 | fixed | `TestReadOnlyTokenChangesNothing` | [monitoring-token-can-fence](bug-monitoring-token-can-fence.md) |
+| K44 | fixed | `TestRevocationFailsUntilBothSitesHaveIt`, `TestProxyCannotReadSealKey` | [revocation-misses-a-site](bug-revocation-misses-a-site.md) |
+| K46 | fixed | `TestRepeatedUploadThatFindsDamageRevokesAuthority`, `TestLostCopyIsNeverReportedAbsent` | [false-404-with-authority](bug-false-404-with-authority.md) |
+| K47 | fixed | `TestStartingNodeWaitsForRevocations` | [start-without-revocations](bug-start-without-revocations.md) |
+| K48 | fixed | `TestNewDirectoryAndItsAncestorsSurviveAPowerLoss` | [directory-not-synced](bug-directory-not-synced.md) |
+| K49 | fixed | `TestCommands` | [bulk-send-silently-sends-nothing](bug-bulk-send-silently-sends-nothing.md) |
+| N1 | fixed | `TestDecommissionWaitsForTheNodeWithTheOnlyCopies`, `TestFailedNodesBlockTheEndOfAMoveUntilEachIsGivenUp`, `TestFailedNodesAreRemovedOnlyAfterThePeerSiteHasSuppliedTheirFiles`, `TestConfirmedDataLossEndsTheDecommissionOfADeadNode` | [decommission-drops-files](bug-decommission-drops-files.md) |
+| N2 | fixed | `TestFencedSiteKeepsItsFindings` | [fenced-site-hides-findings](bug-fenced-site-hides-findings.md) |
+| N3 | fixed | `TestSubstitutesPassOnTheUploadTime`, `TestMoveTakesTheUploadTimesOfALeavingNode` | [upload-time-on-substitutes](bug-upload-time-on-substitutes.md) |
+| N4 | fixed | `TestFencedLeaderOrdersNoStep`, `TestStepInFlightAtAFenceGetsNoReceipt` | [fenced-site-acknowledges-rows](bug-fenced-site-acknowledges-rows.md) |
+| N5 | fixed | `TestFenceNamesTheNodesThatMayStillAcknowledge` | [fence-misses-node](bug-fence-misses-node.md) |
+| N6 | fixed | `TestSiteDrainWaitsForEveryCondition` | [drain-ignores-witness](bug-drain-ignores-witness.md) |
+| N7 | fixed | `TestStopIsSafeOnlyWithTwoOtherCurrentCopies` | [safe-to-stop-ignores-dead-members](bug-safe-to-stop-ignores-dead-members.md) |
+| N9 | fixed | `TestDeclarationReportsStepsWhoseFilesAreLost` | [declaration-hides-lost-steps](bug-declaration-hides-lost-steps.md) |
+| N10 | fixed | `TestDeclarationReportsOnlyWhatEveryShardHasDone` | [partial-declaration](bug-partial-declaration.md) |
+| N11 | fixed | `TestAmbiguousZIPFilesFail` | [forged-export-verifies](bug-forged-export-verifies.md) |
+| N12 | fixed | `TestKeyChangesReachFencedSite`, `TestSurvivorThatMissedRotationIsAdministered` | [site-misses-key-rotation](bug-site-misses-key-rotation.md) |
+| N13 | fixed | `TestOnlySealKeysWaitForAHungWrite` | [hung-disk-delays-revocation](bug-hung-disk-delays-revocation.md) |
+| N14 | fixed | `TestRepeatAtTheOtherSiteWaitsInACut` | [forwarded-rows-adopted](bug-forwarded-rows-adopted.md) |
+| N15 | fixed | `TestFenceMakesNoDuplicates`, `TestCommands` | [bulk-repeat-sends-again](bug-bulk-repeat-sends-again.md) |
+| N16 | fixed | `TestFeedEndSkipsOnlyFinalSteps` | [now-skips-tentative-step](bug-now-skips-tentative-step.md) |
+| N17 | fixed | `TestPageWithoutAShardHasMore`, `TestFeedDoesNotEndBeforeAcknowledgedSteps`, `TestLongPollFailsWhenAShardLosesItsQuorum` | [feed-ends-early](bug-feed-ends-early.md) |
+| N18 | fixed | `TestRequestWithInvalidTrailerIsRefusedBeforeItIsSubmitted` | [refused-body-applied](bug-refused-body-applied.md) |
+| N19 | fixed | `TestDeposedLeaderServesNoFeedPage` | [feed-from-deposed-leader](bug-feed-from-deposed-leader.md) |
+| N20 | fixed | `TestFeedEndIsRefusedWhileThePeerMayHaveOtherSteps` | [now-at-lagging-site](bug-now-at-lagging-site.md) |
+| N21 | fixed | `TestExpiryDuringRecordCatchUpNeedsNoExpressCopy`, `TestFilesThatTheHomeOwesDelayNoOtherExpiry` | [late-expiry](bug-late-expiry.md) |
+| N22 | fixed | `TestPurgeEndsTheFindingOfALostFile`, `TestLossThatNoRequestFoundIsReferencedFromItsFirstReport`, `TestRepeatedAcceptanceSettlesMoreLossesThanATableLists` | [lost-file-status](bug-lost-file-status.md) |
+| N23 | fixed | `TestRefusalAfterAnUnansweredAttemptHasAnUnknownOutcome` | [refusal-hides-unknown-outcome](bug-refusal-hides-unknown-outcome.md) |
+| N24 | fixed | `TestFileThatAppearsMeanwhileIsKept` | [output-file-overwritten](bug-output-file-overwritten.md) |
+| N25 | fixed | `TestCursorIsSavedOnlyAfterDelivery` | [feed-cursor-before-output](bug-feed-cursor-before-output.md) |
+| N26 | fixed | `TestCommandsInScripts` | [empty-flag-means-all](bug-empty-flag-means-all.md) |
+| N27 | fixed | `TestBulkSendReturnsTheCallbackErrorOfATruncatedResponse`, `TestUploadStreamDoesNotReadAfterItReturns` | [callback-error-and-late-read](bug-callback-error-and-late-read.md) |
+| N28 | fixed | `TestMisreadableFilesAreRefused` | [csv-misread](bug-csv-misread.md) |
+| N29 | fixed | `TestUploadThatDrainsFromSocketBuffersIsNotAbandoned`, `TestUploadWaitsForARelayThatHasBufferedIt` | [client-cuts-moving-upload](bug-client-cuts-moving-upload.md) |
+| N30 | fixed | `TestSilentNodeHasAtMostOneProbeConnection` | [probes-leak-sockets](bug-probes-leak-sockets.md) |
+| N31 | fixed | `TestCallsLeaveAFencedSite`, `TestOnlyALongPollThatWaitedRestartsTheRetryTimeout`, `TestMovingUploadDoesNotUseUpTheRetryTimeout` | [client-stays-at-fenced-site](bug-client-stays-at-fenced-site.md) |
+| N32 | fixed | `TestCommandsInScripts` | [reassign-repeat-by-address](bug-reassign-repeat-by-address.md) |
+| N33 | fixed | `TestRecordWithManyEscapesVerifies` | [escaped-record-exceeds-limit](bug-escaped-record-exceeds-limit.md) |
+| N34 | fixed | `TestCommandsInScripts` | [partial-files-after-signals](bug-partial-files-after-signals.md) |
+| N35 | fixed | `TestCommandsInScripts` | [concurrent-node-additions](bug-concurrent-node-additions.md) |
+| N36 | fixed | `TestSpoolLeavesTheReserveFree` | [spool-ignores-reserve](bug-spool-ignores-reserve.md) |
+| N37 | fixed | `TestNodeSurvivesClosedLog` | [closed-log](bug-closed-log.md) |
+| N38 | fixed | `TestLargeListPagesAreChargedToTheMemoryBudget` | [pages-exhaust-memory](bug-pages-exhaust-memory.md) |
+| N39 | fixed | `TestCompactionWaitsUntilTheLiveFilesOfAPackFit` | [compaction-fills-small-disk](bug-compaction-fills-small-disk.md) |
+| N40 | fixed | `TestPageOfALargeEnvelopePausesOnlyThePagesOfItsTenant` | [feed-of-large-envelope](bug-feed-of-large-envelope.md) |
+| N41 | fixed | `TestHTTP2ClientThatStopsReadingIsDisconnected` | [stalled-http2-client](bug-stalled-http2-client.md) |
+| N42 | fixed | `TestUnreadHTTP2BodiesBlockNoOtherUpload` | [http2-uploads-deadlock](bug-http2-uploads-deadlock.md) |
+| N43 | fixed | `TestRebuildCompletesOnSlowLink` | [rebuild-on-slow-link](bug-rebuild-on-slow-link.md) |
+| N44 | fixed | `TestEnvelopeWithManyOwedFilesIsSignedOnSlowLink` | [pushes-repeat-files](bug-pushes-repeat-files.md) |
+| N45 | fixed | `TestExpressCopyOfLongEnvelopeCompletesOnSlowLink` | [express-copy-repeated](bug-express-copy-repeated.md) |
+| N46 | fixed | `TestFetchKeepsItsChunksWhileQueuedBehindOtherReads` | [fetches-restart](bug-fetches-restart.md) |
+| N47 | fixed | `TestCreateWithManyPartsCompletesOnSlowLink` | [multipart-congests-link](bug-multipart-congests-link.md) |
+| N49 | fixed | `TestSiteSignsWhileSecondTakeoverIsBehindBacklog` | [takeover-behind-backlog](bug-takeover-behind-backlog.md) |
+| N50 | fixed | `TestExpiryWaitsForNoFileThatThePeerOwes`, `TestExpiryOfEnvelopeWithOwedFileBlocksNoSigning` | [expiry-blocks-gate](bug-expiry-blocks-gate.md) |
+| N51 | fixed | `TestFileThatCannotCrossDelaysOnlyItsEnvelope` | [referenced-file-blocks-gate](bug-referenced-file-blocks-gate.md) |
+| N53 | fixed | `TestNodeFetchesAMapThatTheLeaderDoesNotDeliver` | [site-map-misses-node](bug-site-map-misses-node.md) |
+| N54 | fixed | `TestNodeWithHungDiskStops` | [hung-disk](bug-hung-disk.md) |
+| N55 | fixed | `TestSlowLookupServesLaterDials` | [slow-name-server](bug-slow-name-server.md) |
+| N56 | fixed | `TestNodeSurvivesBlockedLog` | [blocked-log](bug-blocked-log.md) |
+| N57 | fixed | `TestNodeThatReceivesOnlySmallFramesIsDown` | [port-drops-large-frames](bug-port-drops-large-frames.md) |
+| N58 | fixed | `TestSiteWithoutOutboundConnectionsFailsHeartbeats` | [site-without-outbound-connections](bug-site-without-outbound-connections.md) |
+| N59 | fixed | `TestMovesLoseNoFileAndConvergeWithFullNodes` | [full-node-blocks-moves](bug-full-node-blocks-moves.md) |
+| N60 | fixed | `TestTwoLostMachinesOfOneShardAreDecommissioned`, `TestRecoveryMovesTheSiteMapOffTwoDeadNodes` | [two-lost-machines](bug-two-lost-machines.md) |
+| N61 | fixed | `TestFenceWithoutTheMapsQuorumIsDurableAndEndsWithAResume` | [fence-needs-site-map](bug-fence-needs-site-map.md) |
+| N62 | fixed | `TestRebuildFinishesWithADeadAndARestartedSourceNode`, `TestDeclarationFinishesWithoutOneNodeOfTheSurvivor` | [dead-node-blocks-rebuild](bug-dead-node-blocks-rebuild.md) |
+| N63 | fixed | `TestReinstalledNodesOfAGrownSiteStartNoSecondSite`, `TestMapAdoptsMembersOfANewerRoster` | [rebuild-omits-added-nodes](bug-rebuild-omits-added-nodes.md) |
+| N64 | fixed | `TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp` | [site-fences-itself-while-ahead](bug-site-fences-itself-while-ahead.md) |
+| N65 | fixed | `TestStopFinishesSlowUpload` | [stop-cuts-requests](bug-stop-cuts-requests.md) |
+| T1 | fixed | `TestSitesServeCreatesAndListedFilesBeforeACutEnds`, `TestEndlessRefusalIsViolationWithoutEnforcedTiming` | [checks-only-warn](bug-checks-only-warn.md) |
+| T2 | fixed | `TestAuditFindsAFileThatASiteInSyncLacks` | [audit-hides-false-in-sync](bug-audit-hides-false-in-sync.md) |
+| U1 | fixed | `TestDeclarationRightAfterARestartSucceeds` | [declaration-without-verdict](bug-declaration-without-verdict.md) |
+| U2 | fixed | `TestSiteThatLosesOnlyFilesFetchesThem`, `TestSiteFetchesFilesOfTruncatedPacksThatTheRedoExtends` | [truncated-packs-in-sync](bug-truncated-packs-in-sync.md) |
+| AP1 | fixed | `TestRequestWithInvalidTrailerIsRefusedBeforeItIsSubmitted` | [api-deviations](bug-api-deviations.md) |
+| AP2 | fixed | `TestStoredUploadGetsNo429` | [stored-upload-gets-429](bug-stored-upload-gets-429.md) |
+| CI1 | fixed | `TestUnknownFileIsNotFoundWhileANodeJoins`, `TestPeerSearchMayOutlastAnAttemptTimeout` | [unknown-file-503-while-node-joins](bug-unknown-file-503-while-node-joins.md) |
+| CI2 | fixed | `TestRepairEndsWhileWritesAreLate` | [repair-starved](bug-repair-starved.md) |
+| CI3 | fixed | `TestRepeatedUploadFindsCopiesOutsideItsWriteQuorum` | [repeated-upload-is-new](bug-repeated-upload-is-new.md) |
+| CI4 | fixed | `TestReceiptOfAMirroredBacklogStepCoversDoubtfulEarlierFiles` | [backlog-receipt-without-earlier-file](bug-backlog-receipt-without-earlier-file.md) |
+| CI5 | not reproducible | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` | [declaration-hang-after-empty-start](bug-declaration-hang-after-empty-start.md) |
+| CI6 | fixed | `TestOwedFilesAreAcceptedOnlyIfThePeerHasTheirShard` | [accepted-files-skip-cut-back](bug-accepted-files-skip-cut-back.md) |
+| CI12 | fixed | `TestNodeThatReachesAMinorityDoesNotFenceItsSite` | [isolated-node-fences-site](bug-isolated-node-fences-site.md) |
+| CL1 | fixed | `TestTransportReplayHasAnUnknownOutcome` | [transport-replay-hides-attempt](bug-transport-replay-hides-attempt.md) |
+| CL2 | fixed | `TestCanceledUploadStreamReturnsWhileReadBlocks` | [upload-stream-ignores-context](bug-upload-stream-ignores-context.md) |
+| CL3 | fixed | `TestCursorIsSavedOnlyAfterDelivery` | [feed-skips-events-on-socket](bug-feed-skips-events-on-socket.md) |
+| CL4 | fixed | `TestRefusedPurgeReportsAnUnansweredAttempt`, `TestRefusedAdminWriteReportsAnUnansweredAttempt`, `TestInputIsStoredAsGivenOrRefused` | [refused-purge-is-applied](bug-refused-purge-is-applied.md) |
+| CL5 | fixed | `TestSlowGatewayErrorsDoNotRestartTheRetryTimeout` | [follow-never-fails-behind-gateway](bug-follow-never-fails-behind-gateway.md) |
+| CL6 | fixed | `TestInputIsStoredAsGivenOrRefused` | [action-by-address-races-reassign](bug-action-by-address-races-reassign.md) |
+| CL7 | fixed | `TestDittoMarksThatEncloseARowAreRefused` | [ditto-marks-swallow-row](bug-ditto-marks-swallow-row.md) |
+| CL8 | fixed | `TestParsePartyDropsNoInput` | [party-flag-drops-input](bug-party-flag-drops-input.md) |
+| CL9 | fixed | `TestSiteThatDiesAndRestartsInACutMakesNoDuplicates`, `TestCommands` | [bulk-send-needs-list](bug-bulk-send-needs-list.md) |
+| CL10 | fixed | `TestUnknownAttemptBelongsToItsTenantAcrossTokens` | [tenants-share-unknown-outcome](bug-tenants-share-unknown-outcome.md) |
+| CL11 | fixed | `TestReassignmentKeepsOnlyANameOfBoundedSize` | [kept-name-bypasses-admission](bug-kept-name-bypasses-admission.md) |
+| CL12 | fixed | `TestArrivingSegmentsExtendTheBodyTimeout` | [node-cuts-moving-upload](bug-node-cuts-moving-upload.md) |
+| CL13 | fixed | `TestInputIsStoredAsGivenOrRefused` | [encoded-upload-stored-raw](bug-encoded-upload-stored-raw.md) |
+| CL14 | fixed | `TestPluralAndJoinedHeadersKeepTheirMeaning` | [plural-header-makes-signer](bug-plural-header-makes-signer.md) |
+| CL15 | fixed | `TestAmbiguousZIPFilesFail` | [zip-entry-in-vms-format](bug-zip-entry-in-vms-format.md) |
+| FI1 | fixed | `TestDeclarationReportsOnlyWhatEveryShardHasDone` | [declaration-repeat-refused](bug-declaration-repeat-refused.md) |
+| FI2 | fixed | `TestRotationAtASiteThatMissedOneIsTheNewest` | [rotation-order](bug-rotation-order.md) |
+| FI3 | fixed | `TestQueriesOfANodeWithoutHeartbeatsSettleThePresence` | [declaration-without-heartbeats](bug-declaration-without-heartbeats.md) |
+| FI4 | fixed | `TestRebuiltPeerSiteDoesNotReplaceAFailedNode` | [decommission-trusts-rebuilt-peer](bug-decommission-trusts-rebuilt-peer.md) |
+| HI1 | fixed | `TestRequestWhoseStepWasVoidedIsNotRejected` | [voided-step-rejected](bug-voided-step-rejected.md) |
+| HI2 | fixed | `TestCursorBeyondTheMirrorMayHaveAnOldTime` | [valid-cursor-refused](bug-valid-cursor-refused.md) |
+| HI3 | fixed | `TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt` | [doubtful-takeover-duplicates](bug-doubtful-takeover-duplicates.md) |
+| RE1 | fixed | `TestReturnedDiskRestoresAStepWhoseFileArrivesLater` | [merge-drops-step-without-file](bug-merge-drops-step-without-file.md) |
+| RE2 | fixed | `TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice` | [restore-from-before-upgrade](bug-restore-from-before-upgrade.md) |
+| RE3 | fixed | `TestStartingNodeKeepsAFileThatTheOthersHaveCollected` | [missed-delete-destroyed-merged-files](bug-missed-delete-destroyed-merged-files.md) |
+| RE4 | fixed | `TestDiskIsDescribedAgainAfterReadErrors`, `TestReadThatFailedCannotReleaseARepairedReplica` | [read-error-hides-records](bug-read-error-hides-records.md) |
+| RE5 | fixed | `TestSiteMapCommitsAfterMostOfItsReplicasHaveStopped` | [site-map-cannot-replace-itself](bug-site-map-cannot-replace-itself.md) |
+| RE6 | fixed | `TestReturnedDiskFollowsARestoredSiteWithALowerMapVersion`, `TestRestoredMapQuarantinesTheReplicaOfAForgottenMove` | [abandoned-site-map](bug-abandoned-site-map.md) |
+| RE7 | fixed | `TestOldDiskDoesNotApplyItsUncommittedEntries` | [old-disk-applies-uncommitted-entries](bug-old-disk-applies-uncommitted-entries.md) |
+| RE8 | fixed | `TestCleanupKeepsTheFilesOfStepsThatMayStillReturn` | [cleanup-during-pending-loss](bug-cleanup-during-pending-loss.md) |
+| RE9 | fixed | `TestDeclarationBeforeAdmissionLastsOnlyWhileThePeerIsGone` | [declaration-outlives-rebuild](bug-declaration-outlives-rebuild.md) |

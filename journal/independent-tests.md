@@ -1,0 +1,13 @@
+# Independent tests of the fixes
+
+Each tester was a model that had written none of the code. It got the promises and the known bugs, and showed each find on unchanged processes, with a control.
+All shared one 32-core machine at a load average of 20 to 700, so nothing here tests a time limit. [The list of bugs](bugs.md) has the finds.
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| Records under load and faults, against every promise | HI1 to HI3 | 45 runs from 6375e6b to 5921ca7, with 1,017,034 operations and 1,022 faults, lost no `two_site` write and forked nothing. Nine runs with two lost disks and `site recover` lost only writes that no surviving disk held; `05315de` also loses those that a disk held. Of 512 violations, 366 were N20, 143 one untraced takeover of 13 s under overload, 1 uncollected files, and 2 errors of the checker. |
+| Recovery and upgrade | RE1 to RE6 | Data of `05315de` opened whole. 15 rolling upgrades under load, with site faults while versions were mixed, lost nothing. One untraced fork followed a power loss with operator commands. |
+| Clients and HTTP API | CL1 to CL12 | N11, N24, N26, N32, N34, N35 and `verify` of K43. 36 bulk sends of 8,000 rows under site faults made one envelope per row. |
+| Fixes to files, declarations and keys | FI1 to FI4 | K11, K24, K42, K47, N3, N10 and N22, mostly in one or two runs. In 1 of 7 runs an upload answered 404 inside its grace period, which did not repeat. |
+
+Many of these finds were gaps in, or side effects of, a fix that had passed its own tests. The worst, RE3, deleted data in order to fix a far lesser bug.
