@@ -88,6 +88,8 @@ func (s *State) CommitConfirmation(position uint64) {
 func (s *State) JudgeCreate(peer *Confirmation, conflictPosition uint64) CreateVerdict {
 	position := s.MirrorPosition + 1
 	_, isWithdrawn := slices.BinarySearch(peer.GetWithdrawnPositions(), position)
+	// A peer that has taken over has detached, so it withdraws nothing. Its mirror may be waiting for this one.
+	mayWithdraw := peer.GetMirrorPosition() < conflictPosition && peer.GetTakeoverPosition() < position
 	switch {
 	case isWithdrawn:
 		return CreateVoided
@@ -95,7 +97,7 @@ func (s *State) JudgeCreate(peer *Confirmation, conflictPosition uint64) CreateV
 		return CreateKept
 	case s.IsSkipping && peer.GetMirrorPosition() >= s.TakeoverPosition:
 		return CreateVoided
-	case s.IsSkipping || peer.GetMirrorPosition() < conflictPosition:
+	case s.IsSkipping || mayWithdraw:
 		return CreateUndecided
 	default:
 		return CreateKept
