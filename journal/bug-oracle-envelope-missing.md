@@ -7,3 +7,9 @@
 **Fix.** Without `not_applied` the answer no longer counts as a final rejection. It must still meet the conditions of a 404 as a read, so it remains a violation for an envelope that a client has seen.
 
 **Test.** `TestOracleTreatsEnvelopeMissingAsFinalOnlyIfNotApplied` requires both, and fails without the fix.
+
+## The `single_site` receipt of a paused, deposed leader
+
+One of about 21,000 runs with frequent pauses showed this failure again. The oracle was wrong here too. A leader of a detached shard that learns of a new run of its peer treats the peer as absent until that run reports,
+and the oracle allows that. But it compared the run with the group's latest state, in which a successor had already recorded it. It now uses the state of the replica that answers, which is the same for a current leader.
+That run now passes. `TestOracleComparesThePeersRunWithTheDeposedLeadersOwnState` fails without the change.

@@ -16,3 +16,17 @@ A second reader, a model that wrote none of these changes, compared each old tes
 | | `TestGatePassesALostFileWithoutConfirmingIt` | Only its comment changed. | The assertions are the same, but a slow run may no longer reach the gate's path. |
 | d0799a1 | `TestParseCreateErrors` | It contradicted "`null` means absent". | Yes. A wrong type is still refused, and `null` has a test. |
 | 4958fa7 | `TestSeedsSatisfyAllChecks` | The counter missed a create in the same command as the Detach. | Yes. Only a coverage counter changed, and a scripted test requires its path. |
+
+Another model reviewed the later changes in the same way, and restored nothing.
+
+| Commit | Test | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- | --- |
+| 8cdd0c4 | Two hedging tests, `TestRepairPausesWhileWritesAreLate`, `TestWritesAvoidLateReplicas` | They tested removed features. | Yes. The successors require the opposite behaviour, and keep the assertions for background writes. |
+| 4210a56 | The simulation's "rejections are final" | Yes. After a denial, a request at site b can create at site a. | Nearly. A create whose every submission was rejected still may not appear, but an open submission at either site now justifies either origin. |
+| 4210a56 | The simulation's check for duplicates | It ended a takeover at the `Resync`, before the homes return. | Weaker for that interval, in which the site still holds what it took over. About 21,000 runs with frequent pauses also met the old condition. |
+| 40ea9be | Timeout of `serafin fault stop` | It was shorter than the new drain of 25 s. | Yes. It equals the systemd unit's. |
+| fc6449b | `TestOverlappedPushesOfAShardAreLimitedToMaxGatedSize` | It required the cause of K28. | Stricter. No file that cannot cross may delay another envelope. |
+| fc6449b | The simulation's "files before entry" | For expiries it required the cause of N50. | Weaker, and no more than needed: a mirrored expiry may lack only files on the owed list. An expiry has no receipt, and the check of `two_site` is unchanged. |
+| d2ac6b4, 39dcd88 | Times of the verdict, `TestFlappingLink`, `handoffDuration` | They required the early verdict of K14. | Yes. Both bounds move by the same constant, which the test states itself. The longer delay has its own bound, and no cut was removed. |
+| 7361102, 229db48 | `TestFenceExcusesNoUnavailableEnvelope`, `TestStopIsSafeOnlyWithTwoOtherCurrentCopies` | The first required an excuse in the checker. | Stricter |
+| a4e95e3, fbda290 | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, isolated faults | No, only lenient. | Stricter |

@@ -230,3 +230,20 @@ func TestOracleTreatsEnvelopeMissingAsFinalOnlyIfNotApplied(t *testing.T) {
 		require.Panics(t, func() { checkMissing(w.key, false) }, "the oracle accepts envelope_missing for an envelope that was shown")
 	})
 }
+
+func TestOracleComparesThePeersRunWithTheDeposedLeadersOwnState(t *testing.T) {
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		deposed := w.home.group.leader
+		deposed.pauseEndTime = w.now + time.Hour
+		w.home.group.startElection(time.Hour)
+		getRunID := func() uint64 { return w.home.getView().header.Protocol.Recovery.GetPeerRunId() }
+		oldRunID := getRunID()
+		w.away.stopSite()
+		w.away.startSite()
+		w.waitUntil("new run", recoveryTimeout, func() string { return describeIf(getRunID() == oldRunID, "the peer's run is unchanged") })
+		deposed.observePeerMessage(&shard.Report{RunId: oldRunID}, &shard.Header{})
+		require.False(t, deposed.mayTreatPeerAsAbsent())
+		deposed.observePeerMessage(&shard.Report{RunId: getRunID()}, &shard.Header{})
+		require.True(t, deposed.mayTreatPeerAsAbsent())
+	})
+}

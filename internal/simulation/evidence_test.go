@@ -39,7 +39,8 @@ func (p *process) observePeerMessage(report *shard.Report, comparison *shard.Hea
 		p.observePeerReport(report)
 		return
 	}
-	if report.IsSuspended || report.RunId != p.view.header.GetProtocol().GetRecovery().GetPeerRunId() {
+	// A deposed leader does not know the runs that its successors have recorded.
+	if report.IsSuspended || report.RunId != decodeMessage[shard.Header](p.Get([]byte{prefixHeader})).GetProtocol().GetRecovery().GetPeerRunId() {
 		p.recordPeerAbsence()
 	}
 	p.peer.comparedRunID = &report.RunId
