@@ -30,3 +30,4 @@ Another model reviewed the later changes in the same way, and restored nothing.
 | d2ac6b4, 39dcd88 | Times of the verdict, `TestFlappingLink`, `handoffDuration` | They required the early verdict of K14. | Yes. Both bounds move by the same constant, which the test states itself. The longer delay has its own bound, and no cut was removed. |
 | 7361102, 229db48 | `TestFenceExcusesNoUnavailableEnvelope`, `TestStopIsSafeOnlyWithTwoOtherCurrentCopies` | The first required an excuse in the checker. | Stricter |
 | a4e95e3, fbda290 | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, isolated faults | No, only lenient. | Stricter |
+| 320d4e2 | `scenario.Start` | It could inject a fault before a new witness was able to grant, and then expect a grant. | The assertions are the same. Scenarios no longer meet that first moment by chance. |
