@@ -24,7 +24,8 @@ func TestRandomFaults(t *testing.T) {
 	options := trial.NewClusterOptions()
 	cluster := testcluster.Start(t, options)
 	recorded, err := trial.RunLocal(t.Context(), cluster.Directory, trial.Options{
-		Workload: scenario.GetWorkloadOptions(), Duration: 25 * time.Second, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
+		Executable: testcluster.GetExecutable(t),
+		Workload:   scenario.GetWorkloadOptions(), Duration: 25 * time.Second, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
 	})
 	require.NoError(t, err)
 	scenario.RequireNoViolations(t, recorded)
@@ -61,7 +62,8 @@ func TestUnexpectedExitIsViolation(t *testing.T) {
 	cluster := testcluster.Start(t, options)
 	require.NoError(t, syscall.Kill(cluster.GetNode("a2").PID, syscall.SIGABRT))
 	recorded, err := trial.RunLocal(t.Context(), cluster.Directory, trial.Options{
-		Workload: scenario.GetWorkloadOptions(), Duration: time.Millisecond, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
+		Executable: testcluster.GetExecutable(t),
+		Workload:   scenario.GetWorkloadOptions(), Duration: time.Millisecond, RecoveryTimeout: testcluster.Timeout, FileGracePeriod: options.FileGracePeriod,
 	})
 	require.NoError(t, err)
 	violations := trial.CheckHistory(recorded, false).Violations

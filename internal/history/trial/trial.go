@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,7 @@ type Options struct {
 	// RecoveryTimeout bounds each wait for the cluster once the faults have ended.
 	RecoveryTimeout time.Duration
 	FileGracePeriod time.Duration
-	// Executable is the program of a local cluster. The default is the running program.
+	// Executable is the program of a local cluster. The default is the running program. A test must set it.
 	Executable string
 	// FencesForAudit makes RunExternal also audit each site while the other is fenced.
 	FencesForAudit bool
@@ -78,6 +79,9 @@ func RunLocal(ctx context.Context, directory string, options Options) (*history.
 
 // recordLocal calls run while it watches the processes of the local cluster in directory.
 func recordLocal(ctx context.Context, directory string, options Options, run func(*history.Recorder, *injector.Injector) error) (*history.History, error) {
+	if options.Executable == "" && testing.Testing() {
+		return nil, errors.New("trial.Options.Executable is empty, so `site recover` would run the test binary and all its tests")
+	}
 	cluster, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
 	if err != nil {
 		return nil, err
