@@ -61,23 +61,43 @@ func (x *index) listCutOffs(site string) []history.Interval {
 	return separations
 }
 
-// mustWaitForPeer reports whether each of creates at site reported an attempt at its peer, and no takeover or loss of disks can
-// have preceded one.
+// mustWaitForPeer reports whether each of creates at site reported an attempt at its peer, no takeover by site or loss of
+// disks can have preceded one, and no takeover by the peer can have ended a denial.
 func (x *index) mustWaitForPeer(site string, creates []*operation) bool {
-	peer, hasAttempt := history.GetPeerSite(site), false
-	takeoverCauses := slices.Concat(x.siteOutages[peer], x.listCuts(peer, history.Witness))
-	isInSync := func(status client.SiteStatus) bool { return status.State == client.StateInSync }
+	hasAttempt, mayPeerHaveTakenOver := false, false
 	for _, o := range creates {
-		followsCause := func(cause history.Interval) bool {
-			return cause.Start <= o.End+hangLimit && o.Start <= max(cause.End+recoveryAllowance, x.findStatusTime(site, cause.End+singleSiteLimit, isInSync))
-		}
 		if x.hasLostDisks(o.Site, history.Interval{Start: creates[0].Start, End: o.End}) ||
-			o.Site == site && (!o.ReportsOtherSite || slices.ContainsFunc(takeoverCauses, followsCause)) {
+			o.Site == site && (!o.ReportsOtherSite || x.mayFollowTakeover(o)) {
 			return false
 		}
 		hasAttempt = hasAttempt || o.Site == site
+		mayPeerHaveTakenOver = mayPeerHaveTakenOver || o.Site != site && !o.IsAudit && x.mayFollowTakeover(o)
 	}
-	return hasAttempt
+	return hasAttempt && (!mayPeerHaveTakenOver || !x.mayHaveObtainedDenial(creates))
+}
+
+// mayFollowTakeover reports whether the site of o can have taken over from its peer before it decided o.
+func (x *index) mayFollowTakeover(o *operation) bool {
+	peer := history.GetPeerSite(o.Site)
+	isInSync := func(status client.SiteStatus) bool { return status.State == client.StateInSync }
+	return slices.ContainsFunc(slices.Concat(x.siteOutages[peer], x.listCuts(peer, history.Witness)), func(cause history.Interval) bool {
+		return cause.Start <= o.End+hangLimit && o.Start <= max(cause.End+recoveryAllowance, x.findStatusTime(o.Site, cause.End+singleSiteLimit, isInSync))
+	})
+}
+
+// mayHaveObtainedDenial reports whether one of creates that reported another attempt was in flight before the key's
+// first receipt, at a time when the sites may have reached each other.
+func (x *index) mayHaveObtainedDenial(creates []*operation) bool {
+	receiptTime := history.Forever
+	for _, o := range creates {
+		if o.Result != nil {
+			receiptTime = min(receiptTime, o.End)
+		}
+	}
+	return slices.ContainsFunc(creates, func(o *operation) bool {
+		return o.ReportsOtherSite && !o.IsAudit && o.Start < receiptTime &&
+			!x.wasInForce(history.Interval{Start: o.Start, End: min(o.End, receiptTime)}, separatesSites)
+	})
 }
 
 func checkIdempotency(x *index, report reportFunc) {
