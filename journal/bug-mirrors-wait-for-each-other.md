@@ -1,4 +1,4 @@
-# CI10: both mirrors of a shard waited for each other
+# CI13: both mirrors of a shard waited for each other
 
 **Found by** a search of the simulation with frequent pauses, in one of about 21,000 runs: "site a has not mirrored the peer's log" 25 s after the last fault.
 
