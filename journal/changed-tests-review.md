@@ -31,3 +31,4 @@ Another model reviewed the later changes in the same way, and restored nothing.
 | 7361102, 229db48 | `TestFenceExcusesNoUnavailableEnvelope`, `TestStopIsSafeOnlyWithTwoOtherCurrentCopies` | The first required an excuse in the checker. | Stricter |
 | a4e95e3, fbda290 | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, isolated faults | No, only lenient. | Stricter |
 | 320d4e2 | `scenario.Start` | It could inject a fault before a new witness was able to grant, and then expect a grant. | The assertions are the same. Scenarios no longer meet that first moment by chance. |
+| 1628ce5 | The simulation's final rejections, and its evidence for `single_site` (CI8) | Yes. A 503 without `not_applied` promises nothing, and a deposed leader cannot know its successor's header. | Yes, for every other answer and replica. A further model read these two changes. |
