@@ -15,7 +15,7 @@
 | `/healthz` was refused before admission | Earlier: it is served from the start. | `TestHealthAnswersWhileTheStartIsBlocked` |
 | Replacing a machine fired `SerafinShardsWithoutLeader` | Earlier: an unscraped node fires `SerafinNodeNotScraped` instead. | `TestAlertRulesFireAsSpecified` |
 
-**Cost.** A report takes up to 0.4 s longer while a node is silent. A lost request for a grant is repeated after up to 3 s instead of 1 s.
+**Cost.** A report takes up to 0.4 s longer while a node is silent. Requests for a grant keep their timeout of 1 s: with 3 s they outlasted the reset of a silent connection, and `TestRepliesWaitForOneSharedSave` failed.
 
 **Open.** `nodes_up` of `GET /v1/status` still omits a node that has just missed a heartbeat. `TestSiteStatusCountsNodeThatStallsBriefly` showed that in 6 of 10 runs.
 No fix was tried, because the fence rules share that query.

@@ -32,3 +32,7 @@ Another model reviewed the later changes in the same way, and restored nothing.
 | a4e95e3, fbda290 | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, isolated faults | No, only lenient. | Stricter |
 | 320d4e2 | `scenario.Start` | It could inject a fault before a new witness was able to grant, and then expect a grant. | The assertions are the same. Scenarios no longer meet that first moment by chance. |
 | 1628ce5 | The simulation's final rejections, and its evidence for `single_site` (CI8) | Yes. A 503 without `not_applied` promises nothing, and a deposed leader cannot know its successor's header. | Yes, for every other answer and replica. A further model read these two changes. |
+| e85ac2e | `one_envelope_per_key` (CI10) | Yes. The rule allows a create after a denial, and one after a takeover. | Weaker only where both can have happened. |
+| 3841067 | `TestRandomFaults` (CI11) | Yes. It ran the test binary as `serafin`. | Yes |
+
+`TestPartnerRejectsWrongBytes` failed once because its stream gave up on a starved partner. It now repeats the stream in that case, as the uploader does, and has the same assertions.

@@ -208,7 +208,7 @@ func TestServerMatchesDocument(t *testing.T) {
 
 	for code, requests := range map[problem.Code][]testRequest{
 		problem.InvalidRequest:    {post},
-		problem.InvalidTransition: {declare, accept},
+		problem.InvalidTransition: {mode, declare, accept},
 		problem.Purged:            {create, action, read},
 		problem.TooLarge:          {put, post},
 		problem.Overloaded:        append([]testRequest{status}, tenantRequests...),

@@ -2,7 +2,9 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -17,6 +19,7 @@ import (
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/transfer"
 )
 
 func TestUploadReachesBothSites(t *testing.T) {
@@ -106,10 +109,20 @@ func TestPartnerRejectsWrongBytes(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node, partner, file := c.getNode(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1), c.newFile(smallSize)
 	for _, leadingLength := range []int{0, 100} {
-		stream, err := node.Peer.openPeerWrite(c.ctx, partner, file.Key)
-		require.NoError(t, err)
-		require.NoError(t, stream.WriteSegment(c.ctx, iobuffer.Shared{Data: file.data[:leadingLength]}))
-		_, err = commitSink(c.ctx, stream, iobuffer.Shared{Data: file.data[leadingLength+1:]})
+		sendWrongBytes := func() error {
+			stream, err := node.Peer.openPeerWrite(c.ctx, partner, file.Key)
+			if err != nil {
+				return err
+			}
+			writeErr := stream.WriteSegment(c.ctx, iobuffer.Shared{Data: file.data[:leadingLength]})
+			_, err = commitSink(c.ctx, stream, iobuffer.Shared{Data: file.data[leadingLength+1:]})
+			return cmp.Or(writeErr, err)
+		}
+		// A stream gives up on a starved partner, and its caller repeats it.
+		err := sendWrongBytes()
+		for errors.Is(err, transfer.ErrUnresponsive) && c.ctx.Err() == nil {
+			err = sendWrongBytes()
+		}
 		require.ErrorContains(t, err, string(problem.HashMismatch))
 	}
 	require.Empty(t, c.getHolders(ids.SiteB, file))

@@ -164,7 +164,11 @@ func (c *Client) flushQueue() {
 		refuseRequests(queued)
 		return
 	}
-	c.options.Transport.StartCall(ids.Witness, transport.ChannelControl, methodHeartbeat, heartbeatTimeout, func(reply []byte, err error) {
+	timeout := heartbeatTimeout
+	if len(queued) > 0 {
+		timeout = callTimeout // A shard repeats its request only after this.
+	}
+	c.options.Transport.StartCall(ids.Witness, transport.ChannelControl, methodHeartbeat, timeout, func(reply []byte, err error) {
 		if err == nil {
 			err = c.handleReply(reply, queued)
 		}
