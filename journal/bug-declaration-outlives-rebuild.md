@@ -8,3 +8,6 @@ sees neither. As a leader it would repeat the declaration in a later cut.
 **Fix.** The node drops the declaration if the other site is not gone 10 s after its admission. A cut within those 10 s still keeps it.
 
 **Test.** `TestDeclarationBeforeAdmissionLastsOnlyWhileThePeerIsGone` covers only the timer.
+
+**What failed.** At first the timer also ended a declaration that arrived in the 10 s after the admission, if the site had no majority for a verdict. `site recover` then waited
+for another one, and `TestNodeWithoutAMajorityAcceptsTheDeclaration` failed. `TestDeclarationAfterAdmissionDoesNotExpire` covers that.

@@ -48,6 +48,9 @@ func (d *PeerDeclaration) RecordOnNodes(ctx context.Context, siteNodes []ids.Nod
 
 // scheduleExpiry is called at admission. The peer site may have been rebuilt before that, and a node that leads no shard gets no call from it.
 func (d *PeerDeclaration) scheduleExpiry(isPeerSiteGone func() bool) {
+	if !d.isDeclared.Load() {
+		return
+	}
 	time.AfterFunc(firstVerdictTimeout, func() {
 		if !isPeerSiteGone() {
 			d.observePeerSite()

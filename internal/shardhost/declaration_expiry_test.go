@@ -19,3 +19,13 @@ func TestDeclarationBeforeAdmissionLastsOnlyWhileThePeerIsGone(t *testing.T) {
 		}
 	})
 }
+
+func TestDeclarationAfterAdmissionDoesNotExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var declaration PeerDeclaration
+		declaration.scheduleExpiry(func() bool { return false })
+		declaration.isDeclared.Store(true)
+		time.Sleep(2 * firstVerdictTimeout)
+		require.True(t, declaration.isDeclared.Load())
+	})
+}
