@@ -15,8 +15,8 @@ import (
 // none. So if both were fenced, each consent would precede the proposal of the site that gave it. But
 // each proposal precedes the consent that it asks for, which makes a cycle.
 //
-// For a pendingFence, the value that FenceProposal already has serves as the proposal. A deleted proposal
-// therefore leaves a new random value.
+// From cluster version 2, the value that FenceProposal already has serves as the proposal, so that a proposal
+// that commits late does not end a pendingFence. A deleted proposal therefore leaves a new random value.
 
 var (
 	errFenced            = errors.New("the site is fenced")
@@ -46,8 +46,8 @@ func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsen
 		}
 		return m.setPendingFence(ctx, record, cause)
 	}
-	proposal := rand.Uint64()
-	if err := m.setFenceProposal(ctx, proposal); err != nil {
+	proposal, err := m.setFenceProposal(ctx, !m.options.Recovery.IsVerificationActive())
+	if err != nil {
 		return err
 	}
 	if err := requestConsent(ctx); err != nil {
@@ -72,17 +72,22 @@ func (m *Manager) RenewFence(ctx context.Context) error {
 
 // ConsentToPeerFence fails if this site is fenced, and otherwise aborts a FenceSelf that is in progress here.
 func (m *Manager) ConsentToPeerFence(ctx context.Context) error {
-	return m.setFenceProposal(ctx, rand.Uint64())
+	_, err := m.setFenceProposal(ctx, true)
+	return err
 }
 
-func (m *Manager) setFenceProposal(ctx context.Context, proposal uint64) error {
-	return m.changeMap(ctx, "set the proposal to fence the site", func(successor *MapRecord) error {
+func (m *Manager) setFenceProposal(ctx context.Context, needsNewValue bool) (proposal uint64, err error) {
+	err = m.changeMap(ctx, "set the proposal to fence the site", func(successor *MapRecord) error {
 		if successor.Mode == string(service.ModeFenced) || m.cache.getMap().pendingFence != nil {
 			return errFenced
 		}
-		successor.FenceProposal = proposal
+		if needsNewValue {
+			successor.FenceProposal = rand.Uint64()
+		}
+		proposal = successor.FenceProposal
 		return nil
 	})
+	return proposal, err
 }
 
 // ResumeAfterSpaceFence restores the mode that preceded a fence with CauseNoSpace. It fails if an

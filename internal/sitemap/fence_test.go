@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/commanddeadline"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
+	"serafin.example/store/test/knownbug"
 )
 
 func TestSitesNeverBothFenceThemselves(t *testing.T) {
@@ -83,6 +84,31 @@ func TestFenceWithoutTheMapsQuorumIsDurableAndEndsWithAResume(t *testing.T) {
 	waitForMode(service.ModeActive, site.getAllNodes()...)
 }
 
+func TestLateProposalDoesNotEndAPendingFence(t *testing.T) {
+	manager := startHealthySite(t, 3).nodes[1].manager
+	recordBeforeProposal := manager.cache.getRecord()
+	err := manager.FenceSelf(t.Context(), CauseOperator, func(context.Context) error { return context.DeadlineExceeded })
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Greater(t, manager.cache.getRecord().Version, recordBeforeProposal.Version)
+
+	require.NoError(t, manager.setPendingFence(t.Context(), recordBeforeProposal, CauseOperator))
+	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+}
+
+func TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence(t *testing.T) {
+	knownbug.ExpectFailure(t, "FE1b")
+	site := startHealthySite(t, 5)
+	manager := site.nodes[3].manager
+	site.crashNodes(1, 2)
+	record := manager.cache.getRecord()
+	earlierResume := record.newSuccessor()
+	earlierResume.setMode(service.ModeActive)
+	require.NoError(t, manager.setPendingFence(t.Context(), record, CauseOperator))
+
+	require.NoError(t, manager.cache.installMap(earlierResume))
+	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+}
+
 func TestExpiredCommandChangesNoMap(t *testing.T) {
 	manager := startHealthySite(t, 4).nodes[1].manager
 	ctx := commanddeadline.AttachDeadline(t.Context(), time.Now().Add(-time.Second))
@@ -95,4 +121,22 @@ func TestDrainDoesNotEndAFence(t *testing.T) {
 	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeFenced))
 	require.ErrorContains(t, manager.SetSiteMode(t.Context(), service.ModeDraining), "is fenced")
 	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+}
+
+func TestProposedCommandDoesNotCommitAfterItsDeadline(t *testing.T) {
+	knownbug.ExpectFailure(t, "FE4")
+	site := startHealthySite(t, 3)
+	site.waitUntil(site.checkPreferredLeaders)
+	replicas := site.getRecord().MapGroup.getNodes()
+	manager := site.nodes[replicas[0]].manager
+	site.crashNodes(replicas[1:]...)
+	deadline := time.Now().Add(time.Second)
+	ctx, cancel := context.WithDeadline(commanddeadline.AttachDeadline(t.Context(), deadline), deadline)
+	defer cancel()
+	require.Error(t, manager.SetSiteMode(ctx, service.ModeDraining))
+
+	site.startNodes(replicas[1])
+	site.waitUntilAdmitted(replicas[1])
+	require.NoError(t, manager.changeMap(t.Context(), "commit an unchanged map", func(*MapRecord) error { return nil }))
+	require.Equal(t, service.ModeActive, manager.GetMap().GetSiteMode())
 }
