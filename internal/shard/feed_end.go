@@ -28,7 +28,8 @@ func (f *feedServer) findFeedEnd(tenant ids.Tenant, reply func(*Reply)) {
 // evaluateFeedEnd needs proof that the mirror has all of the peer's final steps. A takeover is no
 // proof, because a site that is cut off from both its peer and the witness still accepts envelopes.
 func (f *feedServer) evaluateFeedEnd(o *operation) {
-	hasAllSteps := f.lease.hasCompleteLease() || f.peer.isAbsent && f.environment.IsPeerDeclaredDestroyed() &&
+	isDeclaredDestroyed := f.environment.IsPeerDeclaredDestroyed() || f.protocol.Recovery.GetIsPeerDestroyed()
+	hasAllSteps := f.lease.hasCompleteLease() || f.peer.isAbsent && isDeclaredDestroyed &&
 		!f.protocol.IsRecovering() && f.machine.header.ExpressPosition <= f.protocol.MirrorPosition
 	switch {
 	case !f.operations.evaluator.ensureLeadership(o):
