@@ -52,6 +52,9 @@ func findTakeoverObstacle(peer *Summary, memberCount int) string {
 		return fmt.Sprintf("only %d of the other site's %d members answer; start or decommission the others", peer.GetNodeCount(), memberCount)
 	case !peer.reachesWitness():
 		return "the other site does not reach the witness; start it, or restore the route to it"
+	case 2*int(peer.WitnessReachableCount) < memberCount:
+		// The witness counts stopped members as silent too.
+		return fmt.Sprintf("only %d of the other site's %d members reach the witness; start the others, or restore their routes to it", peer.WitnessReachableCount, memberCount)
 	}
 	return ""
 }

@@ -76,3 +76,8 @@ func TestNodeThatReachesAMinorityDoesNotFenceItsSite(t *testing.T) {
 	require.True(t, canJudgeQuorums(2, 4))
 	require.True(t, canJudgeQuorums(3, 5))
 }
+
+func TestTakeoverNeedsHalfOfAllMembersToReachTheWitness(t *testing.T) {
+	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 1}, 3), "only 1 of the other site's 3 members reach the witness")
+	require.Empty(t, findTakeoverObstacle(&Summary{NodeCount: 3, WitnessReachableCount: 2}, 4))
+}
