@@ -1,6 +1,6 @@
 # A drain counted the routes to the witness among running nodes only
 
-FE3 (fixed) and FE3b (open), both remainders of N6. Found by an independent tester of the fence fixes, a model.
+FE3 (fixed) and FE6 (open), both remainders of N6. Found by an independent tester of the fence fixes, a model.
 
 **Symptom.** With b3 down and b2 cut from the witness, `site drain a` said "safe to stop". After the stop, b could not take over.
 
@@ -14,7 +14,7 @@ FE3 (fixed) and FE3b (open), both remainders of N6. Found by an independent test
 
 **Cost.** None known.
 
-**Open (FE3b).** A drain just after the witness has failed approves on the cached reachability; 2 s later the tester saw it refuse. The effect is that of a witness
+**Open (FE6).** A drain just after the witness has failed approves on the cached reachability; 2 s later the tester saw it refuse. The effect is that of a witness
 that fails just after the drain. `TestDrainReportsAWitnessThatHasJustFailed` is expected to fail. A fix needs a call to the witness, and was not tried.
 
 **Lead.** `canTakeOver`, which guards the automatic fence, also counts running nodes only. Read, not reproduced, not changed.

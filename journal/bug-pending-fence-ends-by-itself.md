@@ -1,6 +1,6 @@
 # A pending fence ended without a resume
 
-FE1 (fixed) and FE1b (open). Found by an independent tester of the fence fixes, a model; FE1b while fixing FE1.
+FE1 (fixed) and FE5 (open). Found by an independent tester of the fence fixes, a model; FE5 while fixing FE1.
 
 **Symptom.** With two replicas of the site map paused, a fence got 503 and its repeat exited 0. When the replicas resumed, the site became active.
 
@@ -14,5 +14,5 @@ FE1 (fixed) and FE1b (open). Found by an independent tester of the fence fixes, 
 
 **Cost.** A second attempt to fence no longer aborts a concurrent first one. The first to commit wins.
 
-**Open (FE1b).** The late commit of an earlier resume still ends a pending fence: `TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence` is expected to fail.
+**Open (FE5).** The late commit of an earlier resume still ends a pending fence: `TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence` is expected to fail.
 By the code, so does that of a drain or of a consent to the peer's fence. None was shown on real processes. Ignoring a late consent could fence both sites, so the fix needs a design.

@@ -23,6 +23,9 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | U3 | open | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
 | U5 | open | None | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
+| FE4 | open | `TestProposedCommandDoesNotCommitAfterItsDeadline` | [command-commits-after-deadline](bug-command-commits-after-deadline.md) |
+| FE5 | open | `TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence` | [pending-fence-ends-by-itself](bug-pending-fence-ends-by-itself.md) |
+| FE6 | open | `TestDrainReportsAWitnessThatHasJustFailed` | [drain-miscounts-witness-routes](bug-drain-miscounts-witness-routes.md) |
 | K1 | fixed | `TestUnmountedDisksLoseNothing` | [start-on-empty-disks](bug-start-on-empty-disks.md) |
 | K2 | fixed | `TestLastReplicaSurvivesTwoWipedDisks` | [last-replica-deleted](bug-last-replica-deleted.md) |
 | K3 | fixed | `TestDamagedDiskDoesNotOutvoteIntactOne` | [damaged-log-votes](bug-damaged-log-votes.md) |
@@ -134,7 +137,14 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | CI4 | fixed | `TestReceiptOfAMirroredBacklogStepCoversDoubtfulEarlierFiles` | [backlog-receipt-without-earlier-file](bug-backlog-receipt-without-earlier-file.md) |
 | CI5 | not reproducible | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` | [declaration-hang-after-empty-start](bug-declaration-hang-after-empty-start.md) |
 | CI6 | fixed | `TestOwedFilesAreAcceptedOnlyIfThePeerHasTheirShard` | [accepted-files-skip-cut-back](bug-accepted-files-skip-cut-back.md) |
+| CI7 | fixed | `TestDeposedLeaderRefusesOpenCallsWhenItStepsDown`, `TestDeposedLeaderOfEmptyGroupRefusesOpenCalls` | [deposed-leader-drops-calls](bug-deposed-leader-drops-calls.md) |
+| CI8 | fixed | `TestOracleTreatsEnvelopeMissingAsFinalOnlyIfNotApplied`, `TestOracleComparesThePeersRunWithTheDeposedLeadersOwnState` | [oracle-envelope-missing](bug-oracle-envelope-missing.md) |
+| CI9 | fixed | `TestInconclusiveListIsRepeated` | [inconclusive-file-list](bug-inconclusive-file-list.md) |
+| CI10 | fixed | `TestTakeoverOfTheReportingSiteExcusesADuplicateOnlyAfterAPossibleDenial` | [checker-ignores-takeover-after-denial](bug-checker-ignores-takeover-after-denial.md) |
+| CI11 | fixed | `TestLocalTrialInATestRequiresAnExecutable` | [recover-runs-test-binary](bug-recover-runs-test-binary.md) |
 | CI12 | fixed | `TestNodeThatReachesAMinorityDoesNotFenceItsSite` | [isolated-node-fences-site](bug-isolated-node-fences-site.md) |
+| CI13 | fixed | `TestConflictingCreatesAreDecidedAfterATakeoverBySiteB` | [mirrors-wait-for-each-other](bug-mirrors-wait-for-each-other.md) |
+| CI14 | fixed | None | [recover-crashes-joining-node](bug-recover-crashes-joining-node.md) |
 | CL1 | fixed | `TestTransportReplayHasAnUnknownOutcome` | [transport-replay-hides-attempt](bug-transport-replay-hides-attempt.md) |
 | CL2 | fixed | `TestCanceledUploadStreamReturnsWhileReadBlocks` | [upload-stream-ignores-context](bug-upload-stream-ignores-context.md) |
 | CL3 | fixed | `TestCursorIsSavedOnlyAfterDelivery` | [feed-skips-events-on-socket](bug-feed-skips-events-on-socket.md) |
@@ -150,6 +160,9 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | CL13 | fixed | `TestInputIsStoredAsGivenOrRefused` | [encoded-upload-stored-raw](bug-encoded-upload-stored-raw.md) |
 | CL14 | fixed | `TestPluralAndJoinedHeadersKeepTheirMeaning` | [plural-header-makes-signer](bug-plural-header-makes-signer.md) |
 | CL15 | fixed | `TestAmbiguousZIPFilesFail` | [zip-entry-in-vms-format](bug-zip-entry-in-vms-format.md) |
+| FE1 | fixed | `TestLateProposalDoesNotEndAPendingFence` | [pending-fence-ends-by-itself](bug-pending-fence-ends-by-itself.md) |
+| FE2 | fixed | `TestFeedEndAcceptsAStoredDeclaration` | [now-refused-after-restart](bug-now-refused-after-restart.md) |
+| FE3 | fixed | `TestTakeoverNeedsHalfOfAllMembersToReachTheWitness` | [drain-miscounts-witness-routes](bug-drain-miscounts-witness-routes.md) |
 | FI1 | fixed | `TestDeclarationReportsOnlyWhatEveryShardHasDone` | [declaration-repeat-refused](bug-declaration-repeat-refused.md) |
 | FI2 | fixed | `TestRotationAtASiteThatMissedOneIsTheNewest` | [rotation-order](bug-rotation-order.md) |
 | FI3 | fixed | `TestQueriesOfANodeWithoutHeartbeatsSettleThePresence` | [declaration-without-heartbeats](bug-declaration-without-heartbeats.md) |

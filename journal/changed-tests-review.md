@@ -36,3 +36,6 @@ Another model reviewed the later changes in the same way, and restored nothing.
 | 3841067 | `TestRandomFaults` (CI11) | Yes. It ran the test binary as `serafin`. | Yes |
 
 `TestPartnerRejectsWrongBytes` failed once because its stream gave up on a starved partner. It now repeats the stream in that case, as the uploader does, and has the same assertions.
+A second reader found it as strict, except that the mismatch may now also come from the first segment.
+
+`TestInconsistentRecordsStopANodeOnlyOnce` restarted its nodes in a fixed order, and hung once when a2 and a3 stopped before a1 was admitted. It now restarts each node, still once, in any order.

@@ -9,5 +9,8 @@ All shared one 32-core machine at a load average of 20 to 700, so nothing here t
 | Recovery and upgrade | RE1 to RE6 | Data of `05315de` opened whole. 15 rolling upgrades under load, with site faults while versions were mixed, lost nothing. One untraced fork followed a power loss with operator commands. |
 | Clients and HTTP API | CL1 to CL12 | N11, N24, N26, N32, N34, N35 and `verify` of K43. 36 bulk sends of 8,000 rows under site faults made one envelope per row. |
 | Fixes to files, declarations and keys | FI1 to FI4 | K11, K24, K42, K47, N3, N10 and N22, mostly in one or two runs. In 1 of 7 runs an upload answered 404 inside its grace period, which did not repeat. |
+| Fixes to fences, recovery and the feed | FE1 to FE4, FE6 | N2, N4, N5, N16, K20 and K23, mostly in one run. The scripts of RE2 and RE4 to RE6 pass. |
+
+No tester has attacked the other fixes yet, among them those of crashes, transfers, the catch-up, the failure detector and RE7.
 
 Many of these finds were gaps in, or side effects of, a fix that had passed its own tests. The worst, RE3, deleted data in order to fix a far lesser bug.

@@ -138,6 +138,9 @@ func (r diskRecovery) ListIntactQuarantined(id multiraft.GroupID, generation uin
 }
 
 func (r diskRecovery) ListShardWaits(ctx context.Context) []string {
+	if !r.liveness.IsUp(r.process.Self) { // r.shards may not exist before.
+		return []string{"the node is starting its services"}
+	}
 	return append(r.shards.ListRecoveryWaits(ctx), r.merge.ListRecoveryWaits()...)
 }
 

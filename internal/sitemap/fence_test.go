@@ -96,7 +96,7 @@ func TestLateProposalDoesNotEndAPendingFence(t *testing.T) {
 }
 
 func TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence(t *testing.T) {
-	knownbug.ExpectFailure(t, "FE1b")
+	knownbug.ExpectFailure(t, "FE5")
 	site := startHealthySite(t, 5)
 	manager := site.nodes[3].manager
 	site.crashNodes(1, 2)

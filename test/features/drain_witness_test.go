@@ -11,7 +11,7 @@ import (
 )
 
 func TestDrainReportsAWitnessThatHasJustFailed(t *testing.T) {
-	knownbug.ExpectFailure(t, "FE3b")
+	knownbug.ExpectFailure(t, "FE6")
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
 	require.NoError(t, cluster.GetOperator().SetSiteMode(t.Context(), "a", client.ModeDraining))
 	cluster.WaitForStatus("a", "has no takeover obstacle", func(status client.SiteStatus) bool {

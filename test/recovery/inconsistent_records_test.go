@@ -67,13 +67,32 @@ func deleteUnappliedEntry(db *pebble.DB) error {
 	return errors.Join(err, db.Set(appliedKey, encoded, pebble.Sync), db.Delete(entryKey, pebble.Sync))
 }
 
+func (f *fixture) checkLogContains(node, expected string) error {
+	log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
+	if err == nil && !bytes.Contains(log, []byte(expected)) {
+		err = fmt.Errorf("the log ends with %s", log[max(0, len(log)-500):])
+	}
+	return err
+}
+
 func (f *fixture) waitUntilLogContains(node, expected string) {
-	f.WaitUntil(node+" has logged "+expected, func() error {
-		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
-		if err == nil && !bytes.Contains(log, []byte(expected)) {
-			err = fmt.Errorf("the log ends with %s", log[max(0, len(log)-500):])
+	f.WaitUntil(node+" has logged "+expected, func() error { return f.checkLogContains(node, expected) })
+}
+
+// restartEachOnceAfterDamage takes the nodes in any order, because one may need the others to get as far as its damage.
+func (f *fixture) restartEachOnceAfterDamage(nodes []string) {
+	remaining := slices.Clone(nodes)
+	f.WaitUntil("each node has found its damage", func() error {
+		for _, node := range slices.Clone(remaining) {
+			if f.checkLogContains(node, "the next start will move") == nil {
+				f.InjectFaults("kill "+node, "start "+node)
+				remaining = slices.DeleteFunc(remaining, func(other string) bool { return other == node })
+			}
 		}
-		return err
+		if len(remaining) > 0 {
+			return fmt.Errorf("nodes %v have not", remaining)
+		}
+		return nil
 	})
 }
 
@@ -102,10 +121,7 @@ func TestInconsistentRecordsStopANodeOnlyOnce(t *testing.T) {
 			for _, node := range damage.nodes {
 				f.InjectFaults("start " + node)
 			}
-			for _, node := range damage.nodes {
-				f.waitUntilLogContains(node, "the next start will move")
-				f.InjectFaults("kill "+node, "start "+node)
-			}
+			f.restartEachOnceAfterDamage(damage.nodes)
 			f.WaitUntilHealthy()
 			f.requireRecovery()
 		})
