@@ -1,6 +1,6 @@
 # CI6: `accept-lost-files` skipped the removal of steps whose files were destroyed
 
-**Found by** an independent tester of the file channel, a model, as a lead from the code. A process test then showed the finding and the acceptance on real processes.
+**Found by** an independent tester of the file channel, a model, by reading the code. A process test then showed the finding and the acceptance on real processes.
 
 **Cause.** If a destroyed site starts empty before its declaration, the survivor finds its owed files at neither site and reports `files_lost`. The runbook's
 `accept-lost-files` then empties the owed list, from which the declaration finds the steps to remove. Their envelopes would answer 503 for good.

@@ -1,6 +1,6 @@
 # RE8: cleanup deleted the files of steps that could still return
 
-**Found by** an independent tester of recovery, a model, as a lead from reading.
+**Found by** an independent tester of recovery, a model, by reading the code.
 
 **Symptom.** After `site recover`, the last copy of a document was collected, although an envelope on an unmounted disk listed it.
 

@@ -1,6 +1,6 @@
 # K15: wrong answers when every copy of a file is damaged
 
-**Found by** a tester of an earlier round, a model.
+**Found by** an earlier tester, a model.
 
 **Symptom.** The download answered 404, the envelope could be sealed, and its record was served for a minute if the file exceeded 1 MiB. The docs stated this as a limit (W9).
 

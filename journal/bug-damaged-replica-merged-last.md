@@ -1,6 +1,6 @@
 # U3: a deposed leader's step preceded that of a damaged replica
 
-**Found by** the [recovery model](model-checks.md), in an earlier round.
+**Found by** the [recovery model](model-checks.md).
 
 **Symptom.** The other site showed a step that was never committed, in place of an acknowledged one.
 

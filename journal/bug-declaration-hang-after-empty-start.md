@@ -1,6 +1,6 @@
 # CI5: `declare-destroyed` hangs just after the destroyed site has started empty
 
-**Found by** the developer of CI6's test, a model.
+**Found by** the model that wrote CI6's test.
 
 **How it showed.** In 1 of 7 runs the command hung for 8 minutes. After the fix of [N9](bug-declaration-hides-lost-steps.md), which ends one such hang, 1 of 23 runs still stalled.
 

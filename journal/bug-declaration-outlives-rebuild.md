@@ -1,6 +1,6 @@
 # RE9: a deferred declaration could outlive the rebuild of the site
 
-**Found by** an independent tester of recovery, a model, as a lead from reading. It was not reproduced on processes.
+**Found by** an independent tester of recovery, a model, by reading the code. It was not reproduced on processes.
 
 **Cause.** A node keeps `declare-destroyed` until a shard of the other site calls it, or its verdict "gone" ends. A node that is admitted after the rebuild and leads no shard
 sees neither. As a leader it would repeat the declaration in a later cut.

@@ -1,6 +1,6 @@
 # K48: data directories were created without a sync of their parents
 
-**Found by** a model that read the code before this round.
+**Found by** a model that read the code.
 
 **Symptom.** On a file system that drops unsynced entries, a witness directory with new ancestors was gone after a crash. No real power loss was tried.
 

@@ -17,4 +17,4 @@ FE3 (fixed) and FE6 (open), both remainders of N6. Found by an independent teste
 **Open (FE6).** A drain just after the witness has failed approves on the cached reachability; 2 s later the tester saw it refuse. The effect is that of a witness
 that fails just after the drain. `TestDrainReportsAWitnessThatHasJustFailed` is expected to fail. A fix needs a call to the witness, and was not tried.
 
-**Lead.** `canTakeOver`, which guards the automatic fence, also counts running nodes only. Read, not reproduced, not changed.
+**Suspected.** `canTakeOver`, which guards the automatic fence, also counts running nodes only. Read, not reproduced, not changed.

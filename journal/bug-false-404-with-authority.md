@@ -1,6 +1,6 @@
 # K46: a node kept its authority after it had lost a copy
 
-**Found by** a model that read the code before this round.
+**Found by** a model that read the code.
 
 **Symptom.** A node could answer "certainly absent" for a file that it had acknowledged. No false 404 was seen on processes; the test shows the node's answer.
 

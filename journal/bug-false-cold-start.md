@@ -1,6 +1,6 @@
 # U4: `single_site` after a false cold start (open)
 
-**Found by** the random fault check, in an earlier round.
+**Found by** the random fault check.
 
 **Symptom.** A node restarts while a second voter stalls. If the shard's confirmation takes over 1 s, the other site answers `single_site`, although both sites run.
 The receipt is true, and the step is copied afterwards.

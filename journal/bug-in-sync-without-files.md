@@ -1,6 +1,6 @@
 # K9: a site that had lost files reported in_sync
 
-**Found by** a tester of an earlier round, a model.
+**Found by** an earlier tester, a model.
 
 **Symptom.** After b1, b3 and b5 of six nodes were wiped, site b was `in_sync` without some files.
 

@@ -1,6 +1,6 @@
 # K45: a node that missed a delete spreads the file again (open)
 
-**Found by** a model that read the code before this round.
+**Found by** a model that read the code.
 
 **Symptom.** Reproduced on processes: a purged file answered 404, and then 200 after a2 had returned. All copies go one grace period later.
 

@@ -1,6 +1,6 @@
 # K12: a move skipped a failed node with the last copy
 
-**Found by** a model that read the code before this round.
+**Found by** a model that read the code.
 
 **Symptom.** Reproduced on processes: with b down, a4 stops and the other copies of its files are damaged. The moves completed and a4 was removed.
 

@@ -1,6 +1,6 @@
 # K31: one machine loses only its route to the other site
 
-**Found by** fault runs before the last round.
+**Found by** earlier fault runs.
 
 **How it showed.** Actions of the shards that this node led waited for the whole fault.
 

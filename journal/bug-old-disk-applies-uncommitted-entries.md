@@ -1,6 +1,6 @@
 # RE7: an old disk applied its own uncommitted entries
 
-**Found by** a developer, a model, when the test of [RE6](bug-abandoned-site-map.md) hung now and then. It was not reproduced on processes.
+**Found by** a model, when the test of [RE6](bug-abandoned-site-map.md) hung now and then. It was not reproduced on processes.
 
 **Symptom.** A returned replica applied other commands than its group, and stayed unverified for good.
 

@@ -1,6 +1,6 @@
 # K11: pins trusted the index, and the scrub the page cache
 
-**Found by** a model that read the code before this round; reproduced by an independent tester of the file channel, a model.
+**Found by** a model that read the code; reproduced by an independent tester of the file channel, a model.
 
 **Symptom.** With b's three copies corrupt, a create got `two_site`. After the loss of a, its document was gone.
 

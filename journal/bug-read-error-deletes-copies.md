@@ -1,6 +1,6 @@
 # K10: a transient read error deleted every copy
 
-**Found by** a model that read the code before this round; reproduced by two independent testers, both models.
+**Found by** a model that read the code; reproduced by two independent testers, both models.
 
 **Symptom.** A second of `EIO` on three nodes destroyed all 35 documents that were read.
 

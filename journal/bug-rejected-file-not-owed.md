@@ -1,6 +1,6 @@
 # K24: the file of a rejected request was not counted as owed
 
-**Found by** a model that read the code before this round; reproduced by an independent tester of the file channel, a model.
+**Found by** a model that read the code; reproduced by an independent tester of the file channel, a model.
 
 **Symptom.** After a 409 and a successful retry during an outage, site b lacked the file and reported `files_owed` 0.
 

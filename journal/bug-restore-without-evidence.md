@@ -1,6 +1,6 @@
 # U3: restores that leave no evidence, and copies that an operator gives up (open)
 
-**Found by** models that tested and reviewed recovery in an earlier round. Each case has a test in `test/recovery/known_limits_test.go` that is expected to fail.
+**Found by** models that tested and reviewed recovery. Each case has a test in `test/recovery/known_limits_test.go` that is expected to fail.
 
 ## A lone site is restored with its anchor files
 

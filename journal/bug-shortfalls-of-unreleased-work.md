@@ -1,6 +1,6 @@
 # U5: what else fell short in the unreleased recovery code
 
-**Found by** its developer, a model. These are observations, of which none has a test.
+**Found by** the model that wrote that code. These are observations, of which none has a test.
 
 | Shortfall | State |
 | --- | --- |

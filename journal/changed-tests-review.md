@@ -39,3 +39,6 @@ Another model reviewed the later changes in the same way, and restored nothing.
 A second reader found it as strict, except that the mismatch may now also come from the first segment.
 
 `TestInconsistentRecordsStopANodeOnlyOnce` restarted its nodes in a fixed order, and hung once when a2 and a3 stopped before a1 was admitted. It now restarts each node, still once, in any order.
+A second reader, a model that did not write the change (88eb61f), read it and ran nothing. The old test was wrong: a restarted replica waits for the other voters,
+so a1 need not reach its damage while a2 and a3 have exited, and the test restarted those only after a1. A supervisor restarts each node independently.
+The new test is as strict. Every damaged node must still log its damage and gets exactly one restart, and the final checks of health and recovery are unchanged. One timeout now covers all nodes instead of each.

@@ -1,5 +1,7 @@
 # The longest wait when a machine or a site dies
 
+The verdict on a site has since been [delayed](bug-short-stall-gives-single-site.md) by 0.4 s, and by 1.4 s after a link cut. The [protocol](../docs/protocol.md#timing) has the current timeouts.
+
 ## The problem
 
 At 3,000 actions/s the longest wait was 0.55 to 0.68 s after a node was killed, 1.14 s after one was paused, and 1.25 s after a site

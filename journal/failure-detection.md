@@ -1,5 +1,7 @@
 # Failure detection and the site verdict
 
+The verdict on a site has since been [delayed](bug-short-stall-gives-single-site.md) by 0.4 s, and by 1.4 s after a link cut. The [protocol](../docs/protocol.md#timing) has the current timeouts.
+
 ## The problem
 
 Three questions need answers: which nodes of this site are down (Raft elections, replica choice), which peer nodes are

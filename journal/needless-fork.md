@@ -3,7 +3,7 @@
 ## Problem
 
 Random seed 1211006 once stayed in its final audit for over 2 minutes, and printed nothing. The only clue was that the added node a9 no longer ran.
-That was a wrong lead: the seed decommissions a9, and 7 short runs with a membership change every few seconds all converged.
+That was a wrong hypothesis: the seed decommissions a9, and 7 short runs with a membership change every few seconds all converged.
 
 So the check now reports each phase that lasts over 15 s, every 5 s: the last failed request, the faults in force, the sites that have not recovered, and the
 findings of `serafin status`. One of 16 runs of the seed, at 40 to 200 tasks/s, then hung in the same function, and its first line named a forked envelope.
@@ -32,7 +32,7 @@ The recovery model still forks after any reported loss, so it does not check thi
 
 ## A decommission that removed the last copy
 
-The wrong lead found another defect. A node was removed once the map gave it no role, but a quarantined replica is no role. While the other site was down,
+The wrong hypothesis found another defect. A node was removed once the map gave it no role, but a quarantined replica is no role. While the other site was down,
 the empty replicas of rebuilt shards moved off the node, and it left with the only copy. `TestDecommissionWaitsForMergeOfQuarantine` had 340 violations in 278 operations.
 
 The map's leader now asks a node without roles, which must have applied that map, whether it has an unmerged replica or stray files. Files that a move has

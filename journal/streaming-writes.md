@@ -1,5 +1,7 @@
 # One streaming path for written files
 
+Hedged writes are [removed](removed-features.md).
+
 ## Problem
 
 A file of up to 1 MiB was received whole at each of three hops before it moved on, on the connection and the thread that also carry
