@@ -144,7 +144,7 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | CI11 | fixed | `TestLocalTrialInATestRequiresAnExecutable` | [recover-runs-test-binary](bug-recover-runs-test-binary.md) |
 | CI12 | fixed | `TestNodeThatReachesAMinorityDoesNotFenceItsSite` | [isolated-node-fences-site](bug-isolated-node-fences-site.md) |
 | CI13 | fixed | `TestConflictingCreatesAreDecidedAfterATakeoverBySiteB` | [mirrors-wait-for-each-other](bug-mirrors-wait-for-each-other.md) |
-| CI14 | fixed | None | [recover-crashes-joining-node](bug-recover-crashes-joining-node.md) |
+| CI14 | fixed | `TestRecoveryWaitsForANodeWithoutServices` | [recover-crashes-joining-node](bug-recover-crashes-joining-node.md) |
 | CL1 | fixed | `TestTransportReplayHasAnUnknownOutcome` | [transport-replay-hides-attempt](bug-transport-replay-hides-attempt.md) |
 | CL2 | fixed | `TestCanceledUploadStreamReturnsWhileReadBlocks` | [upload-stream-ignores-context](bug-upload-stream-ignores-context.md) |
 | CL3 | fixed | `TestCursorIsSavedOnlyAfterDelivery` | [feed-skips-events-on-socket](bug-feed-skips-events-on-socket.md) |

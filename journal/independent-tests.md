@@ -14,3 +14,7 @@ All shared one 32-core machine at a load average of 20 to 700, so nothing here t
 No tester has attacked the other fixes yet, among them those of crashes, transfers, the catch-up, the failure detector and RE7.
 
 Many of these finds were gaps in, or side effects of, a fix that had passed its own tests. The worst, RE3, deleted data in order to fix a far lesser bug.
+
+The first tester's harness ran again on 88eb61f, once per profile: `ordinary`, `mixed`, `members`, `rollback` and `two-disks`. Its 129,981 operations and 127 faults
+showed no loss, fork or stale read. `two-disks` reported uncollected files and 503 for `cursor=now` in the outage. Both fit the costs of RE8, whose `acknowledge-loss` the harness
+does not run, and of N20.
