@@ -15,7 +15,9 @@ const (
 	Initial Version = 1
 	// Recovery adds the verification of restarted replicas, quarantine, merging and the comparison of replicas.
 	Recovery Version = 2
+	// RevisedRules adds corrections of the replicated rules of Recovery.
+	RevisedRules Version = 3
 
 	// Current is the highest version that this program supports. A new cluster starts at it.
-	Current = Recovery
+	Current = RevisedRules
 )

@@ -23,7 +23,7 @@ func TestRecoveryEndsHaltsOfThePreviousRelease(t *testing.T) {
 
 			f.launcher.SetExecutable(f.current, "default")
 			f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
-			f.waitForStatusText("Cluster version 2")
+			f.waitForCurrentVersion()
 			f.waitForStatusText("halted at site a")
 			response, err := http.Get(f.GetNode("a1").URL + "/readyz")
 			require.NoError(t, err)

@@ -22,10 +22,10 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// previousRelease is the last commit of clusterversion.Initial.
-const previousRelease = "05315de"
+// releaseCommits has the last released commit of each earlier cluster version.
+var releaseCommits = map[clusterversion.Version]string{clusterversion.Initial: "05315de", clusterversion.Recovery: "fa3a08f"}
 
-// upgradeFixture is a cluster that the previous release has initialized and started.
+// upgradeFixture is a cluster that an earlier release has initialized and started.
 type upgradeFixture struct {
 	*fixture
 	launcher          *testcluster.Launcher
@@ -33,9 +33,13 @@ type upgradeFixture struct {
 }
 
 func startPreviousRelease(t *testing.T) *upgradeFixture {
+	return startRelease(t, clusterversion.Initial)
+}
+
+func startRelease(t *testing.T, version clusterversion.Version) *upgradeFixture {
 	f := &upgradeFixture{}
 	f.fixture = startFixture(t, func(options *testcluster.Options) {
-		f.previous, f.current = testcluster.GetReleaseExecutable(t, previousRelease), testcluster.GetExecutable(t)
+		f.previous, f.current = testcluster.GetReleaseExecutable(t, releaseCommits[version]), testcluster.GetExecutable(t)
 		f.launcher = testcluster.NewLauncher(t, f.previous)
 		options.Executable, options.Directory = f.launcher.Path, t.TempDir()
 		// The cluster replaces these addresses with the ports that it reserves.
@@ -86,6 +90,11 @@ func (f *fixture) waitForStatusText(text string) {
 	})
 }
 
+func (f *fixture) waitForCurrentVersion() {
+	f.t.Helper()
+	f.waitForStatusText(fmt.Sprintf("Cluster version %d\n", clusterversion.Current))
+}
+
 // waitForProcessLog waits until the log of a node or the witness contains text.
 func (f *fixture) waitForProcessLog(processName, text string) {
 	f.t.Helper()
@@ -101,7 +110,7 @@ func (f *fixture) waitForProcessLog(processName, text string) {
 // requireCompleteUpgrade requires the current version, all data, and that no replica has differed from its group.
 func (f *upgradeFixture) requireCompleteUpgrade() {
 	f.t.Helper()
-	f.waitForStatusText(fmt.Sprintf("Cluster version %d\n", clusterversion.Current))
+	f.waitForCurrentVersion()
 	f.ViewEnvelope("b", f.CreateEnvelope("a"))
 	f.requireRecovery()
 	f.waitForStatusText("Healthy")
@@ -109,13 +118,17 @@ func (f *upgradeFixture) requireCompleteUpgrade() {
 
 func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 	t.Parallel()
-	orders := map[string]struct{ beforeFailover, afterFailover []string }{
-		"mixed sites": {[]string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
-		"old witness": {[]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
+	orders := map[string]struct {
+		version                       clusterversion.Version
+		beforeFailover, afterFailover []string
+	}{
+		"mixed sites":    {clusterversion.Initial, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"from version 2": {clusterversion.Recovery, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"old witness":    {clusterversion.Initial, []string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
 	}
 	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
-			f := startPreviousRelease(t)
+			f := startRelease(t, order.version)
 			f.StartLoad()
 			f.WaitForActions(client.TwoSite, "a", "b")
 			f.upgradeInTurn(order.beforeFailover...)
@@ -127,7 +140,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 				f.InjectFaults("start " + lostSite)
 				f.WaitForRecovery()
 			}
-			f.waitForStatusText("Cluster version 1; the next awaits")
+			f.waitForStatusText(fmt.Sprintf("Cluster version %d; the next awaits", order.version))
 			f.upgradeInTurn(order.afterFailover...)
 			f.requireCompleteUpgrade()
 			creates := f.sendSimultaneously(f.newSends(24, 24), "a", "b")
@@ -135,7 +148,8 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 				require.Equal(t, create.EnvelopeID, creates["b"][index].EnvelopeID, "one key made two envelopes after the upgrade")
 			}
 			for _, violation := range trial.CheckHistory(f.Recorder.GetHistory(), scenario.EnforcesTiming).Violations {
-				// The rules of the previous release do not keep this promise, and they apply until the version rises.
+				// The rules of clusterversion.Initial do not keep this promise, and they apply until the version rises.
+				require.Equal(t, clusterversion.Initial, order.version, violation.Message)
 				require.Equal(t, "one_envelope_per_key", violation.Check, violation.Message)
 			}
 		})
@@ -144,15 +158,18 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 
 func TestUpgradeAfterFullStopKeepsAllData(t *testing.T) {
 	t.Parallel()
-	for _, stopAction := range []string{"stop", "kill"} {
-		t.Run(stopAction, func(t *testing.T) {
-			f := startPreviousRelease(t)
+	for _, upgrade := range []struct {
+		version    clusterversion.Version
+		stopAction string
+	}{{clusterversion.Initial, "stop"}, {clusterversion.Initial, "kill"}, {clusterversion.Recovery, "kill"}} {
+		t.Run(fmt.Sprintf("%s version %d", upgrade.stopAction, upgrade.version), func(t *testing.T) {
+			f := startRelease(t, upgrade.version)
 			envelopeIDs := f.createEnvelopes("b", 24)
 			f.InjectFaults("kill b")
 			// Only the disks of site a have these steps and this file.
 			f.signEnvelopes("a", envelopeIDs[:12], signerIDs...)
 			f.WaitForSuccess("a", f.NewCreate(history.NewFile(scenario.LargeFileSize)))
-			f.InjectFaults(stopAction+" a", stopAction+" witness")
+			f.InjectFaults(upgrade.stopAction+" a", upgrade.stopAction+" witness")
 			f.launcher.SetExecutable(f.current, "default")
 			f.InjectFaults("start witness", "start a", "start b")
 			f.signEnvelopes("b", envelopeIDs[12:], signerIDs...)
