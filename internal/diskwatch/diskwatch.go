@@ -19,20 +19,22 @@ import (
 const (
 	probeInterval = time.Second
 	tickInterval  = 250 * time.Millisecond
+	slowThreshold = 2 * time.Second
 	stallTimeout  = 10 * time.Second
 	blockSize     = 4096
 )
 
 // WatchDisk calls onStall once a probe of the disk of directory has taken stallTimeout. It returns then, or when ctx ends.
-func WatchDisk(ctx context.Context, directory string, onStall func(error)) {
+// isSlow is true from when a probe has taken slowThreshold until a faster one completes.
+func WatchDisk(ctx context.Context, directory string, isSlow *atomic.Bool, onStall func(error)) {
 	probe := &prober{directory: directory}
-	if waitForStall(ctx, probe.probeDisk) {
+	if waitForStall(ctx, probe.probeDisk, isSlow) {
 		onStall(fmt.Errorf("the disk of %s has not completed a write and a read within %s", directory, stallTimeout))
 	}
 }
 
 // waitForStall counts ticks instead of reading a clock, so that a pause of the process counts as one tick.
-func waitForStall(ctx context.Context, probeDisk func() error) (isStalled bool) {
+func waitForStall(ctx context.Context, probeDisk func() error, isSlow *atomic.Bool) (isStalled bool) {
 	var completedCount atomic.Int64
 	go func() {
 		for ctxtime.Sleep(ctx, probeInterval) == nil {
@@ -43,7 +45,11 @@ func waitForStall(ctx context.Context, probeDisk func() error) (isStalled bool) 
 		}
 	}()
 	for lastCount, elapsed := int64(0), time.Duration(0); ctxtime.Sleep(ctx, tickInterval) == nil; elapsed += tickInterval {
-		if count := completedCount.Load(); count != lastCount {
+		count, isLate := completedCount.Load(), elapsed >= probeInterval+slowThreshold
+		if isLate || count != lastCount {
+			isSlow.Store(isLate)
+		}
+		if count != lastCount {
 			lastCount, elapsed = count, 0
 		}
 		if elapsed >= probeInterval+stallTimeout {

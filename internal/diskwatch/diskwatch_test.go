@@ -3,6 +3,7 @@ package diskwatch
 import (
 	"context"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -21,9 +22,25 @@ func TestOnlyAProbeBeyondTheTimeoutIsAStall(t *testing.T) {
 			require.Equal(t, duration > stallTimeout, waitForStall(ctx, func() error {
 				_ = ctxtime.Sleep(ctx, duration)
 				return syscall.ENOSPC
-			}), "probes of %s", duration)
+			}, new(atomic.Bool)), "probes of %s", duration)
 		})
 	}
+}
+
+func TestDiskIsSlowUntilAProbeIsFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isSlow atomic.Bool
+		var probeDuration atomic.Int64
+		go waitForStall(t.Context(), func() error { return ctxtime.Sleep(t.Context(), time.Duration(probeDuration.Load())) }, &isSlow)
+		for _, duration := range []time.Duration{slowThreshold / 2, 2 * slowThreshold, 0} {
+			probeDuration.Store(int64(duration))
+			time.Sleep(stallTimeout)
+			for range time.Minute / tickInterval {
+				require.Equal(t, duration > slowThreshold, isSlow.Load(), "probes of %s", duration)
+				time.Sleep(tickInterval)
+			}
+		}
+	})
 }
 
 func TestProbeLeavesNoFile(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package health finds the nodes that run, but have a full disk or have lost a route that other nodes still have.
+// Package health finds the nodes that run, but have a full or hanging disk or have lost a route that other nodes still have.
 //
 // Such a node votes against itself. Votes reach both sites and expire unless they are repeated, so a healthy
 // cluster sends nothing. Every verdict is only a routing hint. journal/degraded-nodes.md gives the reasons.
@@ -36,6 +36,8 @@ type Options struct {
 	Liveness  Liveness
 	// GetNodes returns the members of a site.
 	GetNodes func(ids.Site) []ids.NodeID
+	// IsDiskSlow reports whether the calls to this node's disk take seconds. It must not block.
+	IsDiskSlow func() bool
 }
 
 // environment is the state that all components of a Monitor share.
@@ -83,6 +85,7 @@ func New(options Options) *Monitor {
 		m.routes[site] = startRouteWatcher(shared, votes, ids.Site(site))
 	}
 	shared.serveIndirectPings()
+	m.voteWhile(ReasonDiskSlow, options.IsDiskSlow)
 	return m
 }
 
@@ -99,6 +102,10 @@ func (m *Monitor) IsDegraded(node ids.NodeID) bool { return m.GetReason(node) !=
 
 // GetReason returns why a node of either site is degraded, or "".
 func (m *Monitor) GetReason(node ids.NodeID) Reason { return m.shared.verdicts.getReason(node) }
+
+// IsSelfStalled reports whether this node should count as down, because its disk can block the transfer of its
+// leaderships. It needs a verdict, so a stall of storage that the whole site shares leaves at least half of the nodes up.
+func (m *Monitor) IsSelfStalled() bool { return m.shared.IsDiskSlow() && m.IsDegraded(m.shared.self) }
 
 // IsCutFromPeerSite reports whether this node cannot reach the peer site, although other nodes of its site can.
 func (m *Monitor) IsCutFromPeerSite() bool {

@@ -39,7 +39,7 @@ func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, network: transporttest.NewNetwork(t), monitors: map[ids.NodeID]*Monitor{}}
 	getNodes := func(site ids.Site) []ids.NodeID { return listNodes(site, 3) }
 	for _, node := range slices.Concat(getNodes(ids.SiteA), getNodes(ids.SiteB)) {
-		c.monitors[node] = New(Options{Transport: c.network.StartTransport(node), Liveness: constantLiveness{}, GetNodes: getNodes})
+		c.monitors[node] = New(Options{Transport: c.network.StartTransport(node), Liveness: constantLiveness{}, GetNodes: getNodes, IsDiskSlow: func() bool { return false }})
 		t.Cleanup(c.monitors[node].Close)
 	}
 	return c

@@ -12,12 +12,14 @@ import (
 // Reason says why a node is degraded. The values appear in the status and in messages.
 type Reason string
 
-// Each reason but the last names the destination of the lost route.
+// The first three reasons name the destination of the lost route.
 const (
 	ReasonSiteUnreachable    Reason = "site_unreachable"
 	ReasonPeerUnreachable    Reason = "peer_unreachable"
 	ReasonWitnessUnreachable Reason = "witness_unreachable"
 	ReasonDiskFull           Reason = "disk_full"
+	// ReasonDiskSlow is ignored by a program of cluster version 2.
+	ReasonDiskSlow Reason = "disk_slow"
 )
 
 // priority orders the candidates of a site that has too many. The lowest comes first.
@@ -32,7 +34,7 @@ const (
 )
 
 var priorities = map[Reason]priority{
-	ReasonSiteUnreachable: priorityLostRoute, ReasonPeerUnreachable: priorityLostRoute,
+	ReasonSiteUnreachable: priorityLostRoute, ReasonPeerUnreachable: priorityLostRoute, ReasonDiskSlow: priorityLostRoute,
 	ReasonWitnessUnreachable: priorityLostWitness, ReasonDiskFull: priorityFullDisk,
 }
 

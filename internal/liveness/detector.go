@@ -64,6 +64,8 @@ type detector struct {
 	wasIsolated       bool
 	// isDegraded is true while this node has lost a route, so that it would misjudge others.
 	isDegraded bool
+	// isStalled is true while this node answers heartbeats, but cannot do its work.
+	isStalled bool
 	// isCutFromSite is true while the peer site confirms an isolation, which is sooner than silence would.
 	isCutFromSite       bool
 	remainingGraceTicks int
@@ -199,10 +201,17 @@ func (d *detector) setReady() {
 	}
 }
 
+func (d *detector) setStalled(isStalled bool) {
+	if isStalled != d.isStalled {
+		d.isStalled = isStalled
+		d.publishOwnRecord()
+	}
+}
+
 func (d *detector) publishOwnRecord() {
 	own := &d.table[d.indexes[d.self]].record
 	*own = *own&^flagMask + versionUnit
-	if !d.isReady {
+	if !d.isReady || d.isStalled {
 		*own |= flagDown
 	}
 	if d.isVoting {

@@ -166,7 +166,8 @@ func (m *Monitor) advanceTick() {
 				state.isReported.Store(false)
 			}
 		}
-		m.scheduledTick, d.isDegraded = 0, m.isSelfDegraded()
+		m.scheduledTick = 0
+		m.copyOwnVerdicts(d)
 		d.advanceTick(clockTick)
 	})
 }

@@ -12,6 +12,8 @@ type Observer interface {
 	// In this node's own site, MinPartialLossCount unreachable nodes suffice.
 	SuspectRoute(site ids.Site)
 	IsDegraded(node ids.NodeID) bool
+	// IsSelfStalled makes this node announce itself as down.
+	IsSelfStalled() bool
 }
 
 // SetObserver registers the only Observer.
@@ -34,7 +36,9 @@ func (m *Monitor) reportLateSites(output effects) {
 	}
 }
 
-func (m *Monitor) isSelfDegraded() bool {
-	observer := m.observer.Load()
-	return observer != nil && (*observer).IsDegraded(m.options.Transport.GetSelf())
+func (m *Monitor) copyOwnVerdicts(d *detector) {
+	if observer := m.observer.Load(); observer != nil {
+		d.isDegraded = (*observer).IsDegraded(d.self)
+		d.setStalled((*observer).IsSelfStalled())
+	}
 }

@@ -18,3 +18,14 @@ func TestDegradedNodeDefersItsClaims(t *testing.T) {
 		require.Equal(t, !isDegraded, d.table[d.indexes[lostNode]].record.isDown())
 	}
 }
+
+func TestStalledNodeAnnouncesItselfAsDown(t *testing.T) {
+	siteNodes := []ids.NodeID{1, 2, 3}
+	stalled, other := newDetector(1, siteNodes, nil, 1), newDetector(2, siteNodes, nil, 1)
+	stalled.setReady()
+	for _, isStalled := range []bool{false, true, false} {
+		stalled.setStalled(isStalled)
+		other.mergeTable(stalled.table)
+		require.Equal(t, !isStalled, other.isUp(1))
+	}
+}

@@ -11,7 +11,7 @@ import (
 )
 
 func (n *node) startHealthMonitor() {
-	n.health = health.New(health.Options{Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs})
+	n.health = health.New(health.Options{Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs, IsDiskSlow: n.isDiskSlow.Load})
 	n.health.WatchDiskSpace(n.newSpaceCheck(pack.SpaceInReserve))
 	n.cleanups = append(n.cleanups, n.health.Close)
 }

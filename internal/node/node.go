@@ -87,6 +87,7 @@ type node struct {
 	quarantine  *quarantine.Store
 	merge       *merge.Service
 	packs       *pack.Store
+	isDiskSlow  atomic.Bool
 	raft        *multiraft.Host
 	siteMap     *sitemap.Manager
 	files       *blob.Service

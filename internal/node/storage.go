@@ -42,7 +42,7 @@ func (n *node) openStorage() error {
 	n.closeOnStop(n.packs)
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	n.cleanups = append(n.cleanups, endLifetime)
-	go diskwatch.WatchDisk(lifetime, n.dataDirectory, stopProcess)
+	go diskwatch.WatchDisk(lifetime, n.dataDirectory, &n.isDiskSlow, stopProcess)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -96,19 +97,47 @@ func TestStopFinishesSlowUpload(t *testing.T) {
 	require.Equal(t, http.StatusCreated, answer.StatusCode)
 }
 
-func TestNodeWithHungDiskStops(t *testing.T) {
-	t.Parallel()
-	const diskCalls = "pread64,pwrite64,fsync,fdatasync,io_submit"
+// delaySystemCalls delays each of a1's calls in the comma-separated callNames, until the test ends or stop is called.
+func (f *fixture) delaySystemCalls(t *testing.T, callNames, delay string) (stop func()) {
 	strace := requireTool(t, "strace")
 	if os.Geteuid() != 0 {
 		t.Skip("attaching strace to a node needs root")
 	}
-	f := startFixture(t, testcluster.Options{})
-	f.ApplyFaults("pause b1")
-	tracer := exec.CommandContext(t.Context(), strace, "--follow-forks", "--output=/dev/null", "--trace="+diskCalls,
-		"--inject="+diskCalls+":delay_enter=600s", fmt.Sprint("--attach=", f.GetNode("a1").PID))
+	ctx, stop := context.WithCancel(t.Context())
+	tracer := exec.CommandContext(ctx, strace, "--follow-forks", "--output=/dev/null", "--trace="+callNames,
+		"--inject="+callNames+":delay_enter="+delay, fmt.Sprint("--attach=", f.GetNode("a1").PID))
 	require.NoError(t, tracer.Start())
 	t.Cleanup(func() { _ = tracer.Wait() })
+	return stop
+}
+
+// The delay is too short to stop the node, and too long for any request that waits for it.
+func TestNodeWithSlowDiskStopsNoShard(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	getReadiness := func() string {
+		response, err := http.Get(f.GetNode("a1").URL + "/readyz")
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		return response.Status + string(body)
+	}
+	stopDelay := f.delaySystemCalls(t, "fsync,fdatasync,io_submit", "6s")
+	f.waitForText("disk_slow", getReadiness)
+	api := f.NewSiteClient("b")
+	for range 30 {
+		completeEnvelope(t, api)
+	}
+	stopDelay()
+	f.waitForText("200 OK", getReadiness)
+	f.WaitUntilRepaired("a")
+}
+
+func TestNodeWithHungDiskStops(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	f.ApplyFaults("pause b1")
+	f.delaySystemCalls(t, "pread64,pwrite64,fsync,fdatasync,io_submit", "600s")
 	f.waitForText("has not completed a write and a read", func() string { return readFile(t, f.Directory, "logs", "a1.log") })
 	f.ApplyFaults("resume b1")
 	completeEnvelope(t, f.NewSiteClient("a"))
