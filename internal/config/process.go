@@ -33,11 +33,11 @@ type Settings struct {
 	GatewayAddress string `json:"gateway_address,omitempty"`
 	// Backlog selects how this node paces the files that its site is owed.
 	Backlog pacing.Settings `json:"backlog,omitzero"`
-	// DisablesLeaderLease and DisablesPeerLease keep reads current on machines that can be suspended with all their
-	// clocks: the first while a shard's other replicas run, and both while none does. They are off because a read
-	// then costs a round trip inside the site, and one across the link (journal/clocks.md).
+	// DisablesLeaderLease has no effect, since leaders hold no lease. Released configurations may contain it.
 	DisablesLeaderLease bool `json:"disable_leader_lease,omitempty"`
-	DisablesPeerLease   bool `json:"disable_peer_lease,omitempty"`
+	// DisablesPeerLease makes each create ask the peer before it is appended. It is off because that costs a second
+	// round trip. It spares a resumed site some of the duplicates that a cut allows (journal/bug-all-clocks-stopped.md).
+	DisablesPeerLease bool `json:"disable_peer_lease,omitempty"`
 }
 
 // NeedsAPITLS reports whether the process serves TLS on its API port.

@@ -13,12 +13,15 @@ import (
 	"serafin.example/store/internal/monotime"
 )
 
+// leaseDuration is the lease of a leader of cluster version 1 or 2, which the promises must cover.
+const leaseDuration = 230 * time.Millisecond
+
 // renewLease returns just after a renewal, when the lease has most of its duration left.
 func (c *cluster) renewLease(node ids.NodeID) {
 	c.tb.Helper()
 	waitUntil(c.tb, "the lease is renewed", func() bool {
 		return inspectMachine(c, node, 0, func(m *listMachine) bool {
-			return m.checkLease() && m.group.lease.expiry-monotime.ReadClock() > leaseDuration*3/4
+			return m.checkLease() && m.leaseExpiry-monotime.ReadClock() > leaseDuration*3/4
 		})
 	})
 }
@@ -81,7 +84,7 @@ func TestStalledLeaderHasNoLeaseAfterResuming(t *testing.T) {
 	resumeLeader := sync.OnceFunc(func() { close(resume) })
 	defer resumeLeader()
 	group.Do(func() {
-		group.HasLease()
+		group.requestConfirmation()
 		group.processReady()
 		close(isStalled)
 		<-resume
@@ -133,25 +136,28 @@ func TestMembershipChangeRevokesLease(t *testing.T) {
 	require.False(t, c.hasLease(node1, 0))
 }
 
-func TestLeaseReadsCostNoMessageEach(t *testing.T) {
+func TestConfirmationNeedsAFollowerAfterEachCall(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.renewLease(node1)
+	c.isolateNode(node1)
+	require.False(t, <-c.confirmLeadership(node1))
+}
+
+func TestConcurrentCallsShareAConfirmation(t *testing.T) {
+	const callCount = 100
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
-	require.True(t, <-c.confirmLeadership(node1))
 	require.False(t, <-c.confirmLeadership(node2))
-	var renewalCount atomic.Int64
-	c.setFilter(func(_, to ids.NodeID, message *WireMessage) bool {
-		if to == node2 && len(message.Context) > 0 {
-			renewalCount.Add(1)
+	results := make(chan bool, callCount)
+	earlierCount := inspectMachine(c, node1, 0, func(m *listMachine) uint64 {
+		for range callCount {
+			m.confirmLeadership(func(ok bool) { results <- ok })
 		}
-		return true
+		return m.group.lease.requestCount
 	})
-	start := time.Now()
-	for time.Since(start) < time.Second {
-		require.True(t, <-c.confirmLeadership(node1))
-		time.Sleep(time.Millisecond)
+	for range callCount {
+		require.True(t, <-results)
 	}
-	// One renewal per half lease, and at most one repeat per tick.
-	require.LessOrEqual(t, renewalCount.Load(), int64(time.Since(start)/(leaseDuration/2)+time.Since(start)/tickInterval)+2)
 	c.waitForQuiescence()
-	require.False(t, c.hasLease(node1, 0), "an unused lease was renewed")
+	require.Equal(t, earlierCount+1, inspectMachine(c, node1, 0, func(m *listMachine) uint64 { return m.group.lease.requestCount }))
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"serafin.example/store/internal/monotime"
 )
 
 // history is what all replicas of a group have observed, across restarts.
@@ -44,6 +46,9 @@ type proposal struct {
 // listMachine stores its commands under consecutive keys. It checks the contracts of StateMachine and
 // Group against the history on every call, so every test checks them.
 type listMachine struct {
+	leaseExpiry time.Duration
+	leaseNumber uint64
+
 	group   *Group
 	process *process
 	history *history
@@ -151,10 +156,32 @@ func (m *listMachine) propose(command []byte, done func(isApplied bool)) {
 	}
 }
 
-// checkLease returns HasLease, and records a violation if a later leader existed before the call.
+// confirmLeadership records a violation if it succeeds although a later leader existed before the call.
+func (m *listMachine) confirmLeadership(done func(ok bool)) {
+	callTime, lastLeaderTerm := monotime.ReadClock(), uint64(0)
+	m.updateHistory(func(h *history) { lastLeaderTerm = h.lastLeaderTerm })
+	m.group.ConfirmLeadership(func(ok bool) {
+		if ok {
+			m.leaseExpiry, m.leaseNumber = callTime+leaseDuration, m.group.lease.confirmedNumber
+		}
+		if ok && lastLeaderTerm > m.group.term {
+			m.updateHistory(func(h *history) {
+				h.addViolationLocked("%s is confirmed in term %d, but term %d had a leader", m.group.self, m.group.term, lastLeaderTerm)
+			})
+		}
+		done(ok)
+	})
+}
+
+// checkLease reports whether a leader of cluster version 2 would hold a lease, and renews it as that one would.
+// It records a violation if a later leader existed before the call.
 func (m *listMachine) checkLease() (hasLease bool) {
+	isRevoked := !m.group.canLead() || m.leaseNumber != m.group.lease.confirmedNumber
+	if isRevoked || m.leaseExpiry-monotime.ReadClock() < leaseDuration/2 {
+		m.confirmLeadership(func(bool) {})
+	}
 	m.updateHistory(func(h *history) {
-		if hasLease = m.group.HasLease(); hasLease && h.lastLeaderTerm != m.group.term {
+		if hasLease = !isRevoked && monotime.ReadClock() < m.leaseExpiry; hasLease && h.lastLeaderTerm != m.group.term {
 			h.addViolationLocked("%s has a lease in term %d, but term %d has a leader", m.group.self, m.group.term, h.lastLeaderTerm)
 		}
 	})

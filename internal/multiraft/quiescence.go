@@ -14,7 +14,7 @@ import (
 //
 // An idle leader marks its heartbeats to each follower that has the whole log. The heartbeat carries the
 // final commit index; the follower becomes quiescent and says so in its response. The leader keeps
-// ticking until every follower that is up has done so, which covers lost messages. Renewing the lease
+// ticking until every follower that is up has done so, which covers lost messages. ConfirmLeadership
 // does not end quiescence. What ends it:
 //
 //   - A new entry.
@@ -118,7 +118,7 @@ func (g *Group) needsTicks() bool {
 	case !g.IsVerified():
 		return g.GetQuarantineReason() == ""
 	case g.role == raft.StateLeader:
-		return g.lease.requestTime != 0 || !g.isIdleLeader() || !g.areFollowersQuiescent()
+		return g.lease.isRequesting || !g.isIdleLeader() || !g.areFollowersQuiescent()
 	case g.leader == raft.None:
 		return g.isVoter(g.self.getRaftID())
 	default:

@@ -230,7 +230,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 		DB: n.records, Log: n.log, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
 		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: func(err error) { stopProcess(n.stopIfDamaged(err)) },
 		CopyToQuarantine: diskRecovery{n}.CopyToQuarantine, IsQuarantined: diskRecovery{n}.isQuarantined, OnQuarantineRequest: n.siteMap.NotifyQuarantineRequest,
-		ClocksMayStop: process.DisablesLeaderLease, OnCounterRaised: n.evidence.RecordWrite, CanStoreCommand: n.canStoreCommand, CanStoreSnapshot: n.hasSpaceForGroup,
+		OnCounterRaised: n.evidence.RecordWrite, CanStoreCommand: n.canStoreCommand, CanStoreSnapshot: n.hasSpaceForGroup,
 		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
 			if group.GetID() == sitemap.GroupID {
 				return n.siteMap.NewStateMachine(group)

@@ -15,7 +15,7 @@ type Clocks struct {
 	ReadAll func() monotime.Reading
 	// ReadAgreedTime is clustertime.Clock.ReadTime. It decides the times of steps, and expiry.
 	ReadAgreedTime func() (agreed time.Time, isCertain bool)
-	// MayAllStop restricts each lease from the peer to the operations that arrived before it was requested.
+	// MayAllStop makes a create, like a read, use only a lease that was requested after its arrival.
 	MayAllStop bool
 }
 

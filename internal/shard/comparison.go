@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"serafin.example/store/internal/crosssite"
 )
 
@@ -63,7 +61,7 @@ func (c *confirmer) observeComparison(peer *Header) (isComplete bool) {
 // forgetPeerRun drops what the leader has received from the peer and not committed.
 func (c *confirmer) forgetPeerRun() {
 	l := c.leader
-	l.peer.report, l.lease.expiry = nil, time.Time{}
+	l.peer.report, l.lease.probeNumber = nil, 0
 	l.express.forgetConfirmations()
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
 	l.express.refuseCopies()

@@ -37,7 +37,7 @@ func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 		e.operations.parkOperation(o)
 	case isDenied || o.mayExistAtPeer:
 		return e.resolveKeyInDoubt(o, isDenied)
-	case e.peer.isAbsent && !o.isForwarded || e.hasLeaseForCreates():
+	case e.peer.isAbsent && !o.isForwarded || e.hasLeaseForCreates(o):
 		return true
 	case o.probeResult == nil && e.lease.isProbeUseful() && !e.peer.isAbsent && !e.protocol.IsDetached:
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
@@ -95,8 +95,9 @@ func (f *forwarder) lookUpKey(o *operation) {
 
 // hasLeaseForCreates is false at a detached site. The peer may have appended the key under an earlier lease,
 // and only the create of an attached site can be withdrawn.
-func (e *operationEvaluator) hasLeaseForCreates() bool {
-	return !e.protocol.IsDetached && e.lease.hasLease()
+// A lease from before o arrived suffices for an append, which the peer must still confirm, but not for a rejection.
+func (e *operationEvaluator) hasLeaseForCreates(o *operation) bool {
+	return !e.protocol.IsDetached && (e.lease.hasLease(o) || o.MissingFileHash == nil && e.lease.hasUnexpiredLease())
 }
 
 // isDestroyed accepts any empty group at the initial cluster version, which does not record a declaration.

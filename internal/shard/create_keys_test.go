@@ -79,7 +79,7 @@ func TestDetachedSiteAsksForAKeyDespiteItsLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newSitePair(t).groups[ids.SiteB].replicas[0].leader
 		l.protocol.AppendMarker(crosssite.MarkerKind_MARKER_KIND_DETACH)
-		require.True(t, l.lease.hasLease())
+		require.True(t, l.lease.hasUnexpiredLease())
 		call, _ := newCreateCall(ids.SiteB)
 		l.handleCall(call, false, func(*Reply) {})
 		require.Empty(t, l.operations.appendQueue)

@@ -49,10 +49,8 @@ type Batch interface {
 type Consensus interface {
 	// Propose submits a command. Unless SetLeader(false) comes first, it applies in proposal order.
 	Propose(command []byte)
-	// HasLeaderLease reports whether no other replica can be the leader now.
-	HasLeaderLease() bool
-	// ConfirmLeadership calls done at a moment after the call at which this replica is the only
-	// leader. It never calls done if SetLeader(false) comes first.
+	// ConfirmLeadership calls done once this replica is known to have been the only leader at a moment after
+	// the call. It never calls done if SetLeader(false) comes first.
 	ConfirmLeadership(done func())
 }
 
@@ -139,7 +137,7 @@ type Options struct {
 	// LeadersPerNode is the usual number of shards that a node leads. They share its CPU budget for the owed lists.
 	LeadersPerNode int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
-	// peer. The first read after that costs one round trip. 0 means no limit.
+	// peer. The first create after that costs one more round trip. 0 means no limit.
 	LeaseIdleTimeout time.Duration
 	// IsNodeActive may be nil. While it returns true, the leader also renews an unused lease.
 	IsNodeActive func() bool

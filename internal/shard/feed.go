@@ -50,14 +50,22 @@ func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply))
 			reply(&Reply{IsRefused: true})
 		case request.Mode == FeedMode_FEED_MODE_WATCH:
 			f.startFeedWatch(request, reply)
-		case f.mayBeBeyondLogs(request.AfterPositions):
-			f.refuseCursor(request, reply)
+		case f.isBeyondPeerLog(request.AfterPositions) && !f.peer.isOutOfService() && f.lease.isProbeUseful():
+			f.checkCursorAtPeer(request, reply)
 		default:
-			page, _ := f.readFeed(request)
-			f.locateCursor(request, request.AfterPositions, page)
-			reply(&Reply{FeedPage: page})
+			f.answerFeedRequest(request, reply)
 		}
 	})
+}
+
+func (f *feedServer) answerFeedRequest(request *FeedRequest, reply func(*Reply)) {
+	if request.AfterPositions[f.machine.options.Site] > f.protocol.LogPosition {
+		reply(&Reply{FeedPage: &FeedPage{IsCursorLost: true}})
+		return
+	}
+	page, _ := f.readFeed(request)
+	f.locateCursor(request, request.AfterPositions, page)
+	reply(&Reply{FeedPage: page})
 }
 
 func (r *FeedRequest) isValid() bool {

@@ -17,24 +17,21 @@ func (f *feedServer) isBeyondPeerLog(positions []uint64) bool {
 	return positions[f.machine.getPeerSite()] > max(f.protocol.MirrorPosition, f.peer.report.GetConfirmation().GetLogPosition())
 }
 
-// isBeyondLogs reports whether a position exceeds the end of its log, and not only that of the mirror.
-func (f *feedServer) isBeyondLogs(positions []uint64) bool {
-	return positions[f.machine.options.Site] > f.protocol.LogPosition || f.isBeyondPeerLog(positions) && f.lease.hasLease()
-}
-
-// mayBeBeyondLogs is also true while the lease of an attached peer has lapsed, since an empty page would hide a lost cursor.
-func (f *feedServer) mayBeBeyondLogs(positions []uint64) bool {
-	isLeaseExpected := !f.protocol.IsDetached && !f.peer.isOutOfService() && f.lease.isProbeUseful()
-	return f.isBeyondLogs(positions) || isLeaseExpected && f.isBeyondPeerLog(positions)
-}
-
-func (f *feedServer) refuseCursor(request *FeedRequest, reply func(*Reply)) {
-	f.lease.lastUseTime = f.now
-	if f.isBeyondLogs(request.AfterPositions) {
-		reply(&Reply{FeedPage: &FeedPage{IsCursorLost: true}})
-	} else {
-		reply(&Reply{IsRefused: true})
-	}
+// checkCursorAtPeer answers after a new probe, since an empty page would hide a lost cursor.
+func (f *feedServer) checkCursorAtPeer(request *FeedRequest, reply func(*Reply)) {
+	earlierProbeCount := f.lease.probeCount
+	f.lease.callbacks = append(f.lease.callbacks, func() {
+		switch isBeyond := f.isBeyondPeerLog(request.AfterPositions); {
+		case !f.confirmer.canServe():
+			reply(&Reply{IsRefused: true})
+		case isBeyond && f.lease.hasLeaseAfter(earlierProbeCount):
+			reply(&Reply{FeedPage: &FeedPage{IsCursorLost: true}})
+		case isBeyond && !f.protocol.IsDetached:
+			reply(&Reply{IsRefused: true})
+		default:
+			f.answerFeedRequest(request, reply)
+		}
+	})
 }
 
 // locateCursor moves each position that this site holds back to the tenant's last row, and compares that

@@ -29,7 +29,7 @@ func (f *feedServer) findFeedEnd(tenant ids.Tenant, reply func(*Reply)) {
 // proof, because a site that is cut off from both its peer and the witness still accepts envelopes.
 func (f *feedServer) evaluateFeedEnd(o *operation) {
 	isDeclaredDestroyed := f.environment.IsPeerDeclaredDestroyed() || f.protocol.Recovery.GetIsPeerDestroyed()
-	hasAllSteps := f.lease.hasCompleteLease() || f.peer.isAbsent && isDeclaredDestroyed &&
+	hasAllSteps := f.lease.hasCompleteLease(o) || f.peer.isAbsent && isDeclaredDestroyed &&
 		!f.protocol.IsRecovering() && f.machine.header.ExpressPosition <= f.protocol.MirrorPosition
 	switch {
 	case !f.operations.evaluator.ensureLeadership(o):
@@ -37,7 +37,7 @@ func (f *feedServer) evaluateFeedEnd(o *operation) {
 		f.answerFeedEnd(o)
 	case f.peer.isGone():
 		f.operations.failOperation(o, f.newUnknownEndError(problem.ReasonPeerUnreachable))
-	case o.probeResult == nil && !f.peer.isAbsent && !f.lease.hasLease():
+	case o.probeResult == nil && !f.peer.isAbsent && !f.lease.hasLease(o):
 		f.lease.waiters = append(f.lease.waiters, o.suspend())
 	default:
 		f.operations.failOperation(o, f.newUnknownEndError(problem.ReasonStarting))

@@ -15,10 +15,13 @@ const (
 	probeInterval     = 250 * time.Millisecond
 	// unusedProbeInterval keeps the lease of an unused shard without a gap up to a round trip of 200 ms.
 	unusedProbeInterval = 500 * time.Millisecond
+	// maxProbesInFlight probes are spread over a round trip, so a read waits for at most that fraction of one before its probe leaves.
+	maxProbesInFlight = 4
 )
 
-// peerLease holds the lease from the peer, under which reads stay inside the site, and the expiry of
-// the leases issued to the peer.
+// peerLease holds the lease from the peer, and the expiry of the leases issued to the peer. A lease proves that this
+// site had all of the peer's final steps when it was requested. An answer rests only on a lease that was requested after
+// its request arrived, because all clocks may have stopped since an earlier one.
 type peerLease struct {
 	*leadership
 	confirmer  *confirmer
@@ -26,6 +29,9 @@ type peerLease struct {
 	operations *operationScheduler
 	sender     *logSender
 
+	// probeCount is the number of the latest probe, and probeNumber that of the probe which obtained the lease, or 0.
+	probeCount, probeNumber uint64
+	// expiry only decides whether a create is appended before the peer has answered.
 	expiry time.Time
 	// requestClocks is from the start of the lease, and ends it even if the monotonic clock stops.
 	requestClocks monotime.Reading
@@ -38,11 +44,15 @@ type peerLease struct {
 	lastUseTime  time.Time
 	issuedExpiry time.Time
 
-	isProbing, isProbeRequested bool
+	inFlightProbeCount int
+	isProbeRequested   bool
+	lastRoundTrip      time.Duration
 	// The leader sends no probe before earliestProbeTime.
 	earliestProbeTime, lastProbeTime time.Time
 	// waiters need the result of a probe that is sent after they arrived.
 	waiters []suspension
+	// callbacks are the waiters that are not operations. They also run if no probe can be sent.
+	callbacks []func()
 }
 
 func (s *peerLease) recordIssue(now time.Time) {
@@ -52,16 +62,22 @@ func (s *peerLease) recordIssue(now time.Time) {
 // requestProbe makes the leader tell the peer at once that its state has changed.
 func (s *peerLease) requestProbe() { s.isProbeRequested, s.earliestProbeTime = true, time.Time{} }
 
-// hasCompleteLease reports whether this site knows every envelope of either origin.
-func (s *peerLease) hasCompleteLease() bool {
-	return !s.isPartial && !s.protocol.IsRecovering() && s.hasLease()
+// hasCompleteLease reports whether this site knows every envelope of either origin that was final when o arrived.
+func (s *peerLease) hasCompleteLease(o *operation) bool {
+	return !s.isPartial && !s.protocol.IsRecovering() && s.hasLease(o)
 }
 
-// hasLease reads the clocks itself, because the process may have been paused since the event began.
-func (s *peerLease) hasLease() bool {
-	return s.protocol.CanUseLease(s.detachNumber) && s.protocol.MirrorPosition >= s.requiredMirrorPosition &&
-		s.environment.GetTime().Before(s.expiry) &&
-		s.machine.options.Clocks.readAll().GetMaxElapsed(s.requestClocks) < leaseDuration
+func (s *peerLease) hasLease(o *operation) bool { return s.hasLeaseAfter(o.earlierProbeCount) }
+
+// hasLeaseAfter reports whether a probe after the first earlierProbeCount has obtained a valid lease.
+func (s *peerLease) hasLeaseAfter(earlierProbeCount uint64) bool {
+	return s.probeNumber > earlierProbeCount && s.protocol.CanUseLease(s.detachNumber) && s.protocol.MirrorPosition >= s.requiredMirrorPosition
+}
+
+// hasUnexpiredLease reads the clocks itself, because the process may have been paused since the event began.
+func (s *peerLease) hasUnexpiredLease() bool {
+	clocks := &s.machine.options.Clocks
+	return !clocks.MayAllStop && s.hasLeaseAfter(0) && s.environment.GetTime().Before(s.expiry) && clocks.readAll().GetMaxElapsed(s.requestClocks) < leaseDuration
 }
 
 func (s *peerLease) handleProbe(reply func(*Reply)) {
@@ -96,33 +112,43 @@ func (s *peerLease) getProbeInterval() time.Duration {
 }
 
 func (s *peerLease) sendProbe() {
-	if s.isProbing || s.peer.isGone() || !s.confirmer.canExchange() {
+	if s.peer.isGone() || !s.confirmer.canExchange() {
+		for _, callback := range s.callbacks {
+			callback()
+		}
+		s.callbacks = nil
 		return
 	}
-	isUrgent := len(s.waiters) > 0 || s.isProbeRequested || s.peer.isAbsent && !s.peer.isOutOfService()
+	hasWaiters := len(s.waiters)+len(s.callbacks) > 0
+	if s.inFlightProbeCount > 0 && (!hasWaiters || s.inFlightProbeCount == maxProbesInFlight || !s.isDue(s.lastProbeTime.Add(s.lastRoundTrip/maxProbesInFlight))) {
+		return
+	}
+	isUrgent := hasWaiters || s.isProbeRequested || s.peer.isAbsent && !s.peer.isOutOfService()
 	// Probes are due at multiples of the interval, so that the shards of a node share their wake-ups and writes.
 	interval := s.getProbeInterval()
 	isNeeded := isUrgent || interval > 0 && s.isDue(s.lastProbeTime.Add(interval-time.Duration(s.lastProbeTime.Nanosecond())%interval))
 	if !isNeeded || !s.isDue(s.earliestProbeTime) {
 		return
 	}
-	clocks := &s.machine.options.Clocks
-	sendTime, sendClocks, waiters := s.now, clocks.readAll(), s.waiters
-	s.isProbing, s.waiters, s.lastProbeTime = true, nil, sendTime
-	s.isProbeRequested = false
+	s.probeCount++
+	s.inFlightProbeCount++
+	number, sendTime, sendClocks, waiters, callbacks := s.probeCount, s.now, s.machine.options.Clocks.readAll(), s.waiters, s.callbacks
+	s.waiters, s.callbacks, s.lastProbeTime, s.isProbeRequested = nil, nil, sendTime, false
 	s.peer.callPeer(&Call{IsProbe: true}, func(reply *Reply, err error) {
-		s.isProbing = false
+		s.inFlightProbeCount--
 		if err == nil {
-			s.sender.backlog.flow.RecordRoundTrip(s.now, s.now.Sub(sendTime))
+			s.lastRoundTrip = s.now.Sub(sendTime)
+			s.sender.backlog.flow.RecordRoundTrip(s.now, s.lastRoundTrip)
 		}
 		switch {
 		case err != nil:
 			s.earliestProbeTime = s.now.Add(retryDelay)
+		case number < s.probeNumber:
 		case reply.HasLease:
 			if s.requiredMirrorPosition == 0 && s.environment.GetRestartEpoch() != 0 {
 				s.requiredMirrorPosition = reply.Report.Confirmation.LogPosition
 			}
-			s.requestClocks = sendClocks
+			s.probeNumber, s.requestClocks = number, sendClocks
 			s.isPartial = reply.IsLeasePartial
 			s.expiry, s.detachNumber = sendTime.Add(leaseDuration), reply.Report.DetachNumber
 		}
@@ -132,12 +158,8 @@ func (s *peerLease) sendProbe() {
 			}
 			s.operations.resumeOperation(waiter)
 		}
-		if clocks.MayAllStop {
-			s.expiry = time.Time{}
-		}
-		if s.hasLease() {
-			waiters, s.waiters = s.waiters, nil
-			s.operations.resumeOperations(waiters)
+		for _, callback := range callbacks {
+			callback()
 		}
 	})
 }

@@ -58,12 +58,12 @@ func (e *operationEvaluator) evaluateList(o *operation) {
 	case !e.ensureLeadership(o):
 	case e.pages.isPaused(ids.Tenant(o.ListQuery.Tenant), e.now):
 		e.operations.parkOperation(o)
-	case e.lease.hasCompleteLease():
+	case e.lease.hasCompleteLease(o):
 		page, _ := e.readListPage(o.ListQuery, func(*history) bool { return true })
 		// An envelope may have entered or left the page through a tentative step.
 		location := crosssite.StepLocation{Site: e.machine.options.Site, Position: e.findLastTentativeStep(o.ListQuery, page)}
 		e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, page: page, onFinal: func() { e.operations.finishOperation(o, &Result{ListPage: page}) }})
-	case o.probeResult == nil && !e.peer.isAbsent && !e.lease.hasLease():
+	case o.probeResult == nil && !e.peer.isAbsent && !e.lease.hasLease(o):
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	default:
 		page, hasOmission := e.readListPage(o.ListQuery, func(source *history) bool { return e.isFreshWithoutLease(o, source) })
@@ -77,7 +77,7 @@ func (e *operationEvaluator) evaluateList(o *operation) {
 }
 
 func (e *operationEvaluator) isFreshWithoutLease(o *operation, source *history) bool {
-	return (source.state.IsTerminal() || e.isAuthoritative(o, source.getBirth()) || e.lease.hasLease() && !e.protocol.IsInDoubt(source.getBirth(), false)) &&
+	return (source.state.IsTerminal() || e.isAuthoritative(o, source.getBirth()) || e.lease.hasLease(o) && !e.protocol.IsInDoubt(source.getBirth(), false)) &&
 		e.protocol.IsFinal(source.getBirth(), source.getLastStep().location, e.peer.getEvidence())
 }
 

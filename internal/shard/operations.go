@@ -46,6 +46,8 @@ type operation struct {
 	isLeadershipConfirmed bool
 	// awaitsPeer means that whatever shows the operation's step at both sites is newer than the operation.
 	awaitsPeer bool
+	// earlierProbeCount is the number of probes that were sent before the operation arrived.
+	earlierProbeCount uint64
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
 	probeResult      *crosssite.Confirmation
 	pinEpoch         uint64
@@ -142,7 +144,7 @@ func (s *operationScheduler) startOperations(requested *Operations, isForwarded 
 	for index, message := range requested.Operations {
 		started := &operation{
 			Operation: message, isForwarded: isForwarded, deadline: deadline, call: call, index: index,
-			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch,
+			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch, earlierProbeCount: s.lease.probeCount,
 		}
 		copy(started.key[:], message.EnvelopeKey)
 		if site := s.machine.options.Site; message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != site {

@@ -180,13 +180,13 @@ func (g *instantGroup) VerifyFiles(files []ids.FileInfo, done func(error)) {
 
 func (*instantGroup) IsFileDoubtful(ids.FileInfo) bool { return false }
 
-func (*instantGroup) HasDoubtfulFiles() bool      { return false }
-func (*instantGroup) HasLeaderLease() bool        { return true }
-func (*instantGroup) GetPinEpoch() uint64         { return 1 }
-func (*instantGroup) ScheduleFlush(time.Duration) {}
-func (g *instantGroup) IsPeerSiteGone() bool      { return g.isPeerGone }
-func (g *instantGroup) IsFenced() bool            { return g.isFenced }
-func (*instantGroup) IsDraining() bool            { return false }
+func (*instantGroup) HasDoubtfulFiles() bool        { return false }
+func (*instantGroup) ConfirmLeadership(done func()) { done() }
+func (*instantGroup) GetPinEpoch() uint64           { return 1 }
+func (*instantGroup) ScheduleFlush(time.Duration)   {}
+func (g *instantGroup) IsPeerSiteGone() bool        { return g.isPeerGone }
+func (g *instantGroup) IsFenced() bool              { return g.isFenced }
+func (*instantGroup) IsDraining() bool              { return false }
 
 func (g *instantGroup) GetTime() time.Time { return cmp.Or(g.frozenTime, time.Now()) }
 

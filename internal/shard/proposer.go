@@ -53,12 +53,6 @@ func (p *proposer) runCallbacks() {
 	p.applied = p.applied[:0]
 }
 
-// runAsLeader runs task at a moment when this replica's state reflects everything that the group has
-// shown to anyone, or never if leadership ends first.
-func (p *proposer) runAsLeader(task func()) {
-	if p.consensus.HasLeaderLease() {
-		task()
-	} else {
-		p.consensus.ConfirmLeadership(task)
-	}
-}
+// runAsLeader runs task once this replica's state reflects everything that the group had shown to anyone
+// before the call, or never if leadership ends first.
+func (p *proposer) runAsLeader(task func()) { p.consensus.ConfirmLeadership(task) }

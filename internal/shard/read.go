@@ -54,8 +54,11 @@ func (e *operationEvaluator) evaluateRead(o *operation) {
 	if o.RecordRange != nil {
 		maxSize = RecordPageSize
 	}
+	// The first page has chosen the version, and the caller checks the later ones against its hash.
+	isLaterPage := o.RecordRange.GetLastVersion() != 0 && lastVersion <= target.getVersion() &&
+		e.protocol.IsFinal(target.getBirth(), target.steps[lastVersion-1].location, e.peer.getEvidence())
 	switch {
-	case !e.ensureFreshness(o, target):
+	case !isLaterPage && !e.ensureFreshness(o, target):
 	case afterVersion >= lastVersion || lastVersion > target.getVersion():
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonVersionUnavailable,
 			"envelope %s has no versions from %d to %d", o.key.GetID(), afterVersion+1, lastVersion))
@@ -86,7 +89,7 @@ func (e *operationEvaluator) awaitLease(o *operation) {
 
 // rejectOperation treats a rejection as a read of the state against which it was judged.
 func (e *operationEvaluator) rejectOperation(o *operation, target *history, rejection *problem.Error) {
-	if !target.exists() && e.protocol.MayPeerRestore(target.key.GetOrigin()) && !e.lease.hasLease() {
+	if !target.exists() && e.protocol.MayPeerRestore(target.key.GetOrigin()) && !e.lease.hasLease(o) {
 		e.awaitLease(o)
 	} else if e.ensureFreshness(o, target) {
 		e.operations.awaitFinality(o, target, target.getVersion(), func() { e.operations.failOperation(o, rejection) })
@@ -96,7 +99,7 @@ func (e *operationEvaluator) rejectOperation(o *operation, target *history, reje
 // ensureLeadership reports whether this replica's state includes everything that this site had shown
 // when the operation arrived. If not, it resumes the operation once that is certain.
 func (e *operationEvaluator) ensureLeadership(o *operation) bool {
-	if o.isLeadershipConfirmed || e.environment.HasLeaderLease() {
+	if o.isLeadershipConfirmed {
 		return true
 	}
 	resume := e.operations.awaitSuccess(o, func() { o.isLeadershipConfirmed = true })
@@ -125,7 +128,7 @@ func (e *operationEvaluator) ensureFreshness(o *operation, target *history) bool
 	}
 	birth := target.getBirth()
 	isHome := e.protocol.GetHome(birth) == e.machine.options.Site
-	if e.isAuthoritative(o, birth) || (birth.IsCoveredByPartialLease() || !e.lease.isPartial) && e.lease.hasLease() {
+	if e.isAuthoritative(o, birth) || (birth.IsCoveredByPartialLease() || !e.lease.isPartial) && e.lease.hasLease(o) {
 		return true
 	}
 	switch {

@@ -35,7 +35,10 @@ func TestOriginDeniesNoEnvelopeThatItsPeerMayHaveRestored(t *testing.T) {
 	}{{0, true}, {1, false}, {1, true}} {
 		pair := newSitePair(t)
 		origin := pair.groups[ids.SiteA].replicas[0].leader
-		origin.protocol.OwnWatermark, origin.lease.expiry, origin.lease.isProbing = test.watermark, time.Time{}, test.isPeerSilent
+		origin.protocol.OwnWatermark = test.watermark
+		if test.isPeerSilent {
+			origin.lease.inFlightProbeCount = maxProbesInFlight
+		}
 		for _, call := range [][]byte{read, encodeWriteCall(action)} {
 			if results := pair.submitCall(ids.SiteA, call); test.watermark != 0 && test.isPeerSilent {
 				require.Empty(t, results)

@@ -20,7 +20,7 @@ const (
 func (e *operationEvaluator) evaluateWrite(o *operation) {
 	o.isCreateForPeer = false
 	isNewCreate := isCreate(o.Request) && o.Kind == OperationKind_OPERATION_KIND_WRITE && !o.hasBeenProposed
-	if isNewCreate && !o.mayExistAtPeer && o.MissingFileHash == nil && e.hasLeaseForCreates() {
+	if isNewCreate && !o.mayExistAtPeer && o.MissingFileHash == nil && e.hasLeaseForCreates(o) {
 		// The key is almost always new, and it is looked up when the command applies.
 		e.appendRequest(o, nil)
 		return

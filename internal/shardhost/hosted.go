@@ -94,8 +94,6 @@ func (r *hostedReplica) Propose(command []byte) {
 	r.group.Propose(command)
 }
 
-func (r *hostedReplica) HasLeaderLease() bool { return r.group.HasLease() }
-
 func (r *hostedReplica) ConfirmLeadership(done func()) {
 	r.group.ConfirmLeadership(func(isConfirmed bool) {
 		if isConfirmed {

@@ -11,7 +11,7 @@ import (
 func (h *Host) ListMirrors(ctx context.Context) []coverage.Mirror {
 	mirrors, _ := collectFromReplicas(ctx, h, (*shard.Replica).IsSeeded, func(hosted *hostedReplica, done func(coverage.Mirror)) {
 		describeMirror := func(isLeadershipConfirmed bool) { done(hosted.replica.DescribeMirror(isLeadershipConfirmed)) }
-		if hosted.replica.DescribeMirror(true).IsDeclaredDestroyed {
+		if mirror := hosted.replica.DescribeMirror(true); mirror.HasTakeover || mirror.IsDeclaredDestroyed {
 			hosted.group.ConfirmLeadership(describeMirror)
 		} else {
 			describeMirror(false)

@@ -54,14 +54,12 @@ func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey) (isRefere
 	return isReferenced, shards, errors.Join(err, iterator.Close())
 }
 
-// collectReferenceIndexes runs a task only on leaders without a token or a lease, and omits those that outlast ctx.
+// collectReferenceIndexes confirms the leadership of each leader, and omits those that outlast ctx.
 func (h *Host) collectReferenceIndexes(ctx context.Context) (indexes []referenceIndex) {
 	replicas, pendingCount := h.listReplicas(), 0
 	prepared := make(chan referenceIndex, len(replicas))
 	for _, hosted := range replicas {
-		if token := hosted.references.token.Load(); token != 0 && hosted.group.HasPublishedLease() {
-			indexes = append(indexes, referenceIndex{hosted, token})
-		} else if hosted.group.GetLeader() == h.router.self && hosted.group.Do(func() { hosted.prepareReferenceIndex(prepared) }) {
+		if hosted.group.GetLeader() == h.router.self && hosted.group.Do(func() { hosted.prepareReferenceIndex(prepared) }) {
 			pendingCount++
 		}
 	}

@@ -165,6 +165,10 @@ func crashProcess(s *site, duration time.Duration) {
 // pauseProcess usually replaces a paused leader, which goes on for a moment after it resumes.
 func (w *world) pauseProcess(p *process, duration time.Duration) {
 	w.writeTrace("%s pauses for %v", p, duration)
+	if w.drawBool(0.5) {
+		// The clock stops too.
+		p.clockOrigin = p.clockOrigin.Add(min(max(p.pauseEndTime, w.now)-(w.now+duration), 0))
+	}
 	p.pauseEndTime = max(p.pauseEndTime, w.now+duration)
 	if p.leader == p && w.drawBool(0.7) {
 		p.startElection(duration + w.drawDuration(time.Millisecond, 200*time.Millisecond))

@@ -176,10 +176,6 @@ func (p *process) Propose(command []byte) {
 	}
 }
 
-func (p *process) HasLeaderLease() bool {
-	return p.isCurrentLeader() && !p.drawBool(p.profile.leaderLeaseMissRate)
-}
-
 func (p *process) ConfirmLeadership(done func()) {
 	term := p.term
 	p.schedule(max(p.nextCommitTime-p.now, p.drawQuorumDelay()), func() {

@@ -23,7 +23,7 @@ const (
 type profile struct {
 	faultPhaseDuration, faultInterval, maxFaultDuration, requestInterval time.Duration
 	lossRate, delayRate, repeatRate                                      float64
-	slowCommitRate, leaderLeaseMissRate, eventPauseRate                  float64
+	slowCommitRate, eventPauseRate                                       float64
 	// faults is nil for a random subset of all faults.
 	faults []fault
 	// triggerRate is the probability of a fault right after a rare state change.
@@ -76,7 +76,6 @@ func drawGeneralProfile(s *scheduler) profile {
 		delayRate:           drawElement(s, 0, 0.01, 0.05, 0.2),
 		repeatRate:          drawElement(s, 0, 0.02, 0.2),
 		slowCommitRate:      drawElement(s, 0, 0.02, 0.2),
-		leaderLeaseMissRate: drawElement(s, 0, 0.1, 0.9),
 		eventPauseRate:      drawElement(s, 0, 0, 0.0005),
 		triggerRate:         drawElement(s, 0, 0.05, 0.5),
 		declarationInterval: drawElement(s, 200*time.Millisecond, 2*time.Second),

@@ -176,6 +176,14 @@ func TestLeasesDoNotSurviveSuspension(t *testing.T) {
 	}
 }
 
+func stopAllClocks(pause time.Duration) clockOffsets { return clockOffsets{-pause, -pause, -pause} }
+
+func TestLeasesDoNotSurviveASuspensionOfAllClocks(t *testing.T) {
+	f := startClockFixture(t)
+	f.sealDuringSuspension("a", siteANodes, "b", stopAllClocks)
+	f.sealDuringSuspension("a1", siteANodes[:1], "a2", stopAllClocks)
+}
+
 func TestReadsWithoutLeasesNeedNoClock(t *testing.T) {
 	f := startClockFixture(t)
 	for _, node := range siteANodes {
@@ -186,7 +194,6 @@ func TestReadsWithoutLeasesNeedNoClock(t *testing.T) {
 		require.NoError(t, atomicfile.WriteJSON(path, settings, atomicfile.NoSync))
 	}
 	f.restartInTurn(siteANodes...)
-	stopAllClocks := func(pause time.Duration) clockOffsets { return clockOffsets{-pause, -pause, -pause} }
 	f.sealDuringSuspension("a", siteANodes, "b", stopAllClocks)
 	f.sealDuringSuspension("a1", siteANodes[:1], "a2", stopAllClocks)
 }

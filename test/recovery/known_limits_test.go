@@ -90,9 +90,3 @@ func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
 		}
 	}
 }
-
-func TestLeasesDoNotSurviveASuspensionOfAllClocks(t *testing.T) {
-	knownbug.ExpectFailure(t, "U4")
-	f := startClockFixture(t)
-	f.sealDuringSuspension("a", siteANodes, "b", func(pause time.Duration) clockOffsets { return clockOffsets{-pause, -pause, -pause} })
-}
