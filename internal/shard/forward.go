@@ -50,6 +50,8 @@ func (f *forwarder) forwardOperation(o *operation) {
 		f.operations.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous})
 	case f.peer.isOutOfService():
 		f.operations.awaitHandoff(o)
+	case !f.operations.evaluator.ensureLeadership(o):
+		// The call's report then replaces a probe of the home.
 	default:
 		f.forwardQueue = append(f.forwardQueue, o.suspend())
 		if o.mayWriteAtPeer() {

@@ -141,7 +141,7 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 		return
 	}
 	if !isFromPeer {
-		l.operations.startOperations(call.Operations, false, reply)
+		l.operations.startOperations(call.Operations, false, nil, reply)
 		return
 	}
 	replyWithReport := l.trackPeerCall(reply)
@@ -161,7 +161,7 @@ func (l *leader) handleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 	case call.IsProbe:
 		l.lease.handleProbe(replyWithReport)
 	default:
-		l.operations.startOperations(call.Operations, true, replyWithReport)
+		l.operations.startOperations(call.Operations, true, call.Report, replyWithReport)
 	}
 }
 

@@ -48,6 +48,7 @@ func (g *distantGroup) startOperation(requested *Operation) (getResult func() *R
 
 func newGroupWithEnvelope(t *testing.T) *distantGroup {
 	group := newDistantGroup(t)
+	group.leader.lease.requestProbe() // Measures the round trip.
 	hasReceipt := group.startCreate(0, "title")
 	group.runRoundTrips(2)
 	require.True(t, hasReceipt())

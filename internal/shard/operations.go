@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -46,6 +47,8 @@ type operation struct {
 	isLeadershipConfirmed bool
 	// awaitsPeer means that whatever shows the operation's step at both sites is newer than the operation.
 	awaitsPeer bool
+	// callerConfirmation is that of a peer which confirmed its leadership before it forwarded the operation, or nil.
+	callerConfirmation *crosssite.Confirmation
 	// earlierProbeCount is the number of probes that were sent before the operation arrived.
 	earlierProbeCount uint64
 	// probeResult is the peer's answer to a probe that was sent after the operation arrived.
@@ -131,7 +134,7 @@ type operationScheduler struct {
 	unparkTime      time.Time
 }
 
-func (s *operationScheduler) startOperations(requested *Operations, isForwarded bool, reply func(*Reply)) {
+func (s *operationScheduler) startOperations(requested *Operations, isForwarded bool, callerReport *Report, reply func(*Reply)) {
 	count := len(requested.GetOperations())
 	if count == 0 || slices.ContainsFunc(requested.Operations, isMalformed) {
 		reply(&Reply{IsRefused: true})
@@ -145,6 +148,9 @@ func (s *operationScheduler) startOperations(requested *Operations, isForwarded 
 		started := &operation{
 			Operation: message, isForwarded: isForwarded, deadline: deadline, call: call, index: index,
 			isAmbiguous: message.IsAmbiguous, pinEpoch: message.PinEpoch, earlierProbeCount: s.lease.probeCount,
+		}
+		if clusterversion.Version(callerReport.GetClusterVersion()) >= clusterversion.RevisedRules {
+			started.callerConfirmation = callerReport.Confirmation
 		}
 		copy(started.key[:], message.EnvelopeKey)
 		if site := s.machine.options.Site; message.Kind == OperationKind_OPERATION_KIND_WRITE && isCreate(message.Request) && started.key.GetOrigin() != site {

@@ -113,8 +113,9 @@ func (e *operationEvaluator) isAuthoritative(o *operation, birth crosssite.Birth
 	if e.protocol.IsInDoubt(birth, false) {
 		return false
 	}
+	confirmation := cmp.Or(o.probeResult, o.callerConfirmation)
 	return e.protocol.CanReadWithoutPeer(birth) ||
-		e.protocol.GetHome(birth) == e.machine.options.Site && o.probeResult != nil && e.protocol.CanAccept(o.probeResult)
+		e.protocol.GetHome(birth) == e.machine.options.Site && confirmation != nil && e.protocol.CanAccept(confirmation)
 }
 
 // ensureFreshness reports whether target includes every step that was final at either site when the
