@@ -7,7 +7,7 @@
 **Cause.** Substitutes deleted their copies without passing on the new upload time. A node that left a list in a move had the same gap.
 
 **Fix.** A handoff sends each file's age to the replicas before it deletes, and keeps a copy that was renewed since. The last pass of a move reads the ages of the leaving nodes.
-The catch-up still renews nothing: a round asks both sites, and a rebuilt site has new times.
+That the catch-up renewed nothing was a further bug, [FL1](bug-upload-time-at-one-site.md).
 
 **Rerun.** `repeated-upload-deleted-in-grace-period.py` passes with 0 of 111.
 

@@ -133,7 +133,7 @@ func (f *BacklogFetcher) Drain(ctx context.Context, files []ids.FileInfo) []serv
 			failures.addFiles(page...)
 			continue
 		}
-		locations, err := f.quorum.runQuery(ctx, queryOptions{mode: modePin, trustsIndex: true, keys: getKeys(page)})
+		locations, err := f.quorum.runQuery(ctx, queryOptions{mode: modePin, trustsIndex: true, renewsUpload: true, keys: getKeys(page)})
 		if err != nil {
 			failures.addFiles(page...)
 			continue

@@ -14,14 +14,14 @@ type requestServer struct {
 	quorum *QuorumClient
 }
 
-// handleLookUp gives a node of the peer site a size only for a file that is durable and pinned here.
+// handleLookUp gives a node of the peer site a size only for a file that is durable, pinned and renewed here.
 func (s *requestServer) handleLookUp(request *transport.Request) {
 	decoded, err := decodeLookup(request.Payload)
 	switch {
 	case err != nil:
 		request.Fail(err)
 	case s.isPeer(request.From):
-		s.quorum.startQuery(queryOptions{mode: modePin, keys: decoded.keys}, func(locations []location) {
+		s.quorum.startQuery(queryOptions{mode: modePin, renewsUpload: true, keys: decoded.keys}, func(locations []location) {
 			answers := make([]answer, len(locations))
 			for index := range locations {
 				answers[index] = answerUnknown

@@ -68,12 +68,13 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 			return err
 		}
 	}
-	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
-	if err != nil {
+	pushTime := r.options.Packs.GetTime()
+	if err := r.pushUploadTimes(ctx, state.replicas, candidates); err != nil {
 		return err
 	}
-	pushTime := r.options.Packs.GetTime()
-	if err := r.pushUploadTimes(ctx, state.replicas, evictable); err != nil {
+	// The pins come second, because a replica ignores the upload time of a file that it has just deleted.
+	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
+	if err != nil {
 		return err
 	}
 	for _, file := range evictable {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
@@ -24,6 +25,8 @@ type queryOptions struct {
 	keys []ids.FileKey
 	// trustsIndex lets modePin count copies without reading them. No receipt may depend on its result.
 	trustsIndex bool
+	// renewsUpload makes modePin restart the grace period, as the write would that a positive result replaces.
+	renewsUpload bool
 	// arrivalWait is the time for which nodes wait for files that are in flight.
 	arrivalWait time.Duration
 	// extraAskCount is the number of nodes that are asked at once beyond the fewest.
@@ -95,7 +98,7 @@ func (c *QuorumClient) startQuery(options queryOptions, done func([]location)) {
 		// During a move a copy can be on any member, but only the list's copies are sure to be kept.
 		if group := &files.Groups[key.GetGroup()]; options.mode != modePin {
 			state.order = c.selector.orderReadNodes(group.GetMembers())
-		} else if size, isFound := c.sitePins.getSize(key, sent.epoch); isFound {
+		} else if size, isFound := c.sitePins.getSize(key, sent.epoch); isFound && !options.renewsUpload {
 			state.size, state.holderCount = size, writeQuorum
 		} else {
 			state.order = c.selector.orderNodes(group.Nodes)
@@ -218,6 +221,7 @@ func (q *query) finishAndUnlock() {
 func (q *query) buildLookup(batch *queryBatch) lookup {
 	request := lookup{mode: q.mode, stamp: q.stamp, keys: q.keys}
 	request.checksBytes = q.mode == modePin && !q.trustsIndex && q.quorum.Coverage.isEnabled()
+	request.renewsUpload = q.renewsUpload && q.quorum.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules)
 	request.waitMilliseconds = uint16(max(q.arrivalWait-batch.startTime.Sub(q.startTime), 0).Milliseconds())
 	if len(batch.keyIndexes) < len(q.keys) {
 		request.keys = make([]ids.FileKey, len(batch.keyIndexes))

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -71,6 +72,12 @@ func (r *LocalReplica) verifyLocal(key ids.FileKey, startTime time.Time) (info p
 // lookUpLocal may read the disk. It ignores request.waitMilliseconds.
 func (r *LocalReplica) lookUpLocal(request lookup) []answer {
 	answers, startTime := make([]answer, len(request.keys)), time.Now()
+	if request.renewsUpload {
+		if err := r.renewHeldFiles(request.keys); err != nil {
+			slog.Warn("renewal of upload times failed", "error", err)
+			return slices.Repeat([]answer{answerUnknown}, len(request.keys))
+		}
+	}
 	for index, key := range request.keys {
 		var info pack.Info
 		var err error
@@ -89,7 +96,7 @@ func (r *LocalReplica) lookUpLocal(request lookup) []answer {
 
 // lookUpRecent answers a modePin lookup from memory, or returns nil.
 func (r *LocalReplica) lookUpRecent(request lookup) []answer {
-	if request.mode != modePin {
+	if request.mode != modePin || request.renewsUpload {
 		return nil
 	}
 	answers := make([]answer, len(request.keys))

@@ -32,7 +32,7 @@ func (w *siteWrite) repeatAndUnlock(isMoved bool) {
 
 // copyFromHolder usually finds that enough of the nodes that have stored the file are still in its list.
 func (w *siteWrite) copyFromHolder(ctx context.Context) error {
-	locations, err := w.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: []ids.FileKey{w.key}})
+	locations, err := w.quorum.runQuery(ctx, queryOptions{mode: modePin, renewsUpload: true, keys: []ids.FileKey{w.key}})
 	if err != nil || locations[0].isDurable() {
 		return err
 	}

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -24,6 +25,20 @@ func (r *LocalReplica) renewFiles(files []*ListedFile) error {
 		copies[index] = pack.Copy{Key: ids.FileKey(file.Key), Info: pack.Info{UploadTime: now.Add(-max(file.getAge(), 0))}}
 	}
 	return r.options.Packs.RenewFiles(copies)
+}
+
+// renewHeldFiles restarts the grace period of those of keys that this node holds.
+func (r *LocalReplica) renewHeldFiles(keys []ids.FileKey) error {
+	var held []*ListedFile
+	for _, key := range keys {
+		if _, err := r.options.Packs.Stat(key); !errors.Is(err, pack.ErrNotFound) {
+			held = append(held, &ListedFile{Key: key[:]})
+		}
+	}
+	if len(held) == 0 {
+		return nil
+	}
+	return r.renewFiles(held)
 }
 
 func (r *LocalReplica) serveRenewal(_ context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {

@@ -54,3 +54,42 @@ func TestMoveTakesTheUploadTimesOfALeavingNode(t *testing.T) {
 	c.advanceMove()
 	c.requireRecentUpload(file, replicas...)
 }
+
+// requireRenewedQuorum requires a recent upload time on a write quorum of site.
+func (c *testCluster) requireRenewedQuorum(site ids.Site, file testFile) {
+	renewedCount := 0
+	for _, node := range c.getHolders(site, file) {
+		packs := c.nodes[node].packs
+		if info, err := packs.Stat(file.Key); err == nil && packs.GetTime().Sub(info.UploadTime) < oldUploadAge {
+			renewedCount++
+		}
+	}
+	require.GreaterOrEqual(c.tb, renewedCount, writeQuorum)
+}
+
+func TestTransferThatFindsOldCopiesRenewsTheUploadTime(t *testing.T) {
+	for name, transferFile := range map[string]func(*testCluster, testFile){
+		"catch-up": func(c *testCluster, file testFile) {
+			require.Empty(c.tb, c.getNode(ids.SiteB, 1).Backlog.Drain(c.ctx, getInfos(file)))
+		},
+		"push": func(c *testCluster, file testFile) {
+			require.NoError(c.tb, c.getNode(ids.SiteA, 1).Peer.Push(c.ctx, getInfos(file)))
+		},
+		"write that reached one node": func(c *testCluster, file testFile) {
+			node := c.getNode(ids.SiteB, 1)
+			write := &siteWrite{quorum: node.Quorum, writeHeader: writeHeader{key: file.Key}, size: file.Size, holder: node.self}
+			require.NoError(c.tb, write.copyFromHolder(c.ctx))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 3)
+			file := c.newFile(maxDirectPushBytes + 1)
+			c.waitForAuthority()
+			c.putAgedCopies(file, oldUploadAge, c.siteNodes[ids.SiteB]...)
+			c.putAgedCopies(file, 0, c.siteNodes[ids.SiteA]...)
+			transferFile(c, file)
+			c.requireRenewedQuorum(ids.SiteB, file)
+		})
+	}
+}

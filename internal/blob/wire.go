@@ -127,6 +127,8 @@ type lookup struct {
 	mode lookupMode
 	// checksBytes makes modePin confirm only an intact copy. It needs cluster version 2.
 	checksBytes bool
+	// renewsUpload makes modePin restart the grace period of a held copy. It needs cluster version 3.
+	renewsUpload bool
 	stamp
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
 	waitMilliseconds uint16
@@ -135,14 +137,18 @@ type lookup struct {
 
 const (
 	lookupHeaderSize = 1 + stampSize + 2
-	// checksBytesFlag shares the first byte with the mode.
-	checksBytesFlag = 0x80
+	// The flags share the first byte with the mode.
+	checksBytesFlag  = 0x80
+	renewsUploadFlag = 0x40
 )
 
 func encodeLookup(request lookup) []byte {
 	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength), byte(request.mode))
 	if request.checksBytes {
 		payload[0] |= checksBytesFlag
+	}
+	if request.renewsUpload {
+		payload[0] |= renewsUploadFlag
 	}
 	payload = binary.BigEndian.AppendUint16(appendStamp(payload, request.stamp), request.waitMilliseconds)
 	for index := range request.keys {
@@ -156,7 +162,8 @@ func decodeLookup(payload []byte) (lookup, error) {
 		return lookup{}, fmt.Errorf("lookup has invalid length %d", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0] &^ checksBytesFlag), checksBytes: payload[0]&checksBytesFlag != 0, stamp: decodeStamp(payload[1:]),
+		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag)), stamp: decodeStamp(payload[1:]),
+		checksBytes: payload[0]&checksBytesFlag != 0, renewsUpload: payload[0]&renewsUploadFlag != 0,
 		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
 	}
