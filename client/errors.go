@@ -48,6 +48,7 @@ const (
 	reasonFenced          = "fenced"
 	reasonHomeUnreachable = "home_unreachable"
 	reasonKeyInDoubt      = "key_in_doubt"
+	reasonOutcomeUnknown  = "outcome_unknown"
 )
 
 // Problem is an error response (RFC 9457).

@@ -37,6 +37,9 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	if problem, ok := errors.AsType[*Problem](err); ok && call.isAdminWrite() && problem.isDefinite() && call.outcome.isUnknown {
 		return &WriteError{Err: err, IsOutcomeUnknown: true}
 	}
+	if earlier := call.outcome.unconfirmedAttempt; err != nil && call.isAdminWrite() && earlier != nil && !errors.Is(err, earlier) {
+		return fmt.Errorf("%w; then: %w", earlier, err)
+	}
 	return err
 }
 

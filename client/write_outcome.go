@@ -29,13 +29,19 @@ func parseTenant(token string) string {
 // writeOutcome is what the failed attempts of a write may have done.
 type writeOutcome struct {
 	isUnknown bool
+	// unconfirmedAttempt is the latest answer with reasonOutcomeUnknown, or nil.
+	unconfirmedAttempt error
 	// sites holds the sites that may have applied an attempt, or may still apply it.
 	sites []*sitePool
 }
 
 // recordFailure takes the error of an attempt that site may have received.
 func (o *writeOutcome) recordFailure(site *sitePool, err error) {
-	if problem, ok := errors.AsType[*Problem](err); ok && !isCallbackError(err) && problem.isDefinite() {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if isProblem && problem.Reason == reasonOutcomeUnknown {
+		o.unconfirmedAttempt = problem
+	}
+	if isProblem && !isCallbackError(err) && problem.isDefinite() {
 		o.isUnknown = o.isUnknown || problem.Reason == reasonKeyInDoubt
 		return
 	}

@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/commanddeadline"
+	"serafin.example/store/internal/problem"
 )
 
 const (
@@ -64,6 +65,9 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 	return commanddeadline.SendRequest(request.Context(), request, c.http.Do)
 }
 
+// ErrOutcomeUnknown is in the error of a request that a node has proposed, and that can still take effect.
+var ErrOutcomeUnknown = errors.New("the outcome is unknown")
+
 // CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
 func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body any) (*T, error) {
 	method, payload := http.MethodGet, &bytes.Buffer{}
@@ -92,11 +96,15 @@ func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body 
 		return result, nil
 	}
 	var document struct {
-		Detail      string `json:"detail"`
-		IsRetryable bool   `json:"retryable"`
+		Detail      string         `json:"detail"`
+		Reason      problem.Reason `json:"reason"`
+		IsRetryable bool           `json:"retryable"`
 	}
 	if json.NewDecoder(response.Body).Decode(&document) == nil && !document.IsRetryable && document.Detail != "" {
 		return nil, &refusalError{response.StatusCode, document.Detail}
+	}
+	if document.Reason == problem.ReasonOutcomeUnknown {
+		return nil, fmt.Errorf("%w: %s answered %s: %s", ErrOutcomeUnknown, baseURL, response.Status, document.Detail)
 	}
 	return nil, fmt.Errorf("%s answered %s: %s", baseURL, response.Status, document.Detail)
 }

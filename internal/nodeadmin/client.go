@@ -46,10 +46,7 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 		if err == nil || adminclient.IsRefusal(err) {
 			return result, err
 		}
-		// A running node's answer names the cause, so a dead node's connection error must not replace it.
-		if reportedErr == nil || errors.As(reportedErr, new(*url.Error)) || !errors.As(err, new(*url.Error)) {
-			reportedErr = err
-		}
+		reportedErr = chooseReportedError(reportedErr, err)
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
 		}
@@ -57,6 +54,14 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 			return nil, err
 		}
 	}
+}
+
+// chooseReportedError prefers an unknown outcome, and then a running node's answer to a dead node's connection error.
+func chooseReportedError(earlier, latest error) error {
+	if errors.Is(earlier, adminclient.ErrOutcomeUnknown) || earlier != nil && !errors.As(earlier, new(*url.Error)) && errors.As(latest, new(*url.Error)) {
+		return earlier
+	}
+	return latest
 }
 
 // ListNodes describes the nodes of site.

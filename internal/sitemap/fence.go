@@ -17,6 +17,9 @@ import (
 //
 // From cluster version 2, the value that FenceProposal already has serves as the proposal, so that a proposal
 // that commits late does not end a pendingFence. A deleted proposal therefore leaves a new random value.
+//
+// A pendingFence outlasts a consent that had begun before it. The peer's proposal precedes that consent, so the consent
+// that the peer gave to the pendingFence has deleted it.
 
 var (
 	errFenced            = errors.New("the site is fenced")
@@ -40,22 +43,31 @@ const (
 // ConsentToPeerFence, called after it began, has succeeded at the peer site.
 func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsent func(context.Context) error) error {
 	if m.needsPendingFence() {
-		record := m.cache.getRecord()
+		record, err := m.fetchFenceBase(ctx)
+		if err != nil {
+			return err
+		}
+		if cause != CauseOperator && m.isFenced(record) {
+			return errFenced
+		}
 		if err := requestConsent(ctx); err != nil {
 			return err
 		}
 		return m.setPendingFence(ctx, record, cause)
 	}
-	proposal, err := m.setFenceProposal(ctx, !m.options.Recovery.IsVerificationActive())
+	proposal, err := m.setFenceProposal(ctx)
 	if err != nil {
 		return err
 	}
 	if err := requestConsent(ctx); err != nil {
 		return err
 	}
-	return m.changeMap(ctx, "fence the site", func(successor *MapRecord) error {
+	return m.changeMode(ctx, "fence the site", func(successor *MapRecord) error {
 		if successor.FenceProposal != proposal {
 			return errProposalWithdrawn
+		}
+		if cause != CauseOperator && m.isFenced(successor) {
+			return errFenced
 		}
 		successor.setFence(cause)
 		return nil
@@ -65,24 +77,37 @@ func (m *Manager) FenceSelf(ctx context.Context, cause FenceCause, requestConsen
 // RenewFence gives the fence of a site that is fenced already CauseOperator.
 func (m *Manager) RenewFence(ctx context.Context) error {
 	if m.needsPendingFence() {
-		return m.setPendingFence(ctx, m.cache.getRecord(), CauseOperator)
+		record, err := m.fetchFenceBase(ctx)
+		if err != nil {
+			return err
+		}
+		return m.setPendingFence(ctx, record, CauseOperator)
 	}
 	return m.SetSiteMode(ctx, service.ModeFenced)
 }
 
 // ConsentToPeerFence fails if this site is fenced, and otherwise aborts a FenceSelf that is in progress here.
 func (m *Manager) ConsentToPeerFence(ctx context.Context) error {
-	_, err := m.setFenceProposal(ctx, true)
-	return err
-}
-
-func (m *Manager) setFenceProposal(ctx context.Context, needsNewValue bool) (proposal uint64, err error) {
-	err = m.changeMap(ctx, "set the proposal to fence the site", func(successor *MapRecord) error {
-		if successor.Mode == string(service.ModeFenced) || m.cache.getMap().pendingFence != nil {
+	return m.changeMode(ctx, "consent to the fence of the other site", func(successor *MapRecord) error {
+		if m.isFenced(successor) {
 			return errFenced
 		}
-		if needsNewValue {
-			successor.FenceProposal = rand.Uint64()
+		successor.replaceFenceProposal()
+		return nil
+	})
+}
+
+func (m *Manager) isFenced(record *MapRecord) bool {
+	return record.Mode == string(service.ModeFenced) || m.cache.getMap().pendingFence != nil
+}
+
+func (m *Manager) setFenceProposal(ctx context.Context) (proposal uint64, err error) {
+	err = m.changeMap(ctx, "set the proposal to fence the site", func(successor *MapRecord) error {
+		if m.isFenced(successor) {
+			return errFenced
+		}
+		if !m.options.Recovery.IsVerificationActive() {
+			successor.replaceFenceProposal()
 		}
 		proposal = successor.FenceProposal
 		return nil
@@ -93,8 +118,8 @@ func (m *Manager) setFenceProposal(ctx context.Context, needsNewValue bool) (pro
 // ResumeAfterSpaceFence restores the mode that preceded a fence with CauseNoSpace. It fails if an
 // operator has set a mode since.
 func (m *Manager) ResumeAfterSpaceFence(ctx context.Context) error {
-	return m.changeMap(ctx, "resume the site", func(successor *MapRecord) error {
-		if successor.ModeAfterSpaceFence == "" {
+	return m.changeMode(ctx, "resume the site", func(successor *MapRecord) error {
+		if successor.ModeAfterSpaceFence == "" || m.cache.getMap().pendingFence != nil {
 			return errNotFencedForSpace
 		}
 		successor.setMode(service.SiteMode(successor.ModeAfterSpaceFence))
@@ -108,7 +133,12 @@ func (m *Map) IsFencedForSpace() bool {
 }
 
 func (r *MapRecord) setMode(mode service.SiteMode) {
-	r.Mode, r.FenceProposal, r.ModeAfterSpaceFence, r.IsFencedForQuorums = string(mode), rand.Uint64(), "", false
+	r.Mode, r.ModeAfterSpaceFence, r.IsFencedForQuorums = string(mode), "", false
+	r.replaceFenceProposal()
+}
+
+func (r *MapRecord) replaceFenceProposal() {
+	r.FenceProposal, r.FenceProposalVersion = rand.Uint64(), r.Version
 }
 
 func (r *MapRecord) setFence(cause FenceCause) {

@@ -11,7 +11,6 @@ import (
 	"serafin.example/store/internal/commanddeadline"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/service"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestSitesNeverBothFenceThemselves(t *testing.T) {
@@ -96,7 +95,6 @@ func TestLateProposalDoesNotEndAPendingFence(t *testing.T) {
 }
 
 func TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence(t *testing.T) {
-	knownbug.ExpectFailure(t, "FE5")
 	site := startHealthySite(t, 5)
 	manager := site.nodes[3].manager
 	site.crashNodes(1, 2)
@@ -124,7 +122,6 @@ func TestDrainDoesNotEndAFence(t *testing.T) {
 }
 
 func TestProposedCommandDoesNotCommitAfterItsDeadline(t *testing.T) {
-	knownbug.ExpectFailure(t, "FE4")
 	site := startHealthySite(t, 3)
 	site.waitUntil(site.checkPreferredLeaders)
 	replicas := site.getRecord().MapGroup.getNodes()

@@ -40,14 +40,15 @@ func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 
 func (m *Manager) registerHandlers() {
 	for method, handle := range map[transport.Method]func(context.Context, *transport.Request) ([]byte, error){
-		methodGetNodeState:     m.handleGetNodeState,
-		methodInstallFence:     m.handleInstallFence,
-		methodGetMap:           m.handleGetMap,
-		methodInstallMap:       m.handleInstallMap,
-		methodProposeMap:       m.handleProposeMap,
-		methodGetReplicaStates: m.handleGetReplicaStates,
-		methodGetReport:        m.handleGetReport,
-		methodRequestRecovery:  m.handleRequestRecovery,
+		methodGetNodeState:      m.handleGetNodeState,
+		methodInstallFence:      m.handleInstallFence,
+		methodPrepareModeChange: m.handlePrepareModeChange,
+		methodGetMap:            m.handleGetMap,
+		methodInstallMap:        m.handleInstallMap,
+		methodProposeMap:        m.handleProposeMap,
+		methodGetReplicaStates:  m.handleGetReplicaStates,
+		methodGetReport:         m.handleGetReport,
+		methodRequestRecovery:   m.handleRequestRecovery,
 	} {
 		m.options.Transport.Handle(method, transport.ScopeSite, func(request *transport.Request) {
 			isStarted := m.startTask(func() {

@@ -15,13 +15,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"serafin.example/store/internal/commanddeadline"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
@@ -36,10 +36,7 @@ import (
 // GroupID is the id of the site map's Raft group.
 const GroupID multiraft.GroupID = 1 << 31
 
-var (
-	errClosed         = errors.New("site map manager is closed")
-	errCommandExpired = problem.Unavailablef(problem.ReasonTimeout, "the time in header %s passed before the site map was changed", commanddeadline.HeaderName)
-)
+var errClosed = errors.New("site map manager is closed")
 
 // Options configures a Manager.
 type Options struct {
@@ -216,12 +213,12 @@ func (m *Manager) newNotifier() func(context.Context) time.Duration {
 }
 
 // SetSiteMode returns nil once mode is committed and in this node's map. It retries until ctx ends,
-// and after an error the change may still take effect.
+// and after an error with problem.ReasonOutcomeUnknown the change may still take effect.
 func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
 	if err := validateSiteMode(mode); err != nil {
 		return err
 	}
-	return m.changeMap(ctx, fmt.Sprintf("set site mode %q", mode), func(successor *MapRecord) error {
+	return m.changeMode(ctx, fmt.Sprintf("set site mode %q", mode), func(successor *MapRecord) error {
 		if mode == service.ModeDraining && m.cache.getMap().GetSiteMode() == service.ModeFenced {
 			return problem.Errorf(problem.InvalidTransition, "site %[1]s is fenced, and a drain would end the fence; run 'serafin site resume %[1]s' first", m.self.GetSite())
 		}
@@ -230,31 +227,9 @@ func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error 
 	})
 }
 
-// changeMap applies change to the newest map until the result is committed, change fails or ctx ends.
-// A change without effect is committed too, because the cached map may be obsolete.
-func (m *Manager) changeMap(ctx context.Context, description string, change func(successor *MapRecord) error) error {
-	if !m.isAdmitted.Load() {
-		return errNotAdmitted
-	}
-	for m.lifetime.Err() == nil {
-		successor := m.cache.getRecord().newSuccessor()
-		if err := change(successor); err != nil {
-			return err
-		}
-		// After this check, any later command takes the version of successor first.
-		if commanddeadline.HasExpired(ctx) {
-			return errCommandExpired
-		}
-		err := m.commitMap(ctx, successor)
-		if err == nil {
-			return nil
-		}
-		if !waitForWake(ctx, nil, m.getRetryDelay()) {
-			return fmt.Errorf("%s: %w: %w", description, ctx.Err(), err)
-		}
-	}
-	return errClosed
-}
-
 // isUp is true for this node even before it reports that it is ready.
 func (m *Manager) isUp(node ids.NodeID) bool { return node == m.self || m.options.Liveness.IsUp(node) }
+
+func (m *Manager) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) })
+}

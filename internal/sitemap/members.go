@@ -34,13 +34,13 @@ func (m *Manager) publishRoster() {
 	}
 }
 
-// changeMembers is changeMap, but fails at once if the site map's group has no majority.
+// changeMembers is runCommand, but fails at once if the site map's group has no majority.
 func (m *Manager) changeMembers(ctx context.Context, description string, change func(successor *MapRecord) error) error {
 	if group := m.cache.getRecord().GetMapGroup(); group != nil && m.isAdmitted.Load() && m.findGroupWait(GroupID, group) == waitNoMajority {
 		return problem.Unavailablef(problem.ReasonNoQuorum, "cannot %s: the site map has no majority; start nodes %v, or run `serafin site recover %s` if they are lost",
 			description, slices.DeleteFunc(group.getNodes(), m.isUp), m.self.GetSite())
 	}
-	return m.changeMap(ctx, description, change)
+	return m.runCommand(ctx, mapChange{description: description, apply: change})
 }
 
 // AddNode invites node. It becomes a member when its process has registered a disk, so a machine that
@@ -59,7 +59,7 @@ func (m *Manager) StartDecommission(ctx context.Context, node ids.NodeID, isRack
 
 // GiveUpFiles lets the decommission of a node that is down complete without the files that only it holds.
 func (m *Manager) GiveUpFiles(ctx context.Context, node ids.NodeID) error {
-	return m.changeMap(ctx, "give up the files of node "+node.String(), func(successor *MapRecord) error {
+	return m.changeMembers(ctx, "give up the files of node "+node.String(), func(successor *MapRecord) error {
 		if member := successor.findMember(node); member.GetIsDecommissioning() {
 			member.AreFilesGivenUp = !m.isUp(node)
 		}
@@ -86,7 +86,7 @@ func (m *Map) GetStrayGroups(node ids.NodeID) []byte {
 
 // CancelDecommission makes node an ordinary member again, unless it has been removed.
 func (m *Manager) CancelDecommission(ctx context.Context, node ids.NodeID) error {
-	return m.changeMap(ctx, "cancel the decommission of node "+node.String(), func(successor *MapRecord) error {
+	return m.changeMembers(ctx, "cancel the decommission of node "+node.String(), func(successor *MapRecord) error {
 		return successor.cancelDecommission(node)
 	})
 }

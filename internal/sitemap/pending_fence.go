@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +19,8 @@ const methodInstallFence = transport.MethodBaseSiteMap + 0xf
 var pendingFenceKey = []byte("m/fence")
 
 // pendingFence is a fence that was set while the site map's group had no quorum. Each node stores and obeys it,
-// sends it to the others, and commits it once that is possible. Any change of MapRecord.FenceProposal ends it.
+// sends it to the others, and commits it once that is possible. A change of MapRecord.FenceProposal ends it,
+// unless that may have been proposed earlier: see fence_order.go.
 type pendingFence struct {
 	// BootstrapID, MapVersion and FenceProposal are from the map that preceded the peer's consent.
 	BootstrapID   uint64     `json:"bootstrap_id"`
@@ -35,13 +35,14 @@ func (f *pendingFence) UnmarshalVT(data []byte) error { return json.Unmarshal(da
 
 // appliesTo accepts a nil f, and the nil record of a node that has no map yet.
 func (f *pendingFence) appliesTo(record *MapRecord) bool {
-	return f != nil && (record == nil || record.BootstrapId == f.BootstrapID && (record.Version < f.MapVersion || record.FenceProposal == f.FenceProposal))
+	return f != nil && (record == nil || record.BootstrapId == f.BootstrapID &&
+		(record.Version < f.MapVersion || record.FenceProposal == f.FenceProposal || record.FenceProposalVersion == f.MapVersion+1))
 }
 
 // replacesFence prefers, of two fences for one FenceProposal, that of an operator, which never ends by itself.
 func (f *pendingFence) replacesFence(other *pendingFence) bool {
-	if f.FenceProposal == other.FenceProposal {
-		return f.Cause == CauseOperator && other.Cause != CauseOperator
+	if f.FenceProposal == other.FenceProposal && (f.Cause == CauseOperator) != (other.Cause == CauseOperator) {
+		return f.Cause == CauseOperator
 	}
 	return f.MapVersion > other.MapVersion
 }
@@ -85,24 +86,25 @@ func (c *cache) installFence(fence *pendingFence) error {
 }
 
 func (m *Manager) handleInstallFence(_ context.Context, request *transport.Request) ([]byte, error) {
+	return nil, m.installEncodedFence(request.Payload)
+}
+
+func (m *Manager) installEncodedFence(payload []byte) error {
 	fence := new(pendingFence)
-	if err := fence.UnmarshalVT(request.Payload); err != nil {
-		return nil, err
+	if err := fence.UnmarshalVT(payload); err != nil {
+		return err
 	}
-	return nil, m.cache.installFence(fence)
+	return m.cache.installFence(fence)
 }
 
 // needsPendingFence reports whether the site map has no quorum, while too many nodes run for the peer to find the site gone.
 func (m *Manager) needsPendingFence() bool {
-	countLiveNodes := func(nodes []ids.NodeID) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) }))
-	}
 	current := m.cache.getMap()
 	replicas := current.record.MapGroup.getNodes()
-	return m.options.Recovery.IsVerificationActive() && !isMajority(countLiveNodes(replicas), len(replicas)) && 2*countLiveNodes(current.nodes) >= len(current.nodes)
+	return m.options.Recovery.IsVerificationActive() && !isMajority(len(m.selectLiveNodes(replicas)), len(replicas)) && 2*len(m.selectLiveNodes(current.nodes)) >= len(current.nodes)
 }
 
-// setPendingFence fences this node, unless the mode has been set, or the peer's fence accepted, since record.
+// setPendingFence fences this node, unless a command that began after record has set the mode or accepted the peer's fence.
 func (m *Manager) setPendingFence(ctx context.Context, record *MapRecord, cause FenceCause) error {
 	if commanddeadline.HasExpired(ctx) {
 		return errCommandExpired
@@ -119,15 +121,27 @@ func (m *Manager) sendPendingFence(ctx context.Context, node ids.NodeID) {
 
 // completePendingFence is the step of a loop.
 func (m *Manager) completePendingFence(ctx context.Context) time.Duration {
-	current := m.cache.getMap()
-	if current.pendingFence == nil {
+	if m.cache.getMap().pendingFence == nil {
 		return noTimeout
 	}
 	m.DeliverMap(ctx)
-	successor := current.record.newSuccessor()
-	successor.setFence(current.pendingFence.Cause)
-	if err := m.commitMap(ctx, successor); err != nil {
+	if err := m.commitPendingFence(ctx); err != nil {
 		m.logger.Debug("the fence is still pending", "error", err)
 	}
 	return m.getRetryDelay()
+}
+
+func (m *Manager) commitPendingFence(ctx context.Context) error {
+	base := m.cache.getRecord()
+	// Another node may have an operator's fence, which this commit would end.
+	if err := m.prepareModeChange(ctx, base); err != nil {
+		return err
+	}
+	fence := m.cache.getMap().pendingFence
+	if fence == nil {
+		return nil
+	}
+	successor := base.newSuccessor()
+	successor.setFence(fence.Cause)
+	return m.commitMap(ctx, successor)
 }

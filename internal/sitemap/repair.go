@@ -60,6 +60,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	input.removableNodes = r.selectRemovableNodes(ctx, input, vacatedNodes)
 	r.confirmLosses(&input)
 	r.postponeUncoveredLosses(ctx, &input)
+	input.hasPendingFence = r.cache.getMap().pendingFence != nil
 	successor := planRepair(input)
 	if successor != nil {
 		if err := r.commitMap(ctx, successor); err != nil {

@@ -90,6 +90,8 @@ type repairInput struct {
 	// expiredNodes have been down for Options.ReplaceAfter.
 	expiredNodes        []ids.NodeID
 	isRecoveryRequested bool
+	// hasPendingFence keeps a fence for lost quorums, because the pending one may be an operator's.
+	hasPendingFence bool
 }
 
 // planRepair returns the successor of the current map, or nil if there is nothing to change now.
@@ -120,7 +122,7 @@ func planRepair(input repairInput) *MapRecord {
 		moveFileGroups(successor, site, input),
 		successor.removeVacatedNodes(input.removableNodes, input.fileEvidence),
 		successor.adoptRoster(input.roster),
-		input.isRecoveryRequested && successor.endQuorumFence(),
+		input.isRecoveryRequested && !input.hasPendingFence && successor.endQuorumFence(),
 	}
 	if slices.Contains(changes, true) {
 		return successor

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/config"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/liveness"
@@ -112,6 +113,9 @@ func (s *testSite) getAllNodes() []ids.NodeID { return placement.GetSortedNodes(
 func (s *testSite) startNodes(nodes ...ids.NodeID) {
 	for _, id := range nodes {
 		node, endpoint := &testNode{started: make(chan struct{})}, s.network.StartTransport(id)
+		if !s.isVerificationInactive.Load() {
+			require.NoError(s.t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.Current))
+		}
 		var err error
 		node.db, err = multiraft.OpenDB(s.disks[id], "records")
 		require.NoError(s.t, err)

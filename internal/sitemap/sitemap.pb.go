@@ -94,6 +94,8 @@ type MapRecord struct {
 	CleanupRoundCount uint64 `protobuf:"varint,10,opt,name=cleanup_round_count,json=cleanupRoundCount,proto3" json:"cleanup_round_count,omitempty"`
 	// Identifies the attempt of this site to fence itself that may still succeed. A consent or a change of mode sets a new random value.
 	FenceProposal uint64 `protobuf:"fixed64,11,opt,name=fence_proposal,json=fenceProposal,proto3" json:"fence_proposal,omitempty"`
+	// The version of the map that set fence_proposal, or 0 if that was before cluster version 3.
+	FenceProposalVersion uint64 `protobuf:"varint,13,opt,name=fence_proposal_version,json=fenceProposalVersion,proto3" json:"fence_proposal_version,omitempty"`
 	// The mode to return to. It is set only while the site has fenced itself for lack of space.
 	ModeAfterSpaceFence string `protobuf:"bytes,12,opt,name=mode_after_space_fence,json=modeAfterSpaceFence,proto3" json:"mode_after_space_fence,omitempty"`
 	// The membership.Roster.Version of members and removed_nodes.
@@ -212,6 +214,13 @@ func (x *MapRecord) GetCleanupRoundCount() uint64 {
 func (x *MapRecord) GetFenceProposal() uint64 {
 	if x != nil {
 		return x.FenceProposal
+	}
+	return 0
+}
+
+func (x *MapRecord) GetFenceProposalVersion() uint64 {
+	if x != nil {
+		return x.FenceProposalVersion
 	}
 	return 0
 }
@@ -1468,7 +1477,7 @@ var File_internal_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\x84\x06\n" +
+	"\x1einternal/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xba\x06\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -1481,7 +1490,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x04mode\x18\t \x01(\tR\x04mode\x12.\n" +
 	"\x13cleanup_round_count\x18\n" +
 	" \x01(\x04R\x11cleanupRoundCount\x12%\n" +
-	"\x0efence_proposal\x18\v \x01(\x06R\rfenceProposal\x123\n" +
+	"\x0efence_proposal\x18\v \x01(\x06R\rfenceProposal\x124\n" +
+	"\x16fence_proposal_version\x18\r \x01(\x04R\x14fenceProposalVersion\x123\n" +
 	"\x16mode_after_space_fence\x18\f \x01(\tR\x13modeAfterSpaceFence\x12'\n" +
 	"\x0fmembers_version\x18\x14 \x01(\x04R\x0emembersVersion\x12:\n" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +

@@ -111,6 +111,11 @@ func (m *MapRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.FenceProposalVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceProposalVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.ModeAfterSpaceFence) > 0 {
 		i -= len(m.ModeAfterSpaceFence)
 		copy(dAtA[i:], m.ModeAfterSpaceFence)
@@ -1467,6 +1472,9 @@ func (m *MapRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FenceProposalVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceProposalVersion))
+	}
 	if m.MembersVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersVersion))
 	}
@@ -2280,6 +2288,25 @@ func (m *MapRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ModeAfterSpaceFence = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceProposalVersion", wireType)
+			}
+			m.FenceProposalVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceProposalVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembersVersion", wireType)

@@ -1,0 +1,53 @@
+package recovery
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/testcluster"
+)
+
+// requireModeUnavailable sends one request for mode to node.
+func (f *fixture) requireModeUnavailable(t *testing.T, node string, mode client.SiteMode) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, f.GetNode(node).URL+"/v1/admin/site/mode", strings.NewReader(`{"mode":"`+string(mode)+`"}`))
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + f.File.OperatorToken}, "Content-Type": {"application/json"}}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+}
+
+// requireStableMode first commits a change of the site map, which earlier proposals precede or cannot follow.
+func (f *fixture) requireStableMode(t *testing.T, expected client.SiteMode) {
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(t, err)
+	require.NoError(t, admin.CancelDecommission(t.Context(), ids.NewNodeID(ids.SiteA, 1)))
+	f.WaitForStatus("a", "answers", func(status client.SiteStatus) bool {
+		require.Equal(t, expected, status.Mode)
+		return true
+	})
+}
+
+func TestDrainThatGot503DoesNotApplyWhenTheQuorumReturns(t *testing.T) {
+	f := startFixture(t)
+	f.InjectFaults("pause a2", "pause a3")
+	f.requireModeUnavailable(t, "a1", client.ModeDraining)
+	f.InjectFaults("resume a2", "resume a3")
+	f.requireStableMode(t, client.ModeActive)
+}
+
+func TestResumeThatGot503DoesNotEndALaterFence(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = 5 })
+	f.InjectFaults("pause a2", "pause a3")
+	f.requireModeUnavailable(t, "a1", client.ModeActive)
+	f.requireCommand("site", "fence", "a", "--url", f.GetNode("a1").URL)
+	f.InjectFaults("resume a2", "resume a3")
+	f.requireStableMode(t, client.ModeFenced)
+}
