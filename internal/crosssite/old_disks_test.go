@@ -26,3 +26,30 @@ func TestRecoveryOnOldDisksNeedsThePeerOrANewDeclaration(t *testing.T) {
 		require.Equal(t, test.isConfirmed, decision.IsLossPossible, name)
 	}
 }
+
+func TestMachinesThatMayBeRestoredNeedThePeerToCoverThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		peer                PeerAnswer
+		grant               GrantAnswer
+		hasPrivateEnvelopes bool
+		expected            Trust
+	}{
+		"covered":           {PeerConfirmed, GrantClosed, false, Trust_TRUST_CONFIRMED},
+		"both restarted":    {PeerUnconfirmed, GrantClosedOnDisk, false, Trust_TRUST_CONFIRMED},
+		"private envelopes": {PeerConfirmed, GrantClosed, true, Trust_TRUST_PARTIAL},
+		"open grant":        {PeerConfirmed, GrantOpen, false, Trust_TRUST_UNCONFIRMED},
+		"silent witness":    {PeerConfirmed, GrantUnknown, false, Trust_TRUST_UNCONFIRMED},
+		"empty witness":     {PeerConfirmed, GrantNotRecorded, false, Trust_TRUST_UNCONFIRMED},
+		"silent peer":       {PeerSilent, GrantClosed, false, Trust_TRUST_UNCONFIRMED},
+	} {
+		state := newRestartedState(ids.SiteA, test.hasPrivateEnvelopes)
+		findings := Findings{Peer: test.peer, Grant: test.grant, Voters: VoterCounts{Total: 3, Compared: 3, Current: 3, MayLackLastWrites: 1}}
+		require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED}, state.DecideTrust(findings), name)
+		findings.Voters.MayLackLastWrites = 2
+		require.Equal(t, Decision{Trust: test.expected}, state.DecideTrust(findings), name)
+		state.Recovery.Trust = max(test.expected, Trust_TRUST_PARTIAL)
+		require.Equal(t, Decision{Trust: test.expected}, state.DecideTrust(findings), name)
+		findings.IsRecoveryRequested = true
+		require.Equal(t, Decision{IsLossPossible: test.expected != Trust_TRUST_CONFIRMED}, state.DecideTrust(findings), name)
+	}
+}

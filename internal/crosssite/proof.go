@@ -37,6 +37,8 @@ type VoterCounts struct {
 	// These count the voters that replicate, by the verdict on their disk counters. Compared includes ComparedByWitness and Current.
 	// A decision without the counters waits until Unknown is 0.
 	Unknown, Behind, Stale, ComparedByWitness, Compared, Current int
+	// MayLackLastWrites counts the Compared voters whose whole machines may be copies that lack writes which no observer has seen.
+	MayLackLastWrites int
 	// Missing voters neither replicate nor have their replica in quarantine. Down counts those of them whose node is down.
 	Missing, Down int
 	// ComparedInQuarantine counts the voters whose quarantined replica comes from a disk with the verdict Compared.
@@ -47,6 +49,11 @@ type VoterCounts struct {
 
 // intersectsQuorums reports whether count voters include one of every quorum. While a replica is replaced, one of two does.
 func (v VoterCounts) intersectsQuorums(count int) bool { return count > 0 && 2*count >= v.Total }
+
+// mayLackLastWrites reports whether a quorum may have committed entries that neither its disks nor any observer shows.
+func (v VoterCounts) mayLackLastWrites() bool {
+	return v.MayLackLastWrites > 0 && !v.intersectsQuorums(v.Compared-v.MayLackLastWrites)
+}
 
 // CanRecoverWithoutPeer reports whether `serafin site recover` confirms the group while its peer is silent.
 func (v VoterCounts) CanRecoverWithoutPeer() bool { return v.intersectsQuorums(v.Compared + v.Stale) }
@@ -107,12 +114,12 @@ func (s *State) judgeUnconfirmedState(f Findings) Decision {
 	isKnownOld := f.isKnownOld()
 	switch {
 	case f.Peer == PeerAwaited || s.HasDefect() && f.Peer != PeerReplaceable:
-	case f.isProvenByCounters() && !s.mayHaveUnobservedSteps(f):
+	case f.isProvenByCounters() && !s.mayHaveUnobservedSteps(f) && !s.MayLackLastSteps(f):
 		return Decision{Trust: Trust_TRUST_CONFIRMED}
 	case voters.Unknown > 0:
 	case isKnownOld && f.Peer >= PeerUnconfirmed:
 		return Decision{Trust: Trust_TRUST_UNCONFIRMED, IsOutdated: f.IsRecoveryRequested || f.canMergeAllCommits() || isCovered && !s.HasDoubtfulPrivateEnvelopes()}
-	case isCovered && (f.areRemainingDisksCompared() || voters.Down == 0 && !s.HasDoubtfulPrivateEnvelopes()):
+	case isCovered && !s.MayLackLastSteps(f) && (f.areRemainingDisksCompared() || voters.Down == 0 && !s.HasDoubtfulPrivateEnvelopes()):
 		// No disk is left to wait for, and the state is at least as good as a seed from the peer.
 		return Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: f.Grant == GrantNotRecorded}
 	case f.IsRecoveryRequested && (f.Peer >= PeerReplaceable || !isKnownOld && voters.CanRecoverWithoutPeer() || s.IsPeerKnownDestroyed(f)):
@@ -127,7 +134,7 @@ func (s *State) judgePartialState(f Findings) Decision {
 	// Any open grant is one of this run. Unless NeedsStartDisks, the disks are marked as checked, and their verdicts prove nothing.
 	f.Grant = GrantClosed
 	switch {
-	case s.NeedsStartDisks() && (f.isProvenByCounters() || f.areRemainingDisksCompared()), !s.NeedsStartDisks() && f.Voters.Missing == 0:
+	case s.NeedsStartDisks() && !f.Voters.mayLackLastWrites() && (f.isProvenByCounters() || f.areRemainingDisksCompared()), !s.NeedsStartDisks() && f.Voters.Missing == 0:
 		return Decision{Trust: Trust_TRUST_CONFIRMED}
 	case f.IsRecoveryRequested:
 		return Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: true}
@@ -159,14 +166,20 @@ func (f Findings) isProvenByCounters() bool {
 	}
 }
 
-// mayHaveUnobservedSteps reports whether both sites may have continued after this state while cut from the witness.
-// The witness cannot distinguish that from a power loss. A state with a grant is exempt, so that a lone site resumes unaided.
+// mayHaveUnobservedSteps reports whether this site, alone or with its peer, may have continued after this state while cut from the witness.
+// The witness cannot distinguish that from a power loss.
 func (s *State) mayHaveUnobservedSteps(f Findings) bool {
 	v := f.Voters
-	if v.intersectsQuorums(v.Current) || s.HasSoloGrant && f.Grant == GrantOpen || s.Recovery.IsPeerDestroyed {
+	if v.intersectsQuorums(v.Current) || s.Recovery.IsPeerDestroyed {
 		return false
 	}
 	return f.Peer == PeerSilent || f.Peer == PeerReplaceable && !v.intersectsQuorums(v.Compared-v.ComparedByWitness)
+}
+
+// MayLackLastSteps reports whether the machines may be restored copies that lack acknowledged steps of known
+// envelopes, and the peer's log does not exclude that.
+func (s *State) MayLackLastSteps(f Findings) bool {
+	return f.Voters.mayLackLastWrites() && (f.Peer < PeerUnconfirmed || f.Grant < GrantClosedOnDisk || s.HasDoubtfulPrivateEnvelopes())
 }
 
 // canMergeAllCommits is isProvenByCounters for a proof that needs quarantined replicas. The group itself may then
@@ -197,5 +210,5 @@ func (f Findings) isCoveredByPeer() bool {
 		return false
 	}
 	// A restarted witness is confirmed only by confirmed groups, so its unconfirmed answer must suffice.
-	return f.Grant >= GrantClosedOnDisk || f.Grant == GrantNotRecorded && v.Behind == 0
+	return f.Grant >= GrantClosedOnDisk || f.Grant == GrantNotRecorded && v.Behind == 0 && !v.mayLackLastWrites()
 }

@@ -11,13 +11,14 @@ import (
 
 // A node's anchor has the store id, run and counter of its last write at diskRecordIndex. Each shard's record has
 // the number of the last detachment in which the disk took entries, and the highest such number of a lost disk.
+// The stamp follows the last shard's record.
 const diskRecordIndex = 0
 
 func getShardRecordIndex(shard ids.Shard) int { return diskRecordIndex + 1 + int(shard) }
 
 // diskAnchor is the observer on the node's own machine, which no cut hides a write from.
 type diskAnchor struct {
-	file *anchor.File
+	file *anchor.StampedFile
 	// savedRun is the store id and run of the durable History, or nil.
 	savedRun atomic.Pointer[Observation]
 

@@ -30,10 +30,12 @@ type Observation struct {
 	Counter uint64                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The last run on this disk that was checked. It equals run once that run is checked itself.
 	CheckedRun uint64 `protobuf:"varint,5,opt,name=checked_run,json=checkedRun,proto3" json:"checked_run,omitempty"`
-	// The next two fields describe the observer's own process, so they are neither stored nor relayed.
+	// The remaining fields describe the observer's own process, so they are neither stored nor relayed.
 	IsFirstHand bool `protobuf:"varint,6,opt,name=is_first_hand,json=isFirstHand,proto3" json:"is_first_hand,omitempty"`
 	// True if the observer heard the run until it ended.
-	HasEnded      bool `protobuf:"varint,7,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	HasEnded bool `protobuf:"varint,7,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// True if it ended without a final publication, so counter may omit its last writes.
+	IsEndAbrupt   bool `protobuf:"varint,8,opt,name=is_end_abrupt,json=isEndAbrupt,proto3" json:"is_end_abrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *Observation) GetHasEnded() bool {
 	return false
 }
 
+func (x *Observation) GetIsEndAbrupt() bool {
+	if x != nil {
+		return x.IsEndAbrupt
+	}
+	return false
+}
+
 // Announcement is a node's verdict on its own disk.
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -128,6 +137,8 @@ type Announcement struct {
 	Verdict uint32 `protobuf:"varint,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// By shard, the highest detach number under which the node wrote entries to a disk that it no longer has.
 	LostDetachNumbers map[uint32]uint64 `protobuf:"bytes,4,rep,name=lost_detach_numbers,json=lostDetachNumbers,proto3" json:"lost_detach_numbers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// True if neither the anchor file nor a final publication shows that the disk has the node's last writes.
+	MayLackLastWrites bool `protobuf:"varint,5,opt,name=may_lack_last_writes,json=mayLackLastWrites,proto3" json:"may_lack_last_writes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -188,6 +199,13 @@ func (x *Announcement) GetLostDetachNumbers() map[uint32]uint64 {
 		return x.LostDetachNumbers
 	}
 	return nil
+}
+
+func (x *Announcement) GetMayLackLastWrites() bool {
+	if x != nil {
+		return x.MayLackLastWrites
+	}
+	return false
 }
 
 type Publication struct {
@@ -575,7 +593,7 @@ var File_internal_evidence_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\n" +
-	" internal/evidence/evidence.proto\x12\x13serafin.evidence.v1\"\xca\x01\n" +
+	" internal/evidence/evidence.proto\x12\x13serafin.evidence.v1\"\xee\x01\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x10\n" +
@@ -584,13 +602,15 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\vchecked_run\x18\x05 \x01(\x04R\n" +
 	"checkedRun\x12\"\n" +
 	"\ris_first_hand\x18\x06 \x01(\bR\visFirstHand\x12\x1b\n" +
-	"\thas_ended\x18\a \x01(\bR\bhasEnded\"\x91\x02\n" +
+	"\thas_ended\x18\a \x01(\bR\bhasEnded\x12\"\n" +
+	"\ris_end_abrupt\x18\b \x01(\bR\visEndAbrupt\"\xc2\x02\n" +
 	"\fAnnouncement\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\averdict\x18\x03 \x01(\rR\averdict\x12h\n" +
-	"\x13lost_detach_numbers\x18\x04 \x03(\v28.serafin.evidence.v1.Announcement.LostDetachNumbersEntryR\x11lostDetachNumbers\x1aD\n" +
+	"\x13lost_detach_numbers\x18\x04 \x03(\v28.serafin.evidence.v1.Announcement.LostDetachNumbersEntryR\x11lostDetachNumbers\x12/\n" +
+	"\x14may_lack_last_writes\x18\x05 \x01(\bR\x11mayLackLastWrites\x1aD\n" +
 	"\x16LostDetachNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +

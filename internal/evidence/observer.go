@@ -97,10 +97,10 @@ func (o *Observer) recordPublication(publication *Publication) *Answer {
 		return answer
 	}
 	heard := o.mergeObservation(publication.Own)
-	heard.IsFirstHand, heard.HasEnded, o.lastHeard[key.node] = true, publication.IsFinal, heard
+	heard.IsFirstHand, heard.HasEnded, heard.IsEndAbrupt, o.lastHeard[key.node] = true, publication.IsFinal, false, heard
 	for _, seen := range o.disks[key].runs {
 		copied := seen.copyCounters()
-		copied.IsFirstHand, copied.HasEnded = seen.IsFirstHand, seen.HasEnded
+		copied.IsFirstHand, copied.HasEnded, copied.IsEndAbrupt = seen.IsFirstHand, seen.HasEnded, seen.IsEndAbrupt
 		answer.Observations = append(answer.Observations, copied)
 	}
 	for otherKey, other := range o.disks {
@@ -137,8 +137,8 @@ func (o *Observer) mergeObservation(seen *Observation) *Observation {
 func (o *Observer) handleEvent(node ids.NodeID, event transport.Event) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if heard := o.lastHeard[node]; heard != nil && event == transport.EventExited {
-		heard.HasEnded = true
+	if heard := o.lastHeard[node]; heard != nil && event == transport.EventExited && !heard.HasEnded {
+		heard.HasEnded, heard.IsEndAbrupt = true, true
 	}
 }
 

@@ -56,6 +56,8 @@ type Tracker struct {
 	links            linkTable
 	verdict          Verdict
 	isProvenBySite   bool
+	// mayLackLastWrites is the field of that name in this node's Announcement.
+	mayLackLastWrites bool
 	// version rises with each change, other than of the counter, that all links must receive.
 	version     uint64
 	subscribers []func()
@@ -73,7 +75,8 @@ func Open(options Options) (*Tracker, error) {
 	}
 	t := &Tracker{
 		options: options, self: options.Transport.GetSelf(), processID: rand.Uint64(), observer: observer, history: history,
-		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1), anchor: diskAnchor{file: options.Anchor},
+		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
+		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount)},
 	}
 	options.Transport.MarkRecoveryMethod(methodPublish)
 	options.Transport.SetEventObserver(t.handleEvent)
@@ -117,15 +120,22 @@ func (t *Tracker) Close() {
 // GetVerdict returns the verdict on the current run of a node of this site. That of another node is Unknown
 // while the node is disconnected, and for a moment after it has opened a Raft connection.
 func (t *Tracker) GetVerdict(node ids.NodeID) Verdict {
+	verdict, _ := t.GetDiskEvidence(node)
+	return verdict
+}
+
+// GetDiskEvidence returns the result of GetVerdict, and whether the node's whole machine may have been restored from
+// a copy that lacks only writes which no observer has seen. A power loss leaves the same evidence.
+func (t *Tracker) GetDiskEvidence(node ids.NodeID) (verdict Verdict, mayLackLastWrites bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if node == t.self && !t.isDiskReplacedLocked() {
-		return t.verdict
+		return t.verdict, t.mayLackLastWrites
 	}
 	if found := t.links.findLink(node); found != nil && found.announcement.GetVerdict() <= uint32(Current) {
-		return Verdict(found.announcement.GetVerdict())
+		return Verdict(found.announcement.GetVerdict()), found.announcement.GetMayLackLastWrites()
 	}
-	return Unknown
+	return Unknown, false
 }
 
 // IsConnected reports whether node is this one, or another of its site that has announced a verdict in its current run.
@@ -157,6 +167,7 @@ func (t *Tracker) MarkChecked() {
 	t.updateState(func() {
 		if t.disk != nil && !t.history.isChecked() {
 			t.history.markChecked()
+			t.anchor.file.StartStamping()
 			t.markHistoryChangedLocked()
 		}
 	})
@@ -234,7 +245,8 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	if _, counter := t.disk.GetDiskCounter(); counter == 0 && t.anchor.isDiskAbsent {
 		verdict = Behind
 	}
-	if verdict == t.verdict && isProvenBySite == t.isProvenBySite {
+	mayLackLastWrites := !t.history.isChecked() && t.anchor.file.MayBeRestored() && !hasFinalCounters(t.history, t.links.iterateTestimonies)
+	if verdict == t.verdict && isProvenBySite == t.isProvenBySite && mayLackLastWrites == t.mayLackLastWrites {
 		return false
 	}
 	level := slog.LevelInfo
@@ -242,8 +254,8 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 		level = slog.LevelError
 	}
 	slog.Log(context.Background(), level, "verdict on this node's disk changed",
-		"verdict", verdict.String(), "is_proven_by_site", isProvenBySite, "is_checked", t.history.isChecked())
-	t.verdict, t.isProvenBySite = verdict, isProvenBySite
+		"verdict", verdict.String(), "is_proven_by_site", isProvenBySite, "is_checked", t.history.isChecked(), "may_lack_last_writes", mayLackLastWrites)
+	t.verdict, t.isProvenBySite, t.mayLackLastWrites = verdict, isProvenBySite, mayLackLastWrites
 	t.version++
 	wakeup.Notify(t.wakePublisher)
 	return true
@@ -265,7 +277,9 @@ func (t *Tracker) updateLink(node ids.NodeID, applyEvent func(*link)) {
 }
 
 func (t *Tracker) getAnnouncementLocked() *Announcement {
-	return &Announcement{ProcessId: t.processID, Version: t.version, Verdict: uint32(t.verdict), LostDetachNumbers: t.anchor.lostDetachNumbers}
+	return &Announcement{
+		ProcessId: t.processID, Version: t.version, Verdict: uint32(t.verdict), LostDetachNumbers: t.anchor.lostDetachNumbers, MayLackLastWrites: t.mayLackLastWrites,
+	}
 }
 
 func (t *Tracker) completeAnswer(from ids.NodeID, publication *Publication, answer *Answer) {

@@ -101,3 +101,12 @@ func decideVerdict(history *History, site ids.Site, testimonies iter.Seq2[ids.No
 		return ComparedByWitness, false
 	}
 }
+
+// hasFinalCounters reports whether each unchecked run has published its final counter to a process in testimonies.
+func hasFinalCounters(history *History, testimonies iter.Seq2[ids.NodeID, testimony]) bool {
+	var observations []*Observation
+	for _, given := range testimonies {
+		observations = append(observations, given.answer.GetObservations()...)
+	}
+	return history.hasAllAncestors(observations, func(seen *Observation) bool { return seen.HasEnded && !seen.IsEndAbrupt })
+}

@@ -62,6 +62,8 @@ func (c *confirmer) describeDoubt() string {
 		return fmt.Sprintf("has restarted, and is comparing its logs with site %s", peerSite)
 	case protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerSilent && !protocol.IsPeerKnownDestroyed(findings):
 		return fmt.Sprintf("may have restarted on old disks, and waits for site %s or %s", peerSite, c.describeAlternativeToPeer())
+	case protocol.NeedsStartDisks() && protocol.MayLackLastSteps(findings):
+		return "has lost power or was restored from a copy, may lack its last single_site steps, and waits for " + c.describeProofOfLastSteps()
 	case protocol.IsUnconfirmed():
 		return "may have restarted on old disks that lack single_site steps, and waits for the newest disks, the witness or `serafin site recover`"
 	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE && len(c.rounds.downSources.nodes) > 0:
@@ -90,10 +92,19 @@ func (c *confirmer) describeAlternativeToPeer() string {
 	case findings.Grant == crosssite.GrantUnknown:
 		return "the witness, or else " + declaration
 	case findings.Voters.CanRecoverWithoutPeer():
-		return fmt.Sprintf("`serafin site recover %s`, because the witness did not observe its stop", c.leader.machine.options.Site)
+		return fmt.Sprintf("`serafin site recover %s`, because the witness did not observe its last writes", c.leader.machine.options.Site)
 	default:
 		return declaration
 	}
+}
+
+// describeProofOfLastSteps names what ends the wait for crosssite.State.MayLackLastSteps.
+func (c *confirmer) describeProofOfLastSteps() string {
+	command := fmt.Sprintf("`serafin site recover %s`", c.leader.machine.options.Site)
+	if c.rounds.findings.Grant == crosssite.GrantUnknown && c.leader.protocol.IsUnconfirmed() {
+		return "the witness or " + command
+	}
+	return command
 }
 
 // describeWait is describeDoubt, extended by a halt at the peer that this site's recovery must end.

@@ -11,12 +11,15 @@ import (
 )
 
 // countVoters takes a disk's verdict only for a voter that replicates, whose log the leader's is known to include.
-func countVoters(status multiraft.GroupStatus, sources []shard.Source, getVerdict func(ids.NodeID) evidence.Verdict, isUp func(ids.NodeID) bool) crosssite.VoterCounts {
+func countVoters(status multiraft.GroupStatus, sources []shard.Source, getDiskEvidence func(ids.NodeID) (evidence.Verdict, bool), isUp func(ids.NodeID) bool) crosssite.VoterCounts {
 	counts, verdictCounts := crosssite.VoterCounts{Total: len(status.Voters)}, map[evidence.Verdict]int{}
 	for _, voter := range status.Voters {
 		switch {
 		case slices.Contains(status.Current, voter):
-			verdictCounts[getVerdict(voter.Node)]++
+			verdict, mayLackLastWrites := getDiskEvidence(voter.Node)
+			if verdictCounts[verdict]++; mayLackLastWrites && verdict >= evidence.ComparedByWitness {
+				counts.MayLackLastWrites++
+			}
 		case slices.ContainsFunc(sources, func(source shard.Source) bool { return source.Node == voter.Node && !source.IsNodeDown }):
 		case isUp(voter.Node):
 			counts.Missing++

@@ -116,7 +116,7 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	}
 	recovery := r.host.options.Recovery
 	sources, err := recovery.ListSources(ctx, r.shard)
-	voters := countVoters(status, sources, recovery.Evidence.GetVerdict, r.host.options.Liveness.IsUp)
+	voters := countVoters(status, sources, recovery.Evidence.GetDiskEvidence, r.host.options.Liveness.IsUp)
 	voters.IsProvenBySite = recovery.Evidence.IsProvenBySite()
 	voters.ComparedInQuarantine = countComparedSources(status, r.group.GetGeneration(), sources)
 	summary, downNodes := summarizeSources(sources)

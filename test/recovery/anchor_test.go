@@ -87,7 +87,7 @@ func TestIsolatedSiteWithoutStepsIsSeededUnaided(t *testing.T) {
 func TestDamagedAnchorsBlockNothing(t *testing.T) {
 	f := startFixture(t)
 	f.signWhileAlone()
-	f.InjectFaults("kill a")
+	f.InjectFaults("stop a")
 	f.damageAnchors("a1", os.Remove)
 	f.damageAnchors("a2", flipBitAt(22))
 	f.damageAnchors("a3", func(path string) error { return os.Truncate(path, 20) })

@@ -15,9 +15,7 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// No process can tell this from TestLoneSiteResumesAfterASilentStop.
 func TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice(t *testing.T) {
-	knownbug.ExpectFailure(t, "U3")
 	f := startFixture(t)
 	envelopeIDs := f.createEnvelopesAtBothSites()
 	f.InjectFaults("kill b")

@@ -15,6 +15,7 @@ const (
 	isWitnessSilent
 	areCountersUnknown
 	isStopUnobserved
+	areMachinesRebooted
 	roundVariantCount
 )
 
@@ -132,8 +133,8 @@ func (w *world) judgeGrants(s *site, answer crosssite.PeerAnswer, variant uint8)
 	}
 }
 
-// countVoters assumes that the disk counters clear an old disk only if the witness is the sole observer, the copy
-// has no grant or declaration, and no operator vouches for it.
+// countVoters assumes that the disk counters clear an old disk only if no operator vouches for it, and either the
+// witness is the sole observer, or the machines were restored whole from a copy that could make steps final alone.
 func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 	counts := crosssite.VoterCounts{Total: 3}
 	if s.missingDisk != nil && w.mutation != missingVoterIsIgnored {
@@ -145,6 +146,13 @@ func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 		// The leader has stopped waiting for the verdicts.
 	case s.isOld && w.hasAnchors:
 		counts.Behind = runningCount
+	case variant&areMachinesRebooted != 0 && (!s.isOld || !s.isRecoveryRequested && (s.protocol.HasSoloGrant || s.protocol.HasDoubtfulPrivateEnvelopes())):
+		if counts.Compared = runningCount; variant&isStopUnobserved == 0 {
+			counts.Current = runningCount
+		}
+		if w.mutation != restoredMachineIsTrusted {
+			counts.MayLackLastWrites = runningCount
+		}
 	case isComparedByWitness && (!s.isOld || !s.protocol.HasSoloGrant && !s.protocol.Recovery.IsPeerDestroyed && !s.isRecoveryRequested):
 		if counts.Compared, counts.ComparedByWitness = runningCount, runningCount; w.mutation == unobservedStopIsTrusted {
 			counts.Current = runningCount

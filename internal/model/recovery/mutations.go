@@ -39,6 +39,7 @@ const (
 	keptPositionIsNotCompared mutation = "kept-position-is-not-compared"
 	voidedIDIsReused          mutation = "voided-id-is-reused"
 	unobservedStopIsTrusted   mutation = "unobserved-stop-is-trusted"
+	restoredMachineIsTrusted  mutation = "restored-machine-is-trusted"
 
 	holdIgnoresDownNode         mutation = "hold-ignores-down-node"
 	seedIgnoresDownNode         mutation = "seed-ignores-down-node"
@@ -100,7 +101,7 @@ var mutations = []mutation{
 	emptyPeerOmitsDownNode, voidedCreateIsNotMerged, unprovenRunIsNotRecorded, oldDeclarationIsTrusted,
 	missedTakeoverKeepsEpoch, missedTakeoverVoidsOldLog, recordOverridesLoggedCreate, mergeIgnoresMissingVoter, restartForgetsMissingVoter,
 	sourceOrderIgnoresTerm, originIgnoresPeerMerge, unservedDetachKeepsCreate, voidedCreateIsMergedLate, seedIgnoresLostTakeover,
-	mergePrecedesTakeover,
+	mergePrecedesTakeover, restoredMachineIsTrusted,
 }
 
 // rollbackMutations need a budget with stale verdicts.

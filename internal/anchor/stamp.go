@@ -1,0 +1,76 @@
+package anchor
+
+import (
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// stampInterval is the least time between two writes of the stamp.
+	stampInterval = 20 * time.Millisecond
+	// maxStampAge bounds the time from a stamp to the write that follows it. A restore of the file takes longer.
+	maxStampAge = 200 * time.Millisecond
+)
+
+// invalidStamp matches no file. It differs from the zeros in the file of a release that wrote no stamp.
+var invalidStamp = Record{0, 0, 1}
+
+// StampedFile is a File that detects whether it may itself be a restored copy. Its stamp holds the hash of the kernel's
+// boot id, the file's inode number and the time of the last write. The restore of a machine changes the first, and
+// that of the file changes its inode or its change time.
+type StampedFile struct {
+	file       *File
+	stampIndex int
+	// bootHash is 0 if the kernel has no boot id.
+	bootHash, inode uint64
+	mayBeRestored   bool
+	isStamping      atomic.Bool
+	lastStampTime   atomic.Int64
+}
+
+// NewStampedFile must precede all writes to file. It reserves the record at stampIndex.
+func NewStampedFile(file *File, stampIndex int) *StampedFile {
+	f, status := &StampedFile{file: file, stampIndex: stampIndex}, unix.Stat_t{}
+	if bootID, err := os.ReadFile(bootIDPath); err == nil && unix.Fstat(int(file.file.Fd()), &status) == nil {
+		f.bootHash, f.inode = xxh3.Hash(bootID), status.Ino
+	}
+	stamp := file.ReadRecord(stampIndex)
+	isOfOlderRelease := stamp == Record{} && file.ReadRecord(0) != Record{}
+	isStampValid := f.bootHash != 0 && stamp[0] == f.bootHash && stamp[1] == f.inode && time.Duration(status.Ctim.Nano()-int64(stamp[2])).Abs() < maxStampAge
+	if f.mayBeRestored = !isStampValid && !isOfOlderRelease; f.mayBeRestored {
+		file.WriteRecord(stampIndex, invalidStamp)
+	} else {
+		f.StartStamping()
+	}
+	return f
+}
+
+// MayBeRestored is false if the file had every record that this machine had written to it when the process started.
+func (f *StampedFile) MayBeRestored() bool { return f.mayBeRestored }
+
+// StartStamping declares that the file is up to date. Until then, MayBeRestored stays true across restarts.
+func (f *StampedFile) StartStamping() {
+	f.isStamping.Store(true)
+	f.renewStamp()
+}
+
+// ReadRecord is File.ReadRecord.
+func (f *StampedFile) ReadRecord(index int) Record { return f.file.ReadRecord(index) }
+
+// WriteRecord is File.WriteRecord.
+func (f *StampedFile) WriteRecord(index int, record Record) {
+	f.renewStamp()
+	f.file.WriteRecord(index, record)
+}
+
+func (f *StampedFile) renewStamp() {
+	if now := time.Now().UnixNano(); f.isStamping.Load() && time.Duration(now-f.lastStampTime.Load()).Abs() >= stampInterval {
+		f.lastStampTime.Store(now)
+		f.file.WriteRecord(f.stampIndex, Record{f.bootHash, f.inode, uint64(now)})
+	}
+}

@@ -1,0 +1,67 @@
+//go:build linux
+
+package anchor
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runProcess opens the anchor at path, writes one record, and returns the result of MayBeRestored.
+func runProcess(path string, isChecked bool) bool {
+	file := Open(path, "owner")
+	defer file.Close()
+	stamped := NewStampedFile(file, 1)
+	if isChecked {
+		stamped.StartStamping()
+	}
+	stamped.WriteRecord(0, Record{1, 2, 3})
+	return stamped.MayBeRestored()
+}
+
+func TestStampDetectsARestore(t *testing.T) {
+	for name, restoreFile := range map[string]func(path string, content []byte) error{
+		"removed": func(path string, _ []byte) error { return os.Remove(path) },
+		"replaced": func(path string, content []byte) error {
+			return errors.Join(os.WriteFile(path+".copy", content, 0o600), os.Rename(path+".copy", path))
+		},
+		"overwritten": func(path string, content []byte) error {
+			time.Sleep(2 * maxStampAge)
+			return os.WriteFile(path, content, 0o600)
+		},
+		"other boot id": func(path string, _ []byte) error {
+			file := Open(path, "owner")
+			defer file.Close()
+			stamp := file.ReadRecord(1)
+			stamp[0]++
+			file.WriteRecord(1, stamp)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "anchor")
+			require.True(t, runProcess(path, true), "new file")
+			require.False(t, runProcess(path, false), "first restart")
+			require.False(t, runProcess(path, false), "second restart")
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, restoreFile(path, content))
+			require.True(t, runProcess(path, false), "first start after the restore")
+			require.True(t, runProcess(path, true), "second start after the restore")
+			require.False(t, runProcess(path, false), "restart after the check")
+		})
+	}
+}
+
+func TestAnchorOfAnOlderReleaseIsTrusted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "anchor")
+	file := Open(path, "owner")
+	file.WriteRecord(0, Record{1, 2, 3})
+	file.Close()
+	require.False(t, runProcess(path, false))
+}

@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// snapshotMachines copies the data directories and the anchor files of site. restoreMachines kills the site and puts both back.
+func (f *fixture) snapshotMachines(site string) (restoreMachines func()) {
+	anchors := map[string][]byte{}
+	f.damageAnchors(site, func(path string) (err error) {
+		anchors[path], err = os.ReadFile(path)
+		return err
+	})
+	f.InjectFaults("snapshot " + site)
+	return func() {
+		f.InjectFaults("kill "+site, "rollback "+site)
+		time.Sleep(historySaveTime)
+		f.damageAnchors(site, func(path string) error { return os.WriteFile(path, anchors[path], 0o600) })
+	}
+}
+
+// Site b has seen none of the lost steps, so its return proves nothing.
+func TestLoneSiteRestoredWholeSealsNothingTwice(t *testing.T) {
+	t.Parallel()
+	for name, isPeerDestroyed := range map[string]bool{"peer returns": false, "peer is destroyed": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			envelopeIDs := f.createEnvelopesAtBothSites()
+			if f.InjectFaults("kill b"); isPeerDestroyed {
+				f.declareDestroyed("b")
+			}
+			f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+			time.Sleep(historySaveTime)
+			f.InjectFaults("cut a witness")
+			restoreMachines := f.snapshotMachines("a")
+			f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+			restoreMachines()
+			if f.InjectFaults("heal"); !isPeerDestroyed {
+				f.InjectFaults("start b")
+			}
+			f.InjectFaults("start a")
+			f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
+			f.waitForStatusText("lost power or was restored from a copy")
+			f.waitForStatusText("`serafin site recover a`")
+		})
+	}
+}
+
+func TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice(t *testing.T) {
+	f := startFixture(t)
+	f.isolateSiteA()
+	envelopeIDs := f.createEnvelopes("a", restoredEnvelopeCount)
+	restoreMachines := f.snapshotMachines("a")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	restoreMachines()
+	f.InjectFaults("heal", "start a")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
+	f.waitForStatusText("`serafin site recover a`")
+	f.requireCommand("site", "recover", "a")
+	f.waitForStatusText("steps_lost")
+	f.WaitUntilHealthy()
+}
+
+// An anchor file with a new change time stands for the new boot id after a power loss.
+func TestSiteThatWasInSyncResumesAfterAPowerLoss(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopesAtBothSites()
+	f.WaitUntilHealthy()
+	f.InjectFaults("pause a", "cut a b", "cut a witness", "kill a")
+	f.signEnvelopes("b", envelopeIDs, signerIDs[0])
+	f.damageAnchors("a", func(path string) error { return os.Chmod(path, 0o600) })
+	f.InjectFaults("heal", "start a1", "start a2")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	f.InjectFaults("start a3")
+	f.requireRecovery()
+	require.NotContains(t, f.requireCommand("status"), "steps_lost")
+}
