@@ -36,13 +36,14 @@ func (e *memoryExchange) GetRequest() httpserver.Request {
 	return httpserver.Request{Method: e.request.method, Path: e.request.path, ContentLength: int64(len(e.request.body))}
 }
 
-func (e *memoryExchange) GetHeader(name string) []byte        { return e.header[name] }
-func (*memoryExchange) CopyHeaders() http.Header              { return http.Header{} }
-func (e *memoryExchange) ReadBody(buffer []byte) (int, error) { return e.body.Read(buffer) }
-func (*memoryExchange) WatchDisconnect(func())                {}
-func (*memoryExchange) AddHeader(_, _ string)                 {}
-func (e *memoryExchange) WriteHeader(status int, _ int64)     { e.status = status }
-func (*memoryExchange) Flush() error                          { return nil }
+func (e *memoryExchange) GetHeader(name string) []byte         { return e.header[name] }
+func (*memoryExchange) CopyHeaders() http.Header               { return http.Header{} }
+func (e *memoryExchange) ReadBody(buffer []byte) (int, error)  { return e.body.Read(buffer) }
+func (*memoryExchange) GetClientState() httpserver.ClientState { return httpserver.ClientState{} }
+func (*memoryExchange) WatchDisconnect(func())                 {}
+func (*memoryExchange) AddHeader(_, _ string)                  {}
+func (e *memoryExchange) WriteHeader(status int, _ int64)      { e.status = status }
+func (*memoryExchange) Flush() error                           { return nil }
 
 func (e *memoryExchange) WriteBody(data []byte) error {
 	e.output = append(e.output, data...)

@@ -52,8 +52,16 @@ func AttachDeadline(ctx context.Context, deadline time.Time) context.Context {
 	return context.WithValue(ctx, contextKey{}, deadline)
 }
 
-// HasExpired reports whether the deadline of AttachDeadline, if any, has passed.
+type disconnectCheckKey struct{}
+
+// AttachDisconnectCheck makes the request expire once hasDisconnected reports true.
+func AttachDisconnectCheck(ctx context.Context, hasDisconnected func() bool) context.Context {
+	return context.WithValue(ctx, disconnectCheckKey{}, hasDisconnected)
+}
+
+// HasExpired reports whether the deadline of AttachDeadline, if any, has passed, or the sender has disconnected.
 func HasExpired(ctx context.Context) bool {
-	deadline, isAttached := ctx.Value(contextKey{}).(time.Time)
-	return isAttached && time.Now().After(deadline)
+	deadline, hasDeadline := ctx.Value(contextKey{}).(time.Time)
+	hasDisconnected, hasCheck := ctx.Value(disconnectCheckKey{}).(func() bool)
+	return hasDeadline && time.Now().After(deadline) || hasCheck && hasDisconnected()
 }

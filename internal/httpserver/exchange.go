@@ -29,6 +29,7 @@ type Exchange interface {
 	// returns. It costs a goroutine, so it is for requests that wait long. It does nothing while
 	// the body is unread, and may be called once.
 	WatchDisconnect(onDisconnect func())
+	GetClientState() ClientState
 
 	// AddHeader adds a response header. value must not contain a line break.
 	AddHeader(name, value string)

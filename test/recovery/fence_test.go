@@ -14,7 +14,6 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/commanddeadline"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -36,7 +35,6 @@ func TestFenceNamesTheNodesThatMayStillAcknowledge(t *testing.T) {
 }
 
 func TestAbandonedFenceWithoutDeadlineDoesNotApplyLater(t *testing.T) {
-	knownbug.ExpectFailure(t, "N8")
 	f := startFixture(t)
 	f.InjectFaults("pause a1")
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, f.GetNode("a1").URL+"/v1/admin/site/mode", strings.NewReader(`{"mode":"fenced"}`))
