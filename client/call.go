@@ -83,7 +83,11 @@ func isCallbackError(err error) bool {
 func (c *call) getStallLimits(isRepeatable bool) (minStall, idleTimeout time.Duration) {
 	doublings, size := min(c.stallCount, maxStallDoublings), max(c.body.streamSize, 0)
 	relayDuration := time.Duration(min(size, maxRelayBufferSize)) * time.Second / minRelayBytesPerSecond
-	idleTimeout = baseIdleTimeout + c.extraIdleTimeout + time.Duration(size>>20)*idleTimeoutPerMiB + relayDuration<<min(doublings, 2)
+	relayDoublings := 2 // An attempt that cannot be repeated gets the limit of the last repeat.
+	if isRepeatable {
+		relayDoublings = min(doublings, relayDoublings)
+	}
+	idleTimeout = baseIdleTimeout + c.extraIdleTimeout + time.Duration(size>>20)*idleTimeoutPerMiB + relayDuration<<relayDoublings
 	if !isRepeatable || size > 0 && doublings > 0 {
 		return minFinalStall << min(doublings, 3), idleTimeout
 	}

@@ -135,7 +135,7 @@ func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file 
 	if err != nil {
 		return err
 	}
-	file.Size = int64(first.answer)
+	file.Size, stream.OnProgress = int64(first.answer), func() { state.chunkCount.Add(1) }
 	source := state.observeReads(reuseFirstChunk(first, p.downloader.readLiveChunk))
 	return p.downloader.copyLargeFile(ctx, file, source, func() transfer.Sink { return stream })
 }

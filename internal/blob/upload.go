@@ -26,9 +26,13 @@ type Upload struct {
 	peerStream  *transfer.Stream
 	peerWrite   *transfer.Call
 	isAbandoned atomic.Bool
+	// isStored is set once the file is durable at this site.
+	isStored bool
 	// peerLag is the expected transfer time of peerWrite, from startTime.
 	peerLag   time.Duration
 	startTime time.Time
+	// foundAtPeer is nil for a file within transfer.InitialWindow. It ends once a lookup has found the file at the peer site.
+	foundAtPeer context.Context
 }
 
 // UploadRequest is the input of Upload.
@@ -74,6 +78,7 @@ func (u *Uploader) Upload(ctx context.Context, request UploadRequest) (*Upload, 
 		upload.Abandon()
 		return nil, err
 	}
+	upload.isStored = true
 	u.peer.watchPeerWrite(upload)
 	return upload, nil
 }
@@ -83,6 +88,7 @@ func (u *Upload) writeBody(ctx context.Context, request UploadRequest, site tran
 	u.startTime = time.Now()
 	last, err := u.peer.writeLeadingSegments(ctx, request.Body, func(segment iobuffer.Shared) error {
 		if u.Size += int64(len(segment.Data)); u.peerStream != nil {
+			u.startPeerLookups()
 			_ = u.peerStream.WriteSegment(ctx, segment) // The commit reports the failure.
 		}
 		return cmp.Or(site.WriteSegment(ctx, segment), ctx.Err())
@@ -93,6 +99,7 @@ func (u *Upload) writeBody(ctx context.Context, request UploadRequest, site tran
 	}
 	defer last.Release()
 	if u.Size += int64(len(last.Data)); u.peerStream != nil {
+		u.startPeerLookups()
 		u.peerWrite, u.peerLag = u.peerStream.BeginEstimatedCommit(ctx, last)
 		if request.OnSent != nil {
 			request.OnSent(u.FileInfo)
@@ -114,8 +121,10 @@ func (c *QuorumClient) hasCopyThatWriteMayMiss(ctx context.Context, key ids.File
 }
 
 // Abandon discards the bytes that still wait for the link. It is for a file that no step will reference.
+// A large file that is queued whole continues, so that a repeat of its request finds it at the peer site.
 func (u *Upload) Abandon() {
-	if u.isAbandoned.Store(true); u.peerStream != nil {
+	isKept := u.isStored && u.Size > transfer.InitialWindow
+	if u.isAbandoned.Store(true); u.peerStream != nil && !isKept {
 		u.peerStream.Abort()
 	}
 }
@@ -155,6 +164,12 @@ func (u *Upload) WaitForPeer(ctx context.Context) error {
 
 // waitForFirstWrite gives up on a silent partner only if another one answers or the peer site is gone.
 func (u *Upload) waitForFirstWrite(ctx context.Context) error {
+	if u.foundAtPeer != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(u.foundAtPeer, cancel)()
+	}
 	for {
 		_, err := decodeWriteResult(u.peerWrite.WaitForReply(ctx))
 		if err == nil {

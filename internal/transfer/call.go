@@ -23,6 +23,8 @@ type Call struct {
 	err      error
 	// superseded is closed by MarkSuperseded.
 	superseded chan struct{}
+	// stream is the stream to the peer site that the call commits, or nil.
+	stream *Stream
 }
 
 func (l *Links) newCall(node ids.NodeID) *Call {
@@ -62,7 +64,7 @@ func (c *Call) IsLost() bool {
 	if c.IsFinished() {
 		return c.err != nil
 	}
-	return c.links.IsUnresponsive(c.node, c.startTime) || c.links.IsSuspect(c.node)
+	return !c.stream.isAdvancing() && (c.links.IsUnresponsive(c.node, c.startTime) || c.links.IsSuspect(c.node))
 }
 
 // WaitForReply returns the reply, or ErrUnresponsive as soon as the node is found to be silent. It may
@@ -82,7 +84,7 @@ func (c *Call) WaitForReply(ctx context.Context) ([]byte, error) {
 			return nil, ctx.Err()
 		case <-timer.C:
 			// A late timer shows that this process was paused or starved, and may not have read its replies.
-			if time.Since(dueTime) < probeDelay && c.links.IsUnresponsive(c.node, c.startTime) {
+			if time.Since(dueTime) < probeDelay && !c.stream.isAdvancing() && c.links.IsUnresponsive(c.node, c.startTime) {
 				return nil, fmt.Errorf("node %s: %w", c.node, ErrUnresponsive)
 			}
 			delay := GetCheckDelay(c.startTime)

@@ -89,6 +89,7 @@ func (e *deliveryEstimator) recordRoundTrip(roundTrip time.Duration) {
 // queued ahead of it, beyond storeAllowance.
 func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared) (call *Call, lag time.Duration) {
 	call, estimator := s.links.newCall(s.message.Node), &s.link.delivery
+	call.stream = s
 	s.link.mutex.Lock()
 	queuedBytes := s.link.pendingWriteBytes + int(s.size) + len(last.Data)
 	s.link.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/iobuffer"
+	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/transport"
 )
 
@@ -25,11 +26,15 @@ type inboundMessage struct {
 type inboundStream struct {
 	receiver *Receiver
 	key      streamKey
+	// getReadTime is the transport.Request.GetReadClock of the opening message.
+	getReadTime func() time.Duration
 
 	mutex     sync.Mutex
 	idleTimer *time.Timer
 	size      int64
 	hasEnded  bool
+	// idleExtensionCount counts the idle timeouts since the last message.
+	idleExtensionCount int
 	// queue holds the messages that arrived while isProcessing.
 	queue        []inboundMessage
 	isProcessing bool
@@ -38,6 +43,22 @@ type inboundStream struct {
 	sink         Sink
 	segmentCount uint32
 	failure      error
+}
+
+// abortIfIdle keeps the stream while its connection delivers bytes, behind which its next message may be queued.
+func (s *inboundStream) abortIfIdle() {
+	timeout := s.receiver.options.IdleTimeout
+	readTime := s.getReadTime()
+	s.mutex.Lock()
+	isExtended := readTime != 0 && monotime.ReadClock()-readTime < timeout && s.idleExtensionCount < maxIdleExtensions && !s.hasEnded
+	if isExtended {
+		s.idleExtensionCount++
+		s.idleTimer.Reset(readTime + timeout - monotime.ReadClock())
+	}
+	s.mutex.Unlock()
+	if !isExtended {
+		s.abortStream()
+	}
 }
 
 func (s *inboundStream) abortStream() {
@@ -55,6 +76,7 @@ func (s *inboundStream) addMessage(message inboundMessage) {
 	case s.hasEnded:
 	case message.kind == kindSegment || message.kind == kindKeepAlive:
 		s.idleTimer.Reset(r.options.IdleTimeout)
+		s.idleExtensionCount = 0
 	default:
 		s.hasEnded = true
 		s.idleTimer.Stop()

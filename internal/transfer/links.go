@@ -79,8 +79,6 @@ type link struct {
 	// unacknowledgedBytes counts the segments beyond InitialWindow, and laneBytes all unanswered bytes of each connection.
 	unacknowledgedBytes atomic.Int64
 	laneBytes           [transport.WriteLaneCount]atomic.Int64
-	// deliveredSendTime is the reading of monotime at which the stream message that was acknowledged last had been sent.
-	deliveredSendTime atomic.Int64
 	// admission holds one element while a write waits in WaitForAdmission, and writeEnded wakes that write.
 	admission, writeEnded chan struct{}
 

@@ -18,6 +18,8 @@ const (
 	maxQueuedBytes = 256 << 20
 	// StreamIdleTimeout is the time without a message after which a receiver discards a stream.
 	StreamIdleTimeout = 5 * keepAliveInterval
+	// maxIdleExtensions bounds the life of a stream whose abort message was dropped from the queue of a busy connection.
+	maxIdleExtensions = 60
 )
 
 // Destination is the result of ReceiverOptions.OpenSink.
@@ -123,9 +125,9 @@ func (r *Receiver) openStream(key streamKey, request *transport.Request) error {
 		return fmt.Errorf("%d inbound streams are open already", maxInboundStreams)
 	}
 	destination, err := r.openSink(key.from, request.Payload[streamHeaderSize:])
-	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, failure: err}
+	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, failure: err, getReadTime: request.GetReadClock()}
 	stream.mutex.Lock()
-	stream.idleTimer = time.AfterFunc(r.options.IdleTimeout, stream.abortStream)
+	stream.idleTimer = time.AfterFunc(r.options.IdleTimeout, stream.abortIfIdle)
 	r.streamCount.Add(1)
 	r.streams.Store(key, stream)
 	stream.mutex.Unlock()

@@ -91,6 +91,9 @@ type Stream struct {
 	window               streamWindow
 	// lastSendTime is the reading of monotime at the latest segment.
 	lastSendTime atomic.Int64
+	// watchStartTime is that at the start of the progressWatcher, or 0.
+	watchStartTime  atomic.Int64
+	awaitsAdmission atomic.Bool
 }
 
 // OpenStream sends nothing yet. The receiver creates its Sink from description. Unless channel is
@@ -111,6 +114,15 @@ func (s *Stream) GetFailure() error {
 		return *failure
 	}
 	return nil
+}
+
+// IsFinished reports whether the stream has failed, was aborted, or has the reply to its commit.
+func (s *Stream) IsFinished() bool { return s.isCanceled.Load() || s.GetFailure() != nil }
+
+// MarkSuperseded fails the stream with ErrSuperseded, and discards its queued one-way segments. Any goroutine may call it.
+func (s *Stream) MarkSuperseded() {
+	s.recordFailure(ErrSuperseded)
+	s.isCanceled.Store(true)
 }
 
 func (s *Stream) recordFailure(err error) {
@@ -149,7 +161,9 @@ func (s *Stream) sendKeepAlive() {
 func (s *Stream) WriteSegment(ctx context.Context, segment iobuffer.Shared) (err error) {
 	if length := len(segment.Data); s.AdmitSegment != nil && s.size+int64(length) >= InitialWindow && s.GetFailure() == nil {
 		defer func() { s.takeRelease()() }()
-		if s.releaseSegment, err = s.AdmitSegment(ctx, length); err != nil {
+		s.awaitsAdmission.Store(true)
+		s.releaseSegment, err = s.AdmitSegment(ctx, length)
+		if s.awaitsAdmission.Store(false); err != nil {
 			return err
 		}
 	}
@@ -176,16 +190,14 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 	header, length := s.encodeHeader(kindSegment, s.segmentCount), len(segment.Data)
 	s.segmentCount++
 	s.addLaneBytes(length)
-	sendTime := int64(monotime.ReadClock())
-	s.lastSendTime.Store(sendTime)
+	s.lastSendTime.Store(int64(monotime.ReadClock()))
 	if s.size += int64(length); s.size < InitialWindow {
 		s.oneWayBytes += length
 		s.sendOneWay(header, transport.Body{Shared: segment, IsCanceled: &s.isCanceled})
-		s.requestAcknowledgement(sendTime)
 		return
 	}
 	if s.OnProgress != nil && s.size-int64(length) < InitialWindow {
-		s.watchProgress(s.link.deliveredSendTime.Load())
+		s.startProgressWatcher()
 	}
 	s.addUnacknowledgedBytes(length)
 	message, release := s.message, s.takeRelease()
@@ -193,7 +205,6 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 	message.Body, message.IsWrite = segment, s.isInsideSite()
 	s.links.StartCall(message, func(_ []byte, err error) {
 		s.recordFailure(err)
-		s.recordDelivery(sendTime, err)
 		s.addLaneBytes(-length)
 		s.addUnacknowledgedBytes(-length)
 		release()

@@ -1,38 +1,66 @@
 package transfer
 
-import "time"
+// On a slow link a stream's segments can queue for minutes. The receiving transport answers arriving bytes
+// twice per second, which tells such a stream from one that is stalled.
 
-const (
-	// maxUnobservedBytes is the queue of a connection above which the segments within InitialWindow are acknowledged too.
-	maxUnobservedBytes = 256 << 10
-	// progressInterval is the least time between two calls of Stream.OnProgress.
-	progressInterval = 250 * time.Millisecond
+import (
+	"time"
+
+	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/transport"
 )
 
-// requestAcknowledgement follows a one-way segment. On a slow link, the initial windows of a few streams outlast a request's timeout.
-func (s *Stream) requestAcknowledgement(sendTime int64) {
-	if s.OnProgress != nil && s.laneBytes != nil && s.laneBytes.Load() > maxUnobservedBytes {
-		s.links.options.Transport.StartCall(s.message.Node, s.message.Channel, methodStream, streamCallTimeout,
-			func(_ []byte, err error) { s.recordDelivery(sendTime, err) }, s.encodeHeader(kindKeepAlive, 0))
-	}
+const (
+	// progressInterval is the least time between two calls of Stream.OnProgress.
+	progressInterval = 250 * time.Millisecond
+	// maxConnectionSilence is the time without received bytes after which a probe decides whether the destination is unresponsive.
+	maxConnectionSilence = 1250 * time.Millisecond
+)
+
+// progressWatcher is the state of the timer of one stream over InitialWindow.
+type progressWatcher struct {
+	stream *Stream
+	// marker is a probe on the stream's connection, behind the segment that was sent at markedSendTime. It may be nil.
+	marker         *Call
+	markedSendTime int64
+	checkTime      time.Duration
 }
 
-func (s *Stream) recordDelivery(sendTime int64, err error) {
-	if err == nil {
-		s.link.deliveredSendTime.Store(sendTime)
-	}
+func (s *Stream) startProgressWatcher() {
+	watcher := &progressWatcher{stream: s, checkTime: monotime.ReadClock()}
+	s.watchStartTime.Store(int64(watcher.checkTime))
+	time.AfterFunc(progressInterval, watcher.checkProgress)
 }
 
-// watchProgress runs until the stream has ended. A message that was sent after its last segment is no progress.
-func (s *Stream) watchProgress(previousSendTime int64) {
-	time.AfterFunc(progressInterval, func() {
-		if s.isCanceled.Load() || s.GetFailure() != nil {
-			return
-		}
-		sendTime := s.link.deliveredSendTime.Load()
-		if sendTime != previousSendTime && sendTime <= s.lastSendTime.Load() {
-			s.OnProgress()
-		}
-		s.watchProgress(sendTime)
-	})
+// checkProgress runs until the stream has ended. Bytes that follow its last segment are no progress.
+func (w *progressWatcher) checkProgress() {
+	s, network, now := w.stream, w.stream.links.options.Transport, monotime.ReadClock()
+	if s.IsFinished() {
+		return
+	}
+	isInTransit := w.marker != nil && !w.marker.IsFinished()
+	hasAdvanced := isInTransit && network.GetReadTime(s.message.Node, s.message.Channel) > w.checkTime
+	for lane := range transport.Channel(transport.WriteLaneCount) {
+		hasAdvanced = hasAdvanced || s.awaitsAdmission.Load() && network.GetReadTime(s.message.Node, transport.ChannelBulkWrite+lane) > w.checkTime
+	}
+	if w.checkTime = now; hasAdvanced {
+		s.OnProgress()
+	}
+	if sendTime := s.lastSendTime.Load(); !isInTransit && sendTime != w.markedSendTime {
+		w.marker, w.markedSendTime = s.links.newCall(s.message.Node), sendTime
+		network.StartCall(s.message.Node, s.message.Channel, methodProbe, streamCallTimeout, w.marker.finish)
+	}
+	time.AfterFunc(progressInterval, w.checkProgress)
+}
+
+// isAdvancing overrules a late probe, which may only wait in the link's queue. s may be nil.
+func (s *Stream) isAdvancing() bool {
+	if s == nil {
+		return false
+	}
+	watchStartTime := time.Duration(s.watchStartTime.Load())
+	if watchStartTime == 0 || !s.links.options.IsUp(s.message.Node) {
+		return false
+	}
+	return monotime.ReadClock()-max(watchStartTime, s.links.options.Transport.GetReadTime(s.message.Node, s.message.Channel)) < maxConnectionSilence
 }

@@ -91,7 +91,7 @@ func waitForRoom(ctx context.Context, streams []*Stream, quorum, length int) err
 		case <-time.After(CheckInterval):
 			// Inside a site, a node that is waited for cannot be replaced anymore.
 			for _, s := range streams {
-				if !s.isInsideSite() && s.links.IsUnresponsive(s.message.Node, startTime) {
+				if !s.isInsideSite() && !s.isAdvancing() && s.links.IsUnresponsive(s.message.Node, startTime) {
 					s.recordFailure(fmt.Errorf("node %s: %w", s.message.Node, ErrUnresponsive))
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/monotime"
 )
 
@@ -48,4 +49,34 @@ func (p *pendingCall) checkTimeout(timeout time.Duration) {
 // hasProgressTimeouts reports whether the connection of key maintains its connectionProgress.readTime.
 func (t *Transport) hasProgressTimeouts(key route) bool {
 	return key.channel >= ChannelBulkStream && key.node.GetSite() != t.options.Self.GetSite()
+}
+
+// GetReadTime returns the reading of monotime at which the outbound connection last received bytes. It is 0
+// unless the connection exists and carries files or snapshots between the sites.
+func (t *Transport) GetReadTime(node ids.NodeID, channel Channel) time.Duration {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.outbound[route{node, channel}].getReadTime()
+}
+
+// GetReadClock returns the equivalent of Transport.GetReadTime for the connection on which r arrived.
+func (r *Request) GetReadClock() func() time.Duration { return r.connection.getReadTime }
+
+// getReadTime accepts a nil connection.
+func (c *connection) getReadTime() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return time.Duration(c.progress.readTime.Load())
+}
+
+// trackReadTime extends onRead if the connection of key maintains its connectionProgress.readTime.
+func (t *Transport) trackReadTime(key route, tracked *connection, onRead func()) func() {
+	if !t.hasProgressTimeouts(key) {
+		return onRead
+	}
+	return func() {
+		onRead()
+		tracked.progress.readTime.Store(int64(monotime.ReadClock()))
+	}
 }

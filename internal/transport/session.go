@@ -15,7 +15,6 @@ import (
 	"serafin.example/store/internal/connlimit"
 	"serafin.example/store/internal/dialer"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/monotime"
 	"serafin.example/store/internal/rawsocket"
 )
 
@@ -71,13 +70,7 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 		return errors.Join(err, tcp.Close())
 	}
 	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
-	raw.onRead = monitor.recordResponse
-	if t.hasProgressTimeouts(key) {
-		raw.onRead = func() {
-			monitor.recordResponse()
-			outbound.progress.readTime.Store(int64(monotime.ReadClock()))
-		}
-	}
+	raw.onRead = t.trackReadTime(key, outbound, monitor.recordResponse)
 	return t.runVersionedSession(&session{
 		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse, isOutbound: true,
 		handleFrame: func(received frame) { deliverReply(outbound, received) },
@@ -147,7 +140,8 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *co
 	}
 	defer t.trackInbound(inbound, false)
 	monitor := &responseMonitor{maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
-	raw.onRead = monitor.expectResponse
+	_, channel := parseProtocolName(secure.ConnectionState().NegotiatedProtocol)
+	raw.onRead = t.trackReadTime(route{peer, channel}, inbound, monitor.expectResponse)
 	monitor.expectResponse() // The handshake may have read the first frames already.
 	return t.runVersionedSession(&session{
 		connection: inbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.recordResponse,

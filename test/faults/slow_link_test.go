@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -14,7 +16,6 @@ import (
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/workload"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -162,7 +163,6 @@ func TestLargeUploadCompletesOnSlowLink(t *testing.T) {
 }
 
 func TestSimultaneousLargeUploadsDoNotTimeOut(t *testing.T) {
-	knownbug.ExpectFailure(t, "N48")
 	s := scenario.Start(t, scenario.WithBandwidthMbit(4), scenario.WithoutCleanup)
 	uploads, ctx := errgroup.WithContext(t.Context())
 	for range 12 {
@@ -176,4 +176,17 @@ func TestSimultaneousLargeUploadsDoNotTimeOut(t *testing.T) {
 		})
 	}
 	require.NoError(t, uploads.Wait())
+}
+
+func TestRepeatedUploadUsesTheTransferOfAnEarlierAttempt(t *testing.T) {
+	// The file needs the link for 6 s.
+	const attemptTimeout = 4 * time.Second
+	s := scenario.Start(t, scenario.WithBandwidthMbit(4), scenario.WithoutCleanup)
+	file := history.NewFile(3_000_000)
+	upload := s.WaitForSuccess("a1", func(target history.Target) *history.Operation {
+		ctx, cancel := context.WithTimeout(t.Context(), attemptTimeout)
+		defer cancel()
+		return s.Recorder.UploadFile(ctx, target, file)
+	})
+	require.Equal(t, client.TwoSite, upload.Durability)
 }
