@@ -53,3 +53,12 @@ func TestMachinesThatMayBeRestoredNeedThePeerToCoverThem(t *testing.T) {
 		require.Equal(t, Decision{IsLossPossible: test.expected != Trust_TRUST_CONFIRMED}, state.DecideTrust(findings), name)
 	}
 }
+
+func TestDisksWithTheirLastWritesNeedNoFullHold(t *testing.T) {
+	findings := Findings{Peer: PeerReplaceable, Grant: GrantClosed, Voters: VoterCounts{Total: 3, Stale: 3, HasLastWrites: 1}}
+	require.True(t, findings.MayPeerBeNewer())
+	findings.Voters.HasLastWrites = 2
+	require.False(t, findings.MayPeerBeNewer())
+	findings.Grant = GrantForgotten
+	require.True(t, findings.MayPeerBeNewer())
+}

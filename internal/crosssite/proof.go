@@ -38,7 +38,8 @@ type VoterCounts struct {
 	// A decision without the counters waits until Unknown is 0.
 	Unknown, Behind, Stale, ComparedByWitness, Compared, Current int
 	// MayLackLastWrites counts the Compared voters whose whole machines may be copies that lack writes which no observer has seen.
-	MayLackLastWrites int
+	// HasLastWrites counts the Compared and Stale voters for which an anchor file or a final counter excludes that.
+	MayLackLastWrites, HasLastWrites int
 	// Missing voters neither replicate nor have their replica in quarantine. Down counts those of them whose node is down.
 	Missing, Down int
 	// ComparedInQuarantine counts the voters whose quarantined replica comes from a disk with the verdict Compared.
@@ -191,11 +192,18 @@ func (f Findings) canMergeAllCommits() bool {
 
 // MayPeerBeNewer reports whether a Decision with IsLossPossible must also hold all envelopes until the peer is confirmed.
 func (f Findings) MayPeerBeNewer() bool {
-	return f.Peer == PeerReplaceable || f.Peer == PeerUnconfirmed && !f.Voters.intersectsQuorums(f.Voters.Compared)
+	isComplete := f.Voters.intersectsQuorums(f.Voters.HasLastWrites) && !f.isKnownOld()
+	return f.Peer == PeerReplaceable && !isComplete || f.Peer == PeerUnconfirmed && !f.Voters.intersectsQuorums(f.Voters.Compared)
 }
 
 // MayLackCommits reports whether a replica that is merged later may have committed commands that this state lacks.
-func (f Findings) MayLackCommits() bool { return !f.Voters.intersectsQuorums(f.Voters.Compared) }
+func (f Findings) MayLackCommits() bool {
+	return !f.Voters.intersectsQuorums(f.Voters.Compared) || f.Voters.mayLackLastWrites()
+}
+
+// MayLackConfirmations reports whether the group may have confirmed entries of the peer that its mirror lacks, although
+// no counter shows that. A doubtful Takeover must then drop none of the steps that it skips.
+func (f Findings) MayLackConfirmations() bool { return f.Voters.mayLackLastWrites() }
 
 // areRemainingDisksCompared allows for a voter whose node has returned with an empty disk.
 func (f Findings) areRemainingDisksCompared() bool {

@@ -74,13 +74,20 @@ func (g *Group) filterMissingVoters(ctx context.Context, isIncluded func(*Replic
 
 // WaiveMissingVoters lets the replica resume if a majority of the voters has answered. proof names the
 // caller's evidence that the others hold nothing that clients depend on.
-func (g *Group) WaiveMissingVoters(proof string) {
+func (g *Group) WaiveMissingVoters(proof string) { g.WaiveMissingVotersByDisk(proof, false) }
+
+// WaiveMissingVotersByDisk is WaiveMissingVoters for evidence on this node's disk. isDiskCurrent must be true only if the disk
+// is proven to have every write of the node. The replica has then forgotten nothing, and one verified voter averts a cold start.
+func (g *Group) WaiveMissingVotersByDisk(proof string, isDiskCurrent bool) {
 	g.Do(func() {
 		if g.verification.answers == nil || g.ctx.Err() != nil {
 			return
 		}
 		if summary := g.summarizeAnswers(); summary.isWaivable {
-			g.logger.Info("a restarted replica resumes without all voters", "proof", proof)
+			if isDiskCurrent {
+				summary.isColdStart = summary.isColdStartOnCurrentDisk
+			}
+			g.logger.Info("a restarted replica resumes without all voters", "proof", proof, "is_cold_start", summary.isColdStart)
 			g.resumeReplica(summary)
 		}
 	})

@@ -49,8 +49,9 @@ type answerSummary struct {
 	missingVoters []uint64
 	// isProven means that the replica may resume. isWaivable means that it may if the missing voters are waived.
 	isProven, isWaivable bool
-	isColdStart          bool
-	highestTerm          uint64
+	// isColdStartOnCurrentDisk is isColdStart for a replica whose own disk is proven to have all its writes.
+	isColdStart, isColdStartOnCurrentDisk bool
+	highestTerm                           uint64
 	// bestLog is the best log of a voter. bestCandidateLog leaves out the voters that cannot campaign,
 	// because they have not applied their own promotion.
 	bestLog, bestCandidateLog logPosition
@@ -93,6 +94,10 @@ func summarizeAnswers(self uint64, answers map[uint64]*ReplicaAnswer) (summary a
 	summary.isWaivable = runningCount >= quorum
 	summary.isProven = summary.isWaivable && len(summary.missingVoters) == 0
 	summary.isColdStart = len(newest.Voters)-verifiedCount >= quorum
+	if answers[self].Condition != ReplicaCondition_REPLICA_CONDITION_VERIFIED {
+		verifiedCount++
+	}
+	summary.isColdStartOnCurrentDisk = len(newest.Voters)-verifiedCount >= quorum
 	return summary
 }
 

@@ -98,6 +98,11 @@ func (r diskRecovery) IsDiskBehind() bool {
 	return r.evidence.GetVerdict(r.process.Self) == evidence.Behind
 }
 
+func (r diskRecovery) HasDiskLastWrites() bool {
+	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)
+	return verdict != evidence.Behind && !mayLackLastWrites
+}
+
 func (r diskRecovery) MarkDiskChecked() (isMarked bool) {
 	if isMarked = r.IsVerificationActive() || r.isDiskCompared(); isMarked {
 		r.evidence.MarkChecked()

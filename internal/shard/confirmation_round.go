@@ -241,7 +241,7 @@ func (c *confirmer) adoptDecision(decision crosssite.Decision, r *round) {
 		}
 		return
 	}
-	holds.MayLackCommits = c.rounds.findings.MayLackCommits()
+	holds.MayLackCommits, holds.IsLossPossible = c.rounds.findings.MayLackCommits(), c.rounds.findings.MayLackConfirmations()
 	command, requiredPosition := &Recover{Change: holds}, uint64(0)
 	if decision.IsLossPossible {
 		holds.IsLossPossible, command.LossCause = true, "the site restarted on disks that may be old"

@@ -19,6 +19,8 @@ func countVoters(status multiraft.GroupStatus, sources []shard.Source, getDiskEv
 			verdict, mayLackLastWrites := getDiskEvidence(voter.Node)
 			if verdictCounts[verdict]++; mayLackLastWrites && verdict >= evidence.ComparedByWitness {
 				counts.MayLackLastWrites++
+			} else if !mayLackLastWrites && verdict >= evidence.Stale {
+				counts.HasLastWrites++
 			}
 		case slices.ContainsFunc(sources, func(source shard.Source) bool { return source.Node == voter.Node && !source.IsNodeDown }):
 		case isUp(voter.Node):

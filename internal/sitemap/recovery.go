@@ -38,6 +38,8 @@ type Recovery interface {
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool
+	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
+	HasDiskLastWrites() bool
 	// MarkDiskChecked is called once all replicas of the node are verified and confirmed, until it reports true.
 	MarkDiskChecked() (isMarked bool)
 	CopyToQuarantine(id multiraft.GroupID, reason string) error

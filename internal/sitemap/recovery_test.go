@@ -35,6 +35,7 @@ func (s *testSite) getRecovery(node ids.NodeID) *fakeRecovery {
 func (r *fakeRecovery) IsVerificationActive() bool  { return !r.site.isVerificationInactive.Load() }
 func (r *fakeRecovery) HasBootstrapMarker() bool    { return !r.isMarkerRemoved.Load() }
 func (r *fakeRecovery) IsDiskProvenBySite() bool    { return r.isDiskProvenBySite.Load() }
+func (r *fakeRecovery) HasDiskLastWrites() bool     { return false }
 func (r *fakeRecovery) IsDiskBehind() bool          { return false }
 func (r *fakeRecovery) MarkDiskChecked() bool       { return true }
 func (r *fakeRecovery) TrySkipVerification() bool   { return !r.IsVerificationActive() }

@@ -14,7 +14,7 @@ import (
 const (
 	// waiverDelay lets nodes that start together answer each other, which is the exact proof.
 	waiverDelay = 300 * time.Millisecond
-	// slowVoterTimeout replaces waiverDelay for a voter that runs and has yet to answer. A waiver would be a cold start of a serving group.
+	// slowVoterTimeout replaces waiverDelay for a voter that runs and has yet to answer. A waiver can be a cold start of a serving group.
 	slowVoterTimeout = 3 * time.Second
 	// behindWaiverDelay is for a disk that is known to be old. Without the missing voter its shards would be rebuilt.
 	behindWaiverDelay = 10 * time.Second
@@ -63,7 +63,7 @@ func (v *verifier) waiveWithoutPeer(ctx context.Context, unverified []*multiraft
 			group.WaiveMissingVoters("the operator's request")
 		case v.options.Recovery.IsDiskProvenBySite():
 			if !v.awaitsSlowVoter(ctx, group) {
-				group.WaiveMissingVoters("the site's disk counters")
+				group.WaiveMissingVotersByDisk("the site's disk counters", v.options.Recovery.HasDiskLastWrites())
 			}
 		default:
 			remaining = append(remaining, ids.Shard(group.GetID()))

@@ -53,7 +53,6 @@ func TestRecoveryWithoutUnmountedDisksSealsNothingTwice(t *testing.T) {
 }
 
 func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
-	knownbug.ExpectFailure(t, "U4")
 	f := startFixture(t)
 	var signatures []scenario.AttemptFunc
 	envelopeIDs := f.createEnvelopes("b", 12)
@@ -77,9 +76,8 @@ func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
 	require.Contains(t, f.requireCommand("fork", "list"), "No envelope is forked")
 }
 
-// The paused witness delays the confirmation of the cold start.
+// The paused witness would delay the confirmation of a cold start.
 func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
-	knownbug.ExpectFailure(t, "U4")
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = 5 })
 	f.InjectFaults("pause witness", "kill a1", "pause a2", "start a1")
 	for deadline := time.Now().Add(witnessSettleTime); time.Now().Before(deadline); {

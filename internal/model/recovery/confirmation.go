@@ -167,6 +167,9 @@ func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 	default:
 		counts.Compared, counts.Current = runningCount, runningCount
 	}
+	if !s.isOld {
+		counts.HasLastWrites = counts.Compared - counts.MayLackLastWrites
+	}
 	return counts
 }
 
@@ -208,6 +211,9 @@ func (w *world) adoptFindings(s *site, sourceNodes []uint32, findings crosssite.
 		isUnchecked := findings.Voters.Behind == 0 && findings.Peer == crosssite.PeerSilent && p.Recovery.IsPeerDestroyed
 		w.isRollbackUnnoticed = w.isRollbackUnnoticed || s.isOld && adopted.IsLossPossible && isUnchecked
 		holds.MayLackCommits = findings.MayLackCommits() && w.mutation != unprovenRunIsNotRecorded
+		if holds.IsLossPossible = findings.MayLackConfirmations(); holds.IsLossPossible {
+			w.majorFaultCount++
+		}
 		if s.decided = (&decision{trust: adopted.Trust}); adopted.IsLossPossible && w.mutation != recoverHidesLoss {
 			w.reportLoss(s)
 			holds.IsLossPossible, w.majorFaultCount = true, w.majorFaultCount+1

@@ -28,6 +28,9 @@ var actionDescriptions = [...]string{
 	"restarts on its old disk", "gets the answer of", "resumes with cold start epoch", "asks again", "promotes the learner",
 }
 
+// restartWithAnchor is the argument of actionRestart for a node whose anchor file is no restored copy.
+const restartWithAnchor = 1
+
 type action struct {
 	kind           actionKind
 	self, argument uint8
@@ -72,6 +75,7 @@ func (m model) ListActions(st *state, actions []action) []action {
 		addIf(r.role == roleElected, actionLead, 0)
 		addIf(st.remaining.backups > 0 && st.remaining.restarts > 0 && r.backup != r.disk, actionBackUp, 0)
 		addIf(st.remaining.restarts > 0, actionRestart, 0)
+		addIf(st.remaining.restarts > 0 && st.remaining.waivers > 0, actionRestart, restartWithAnchor)
 		addIf(st.remaining.restarts > 0 && r.backup != r.disk, actionRestartOnBackup, 0)
 		addIf(r.isActive() && r.condition == conditionUnverified && st.remaining.repeatedQueries > 0, actionQueryAgain, 0)
 		if r.role != roleSuspended {
@@ -108,7 +112,7 @@ func (m model) ApplyAction(st *state, a action) {
 		r.backup = r.disk
 	case actionRestart, actionRestartOnBackup:
 		st.remaining.restarts--
-		m.restartReplica(r, a.kind == actionRestartOnBackup)
+		m.restartReplica(r, a.kind == actionRestartOnBackup, a.argument == restartWithAnchor)
 	case actionQuery:
 		r.answers[a.argument] = m.describeReplica(&st.replicas[a.argument])
 	case actionResume:

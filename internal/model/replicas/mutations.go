@@ -19,13 +19,14 @@ const (
 	epochsAreUnordered           mutation = "epochs-are-unordered"
 	inheritedPromotionIsIgnored  mutation = "inherited-promotion-is-ignored"
 	missedPromotionIsIgnored     mutation = "missed-promotion-is-ignored"
+	restartProvesOldDisk         mutation = "restart-proves-old-disk"
 )
 
 // mutations must each violate an invariant.
 var mutations = []mutation{
 	restartIsTrusted, answerWithoutNonce, resumeKeepsTerm, resumeAllowsVote, voteIgnoresFloor, verifiedWithoutBestLog,
 	coldStartKeepsEpoch, missingVoterCountsAsVerified, epochIsReused, logsAreNotCompared, unprovenLogIsNotCopied, lastTermSkipsComparison,
-	epochsAreUnordered,
+	epochsAreUnordered, restartProvesOldDisk,
 }
 
 // promotionMutations need a budget with a promotion.

@@ -96,6 +96,8 @@ type replica struct {
 	backup    disk
 	condition condition
 	role      role
+	// isDiskProven means that the anchor file shows that an unverified replica has forgotten nothing.
+	isDiskProven bool
 	// answers belongs to a suspended replica, and floor is the best log among them.
 	answers [voterCount]answer
 	floor   logEnd

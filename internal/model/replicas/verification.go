@@ -55,6 +55,9 @@ func (m model) summarizeAnswers(st *state, self uint8) (summary answerSummary) {
 		summary.runningCount++
 		summary.bestLog = max(summary.bestLog, given.logEnd)
 	}
+	if summary.missingCount > 0 && st.replicas[self].isDiskProven && !summary.isLearner && answers[self].condition == conditionUnverified {
+		summary.verifiedCount++
+	}
 	return summary
 }
 
@@ -88,8 +91,11 @@ func (m model) listEpochs(st *state, summary answerSummary) (epochs []uint8) {
 	return epochs
 }
 
-func (m model) restartReplica(r *replica, usesBackup bool) {
+func (m model) restartReplica(r *replica, usesBackup, hasAnchor bool) {
 	restarted := replica{disk: r.disk, backup: r.backup, condition: conditionUnverified, role: roleSuspended}
+	// A disk that was old stays unproven until its replica is verified.
+	isDiskCurrent := !usesBackup && (r.isDiskProven || r.condition == conditionVerified)
+	restarted.isDiskProven = hasAnchor && (isDiskCurrent || m.mutation == restartProvesOldDisk)
 	if usesBackup {
 		restarted.disk = r.backup
 	}
@@ -124,7 +130,7 @@ func (m model) resumeReplica(st *state, self, epoch uint8) {
 
 func (m model) updateCondition(r *replica) {
 	if r.getLogEnd() >= r.floor || m.mutation == verifiedWithoutBestLog {
-		r.condition = conditionVerified
+		r.condition, r.isDiskProven = conditionVerified, false
 	}
 }
 
