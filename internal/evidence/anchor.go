@@ -24,6 +24,8 @@ type diskAnchor struct {
 
 	// Tracker.mutex guards the remaining fields.
 	isDiskAbsent bool
+	// isPastUnknown is the result of Tracker.IsPastUnknown.
+	isPastUnknown bool
 	// lostDetachNumbers is replaced and never changed, because announcements share it.
 	lostDetachNumbers map[uint32]uint64
 }
@@ -33,6 +35,7 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 	record := a.file.ReadRecord(diskRecordIndex)
 	last := &Observation{StoreId: record[0], Run: record[1], Counter: record[2]}
 	isLost := last.Counter > 0
+	a.isPastUnknown = last.Counter == 0 && counter == 0
 	if last.StoreId == history.StoreId {
 		isLost = history.lacksWrites(last)
 		history.compareAnswer(&Answer{Observations: []*Observation{last}})
@@ -54,6 +57,14 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 			a.lostDetachNumbers[uint32(shard)] = record[1]
 		}
 	}
+}
+
+// IsPastUnknown reports whether the node has started with neither a disk nor an anchor, and no process has observed the end of its
+// previous run. If it had one, it may have acknowledged writes in isolation.
+func (t *Tracker) IsPastUnknown() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.anchor.isPastUnknown
 }
 
 // RecordWrite takes each new counter of the Disk, once it is durable and before the write is acknowledged.

@@ -298,8 +298,10 @@ type Answer struct {
 	OtherDiskRun uint64 `protobuf:"varint,4,opt,name=other_disk_run,json=otherDiskRun,proto3" json:"other_disk_run,omitempty"`
 	// What the receiver has seen of the disk with replaced_store_id.
 	ReplacedObservations []*Observation `protobuf:"bytes,5,rep,name=replaced_observations,json=replacedObservations,proto3" json:"replaced_observations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a disk without writes: the last run in which the sender wrote to any other disk.
+	PreviousRun   *Observation `protobuf:"bytes,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -363,6 +365,13 @@ func (x *Answer) GetOtherDiskRun() uint64 {
 func (x *Answer) GetReplacedObservations() []*Observation {
 	if x != nil {
 		return x.ReplacedObservations
+	}
+	return nil
+}
+
+func (x *Answer) GetPreviousRun() *Observation {
+	if x != nil {
+		return x.PreviousRun
 	}
 	return nil
 }
@@ -619,13 +628,14 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\bis_final\x18\x02 \x01(\bR\aisFinal\x12E\n" +
 	"\fannouncement\x18\x03 \x01(\v2!.serafin.evidence.v1.AnnouncementR\fannouncement\x12:\n" +
 	"\arelayed\x18\x04 \x03(\v2 .serafin.evidence.v1.ObservationR\arelayed\x12*\n" +
-	"\x11replaced_store_id\x18\x05 \x01(\x06R\x0freplacedStoreId\"\xb9\x02\n" +
+	"\x11replaced_store_id\x18\x05 \x01(\x06R\x0freplacedStoreId\"\xfe\x02\n" +
 	"\x06Answer\x12D\n" +
 	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\x12E\n" +
 	"\fannouncement\x18\x02 \x01(\v2!.serafin.evidence.v1.AnnouncementR\fannouncement\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12$\n" +
 	"\x0eother_disk_run\x18\x04 \x01(\x04R\fotherDiskRun\x12U\n" +
-	"\x15replaced_observations\x18\x05 \x03(\v2 .serafin.evidence.v1.ObservationR\x14replacedObservations\"Z\n" +
+	"\x15replaced_observations\x18\x05 \x03(\v2 .serafin.evidence.v1.ObservationR\x14replacedObservations\x12C\n" +
+	"\fprevious_run\x18\x06 \x01(\v2 .serafin.evidence.v1.ObservationR\vpreviousRun\"Z\n" +
 	"\x12StoredObservations\x12D\n" +
 	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\"\xec\x02\n" +
 	"\aHistory\x12\x19\n" +
@@ -674,14 +684,15 @@ var file_internal_evidence_evidence_proto_depIdxs = []int32{
 	0,  // 4: serafin.evidence.v1.Answer.observations:type_name -> serafin.evidence.v1.Observation
 	1,  // 5: serafin.evidence.v1.Answer.announcement:type_name -> serafin.evidence.v1.Announcement
 	0,  // 6: serafin.evidence.v1.Answer.replaced_observations:type_name -> serafin.evidence.v1.Observation
-	0,  // 7: serafin.evidence.v1.StoredObservations.observations:type_name -> serafin.evidence.v1.Observation
-	6,  // 8: serafin.evidence.v1.History.ancestors:type_name -> serafin.evidence.v1.RunEnd
-	5,  // 9: serafin.evidence.v1.History.replaced:type_name -> serafin.evidence.v1.History
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 7: serafin.evidence.v1.Answer.previous_run:type_name -> serafin.evidence.v1.Observation
+	0,  // 8: serafin.evidence.v1.StoredObservations.observations:type_name -> serafin.evidence.v1.Observation
+	6,  // 9: serafin.evidence.v1.History.ancestors:type_name -> serafin.evidence.v1.RunEnd
+	5,  // 10: serafin.evidence.v1.History.replaced:type_name -> serafin.evidence.v1.History
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_evidence_evidence_proto_init() }

@@ -94,6 +94,7 @@ func (o *Observer) recordPublication(publication *Publication) *Answer {
 	if publication.Own.Counter == 0 && o.disks[key] == nil {
 		// A node that restarts in a loop may have a new store id each time.
 		delete(o.lastHeard, key.node)
+		answer.PreviousRun = o.findLastRun(key.node)
 		return answer
 	}
 	heard := o.mergeObservation(publication.Own)
@@ -109,6 +110,17 @@ func (o *Observer) recordPublication(publication *Publication) *Answer {
 		}
 	}
 	return answer
+}
+
+// findLastRun returns a copy of the latest run of node on any disk, or nil.
+func (o *Observer) findLastRun(node ids.NodeID) (last *Observation) {
+	for key, disk := range o.disks {
+		if seen := disk.runs[len(disk.runs)-1]; key.node == node && seen.Run > last.GetRun() {
+			last = seen.copyCounters()
+			last.HasEnded = seen.HasEnded
+		}
+	}
+	return last
 }
 
 // mergeObservation returns the entry of the run.

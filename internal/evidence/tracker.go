@@ -154,6 +154,16 @@ func (t *Tracker) IsProvenBySite() bool {
 	return t.isProvenBySite && !t.isDiskReplacedLocked()
 }
 
+// FindPreviousRun reports whether another process has seen this node write to another disk. The Disk must have no writes yet.
+func (t *Tracker) FindPreviousRun() (isFound, hasWitnessAnswered bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for node, given := range t.links.iterateTestimonies {
+		isFound, hasWitnessAnswered = isFound || given.answer.GetPreviousRun() != nil, hasWitnessAnswered || node == ids.Witness && given.answer != nil
+	}
+	return isFound, hasWitnessAnswered
+}
+
 // IsOldCopy reports whether this run has been Behind another copy of its own disk. A disk that was only unmounted is not.
 func (t *Tracker) IsOldCopy() bool {
 	t.mutex.Lock()

@@ -39,8 +39,7 @@ type pass struct {
 	node     ids.NodeID
 	// isMarked means that the live shard lists node among its unmerged nodes.
 	isMarked bool
-	// needsSecondPass is the result of NeedsSecondPass.
-	needsSecondPass bool
+	plan     PassPlan
 
 	// missingPurges holds the envelopes whose purge the live shard lacks.
 	missingPurges map[ids.EnvelopeKey]shard.SourceEnvelope
@@ -105,7 +104,7 @@ func (p *pass) mergeSource(ctx context.Context) error {
 	if findShardChanges(p.source.GetHeader(), description) != p.changes {
 		return errors.New("the shard was rebuilt during the merge")
 	}
-	return p.markSource(ctx, p.isMarked && p.needsSecondPass)
+	return p.markSource(ctx, p.isMarked && p.plan.NeedsSecondPass)
 }
 
 // markSource records in the live shard whether the removal of this node would lose steps.
@@ -159,7 +158,7 @@ func (p *pass) readBatches(yield func([]shard.SourceEnvelope) bool) {
 
 func (p *pass) mergeBatch(ctx context.Context, batch []shard.SourceEnvelope) error {
 	var tasks []task
-	isFinalOnly := p.needsSecondPass && !p.state.IsDamaged
+	isFinalOnly := p.plan.IsFinalOnly
 	for _, read := range batch {
 		for _, chain := range read.Chains {
 			if isFinalOnly {

@@ -125,18 +125,39 @@ func compareTerms(s, other *shard.Source) int {
 	return cmp.Or(crosssite.CompareGroups(s.Protocol.GetLogPosition(), other.Protocol.GetLogPosition()), cmp.Compare(s.LastTerm, other.LastTerm))
 }
 
-// NeedsSecondPass reports whether s, whose turn it is, must be merged again after other. An intact source then gives
-// only its final steps at first, because a damaged one of a later term may show that the rest was never committed.
-// That rest may in turn fill gaps of the damaged source.
-func NeedsSecondPass(s, other *shard.Source) bool {
-	switch {
-	case s.IsDeferred || other.IsMerged || s.IsDamaged == other.IsDamaged:
-		return false
-	case s.IsDamaged:
-		return other.IsDeferred
-	default:
-		return !other.IsDeferred && (compareTerms(other, s) > 0 || other.Protocol == nil && other.LastTerm > s.LastTerm)
+// PassPlan describes the next pass over a source.
+type PassPlan struct {
+	// NeedsSecondPass means that the source is merged again after the others, whose steps may fill the gaps of a damaged one.
+	NeedsSecondPass bool
+	// IsFinalOnly limits the pass to SelectFinalSteps, because a damaged source may show that the rest was never committed.
+	IsFinalOnly bool
+}
+
+// PlanPass takes the source s whose turn it is, and the sources of its shard, which may include s.
+// Damage can lower LastTerm, so the final steps of a damaged source precede the other steps of any source, whatever their terms.
+func PlanPass(s *shard.Source, sources []shard.Source) PassPlan {
+	var awaitsDamaged, followsDeferred, hasOlderIntact, hasNewerIntact bool
+	for _, other := range sources {
+		switch {
+		case s.IsDeferred || other.IsMerged || CompareSources(s, &other) == 0:
+		case !other.IsDeferred:
+			awaitsDamaged = awaitsDamaged || other.IsDamaged && compareKnownGroups(&other, s) >= 0
+		case s.IsDamaged:
+			isOlder := cmp.Or(compareKnownGroups(&other, s), cmp.Compare(other.LastTerm, s.LastTerm)) < 0
+			followsDeferred, hasOlderIntact, hasNewerIntact = true, hasOlderIntact || !other.IsDamaged && isOlder, hasNewerIntact || !other.IsDamaged && !isOlder
+		}
 	}
+	// The second passes begin with the intact sources, so a damaged one of a later term must give all its steps before.
+	mustPrecedeIntact, needsSecondPass := hasOlderIntact && !hasNewerIntact, awaitsDamaged || followsDeferred
+	return PassPlan{NeedsSecondPass: needsSecondPass, IsFinalOnly: needsSecondPass && !mustPrecedeIntact}
+}
+
+// compareKnownGroups is 0 if damage has destroyed the header of s or other.
+func compareKnownGroups(s, other *shard.Source) int {
+	if s.Protocol == nil || other.Protocol == nil {
+		return 0
+	}
+	return crosssite.CompareGroups(s.Protocol.LogPosition, other.Protocol.LogPosition)
 }
 
 // SelectFinalSteps returns the part of chain that its source has applied and shows as final.

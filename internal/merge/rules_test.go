@@ -131,3 +131,16 @@ func TestLoggedStepSurvivesAColdStartOnUnprovenDisks(t *testing.T) {
 		require.Equal(t, expectedStepCount, stepCount, "%d compared voters", comparedCount)
 	}
 }
+
+func TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps(t *testing.T) {
+	finalOnly := PassPlan{NeedsSecondPass: true, IsFinalOnly: true}
+	for damagedTerm, expected := range map[uint64]PassPlan{0: finalOnly, 4: finalOnly, 6: {NeedsSecondPass: true}} {
+		sources := []shard.Source{{Node: 1, LastTerm: 5, Protocol: &crosssite.State{}}, {Node: 2, LastTerm: damagedTerm, IsDamaged: true}}
+		require.Equal(t, PassPlan{}, PlanPass(&sources[1], sources[1:]), "the damaged source alone")
+		require.Equal(t, finalOnly, PlanPass(&sources[0], sources), damagedTerm)
+		sources[0].IsDeferred = true
+		require.Equal(t, expected, PlanPass(&sources[1], sources), damagedTerm)
+		sources[1].IsDeferred = true
+		require.Equal(t, PassPlan{}, PlanPass(&sources[0], sources), damagedTerm)
+	}
+}

@@ -91,7 +91,7 @@ func (s *Service) mergeUntilDone(ctx context.Context, state *sourceState) {
 }
 
 func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailure bool) (damage, err error) {
-	needsSecondPass, err := s.checkTurn(ctx, state)
+	plan, err := s.checkTurn(ctx, state)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailur
 	defer s.passSlots.Release(1)
 	p := &pass{
 		live: s.live.Load(), shard: state.getShard(), node: s.options.Transport.GetSelf(), state: state, sealKeys: s.options.SealKeys,
-		missingPurges: map[ids.EnvelopeKey]shard.SourceEnvelope{}, needsSecondPass: needsSecondPass,
+		missingPurges: map[ids.EnvelopeKey]shard.SourceEnvelope{}, plan: plan,
 	}
 	var readLiveSteps shard.StepReader
 	if state.IsDamaged || hasReadFailure {
@@ -109,11 +109,11 @@ func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailur
 	}
 	damage = s.readSource(state.Replica, readLiveSteps, func(source *shard.ReplicaCopy) {
 		p.source = source
-		if err = p.mergeSource(ctx); err == nil && !needsSecondPass {
+		if err = p.mergeSource(ctx); err == nil && !plan.NeedsSecondPass {
 			slog.Info("merged a quarantined replica", "shard", state.Group, "source", state.Source, "compared_count", p.comparedCount, "changed_count", p.changedCount)
 		}
 	})
-	if err == nil && needsSecondPass {
+	if err == nil && plan.NeedsSecondPass {
 		state.isDeferred.Store(true)
 		err = errors.New("the replica is compared again after the others")
 	}
@@ -122,26 +122,26 @@ func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailur
 
 // checkTurn succeeds if the live shard is confirmed, and no other source must be merged first. It merges the
 // records of voided creates for which an earlier source waits.
-func (s *Service) checkTurn(ctx context.Context, state *sourceState) (needsSecondPass bool, err error) {
+func (s *Service) checkTurn(ctx context.Context, state *sourceState) (PassPlan, error) {
 	own := s.describeSource(state)
 	description, err := s.live.Load().describeShard(ctx, state.getShard(), nil)
 	if err != nil {
-		return false, err
+		return PassPlan{}, err
 	}
 	if description.IsUnconfirmed {
 		// The confirmation would count the voter of a released replica as missing.
-		return false, errors.New("the live shard is not confirmed yet")
+		return PassPlan{}, errors.New("the live shard is not confirmed yet")
 	}
 	sources, err := s.ListSources(ctx, state.getShard())
 	if slices.ContainsFunc(sources, func(other shard.Source) bool { return NeedsVoidedCreates(&other, &own) }) {
 		if err := s.mergeVoidedCreates(ctx, state); err != nil {
-			return false, err
+			return PassPlan{}, err
 		}
 	}
 	if index := slices.IndexFunc(sources, func(other shard.Source) bool { return precedesSource(&other, &own) || NeedsVoidedCreates(&own, &other) }); index >= 0 {
-		return false, fmt.Errorf("the replica on node %s is merged first", sources[index].Node)
+		return PassPlan{}, fmt.Errorf("the replica on node %s is merged first", sources[index].Node)
 	}
-	return slices.ContainsFunc(sources, func(other shard.Source) bool { return NeedsSecondPass(&own, &other) }), err
+	return PlanPass(&own, sources), err
 }
 
 func (s *Service) mergeVoidedCreates(ctx context.Context, state *sourceState) (err error) {

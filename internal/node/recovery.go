@@ -103,6 +103,12 @@ func (r diskRecovery) HasDiskLastWrites() bool {
 	return verdict != evidence.Behind && !mayLackLastWrites
 }
 
+func (r diskRecovery) IsPastUnknown() bool { return r.evidence.IsPastUnknown() }
+
+func (r diskRecovery) FindPreviousRun() (isFound, hasWitnessAnswered bool) {
+	return r.evidence.FindPreviousRun()
+}
+
 func (r diskRecovery) MarkDiskChecked() (isMarked bool) {
 	if isMarked = r.IsVerificationActive() || r.isDiskCompared(); isMarked {
 		r.evidence.MarkChecked()

@@ -35,6 +35,8 @@ type GroupInspection struct {
 	DownNodes []ids.NodeID
 	// LostDetachNumber is the highest result of Replica.GetBacklogDetachNumber on a disk that its node no longer has.
 	LostDetachNumber uint64
+	// IsPastUnknown means that the leader's node has lost its anchor file too, and may have run in isolation before.
+	IsPastUnknown bool
 }
 
 // Recovery is the evidence and the actions with which a group recovers from old or lost disks.

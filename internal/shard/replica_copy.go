@@ -187,6 +187,9 @@ type SourceEnvelope struct {
 func (s *ReplicaCopy) getFinality(birth crosssite.Birth, stored *StoredStep) Finality {
 	location, before, after := stored.getLocation(), s.stored.Protocol, s.logged.Protocol
 	switch {
+	case after == nil && location.IsBacklog:
+		// No logged command applies without a header, so the step was committed.
+		return FinalityFinal
 	case after == nil:
 		return FinalityLogged
 	case !after.HasReached(location), before != nil && before.HasReached(location) && before.WasFinal(birth, location):

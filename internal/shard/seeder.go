@@ -43,6 +43,7 @@ type seeder struct {
 	downNodes        []ids.NodeID
 	sourcesExpiry    time.Time
 	lostDetachNumber uint64
+	isPastUnknown    bool
 	// lossCause is empty unless the lost group may have acknowledged steps that the peer lacks.
 	lossCause          string
 	isLostGrantChecked bool
@@ -131,7 +132,7 @@ func (s *seeder) startAttempt() {
 	s.environment.InspectGroup(func(inspection GroupInspection, err error) {
 		if err == nil {
 			s.sources, s.isVoterDown, s.sourcesExpiry = inspection.Sources, inspection.Voters.Down > 0, s.environment.GetTime().Add(sourcesLifetime)
-			s.downNodes, s.lostDetachNumber = inspection.DownNodes, inspection.LostDetachNumber
+			s.downNodes, s.lostDetachNumber, s.isPastUnknown = inspection.DownNodes, inspection.LostDetachNumber, inspection.IsPastUnknown
 		}
 		switch {
 		case s.attempt != attempt:
@@ -260,6 +261,8 @@ func (s *seeder) checkLostGrant(report *Report, next func()) {
 			s.lossCause = "a lost disk had entries that were appended in isolation"
 		case state.Trust == witness.TrustNone && (err == nil && report.Confirmation.HasMirroredEntries() || s.environment.IsRecoveryRequested()):
 			s.lossCause = "the witness cannot tell whether a lost group had a grant"
+		case s.isPastUnknown && s.environment.IsRecoveryRequested():
+			s.lossCause = "replaced machines may have accepted envelopes in isolation"
 		}
 		if s.attempt == attempt {
 			next()

@@ -71,7 +71,7 @@ func New(ctx context.Context, options Options) *Host {
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
 	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)
 	options.Transport.Handle(methodCallForPeer, transport.ScopeSite, h.handleCallForPeer)
-	options.Recovery.Declaration.scheduleExpiry(options.Liveness.IsPeerSiteGone)
+	go options.Recovery.Declaration.runValidator(ctx, h.listSiteNodes, h.NotifyChange)
 	var wasPeerGone atomic.Bool
 	options.Liveness.Subscribe(func() {
 		if isGone := options.Liveness.IsPeerSiteGone(); wasPeerGone.Swap(isGone) && !isGone {

@@ -74,12 +74,20 @@ func (r *hostedReplica) IsRecoveryRequested() bool {
 }
 
 func (r *hostedReplica) IsPeerDeclaredDestroyed() bool {
-	return r.host.options.Recovery.Declaration.isDeclared.Load()
+	return r.host.options.Recovery.Declaration.isDeclared()
 }
 
 // DeferDeclaration makes the site's remaining shards give up on the peer site once they have a leader.
 func (h *Host) DeferDeclaration(ctx context.Context) {
-	h.options.Recovery.Declaration.RecordOnNodes(ctx, h.options.GetMap().GetNodes())
+	h.options.Recovery.Declaration.RecordOnNodes(ctx, h.listSiteNodes())
+}
+
+// listSiteNodes returns nil until the node is admitted.
+func (h *Host) listSiteNodes() []ids.NodeID {
+	if siteMap := h.options.GetMap(); siteMap != nil {
+		return siteMap.GetNodes()
+	}
+	return nil
 }
 
 func (r *hostedReplica) QueryGrants(done func(witness.GrantState, error)) {
@@ -120,5 +128,8 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	voters.IsProvenBySite = recovery.Evidence.IsProvenBySite()
 	voters.ComparedInQuarantine = countComparedSources(status, r.group.GetGeneration(), sources)
 	summary, downNodes := summarizeSources(sources)
-	return shard.GroupInspection{Voters: voters, Sources: summary, DownNodes: downNodes, LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard)}, err
+	return shard.GroupInspection{
+		Voters: voters, Sources: summary, DownNodes: downNodes,
+		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: recovery.Evidence.IsPastUnknown(),
+	}, err
 }

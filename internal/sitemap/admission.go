@@ -46,6 +46,9 @@ func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err err
 	wake, lastLogTime := m.newWakeChannel(), attempt.startTime
 	for {
 		err := attempt.requestAdmission(ctx)
+		if err == nil {
+			err = attempt.checkClusterVersion(ctx)
+		}
 		if !errors.Is(err, errNotAdmitted) {
 			return attempt.isDiskNew, err
 		}
@@ -58,6 +61,26 @@ func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err err
 			return false, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
+}
+
+// checkClusterVersion keeps a site that was restored from before an upgrade from serving without the verification of its replicas.
+// Every process that answers passes its cluster version on.
+func (a *admission) checkClusterVersion(ctx context.Context) error {
+	if a.options.Recovery.IsVerificationActive() || a.IsRecoveryRequested() {
+		return nil
+	}
+	replies, _ := a.surveySite(ctx, 0) // One reply suffices.
+	for _, state := range replies.states {
+		if !state.IsStarting {
+			return nil
+		}
+	}
+	site := a.self.GetSite()
+	if len(a.options.Recovery.FetchRosters(ctx, append(slices.Clip(a.options.Members.GetNodeIDs(site.GetPeer())), ids.Witness))) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the disk has cluster version 1 and may be a copy from before an upgrade; start or reconnect the witness or site %s, or run `serafin site recover %s`",
+		errNotAdmitted, site.GetPeer(), site)
 }
 
 func (m *Manager) getSurveyInterval() time.Duration {

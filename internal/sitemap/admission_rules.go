@@ -122,6 +122,15 @@ func (s survey) listUnexplainedDisks() (nodes []ids.NodeID) {
 	return nodes
 }
 
+// listNodesWithUnknownPast returns nil if any node has a map, or if the nodes with IsPastUnknown are too few for a shard's quorum.
+func (s survey) listNodesWithUnknownPast() []ids.NodeID {
+	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(s.states)), func(node ids.NodeID) bool { return !s.states[node].IsPastUnknown })
+	if holder, _ := s.findNewestMap(); holder != 0 || len(nodes) < min(2, s.nodeCount) {
+		return nil
+	}
+	return nodes
+}
+
 // selectBootstrap returns the survey without the nodes that have a map of another bootstrap.
 func (s survey) selectBootstrap(bootstrapID uint64) survey {
 	states := maps.Clone(s.states)

@@ -35,16 +35,20 @@ func (m *Manager) isBallotRequired(ctx context.Context, newest *MapRecord, repli
 
 // checkDisksAreDispensable fails unless a ballot may give up the former disks of the empty nodes.
 func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) error {
-	nodes := replies.listUnexplainedDisks()
+	nodes, replacedNodes := replies.listUnexplainedDisks(), replies.listNodesWithUnknownPast()
 	if len(nodes) == 0 || m.IsRecoveryRequested() {
 		return nil
 	}
 	shards := m.listShards()
 	levels := m.options.Recovery.FindRebuildCoverage(ctx, slices.Collect(maps.Keys(replies.states)), shards)
 	for _, shard := range shards {
-		if level := levels[shard]; level < coverage.LevelPresumed {
+		switch level := levels[shard]; {
+		case level < coverage.LevelPresumed:
 			return fmt.Errorf("nodes %v have no usable disk, and for shard %d %s; put their disks back, or run `serafin site recover %s` if those are lost",
 				nodes, shard, level, m.self.GetSite())
+		case level < coverage.LevelDeclared && len(replacedNodes) > 0:
+			return fmt.Errorf("nodes %v have no usable disk and no anchor file, and their stop was not observed, so %s; put their disks back, or run `serafin site recover %s` if those are lost",
+				replacedNodes, coverage.LevelDetached, m.self.GetSite())
 		}
 	}
 	return nil

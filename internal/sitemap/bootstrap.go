@@ -18,7 +18,8 @@ func (m *Manager) refreshRoster(ctx context.Context) error {
 	site := m.self.GetSite()
 	peerNodes := m.options.Members.GetNodeIDs(site.GetPeer())
 	responders := m.options.Recovery.FetchRosters(ctx, append(slices.Clip(peerNodes), ids.Witness))
-	hasWitness, peerCount := slices.Contains(responders, ids.Witness), countNodesIn(peerNodes, responders)
+	_, hasWitnessAnswered := m.options.Recovery.FindPreviousRun()
+	hasWitness, peerCount := hasWitnessAnswered && slices.Contains(responders, ids.Witness), countNodesIn(peerNodes, responders)
 	// Either the witness or the peer site may have been down while the site grew. Without
 	// a marker, checkDisksAreDispensable has already shown that the peer site is current.
 	isConfirmed := 2*peerCount >= len(peerNodes) && (hasWitness || !m.options.Recovery.HasBootstrapMarker())
@@ -27,6 +28,12 @@ func (m *Manager) refreshRoster(ctx context.Context) error {
 	}
 	return fmt.Errorf("a bootstrap needs the current members of site %s from the witness and from half of nodes %v, but only %v answered; start them, or at least one and run `serafin site recover %s`",
 		site, peerNodes, responders, site)
+}
+
+// hasValidBootstrapMarker is false for a marker that was installed again after the node's first admission.
+func (m *Manager) hasValidBootstrapMarker() bool {
+	hasRunBefore, _ := m.options.Recovery.FindPreviousRun()
+	return m.options.Recovery.HasBootstrapMarker() && !hasRunBefore
 }
 
 // needsDeclaration reports whether only a minority of silent nodes prevents a bootstrap.

@@ -93,8 +93,10 @@ func (m *Manager) handleGetNodeState(ctx context.Context, request *transport.Req
 		MembersVersion: m.getRoster().Version,
 
 		PlacementVersion:      record.GetFiles().GetVersion(),
-		HasBootstrapMarker:    m.options.Recovery.HasBootstrapMarker(),
+		HasBootstrapMarker:    m.hasValidBootstrapMarker(),
 		HasQuarantinedRecords: m.options.Recovery.HasQuarantinedRecords(),
+		IsPastUnknown:         m.options.Recovery.IsPastUnknown(),
+		IsStarting:            !m.isAdmitted.Load(),
 	}), nil
 }
 

@@ -40,6 +40,10 @@ type Recovery interface {
 	IsDiskBehind() bool
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
+	// IsPastUnknown gives NodeState.IsPastUnknown.
+	IsPastUnknown() bool
+	// FindPreviousRun reports whether another process has seen this node write to a disk other than its present, empty one.
+	FindPreviousRun() (isFound, hasWitnessAnswered bool)
 	// MarkDiskChecked is called once all replicas of the node are verified and confirmed, until it reports true.
 	MarkDiskChecked() (isMarked bool)
 	CopyToQuarantine(id multiraft.GroupID, reason string) error

@@ -32,16 +32,18 @@ func (s *testSite) getRecovery(node ids.NodeID) *fakeRecovery {
 	return s.recoveries[node]
 }
 
-func (r *fakeRecovery) IsVerificationActive() bool  { return !r.site.isVerificationInactive.Load() }
-func (r *fakeRecovery) HasBootstrapMarker() bool    { return !r.isMarkerRemoved.Load() }
-func (r *fakeRecovery) IsDiskProvenBySite() bool    { return r.isDiskProvenBySite.Load() }
-func (r *fakeRecovery) HasDiskLastWrites() bool     { return false }
-func (r *fakeRecovery) IsDiskBehind() bool          { return false }
-func (r *fakeRecovery) MarkDiskChecked() bool       { return true }
-func (r *fakeRecovery) TrySkipVerification() bool   { return !r.IsVerificationActive() }
-func (r *fakeRecovery) HasQuarantinedRecords() bool { return false }
-func (r *fakeRecovery) HasUnmergedData() bool       { return r.hasUnmergedData.Load() }
-func (r *fakeRecovery) RestartNode(string)          { r.needsRestart.Store(true) }
+func (r *fakeRecovery) IsVerificationActive() bool    { return !r.site.isVerificationInactive.Load() }
+func (r *fakeRecovery) HasBootstrapMarker() bool      { return !r.isMarkerRemoved.Load() }
+func (r *fakeRecovery) IsDiskProvenBySite() bool      { return r.isDiskProvenBySite.Load() }
+func (r *fakeRecovery) HasDiskLastWrites() bool       { return false }
+func (r *fakeRecovery) IsPastUnknown() bool           { return false }
+func (r *fakeRecovery) FindPreviousRun() (bool, bool) { return false, true }
+func (r *fakeRecovery) IsDiskBehind() bool            { return false }
+func (r *fakeRecovery) MarkDiskChecked() bool         { return true }
+func (r *fakeRecovery) TrySkipVerification() bool     { return !r.IsVerificationActive() }
+func (r *fakeRecovery) HasQuarantinedRecords() bool   { return false }
+func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData.Load() }
+func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(true) }
 
 func (r *fakeRecovery) ListShardWaits(context.Context) []string {
 	if r.hasShardWait.Load() {

@@ -884,8 +884,12 @@ type NodeState struct {
 	HasQuarantinedRecords bool `protobuf:"varint,31,opt,name=has_quarantined_records,json=hasQuarantinedRecords,proto3" json:"has_quarantined_records,omitempty"`
 	// The version of the file placement in the node's map. It is 0 without a map, and from release 05315de.
 	PlacementVersion uint64 `protobuf:"varint,40,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node has neither a disk nor an anchor file, and no process has observed the end of an earlier run.
+	IsPastUnknown bool `protobuf:"varint,50,opt,name=is_past_unknown,json=isPastUnknown,proto3" json:"is_past_unknown,omitempty"`
+	// The node is not admitted yet. Earlier releases never set this.
+	IsStarting    bool `protobuf:"varint,51,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -993,6 +997,20 @@ func (x *NodeState) GetPlacementVersion() uint64 {
 		return x.PlacementVersion
 	}
 	return 0
+}
+
+func (x *NodeState) GetIsPastUnknown() bool {
+	if x != nil {
+		return x.IsPastUnknown
+	}
+	return false
+}
+
+func (x *NodeState) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
 }
 
 // ReplicaStatesRequest fails unless the receiver's map has map_version and its replicas match that map.
@@ -1547,7 +1565,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xbf\x03\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\x88\x04\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
@@ -1560,7 +1578,10 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x0fmembers_version\x18\b \x01(\x04R\x0emembersVersion\x120\n" +
 	"\x14has_bootstrap_marker\x18\x1e \x01(\bR\x12hasBootstrapMarker\x126\n" +
 	"\x17has_quarantined_records\x18\x1f \x01(\bR\x15hasQuarantinedRecords\x12+\n" +
-	"\x11placement_version\x18( \x01(\x04R\x10placementVersion\"\x81\x01\n" +
+	"\x11placement_version\x18( \x01(\x04R\x10placementVersion\x12&\n" +
+	"\x0fis_past_unknown\x182 \x01(\bR\risPastUnknown\x12\x1f\n" +
+	"\vis_starting\x183 \x01(\bR\n" +
+	"isStarting\"\x81\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +

@@ -93,3 +93,12 @@ func TestDestroyedSiteIsRebuiltWithoutOneMachine(t *testing.T) {
 	f.InjectFaults("start a1")
 	f.requireRecovery()
 }
+
+func TestCopiedBootstrapMarkersGiveUpNoGrantedSteps(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.signWhileAlone()
+	f.reinstallInitialNodes()
+	f.InjectFaults("start b", "start a")
+	f.probeEnvelopes(2*witnessSettleTime, envelopeIDs, "a", "b")
+	f.requireNoSecondBootstrap("have no usable disk")
+}

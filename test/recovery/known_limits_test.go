@@ -15,34 +15,6 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-func TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice(t *testing.T) {
-	f := startFixture(t)
-	envelopeIDs := f.createEnvelopesAtBothSites()
-	f.InjectFaults("kill b")
-	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
-	time.Sleep(historySaveTime)
-	f.InjectFaults("cut a witness", "snapshot a")
-	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
-	f.InjectFaults("kill a", "rollback a")
-	f.damageAnchors("a", os.Remove)
-	time.Sleep(historySaveTime)
-	f.InjectFaults("heal", "start a")
-	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
-}
-
-// No process can tell this from TestIsolatedSiteWithoutStepsIsSeededUnaided.
-func TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope(t *testing.T) {
-	knownbug.ExpectFailure(t, "U3")
-	f := startFixture(t)
-	f.isolateSiteA()
-	create := f.NewCreate(history.NewFile(scenario.SmallFileSize))
-	first := f.WaitForSuccess("a", create)
-	f.InjectFaults("kill a", "unmount a")
-	f.damageAnchors("a", os.Remove)
-	f.InjectFaults("heal", "start a")
-	require.Equal(t, first.EnvelopeID, f.WaitForSuccess("a", create).EnvelopeID)
-}
-
 func TestRecoveryWithoutUnmountedDisksSealsNothingTwice(t *testing.T) {
 	knownbug.ExpectFailure(t, "U3")
 	f := startFixture(t)

@@ -1,11 +1,15 @@
 package recovery
 
 import (
+	"net/http"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/history"
+	"serafin.example/store/test/scenario"
 )
 
 // snapshotMachines copies the data directories and the anchor files of site. restoreMachines kills the site and puts both back.
@@ -78,4 +82,52 @@ func TestSiteThatWasInSyncResumesAfterAPowerLoss(t *testing.T) {
 	f.InjectFaults("start a3")
 	f.requireRecovery()
 	require.NotContains(t, f.requireCommand("status"), "steps_lost")
+}
+
+func TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopesAtBothSites()
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	time.Sleep(historySaveTime)
+	f.InjectFaults("cut a witness", "snapshot a")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	f.InjectFaults("kill a", "rollback a")
+	f.damageAnchors("a", os.Remove)
+	time.Sleep(historySaveTime)
+	f.InjectFaults("heal", "start a")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
+}
+
+func TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope(t *testing.T) {
+	f := startFixture(t)
+	f.isolateSiteA()
+	create := f.NewCreate(history.NewFile(scenario.SmallFileSize))
+	first := f.WaitForSuccess("a", create)
+	f.InjectFaults("kill a", "unmount a")
+	f.damageAnchors("a", os.Remove)
+	f.InjectFaults("heal", "start a")
+	f.waitForStatusText("their stop was not observed")
+	require.Equal(t, http.StatusServiceUnavailable, f.SendOnce("a", create).Status)
+	f.InjectFaults("remount a", "start a")
+	f.requireCommand("site", "recover", "a")
+	require.Equal(t, first.EnvelopeID, f.WaitForSuccess("a", create).EnvelopeID)
+}
+
+func TestReplacedMachinesNeedTheOperatorOnlyAfterAnUnobservedStop(t *testing.T) {
+	f := startFixture(t)
+	f.createEnvelopesAtBothSites()
+	f.InjectFaults("wipe a")
+	f.damageAnchors("a", os.Remove)
+	f.InjectFaults("start a")
+	f.isolateSiteA()
+	require.NotContains(t, f.requireCommand("status"), "steps_lost")
+
+	f.InjectFaults("wipe a")
+	f.damageAnchors("a", os.Remove)
+	f.InjectFaults("heal", "start a")
+	f.waitForStatusText("their stop was not observed")
+	f.requireCommand("site", "recover", "a")
+	f.waitForStatusText("replaced machines may have accepted envelopes")
+	f.requireRecovery()
 }

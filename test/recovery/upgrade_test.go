@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -254,6 +255,7 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	f.InjectFaults("start witness")
 	f.requireCompleteUpgrade()
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	laterIDs := f.createEnvelopes("a", 12)
 
 	f.InjectFaults("cut a witness", "cut b witness", "kill b", "kill a", "rollback a")
 	for _, node := range siteANodes {
@@ -262,8 +264,10 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 		}
 	}
 	f.InjectFaults("start a")
-	f.createEnvelopes("a", 12)
+	f.probeEnvelopes(time.Second, laterIDs, "a")
+	f.waitForStatusText("may be a copy from before an upgrade")
 	f.InjectFaults("heal")
+	f.createEnvelopes("a", 12)
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
 	f.waitForStatusText("shard_in_doubt")
 	f.InjectFaults("start b")

@@ -73,11 +73,11 @@ type model struct {
 	// hasAnchors is false for machines that are restored or lost as a whole.
 	hasAnchors bool
 	// damagesQuarantinedDisks applies to the faults that quarantine the current disk.
-	damagesQuarantinedDisks bool
+	damagesQuarantinedDisks, damageDestroysTerms bool
 }
 
 func (m model) NewInitialState() *world {
-	w := &world{mutation: m.mutation, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, remaining: m.budget}
+	w := &world{mutation: m.mutation, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
 	first := &crosssite.State{}
 	for id, protocol := range []*crosssite.State{first, first.ReplacePeer(&crosssite.Sources{})} {
 		w.sites[id] = site{id: ids.Site(id), group: &group{protocol: protocol, initialHash: w.newInitialHash()}}

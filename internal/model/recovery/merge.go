@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"serafin.example/store/internal/crosssite"
 	envelopepb "serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/merge"
@@ -26,16 +28,22 @@ func (w *world) addSource(s *site, added source) {
 
 func (w *world) describeSource(described source) *shard.Source {
 	result := &shard.Source{Node: described.node, Protocol: described.protocol, IsDamaged: described.isDamaged, IsDeferred: described.isDeferred, LastTerm: described.term}
-	if w.mutation == sourceOrderIgnoresTerm {
+	// A logged command is stored with its term, so damage destroys only the term of a replica that has flushed its whole log.
+	isTermDestroyed := w.damageDestroysTerms && described.isDamaged && proto.Equal(described.flushed, described.protocol)
+	if w.mutation == sourceOrderIgnoresTerm || isTermDestroyed {
 		result.LastTerm = 0
 	}
 	return result
 }
 
-func (w *world) needsSecondPass(s *site) bool {
-	return w.mutation != damagedSourceIsMergedLast && slices.ContainsFunc(s.sources[1:], func(other source) bool {
-		return merge.NeedsSecondPass(w.describeSource(s.sources[0]), w.describeSource(other))
-	})
+func (w *world) planPass(s *site) merge.PassPlan {
+	var others []shard.Source
+	for _, other := range s.sources[1:] {
+		if described := w.describeSource(other); w.mutation != damagedSourceIsMergedLast && (w.mutation != destroyedTermIsTrusted || described.LastTerm == other.term) {
+			others = append(others, *described)
+		}
+	}
+	return merge.PlanPass(w.describeSource(s.sources[0]), others)
 }
 
 // getVoidedCreates returns the records that s has when it merges its first source.
@@ -103,7 +111,7 @@ func (w *world) findMissingSteps(owner *site, index int) (extension []storedStep
 			finality = max(finality, w.mutation.weakenFinality(w.getFinality(owner, index, stepIndex)))
 			chain.Finalities[stepIndex] = finality
 		}
-		if w.needsSecondPass(owner) && !merged.isDamaged {
+		if w.planPass(owner).IsFinalOnly {
 			chain = merge.SelectFinalSteps(chain)
 		}
 		comparison, changes := w.compareEnvelope(owner, index, kept.chain), merge.ShardChanges{
@@ -211,7 +219,7 @@ func (g *group) getCommittedVoidedCreates() stepSet {
 // releaseSource first copies the source's committed records of voided creates. It keeps a source that needs a second pass.
 func (w *world) releaseSource(s *site) {
 	records := s.sources[0].getCommittedVoidedCreates() &^ s.voidedCreates
-	merged, needsSecondPass := s.sources[0], w.needsSecondPass(s)
+	merged, needsSecondPass := s.sources[0], w.planPass(s).NeedsSecondPass
 	if s.sources = s.sources[1:]; needsSecondPass {
 		merged.isDeferred = true
 		w.addSource(s, merged)

@@ -40,6 +40,7 @@ const (
 	voidedIDIsReused          mutation = "voided-id-is-reused"
 	unobservedStopIsTrusted   mutation = "unobserved-stop-is-trusted"
 	restoredMachineIsTrusted  mutation = "restored-machine-is-trusted"
+	destroyedTermIsTrusted    mutation = "destroyed-term-is-trusted"
 
 	holdIgnoresDownNode         mutation = "hold-ignores-down-node"
 	seedIgnoresDownNode         mutation = "seed-ignores-down-node"

@@ -25,6 +25,7 @@ var scenarios = []struct {
 	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
 	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
+	{"destroyed terms", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true, damageDestroysTerms: true}, []mutation{destroyedTermIsTrusted}},
 }
 
 func TestInvariantsHold(t *testing.T) {

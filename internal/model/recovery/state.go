@@ -214,9 +214,9 @@ func (s *site) isEmpty() bool { return s.group == nil && !s.awaitsDisk }
 type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts int }
 
 type world struct {
-	mutation                            mutation
-	hasAnchors, damagesQuarantinedDisks bool
-	sites                               [2]site
+	mutation                                                 mutation
+	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
+	sites                                                    [2]site
 	// granted and takeover are the witness's numbers.
 	granted, takeover [2]uint64
 	remaining         budget
