@@ -2,12 +2,16 @@
 
 **Found by** an independent tester of recovery, a model, by reading the code. It was not reproduced on processes.
 
-**Cause.** A node keeps `declare-destroyed` until a shard of the other site calls it, or its verdict "gone" ends. A node that is admitted after the rebuild and leads no shard
-sees neither. As a leader it would repeat the declaration in a later cut.
+**Cause.** A node kept `declare-destroyed` until a shard of the other site called it, or its verdict "gone" ended. A node that was paused or not admitted during the rebuild
+saw neither. As a leader it would repeat the declaration in a later cut.
 
-**Fix.** The node drops the declaration if the other site is not gone 10 s after its admission. A cut within those 10 s still keeps it.
+**Fix.** A kept declaration applies for 4 s. The node renews it while a majority of its site answers that the other site has been silent since, and drops it
+once any node has heard that site. The nodes exchange durations, so no clocks are compared.
 
-**Test.** `TestDeclarationBeforeAdmissionLastsOnlyWhileThePeerIsGone` covers only the timer.
+**Cost.** While a site is declared destroyed, each node calls each other node of its site once per second.
 
-**What failed.** At first the timer also ended a declaration that arrived in the 10 s after the admission, if the site had no majority for a verdict. `site recover` then waited
-for another one, and `TestNodeWithoutAMajorityAcceptsTheDeclaration` failed. `TestDeclarationAfterAdmissionDoesNotExpire` covers that.
+**What remains.** The times are kept in memory. A node that was paused through the rebuild, the start of the next cut, and a restart of every node that then answers it, still renews.
+
+**Test.** `TestDeclarationLastsOnlyWhileNoNodeHasHeardThePeer`, on real transports but not on processes.
+
+**What failed.** The first fix dropped the declaration if the other site was not gone 10 s after the node's admission. A cut within those 10 s kept it, and so did a pause.

@@ -1,13 +1,15 @@
-# U4: `single_site` after a false cold start (open)
+# U4: `single_site` after a false cold start
 
 **Found by** the random fault check.
 
-**Symptom.** A node restarts while a second voter stalls. If the shard's confirmation takes over 1 s, the other site answers `single_site`, although both sites run.
-The receipt is true, and the step is copied afterwards.
+**Symptom.** A node restarts while a second voter stalls. If the shard's confirmation took over 1 s, the other site answered `single_site`, although both sites ran.
 
-**Cause.** A stalled voter looks like a stopped one, so the shard must check itself, and takes no entries meanwhile.
+**Cause.** A stalled voter looks like a stopped one, and the restarted one counted as a possible old copy. So the shard checked itself, and took no entries meanwhile.
 
-**Not fixed.** During that check the other site can only answer `single_site` or wait. [Waiting longer](needless-fork.md#a-cold-start-for-a-slow-voter) moves the threshold,
-and delays signing whenever the site really is old.
+**Fix.** If most of the site has heard the node until it stopped, and its [anchor file](bug-restore-without-evidence.md#the-fix) or final counter proves its last writes,
+its replica has forgotten nothing. With one verified voter it resumes without a cold start. The model `replicas` has the rule, and the mutation `restart-proves-old-disk`.
+[Waiting longer](needless-fork.md#a-cold-start-for-a-slow-voter) only moves the threshold.
 
-**Test.** `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, expected to fail.
+**What remains.** After a power loss, and in a site of under five nodes, that proof is missing. The shard has then lost two of its three machines, and checks itself as before.
+
+**Test.** `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` also counts the cold starts, because the `single_site` answers depend on timing.

@@ -1,13 +1,15 @@
-# U4: an unacknowledged step opens a fork (open)
+# U4: an unacknowledged step opened a fork
 
 **Found by** the storage sweep.
 
 **Symptom.** Site b stops with a signature in flight. Site a takes over, acknowledges it and a later step, and all its disks are damaged. After `site recover`
-the envelope answers 503 `forked` until an operator resolves it. Nothing is lost.
+the envelope answered 503 `forked` until an operator resolved it. Nothing was lost.
 
-**Cause.** Site b may be an old copy, so it does not apply the takeover that it missed, and the re-seeding makes its own step final.
+**Cause.** Site b might have been an old copy, so it was fully held and did not apply the takeover that it had missed. The re-seeding made its own step final.
 
-**Not fixed, and no fix was tried.** [Two options](needless-fork.md#a-missed-takeover-at-a-survivor-that-may-be-old) are known. One can delete a last copy,
-and the other needs a replicated rule that removes steps.
+**Fix.** If the [anchor files](bug-restore-without-evidence.md#the-fix) or final counters prove that most of b's disks have their last writes, b is not fully held, and applies the takeover.
 
-**Test.** `TestUnacknowledgedStepOfARestartedSiteForksNothing` reproduces it on processes, and is expected to fail. Without the later step at site a, nothing forked.
+**What remains.** After a power loss b has no such proof. Its disks then equal restored copies whose originals made the step final in an earlier re-seeding and showed it.
+In that history both branches were acknowledged, and the fork is the only right answer. Both [earlier options](needless-fork.md#a-missed-takeover-at-a-survivor-that-may-be-old) would drop one of them.
+
+**Test.** `TestUnacknowledgedStepOfARestartedSiteForksNothing` forks without the fix.

@@ -12,6 +12,9 @@ The first draft exited instead of restarting if the node did not serve yet.
 
 **Cost.** In an ordinary upgrade, a node that has only just started can restart once more.
 
-**What remains.** Until such machines reach an upgraded process, their state equals that of a cluster that is still at version 1, and they serve by its rules.
+**Second fix.** Until such machines reached an upgraded process, they still served by the rules of version 1, and sealed twice under a stored grant (1,226 violations). Now a node at version 1 is admitted only once
+the witness, a node of the other site or an admitted node of its own has answered, each of which passes its version on, or under `site recover`.
+The cost: a site that restarts whole and in isolation during an upgrade from `05315de` accepts no creates. Machines that come back with the program `05315de` itself
+run none of this code, so no change here can help them.
 
 **Test.** `TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice` had 2,872 violations without the fix. The tester's script passes (one run).

@@ -1,26 +1,57 @@
-# U3: restores that leave no evidence, and copies that an operator gives up (open)
+# U3, RS1: machines that were restored or replaced whole were trusted
 
-**Found by** models that tested and reviewed recovery. Each case has a test in `test/recovery/known_limits_test.go` that is expected to fail.
+**Found by** models that tested and reviewed recovery. RS1 was found by a model that read the code while fixing U3.
 
 ## A lone site is restored with its anchor files
 
-Site a holds a grant, is cut from the witness, is copied, seals envelopes, and is restored whole. It seals them again: `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`.
+Site a holds a grant, is cut from the witness, is copied, seals envelopes, and is restored whole. It sealed them again with no operator command.
+After a power loss at the moment of the copy, every disk and every observer would hold the same bytes. So any rule answers both cases alike, and the answer must be 503.
 
-After a power loss at the moment of the copy, every disk and every observer would hold the same bytes. So any rule answers both cases alike.
+Dropping the exemption for a grant in `mayHaveUnobservedSteps` was not enough (RS1). The second seal also appeared:
 
-**Attempt.** Without the exemption for a grant in `mayHaveUnobservedSteps`, that test passes. But a lone site then answers 503 for all old envelopes after every power loss,
-and `TestLoneSiteResumesAfterASilentStop` fails. The operator's only way on is `site recover`, which serves a restored copy too. The attempt was not kept.
+- with site b running, whose counters and log show nothing of what a did alone;
+- after `declare-destroyed b`;
+- on private envelopes, which need no grant.
+
+### The fix
+
+The exemption is gone. Besides, a group whose disks *may lack their last writes* is confirmed unaided only if the peer's log and the witness exclude steps of its own.
+Its private envelopes wait in any case. Two things prove the last writes: the final counter of a graceful stop, and an anchor file that was not restored. The anchor
+now holds the kernel's boot id, its inode number and the time of its last write, which must match its change time.
+
+| Alternative | Why not |
+| --- | --- |
+| Require an observed stop in all these cases | Kills and cuts alone would need an operator, even with both sites back. An observed kill also hides the last 100 ms. |
+| Keep the exemption if the anchor is proven | A file system that is rolled back in place, without a reboot, keeps all three values. |
+| A second anchor in `/dev/shm` | Shared between users, often small, and never cleaned up after a kill. |
+
+An anchor of `fa3a08f` has no stamp, and counts as proven. Otherwise a stopped cluster with an open grant would need an operator after its upgrade.
+
+A takeover by such a group used to drop a purge or a conflicting step that it may have confirmed and forgotten. It now applies the purge, and keeps the step as a fork.
+That part reuses the rule for [possible loss](doubtful-takeover.md), and was not reproduced on processes.
+
+**Cost.** `site recover` is needed after every power loss of a site that runs alone, and after a kill of such a site if its configuration directories are read-only.
+It is needed after any unobserved stop while the other site stays down. A site that returns from a power loss waits for the witness, unless the other site has taken over.
+
+**Tests.** `test/recovery/restored_machines_test.go`. Its three cases of RS1 had 45 to 1,630 violations without the fix. The recovery model has the mutation `restored-machine-is-trusted`.
 
 ## An isolated site is replaced
 
-Site a creates an envelope while cut from both others, and its machines are replaced. A repeat makes a second envelope: `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`.
+Site a creates an envelope while cut from both others, and starts again without disks and anchors. It was rebuilt unaided, and a repeat made a second envelope.
 
-Nothing that runs has seen the first one, so no rule can return it. The state equals that of an idle site that was destroyed. Refusing would
-make every rebuild after an unobserved stop wait for `site recover`, after which the repeat makes the second envelope all the same.
+The observers now tell an empty node whether they heard its last run end. If two nodes have neither that nor an anchor, the bootstrap waits for the disks,
+`declare-destroyed` or `site recover`, which reports possible loss. A wiped site keeps its anchors, and is rebuilt unaided as before.
 
-## An operator gives up a newer copy
+**Cost.** A site that was in sync and burned down needs one of the two commands, as the runbook already told.
 
-`site recover` runs while the newest disks are unmounted, and envelopes are sealed twice: `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`.
+**Tests.** `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestReplacedMachinesNeedTheOperatorOnlyAfterAnUnobservedStop`.
 
-An unmounted disk and a destroyed one look the same, and nothing that remains tells which envelopes went on. The only right answer is 503 for every open envelope, for ever if the disks are destroyed.
-That is what the store does until the command runs, and the command exists to end it. It reports possible loss, and a returning copy is merged or forks.
+## What no rule can fix
+
+- **`site recover` while the newest disks are unmounted** lets envelopes be sealed twice: `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, expected to fail.
+  An unmounted disk and a destroyed one leave the same bytes on every running machine, and nothing there tells which envelopes went on. A rule that refuses in the first case
+  refuses for ever in the second. The store knows which nodes lack their disks and that steps may be lost. It names the nodes before the command, reports the loss after it, and keeps
+  both seals as a fork when a disk returns: `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`.
+- **A site that is restored whole to a time when it was in sync,** after it has created envelopes in isolation, equals one that lost power at that time. That one must resume unaided.
+- **Both sites restored whole** to one moment since which the witness has heard nothing equal both after a power loss. They still confirm each other, because refusing would end unaided restarts of the whole cluster.
+- **A snapshot with the machine's memory,** or a rollback of the anchor's file system in place, restores the stamp too.

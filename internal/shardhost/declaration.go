@@ -22,8 +22,8 @@ const (
 	methodGetPeerSilence = transport.MethodBaseShard + 0xf
 	declarationTimeout   = time.Second
 	// A declaration applies for declarationLifetime after it was recorded or validated.
-	declarationLifetime = 3 * time.Second
-	validationInterval  = 250 * time.Millisecond
+	declarationLifetime = 4 * time.Second
+	validationInterval  = time.Second
 )
 
 // declarationRecord holds readings of monotime.ReadClock.

@@ -102,3 +102,18 @@ func TestCopiedBootstrapMarkersGiveUpNoGrantedSteps(t *testing.T) {
 	f.probeEnvelopes(2*witnessSettleTime, envelopeIDs, "a", "b")
 	f.requireNoSecondBootstrap("have no usable disk")
 }
+
+func TestReinstalledNodesOfASiteThatGrewInIsolationStartNoSecondSite(t *testing.T) {
+	f := startFixture(t)
+	f.isolateSiteA()
+	_, err := devcluster.AddNode(t.Context(), f.Directory, "a", "rack=r2")
+	require.NoError(t, err)
+	f.reloadClusterFile()
+	f.WaitForStatus("a", "has the added node", func(status client.SiteStatus) bool { return status.NodesUp == 4 })
+	f.InjectFaults("kill a4")
+	f.reinstallInitialNodes()
+	f.damageAnchors("a[123]", os.Remove)
+	f.InjectFaults("heal")
+	f.injectFaultOnEach("start", initialNodes)
+	f.requireNoSecondBootstrap("their stop was not observed")
+}

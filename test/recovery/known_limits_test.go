@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,6 +25,27 @@ func TestRecoveryWithoutUnmountedDisksSealsNothingTwice(t *testing.T) {
 	f.InjectFaults("kill a", "unmount a", "start a", "start b")
 	f.requireCommand("site", "recover", "a")
 	f.probeEnvelopes(time.Second, envelopeIDs, "a")
+}
+
+func TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopes("a", 2)
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.InjectFaults("kill a", "unmount a", "start a", "start b")
+	f.waitForStatusText("nodes [a1 a2 a3] have no usable disk")
+	f.requireCommand("site", "recover", "a")
+	f.waitForStatusText("steps_lost")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.InjectFaults("remount a1", "start a1")
+	for _, id := range envelopeIDs {
+		f.WaitUntil("envelope "+id+" is forked", func() error {
+			if output, _ := f.runCommand("fork", "list"); !strings.Contains(output, id) {
+				return fmt.Errorf("fork list printed %q", output)
+			}
+			return nil
+		})
+	}
 }
 
 func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
@@ -56,5 +80,10 @@ func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
 		for _, create := range f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) }) {
 			require.Equal(t, client.TwoSite, create.Durability)
 		}
+	}
+	for _, node := range []string{"a1", "a3", "a4", "a5"} {
+		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
+		require.NoError(t, err)
+		require.Zero(t, strings.Count(string(log), "confirmed the shard after a cold start"), "cold starts on node %s", node)
 	}
 }

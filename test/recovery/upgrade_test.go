@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -247,6 +246,8 @@ func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
 func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	f := startPreviousRelease(t)
 	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
 	f.InjectFaults("snapshot a")
 	f.launcher.SetExecutable(f.current, "default")
 	f.InjectFaults("kill witness", "kill a", "kill b", "start a", "start b")
@@ -254,8 +255,7 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	// A witness that ran during the restart could grant site a a detachment, which would bar its later takeover.
 	f.InjectFaults("start witness")
 	f.requireCompleteUpgrade()
-	f.signEnvelopes("a", envelopeIDs, signerIDs...)
-	laterIDs := f.createEnvelopes("a", 12)
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
 
 	f.InjectFaults("cut a witness", "cut b witness", "kill b", "kill a", "rollback a")
 	for _, node := range siteANodes {
@@ -264,7 +264,7 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 		}
 	}
 	f.InjectFaults("start a")
-	f.probeEnvelopes(time.Second, laterIDs, "a")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
 	f.waitForStatusText("may be a copy from before an upgrade")
 	f.InjectFaults("heal")
 	f.createEnvelopes("a", 12)
