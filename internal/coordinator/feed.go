@@ -18,7 +18,9 @@ import (
 const (
 	// slowShardTimeout is how long a page that has events waits for the remaining shards.
 	slowShardTimeout = 250 * time.Millisecond
-	feedRetryDelay   = 50 * time.Millisecond
+	// blockedShardTimeout lets a confirmation arrive before a read fails, as when a purge in flight hides old events.
+	blockedShardTimeout = time.Second
+	feedRetryDelay      = 50 * time.Millisecond
 	// progressInterval keeps the API's progress timeout from ending a long poll.
 	progressInterval = time.Second
 	// timeLayout is the format of the times of steps.
@@ -33,11 +35,12 @@ var errCursorLost = problem.Errorf(problem.InvalidRequest,
 type feedRead struct {
 	*Coordinator
 	feedCursor
-	tenant    ids.Tenant
-	mode      shard.FeedMode
-	limit     uint32
-	startTime time.Time
-	results   chan feedResult
+	tenant     ids.Tenant
+	mode       shard.FeedMode
+	limit      uint32
+	isLongPoll bool
+	startTime  time.Time
+	results    chan feedResult
 	// pages holds the latest answer of each shard, or nil while it may have unread events.
 	pages []*shard.FeedPage
 	// eventReadTime precedes the reads of all pages that have events.
@@ -65,7 +68,7 @@ func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query ser
 func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (service.FeedPage, error) {
 	shardCount, key := c.options.ShardCount, shared.key
 	read := &feedRead{
-		Coordinator: c, tenant: key.tenant, limit: getShardLimit(key.limit, shardCount), feedCursor: newFeedCursor(shardCount),
+		Coordinator: c, tenant: key.tenant, isLongPoll: key.isLongPoll, limit: getShardLimit(key.limit, shardCount), feedCursor: newFeedCursor(shardCount),
 		results: make(chan feedResult, shardCount), pages: make([]*shard.FeedPage, shardCount),
 	}
 	if key.cursor == service.CursorNow {
@@ -146,6 +149,7 @@ func (r *feedRead) startRead(ctx context.Context, id ids.Shard) {
 		case err != nil || page == nil:
 		case page.IsCursorLost && !isLossCertain:
 			r.isCursorInDoubt.Store(true)
+		case page.IsBlocked && len(page.Events) == 0 && !r.isLongPoll && callTime.Sub(r.startTime) < blockedShardTimeout:
 		default:
 			r.results <- feedResult{shard: id, page: page, callTime: callTime}
 			return

@@ -14,6 +14,8 @@ const (
 	FeedWatchTimeout = 10 * time.Second
 	// maxFeedWatches bounds the watches that one leader holds. A node starts one per tenant.
 	maxFeedWatches = 1 << 16
+	// maxFeedLag is the age from which a page may not omit an acknowledged step without saying so.
+	maxFeedLag = time.Second
 )
 
 // feedServer holds the watches of the change feed. They are apart from operations, so they use up no
@@ -24,6 +26,9 @@ type feedServer struct {
 	peer       *peerView
 	lease      *peerLease
 	operations *operationScheduler
+
+	// inheritedPosition is the end of the log when this leadership began. An earlier leader may have acknowledged those steps.
+	inheritedPosition uint64
 
 	// replies holds the watches of each tenant.
 	replies    map[ids.Tenant][]func(*Reply)
@@ -133,15 +138,22 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 	return page, nil
 }
 
-// hidesFinalSteps reports whether an outage, and not only a round trip, stops a page before steps that may be
-// acknowledged. remaining holds the rows that the page lacks.
+// hidesFinalSteps reports whether a page stops before steps that may be acknowledged, in an outage or at a row that
+// is older than maxFeedLag. remaining holds the rows that the page lacks.
 func (f *feedServer) hidesFinalSteps(tenant ids.Tenant, remaining [2][]*FeedEvent) bool {
 	site := f.machine.options.Site
 	mayBeFinal := func(event *FeedEvent) bool {
-		return event.Row.Version == 1 || event.Position <= f.peer.confirmedPosition
+		return event.Row.Version == 1 || event.Position <= max(f.peer.confirmedPosition, f.inheritedPosition)
 	}
-	return f.peer.isAbsent && f.protocol.IsDetached && (len(remaining[site.GetPeer()]) > 0 || slices.ContainsFunc(remaining[site], mayBeFinal) ||
-		len(scanFeedRows(f.machine.storage, tenant, site, f.protocol.DetachPosition, 1)) > 0)
+	nowUnixMicro, _ := f.operations.evaluator.readStepTime()
+	isLate := func(rows []*FeedEvent) bool {
+		return len(rows) > 0 && nowUnixMicro-rows[0].Row.TimeUnixMicro >= maxFeedLag.Microseconds()
+	}
+	if isOutage := f.peer.isAbsent && f.protocol.IsDetached; !isOutage && !slices.ContainsFunc(remaining[:], isLate) {
+		return false
+	}
+	return len(remaining[site.GetPeer()]) > 0 || slices.ContainsFunc(remaining[site], mayBeFinal) ||
+		f.protocol.IsDetached && len(scanFeedRows(f.machine.storage, tenant, site, f.protocol.DetachPosition, 1)) > 0
 }
 
 func scanFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPosition uint64, limit int) (events []*FeedEvent) {

@@ -55,6 +55,7 @@ func newLeader(environment Environment, state *machine, proposer *proposer) *lea
 	l.lease.recordIssue(now)
 	l.lease.lastUseTime = now // The probe that this causes tells the peer where the leader is.
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
+	l.feed.inheritedPosition = l.protocol.LogPosition
 	l.sender.backlog = newBacklogLimiter(&state.options, now)
 	l.confirmer.startLeading(l)
 	return l

@@ -109,12 +109,12 @@ func hasStep(record []byte) bool {
 	return entry.decodeRecord(record) == nil && entry.Step != nil
 }
 
-func hasExpireStep(entry *Entry) bool {
+func isExpiryOrPurge(entry *Entry) bool {
 	stored := &StoredStep{}
-	return stored.UnmarshalVTUnsafe(entry.Step) == nil && stored.GetStep().GetRequest().GetType() == envelope.StepType_STEP_TYPE_EXPIRE
+	return stored.UnmarshalVTUnsafe(entry.Step) == nil && (stored.IsPurge || stored.GetStep().GetRequest().GetType() == envelope.StepType_STEP_TYPE_EXPIRE)
 }
 
-// newQueuedShipment also gates the doubtful files of earlier steps, since a receipt covers them. An expire step has none.
+// newQueuedShipment also gates the doubtful files of earlier steps, since a receipt covers them. An expiry or a purge has none.
 func newQueuedShipment(p *peerView, records [][]byte) (*queuedShipment, error) {
 	queued := &queuedShipment{records: records}
 	var gated fileSet
@@ -126,7 +126,7 @@ func newQueuedShipment(p *peerView, records [][]byte) (*queuedShipment, error) {
 		if needsGate(entry) {
 			gated.addReferences(entry.Files)
 		}
-		if !entry.IsBacklog && p.environment.HasDoubtfulFiles() && !hasExpireStep(entry) {
+		if !entry.IsBacklog && p.environment.HasDoubtfulFiles() && !isExpiryOrPurge(entry) {
 			gated.addReferences(newFileReferences(findDoubtfulEnvelopeFiles(p, entry.EnvelopeKey), false))
 		}
 		queued.size += len(record)

@@ -2,8 +2,10 @@ package features_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +73,41 @@ func TestFeedDoesNotEndBeforeAcknowledgedSteps(t *testing.T) {
 	require.True(t, page.HasMore)
 	_, err = f.newSingleAttemptClient(t, "a", nil).ReadEvents(t.Context(), client.EventQuery{Cursor: page.Cursor})
 	requireCode(t, client.CodeUnavailable, err)
+}
+
+func TestFeedDoesNotEndBeforeTwoSiteSteps(t *testing.T) {
+	t.Parallel()
+	// Each function returns an envelope whose signature has a receipt.
+	for name, hideSignature := range map[string]func(*testing.T, *fixture) string{
+		"held file": func(t *testing.T, f *fixture) string {
+			id := createEnvelope(t, f.b, newRequest(1))
+			f.blockMirror(t)
+			applyAction(t, f.a, id, newSign("p1"))
+			return id
+		},
+		"new leader": func(t *testing.T, f *fixture) string {
+			f.ApplyFaults("kill witness")
+			id := createEnvelope(t, f.a, newRequest(1), newSign("p1"))
+			f.ApplyFaults("cut a b", "kill a1")
+			return id
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSingleShardFixture(t)
+			id := hideSignature(t, f)
+			isSignature := func(event client.Event) bool { return event.EnvelopeID == id && event.Type == client.StepSign }
+			f.WaitUntil("the feed has the signature, or does not end", func() error {
+				page, err := f.newSingleAttemptClient(t, "a", nil).ReadEvents(t.Context(), client.EventQuery{})
+				if err == nil && !page.HasMore && !slices.ContainsFunc(page.Events, isSignature) {
+					return fmt.Errorf("the feed ends after %d events", len(page.Events))
+				}
+				if err != nil && strings.Contains(err.Error(), "has not confirmed") {
+					return nil
+				}
+				return err
+			})
+		})
+	}
 }
 
 func TestCursorNowWorksOnceTheOtherSiteIsDeclaredDestroyed(t *testing.T) {
