@@ -13,7 +13,7 @@ import (
 // A request reads files of several chunks for about verifyBudget, at an assumed verifyBytesPerSecond. Beyond
 // that it would time out, so it reuses a check of at most recentCheckAge, if the pack's modification time is unchanged.
 const (
-	verifyBudget         = 300 * time.Millisecond
+	verifyBudget         = time.Second
 	verifyBytesPerSecond = 1 << 30
 	// A check that took over slowCheckDuration is always reused.
 	slowCheckDuration = time.Second

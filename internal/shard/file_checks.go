@@ -13,13 +13,15 @@ import (
 // fileChecks is what an operation has learned about the files of its envelope. The gates that those files
 // once passed say nothing about later losses. Each method that returns false has suspended the operation.
 type fileChecks struct {
-	// isVerified means that this site has intact bytes of the files that were doubtful.
+	// isVerified means that this site has intact bytes of the files that were doubtful or are being signed.
 	isVerified bool
 	// isAtPeer means that the peer has confirmed the files that it had ingested without.
 	isAtPeer bool
+	// peerCheck is the latest check of the peer's copies for a signature, or nil.
+	peerCheck *peerFileCheck
 }
 
-// checkBeforeAppend verifies all files for the step that seals, and otherwise only the doubtful ones.
+// checkBeforeAppend verifies all files for a signature and for the step that seals, and otherwise only the doubtful ones.
 func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, target *history) bool {
 	if !o.hasSealedFiles && target.state.IsCompletedBy(o.Request) {
 		files := append(getStepFiles(o.key, target.steps), o.removeStagedFiles(o.Request.GetFileInfos(o.key.GetTenant()))...)
@@ -28,7 +30,7 @@ func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, targ
 		e.environment.EnsureFiles(files, false, done)
 		return false
 	}
-	files := findDoubtfulFiles(e.peer, o.key, target.steps)
+	files := c.findFilesToVerify(e, o, o.key, target.steps)
 	if !c.isVerified && !e.protocol.IsDetached && e.peer.report.GetOwesFiles() {
 		// The peer's gate would hold up the log for these files.
 		files = append(files, getStepFiles(o.key, e.machine.findUngatedSteps(target.steps))...)
@@ -38,7 +40,7 @@ func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, targ
 
 // checkBeforeReceipt also covers repeats, and losses that the peer's gate has found since the append.
 func (c *fileChecks) checkBeforeReceipt(e *operationEvaluator, o *operation, key ids.EnvelopeKey, steps []historyStep) bool {
-	if !c.verifyFiles(e, o, findDoubtfulFiles(e.peer, key, steps)) {
+	if !c.verifyFiles(e, o, c.findFilesToVerify(e, o, key, steps)) || !c.awaitPeerCheck(e, o, key, steps) {
 		return false
 	}
 	files := c.findMissingAtPeer(e.peer, key, steps)

@@ -92,6 +92,9 @@ func (e *operationEvaluator) appendRequest(o *operation, target *history) {
 		e.pinOperationFiles(o, o.Request.GetFileInfos(o.key.GetTenant()), o.isForwarded)
 	case target != nil && !o.fileChecks.checkBeforeAppend(e, o, target):
 	case e.transferFilesBeforeAppend(o, target):
+		if target != nil && !e.protocol.IsDetached {
+			o.fileChecks.startPeerCheck(e, o, o.key, target.steps)
+		}
 		e.queueAppend(o)
 	}
 }
