@@ -7,6 +7,6 @@ and all 40 merged envelopes answered 503 `file_unavailable` for good.
 
 **Cause.** A starting node deleted each file that another node remembered as collected, if no other member had it.
 
-**Fix.** That attempt is undone, so K45 is open again. A check of the quarantines would not suffice: the step may be on a disk that returns later.
+**Fix.** That attempt is undone. A check of the quarantines would not suffice: the step may be on a disk that returns later.
 
 **Test.** `TestStartingNodeKeepsAFileThatTheOthersHaveCollected`, which asserts the opposite of the attempt's own test. The tester's script passes (one run).

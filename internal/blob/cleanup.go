@@ -42,6 +42,7 @@ func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCond
 		r.quorum.sitePins.removeFile(key)
 		if err == nil && isDeleted[index] {
 			r.cleanup.collected.addKey(key)
+			r.addTombstone(key)
 			continue
 		}
 		// The other replicas may have deleted a file that is in use again.

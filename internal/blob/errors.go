@@ -47,3 +47,8 @@ func checkHash(expected, actual ids.Hash) error {
 	}
 	return nil
 }
+
+// NewNotFoundError is the answer for a file that certainly does not exist.
+func NewNotFoundError(key ids.FileKey) error {
+	return problem.Errorf(problem.NotFound, "file %s does not exist", key.GetHash())
+}

@@ -68,8 +68,12 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 			return err
 		}
 	}
+	isDeleted, err := r.findRevivedFiles(ctx, candidates)
+	if err != nil {
+		return err
+	}
 	pushTime := r.options.Packs.GetTime()
-	if err := r.pushUploadTimes(ctx, state.replicas, candidates); err != nil {
+	if err := r.pushUploadTimes(ctx, state.replicas, removeDeletedFiles(candidates, isDeleted)); err != nil {
 		return err
 	}
 	// The pins come second, because a replica ignores the upload time of a file that it has just deleted.
@@ -78,6 +82,9 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 		return err
 	}
 	for _, file := range evictable {
+		if isFileDeleted, hadTombstone := isDeleted[file.Key]; hadTombstone && !isFileDeleted {
+			continue // A running query may have seen the tombstones that the renewal has just ended.
+		}
 		// A pin at a later epoch or a later upload has not been passed on to the replicas, and keeps the copy for now.
 		if err := r.local.deleteLocal(file.Key, sent.epoch+1, pushTime); err != nil {
 			return err
@@ -97,6 +104,9 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	}
 	selected, err := r.selectHandoffFiles(ctx, group, state.replicas, missing)
 	if err != nil {
+		return err
+	}
+	if selected, err = r.handOffDeletedFiles(ctx, state.replicas, selected); err != nil {
 		return err
 	}
 	for _, batch := range splitBatches(selected) {

@@ -56,7 +56,7 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 		isNew, err = l.writer.Commit(l.local.options.Packs.GetTime())
 	}
 	if err == nil {
-		err = l.local.checkPlacement(l.key, l.stamp, l.local.recordArrival(l.key, l.stamp.epoch))
+		err = l.local.checkPlacement(l.key, l.stamp, l.local.recordArrival(l.key, l.stamp))
 	}
 	done(encodeWriteResult(isNew, err))
 }

@@ -10,6 +10,8 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/test/knownbug"
 )
 
 // startAfterDelete returns a cluster in which the other two nodes of site a have deleted file without absentNode.
@@ -41,4 +43,64 @@ func TestStartingNodeKeepsAFileThatTheOthersHaveCollected(t *testing.T) {
 	c.startNode(absentNode)
 	require.Contains(t, c.getHolders(ids.SiteA, file), absentNode)
 	c.waitForReplicas(ids.SiteA, file)
+}
+
+func (c *testCluster) requireDeleted(file testFile, isExpected bool) {
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, node := range c.nodes {
+			isDeleted, err := node.Downloader.MayBeDeleted(c.ctx, file.Key)
+			require.NoError(t, err)
+			require.Equal(t, isExpected, isDeleted, "node %s", node.self)
+		}
+	})
+}
+
+// reviveDeletedFile deletes a file at site a without absentNode, and returns once that node's copy is on all replicas.
+func (c *testCluster) reviveDeletedFile(file testFile, absentNode ids.NodeID) {
+	c.waitForAuthority()
+	c.killWithCopy(absentNode, file)
+	for _, node := range placement.GetReplicas(c.getList(ids.SiteA, file)) {
+		if node != absentNode {
+			_, err := c.nodes[node].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
+			require.NoError(c.tb, err)
+		}
+	}
+	c.startNode(absentNode)
+	c.waitForReplicas(ids.SiteA, file)
+}
+
+func TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain(t *testing.T) {
+	for _, role := range []string{"replica", "substitute", "former member"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 6)
+			file := c.newFile(smallSize)
+			list := c.getList(ids.SiteA, file)
+			c.reviveDeletedFile(file, map[string]ids.NodeID{"replica": list[0], "substitute": list[replicaCount], "former member": c.getOtherNode(ids.SiteA, list...).self}[role])
+			c.requireDeleted(file, true)
+			switch role {
+			case "replica":
+				c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
+			case "substitute":
+				c.putCopies(file, list[replicaCount:]...)
+				c.waitForReplicas(ids.SiteA, file)
+			default:
+				c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
+			}
+			c.requireDeleted(file, false)
+		})
+	}
+}
+
+func TestRevivedFileCountsAsDeletedAfterARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "K45")
+	c := newTestCluster(t, 3)
+	file, nodes := c.newFile(smallSize), c.siteNodes[ids.SiteA]
+	c.reviveDeletedFile(file, nodes[0])
+	c.stopNode(nodes[1])
+	c.startNode(nodes[1])
+	c.waitForAuthority()
+	isDeleted, err := c.nodes[nodes[0]].Downloader.MayBeDeleted(c.ctx, file.Key)
+	require.NoError(t, err)
+	require.True(t, isDeleted)
 }

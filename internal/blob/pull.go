@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -84,8 +83,7 @@ func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.F
 // pullBatch copies a batch of splitBatches from source to this node. If source has lost some files,
 // it stores the others and fails.
 func (r *Repairer) pullBatch(ctx context.Context, source ids.NodeID, batch []ids.FileInfo) error {
-	// A copy counts for no quorum, so it is valid under any placement.
-	sent := stamp{epoch: r.options.GetEpoch(), placementVersion: math.MaxUint64}
+	sent := stamp{epoch: r.options.GetEpoch(), placementVersion: repairPlacementVersion}
 	if file := batch[0]; file.Size > pack.ChunkSize {
 		readChunk := func(ctx context.Context, read *chunkRead) error {
 			return r.quorum.readFromNode(ctx, source, transport.ChannelBulkBacklog, []*chunkRead{read})

@@ -33,6 +33,8 @@ const (
 	answerUnknown answer = -3
 	// answerOtherPlacement is answerUnknown from a node whose placement of the file differs from the sender's.
 	answerOtherPlacement answer = -4
+	// answerDeleted is answerAbsent from a node with a tombstone, which may still hold a copy. Only modeUndeleted gets it.
+	answerDeleted answer = -5
 )
 
 func (a answer) isHeld() bool { return a >= 0 }
@@ -43,6 +45,8 @@ type answerCounts struct {
 	holderCount int
 	// absentCount counts answerAbsent, and lackingCount counts answerAbsent and answerMissing.
 	absentCount, lackingCount int
+	// deletedCount counts answerDeleted, which both of those include.
+	deletedCount int
 	// negativeCount also counts answerUnknown.
 	negativeCount int
 	// size and holder are valid if holderCount is above 0. holder is the first to answer.
@@ -61,6 +65,9 @@ func (c *answerCounts) addAnswer(node ids.NodeID, value answer) {
 		if c.holderCount++; c.holderCount == 1 {
 			c.size, c.holder = int64(value), node
 		}
+	case value == answerDeleted:
+		c.deletedCount++
+		fallthrough
 	case value == answerAbsent:
 		c.absentCount++
 		c.lackingCount++

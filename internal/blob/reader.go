@@ -13,7 +13,6 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/iobuffer"
 	"serafin.example/store/internal/pack"
-	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/transfer"
@@ -82,7 +81,7 @@ func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chun
 	reportSiteMiss(ctx, first.key)
 	err := d.peer.fetchForRequest(ctx, first.key, requestTime, func(state *flight) error { return state.shareFirstChunk(ctx, first) })
 	if errors.Is(err, errAbsent) {
-		err = problem.Errorf(problem.NotFound, "file %s does not exist", first.key.GetHash())
+		err = NewNotFoundError(first.key)
 	}
 	return d.readLiveChunk, err
 }

@@ -23,14 +23,15 @@ type LocalReplica struct {
 
 	arrivals arrivalTable
 	// localPins holds the files that were recently confirmed as durable and pinned on this node.
-	localPins recentTable
+	localPins  recentTable
+	tombstones collectedSet
 }
 
 // putLocal stores and pins a small file. It does not block, and done must not block.
 func (r *LocalReplica) putLocal(key ids.FileKey, data []byte, sent stamp, done func(isNew bool, err error)) {
 	r.options.Packs.Put(key, data, r.options.Packs.GetTime(), func(isNew bool, err error) {
 		if err == nil {
-			err = r.checkPlacement(key, sent, r.recordArrival(key, sent.epoch))
+			err = r.checkPlacement(key, sent, r.recordArrival(key, sent))
 		}
 		done(isNew, err)
 	})
@@ -38,12 +39,15 @@ func (r *LocalReplica) putLocal(key ids.FileKey, data []byte, sent stamp, done f
 
 // recordArrival pins a file that has just become durable, and wakes the lookups that wait for it.
 // The index entry is still in memory, so this does not wait for the disk.
-func (r *LocalReplica) recordArrival(key ids.FileKey, epoch uint64) error {
-	info, err := r.options.Packs.Pin(key, epoch)
+func (r *LocalReplica) recordArrival(key ids.FileKey, sent stamp) error {
+	info, err := r.options.Packs.Pin(key, sent.epoch)
 	if err != nil {
 		return err
 	}
-	r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, epoch)
+	r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, sent.epoch)
+	if sent.placementVersion != repairPlacementVersion {
+		r.tombstones.removeKey(key)
+	}
 	r.cleanup.collected.removeKey(key)
 	r.arrivals.notifyWaiters(key)
 	return nil
@@ -82,6 +86,12 @@ func (r *LocalReplica) lookUpLocal(request lookup) []answer {
 		var info pack.Info
 		var err error
 		switch request.mode {
+		case modeUndeleted:
+			if r.tombstones.hasKey(key) {
+				answers[index] = answerDeleted
+				continue
+			}
+			fallthrough
 		case modeStat:
 			info, err = r.options.Packs.Stat(key)
 		case modePin:

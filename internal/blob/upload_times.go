@@ -23,6 +23,7 @@ func (r *LocalReplica) renewFiles(files []*ListedFile) error {
 			return fmt.Errorf("key %d of a renewal has %d bytes, expected %d", index, len(file.Key), ids.FileKeyLength)
 		}
 		copies[index] = pack.Copy{Key: ids.FileKey(file.Key), Info: pack.Info{UploadTime: now.Add(-max(file.getAge(), 0))}}
+		r.tombstones.removeKey(copies[index].Key)
 	}
 	return r.options.Packs.RenewFiles(copies)
 }

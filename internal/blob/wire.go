@@ -120,6 +120,8 @@ const (
 	modeVerify
 	// modePin pins the file at the lookup's epoch.
 	modePin
+	// modeUndeleted is modeStat, except for a file with a tombstone. It needs cluster version 3.
+	modeUndeleted
 )
 
 // lookup asks one node about files.
@@ -170,7 +172,7 @@ func decodeLookup(payload []byte) (lookup, error) {
 	for index := range request.keys {
 		request.keys[index] = ids.FileKey(payload[lookupHeaderSize+index*ids.FileKeyLength:])
 	}
-	if len(request.keys) == 0 || request.mode > modePin {
+	if len(request.keys) == 0 || request.mode > modeUndeleted {
 		return lookup{}, fmt.Errorf("lookup has invalid mode %d or key count %d", request.mode, len(request.keys))
 	}
 	return request, nil

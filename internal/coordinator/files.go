@@ -141,6 +141,12 @@ func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.Fi
 		return nil, 0, err
 	}
 	ctx, lookups := c.prepareReferenceLookups(ctx)
+	if mayBeDeleted, peerErr := c.options.Files.Downloader.MayBeDeleted(ctx, key); mayBeDeleted {
+		// A merge may have restored a step that lists the file.
+		if isReferenced, err := lookups.startLookup(key).waitForResult(ctx); !isReferenced {
+			return nil, 0, cmp.Or(err, peerErr, blob.NewNotFoundError(key))
+		}
+	}
 	reader, size, err := c.options.Files.Downloader.Open(ctx, key)
 	if !problem.HasCode(err, problem.NotFound) {
 		return reader, size, err

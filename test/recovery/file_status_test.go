@@ -11,7 +11,6 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -56,7 +55,6 @@ func TestPurgeEndsTheFindingOfALostFile(t *testing.T) {
 }
 
 func TestNodeThatMissedADeleteDoesNotServeTheFile(t *testing.T) {
-	knownbug.ExpectFailure(t, "K45")
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
 	})
@@ -74,5 +72,7 @@ func TestNodeThatMissedADeleteDoesNotServeTheFile(t *testing.T) {
 	})
 
 	f.InjectFaults("start a2")
-	require.Equal(t, http.StatusNotFound, f.WaitForAnswer("a2", f.NewDownload(document)).Status)
+	for _, node := range append([]string{"a2"}, allNodeNames...) {
+		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(node, f.NewDownload(document)).Status, node)
+	}
 }

@@ -1,0 +1,116 @@
+package blob
+
+// A node that has missed a delete brings its copy back, and repair spreads it. Such copies stay until cleanup finds
+// them, because a merge may need them, but downloads ignore them. A node keeps a tombstone in memory for each recent
+// delete, until a write that counts for a quorum or a renewal shows that the file is in use again.
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transfer"
+	"serafin.example/store/internal/transport"
+)
+
+// repairPlacementVersion stamps a copy that counts for no quorum, and so is valid under any placement.
+const repairPlacementVersion = math.MaxUint64
+
+// addTombstone follows a delete, and yields to an upload that has arrived since.
+func (r *LocalReplica) addTombstone(key ids.FileKey) {
+	r.tombstones.addKey(key)
+	if _, err := r.options.Packs.Stat(key); err == nil {
+		r.tombstones.removeKey(key)
+	}
+}
+
+// getDeletionAnswer takes the answers to modeUndeleted. It is answerUnknown if a write quorum may hold a later upload.
+func (c *answerCounts) getDeletionAnswer() answer {
+	switch {
+	case c.listLength == 0, !c.isAbsent() && c.listLength-c.absentCount >= getWriteQuorum(c.listLength):
+		return answerUnknown
+	case c.deletedCount > 0:
+		return answerDeleted
+	default:
+		return answerAbsent
+	}
+}
+
+// isDeletedAtBothSites takes each site's getDeletionAnswer.
+func isDeletedAtBothSites(own, peer answer) bool {
+	return own == answerDeleted && (peer == answerDeleted || peer == answerAbsent) || own == answerAbsent && peer == answerDeleted
+}
+
+// findTombstones finds none before cluster version 3.
+func (c *QuorumClient) findTombstones(ctx context.Context, keys []ids.FileKey) ([]location, error) {
+	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
+		return make([]location, len(keys)), nil
+	}
+	return c.runQuery(ctx, queryOptions{mode: modeUndeleted, keys: keys})
+}
+
+func (p *PeerReplicator) fetchDeletionAnswers(ctx context.Context, keys []ids.FileKey) (answers []answer, err error) {
+	err = p.selector.tryPartners(ctx, func(partner ids.NodeID) (err error) {
+		answers, err = p.quorum.callLookup(ctx, partner, transport.ChannelRequest, lookup{mode: modeUndeleted, keys: keys})
+		return err
+	})
+	return answers, err
+}
+
+// MayBeDeleted reports whether cleanup has deleted the file and neither site has stored it since, other than by repair.
+// With an error, it is true if only the peer site's answer is missing for that.
+func (d *Downloader) MayBeDeleted(ctx context.Context, key ids.FileKey) (bool, error) {
+	locations, err := d.quorum.findTombstones(ctx, []ids.FileKey{key})
+	if err != nil {
+		return false, err
+	}
+	own := locations[0].getDeletionAnswer()
+	if own == answerUnknown {
+		return false, nil
+	}
+	answers, err := d.peer.fetchDeletionAnswers(ctx, []ids.FileKey{key})
+	if err != nil {
+		return own == answerDeleted, err
+	}
+	return isDeletedAtBothSites(own, answers[0]), nil
+}
+
+// findRevivedFiles has an entry for each of files that has a tombstone at this site. It is true if the file is certainly deleted.
+func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (isDeleted map[ids.FileKey]bool, err error) {
+	locations, err := r.quorum.findTombstones(ctx, getKeys(files))
+	if err != nil {
+		return nil, err
+	}
+	isDeleted = map[ids.FileKey]bool{}
+	for _, file := range selectFiles(files, locations, func(found *location) bool { return found.deletedCount > 0 }) {
+		isDeleted[file.Key] = false
+	}
+	keys := getKeys(selectFiles(files, locations, func(found *location) bool { return found.getDeletionAnswer() == answerDeleted }))
+	if len(keys) > 0 {
+		answers, _ := r.peer.fetchDeletionAnswers(ctx, keys) // A handoff does not wait for the peer site.
+		for index, peer := range answers {
+			isDeleted[keys[index]] = isDeletedAtBothSites(answerDeleted, peer)
+		}
+	}
+	return isDeleted, nil
+}
+
+// handOffDeletedFiles copies the deleted ones of files to replicas without ending their tombstones, and returns the others.
+func (r *Repairer) handOffDeletedFiles(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) ([]ids.FileInfo, error) {
+	isDeleted, err := r.findRevivedFiles(ctx, files)
+	for _, file := range files {
+		header := writeHeader{file.Key, stamp{epoch: r.options.GetEpoch(), placementVersion: repairPlacementVersion}}
+		for index := 0; index < len(replicas) && isDeleted[file.Key] && err == nil; index++ {
+			err = r.downloader.copyLargeFile(ctx, file, batchSource(r.pullFromSelf).readChunk, func() transfer.Sink {
+				return r.links.OpenStream(replicas[index], transport.ChannelBulkBacklog, header.encodeHeader())
+			})
+		}
+	}
+	return removeDeletedFiles(files, isDeleted), err
+}
+
+func removeDeletedFiles(files []ids.FileInfo, isDeleted map[ids.FileKey]bool) []ids.FileInfo {
+	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return isDeleted[file.Key] })
+}
