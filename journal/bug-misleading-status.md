@@ -17,5 +17,16 @@
 
 **Cost.** A report takes up to 0.4 s longer while a node is silent. Requests for a grant keep their timeout of 1 s: with 3 s they outlasted the reset of a silent connection, and `TestRepliesWaitForOneSharedSave` failed.
 
-**Open.** `nodes_up` of `GET /v1/status` still omits a node that has just missed a heartbeat. `TestSiteStatusCountsNodeThatStallsBriefly` showed that in 6 of 10 runs.
-No fix was tried, because the fence rules share that query.
+## `nodes_up` of `GET /v1/status`
+
+**Cause.** It omitted a node that had just missed a heartbeat, and one whose summary took over 1.2 s.
+
+**Fix.** The status first waits up to 1 s for each node that went down in the last 2 s, unless a call to it fails. A node that answers heartbeats but sends no timely summary counts
+in `nodes_up` and in `under_replicated`, since its replicas are not known to be current. The fence rules still count only the nodes that answered.
+
+**Test.** `TestSiteStatusCountsNodeThatStallsBriefly` failed 6 of 10 runs without the fix, and passed 10 of 10 with it. `TestUnresponsiveNodeIsUpButNotKnownToBeCurrent` covers the
+count of the second case, which was not produced on real processes.
+
+**Cost.** For 2 s after a machine falls silent, its site's status takes 1 s longer. A node that stalls for longer than the wait counts as down, like a paused one.
+
+**Tried first.** A wait of 0.4 s for every node that is down. It passed the test, but would delay each status for as long as a machine is silent.

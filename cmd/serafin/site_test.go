@@ -93,6 +93,15 @@ func TestSiteDrainWaitsForEveryCondition(t *testing.T) {
 	require.Equal(t, []string{`b PUT /v1/admin/site/mode{"mode":"draining"}`}, sites.getCommands())
 }
 
+func TestSiteDrainDoesNotTrustItsFirstStatus(t *testing.T) {
+	drained := client.SiteStatus{Mode: client.ModeDraining, State: client.StateInSync, ShardsTotal: 4, ShardsHandedOff: 4}
+	obstructed := drained
+	obstructed.TakeoverObstacle = "no witness"
+	output, err := runSiteCommand(t, "drain", "b", "--cluster", startFakeSites(t, drained, obstructed, drained).clusterPath)
+	require.NoError(t, err)
+	require.Contains(t, output, obstructed.TakeoverObstacle)
+}
+
 func TestSiteFenceAndResume(t *testing.T) {
 	sites := startFakeSites(t, client.SiteStatus{})
 	_, err := runSiteCommand(t, "fence", "a", "--url", sites.urls["a"], "--token", "operator")

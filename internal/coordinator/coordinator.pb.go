@@ -26,8 +26,10 @@ type SummaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for the figures that only this site's own status shows.
 	IncludesRepair bool `protobuf:"varint,1,opt,name=includes_repair,json=includesRepair,proto3" json:"includes_repair,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A node counts as reaching the witness only if that answers a new call. Older programs ignore this.
+	ProbesWitness bool `protobuf:"varint,2,opt,name=probes_witness,json=probesWitness,proto3" json:"probes_witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SummaryRequest) Reset() {
@@ -67,6 +69,13 @@ func (x *SummaryRequest) GetIncludesRepair() bool {
 	return false
 }
 
+func (x *SummaryRequest) GetProbesWitness() bool {
+	if x != nil {
+		return x.ProbesWitness
+	}
+	return false
+}
+
 // Summary describes a node's share of its site, or the sum over a site's nodes.
 type Summary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -85,8 +94,10 @@ type Summary struct {
 	// The file groups of which the site may lack acknowledged files. Only in the summary of a whole site.
 	UncoveredFileGroups int32 `protobuf:"varint,50,opt,name=uncovered_file_groups,json=uncoveredFileGroups,proto3" json:"uncovered_file_groups,omitempty"`
 	HasUnmergedReplicas bool  `protobuf:"varint,60,opt,name=has_unmerged_replicas,json=hasUnmergedReplicas,proto3" json:"has_unmerged_replicas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The nodes that answer heartbeats, but whose summary timed out. node_count omits them.
+	UnresponsiveNodeCount int32 `protobuf:"varint,61,opt,name=unresponsive_node_count,json=unresponsiveNodeCount,proto3" json:"unresponsive_node_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -196,13 +207,21 @@ func (x *Summary) GetHasUnmergedReplicas() bool {
 	return false
 }
 
+func (x *Summary) GetUnresponsiveNodeCount() int32 {
+	if x != nil {
+		return x.UnresponsiveNodeCount
+	}
+	return 0
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"9\n" +
+	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
-	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\"\xf9\x03\n" +
+	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xb1\x04\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -216,7 +235,8 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\x0elost_file_keys\x18\b \x01(\fR\flostFileKeys\x125\n" +
 	"\x17is_lost_file_referenced\x18\t \x01(\bR\x14isLostFileReferenced\x122\n" +
 	"\x15uncovered_file_groups\x182 \x01(\x05R\x13uncoveredFileGroups\x122\n" +
-	"\x15has_unmerged_replicas\x18< \x01(\bR\x13hasUnmergedReplicasB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\x15has_unmerged_replicas\x18< \x01(\bR\x13hasUnmergedReplicas\x126\n" +
+	"\x17unresponsive_node_count\x18= \x01(\x05R\x15unresponsiveNodeCountB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

@@ -50,6 +50,16 @@ func (m *SummaryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbesWitness {
+		i--
+		if m.ProbesWitness {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IncludesRepair {
 		i--
 		if m.IncludesRepair {
@@ -92,6 +102,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnresponsiveNodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnresponsiveNodeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.HasUnmergedReplicas {
 		i--
@@ -215,6 +232,9 @@ func (m *SummaryRequest) SizeVT() (n int) {
 	if m.IncludesRepair {
 		n += 2
 	}
+	if m.ProbesWitness {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -272,6 +292,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.HasUnmergedReplicas {
 		n += 3
 	}
+	if m.UnresponsiveNodeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnresponsiveNodeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -325,6 +348,26 @@ func (m *SummaryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesRepair = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbesWitness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbesWitness = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -683,6 +726,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnmergedReplicas = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresponsiveNodeCount", wireType)
+			}
+			m.UnresponsiveNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnresponsiveNodeCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,10 +51,11 @@ func (c *Coordinator) chooseFenceAction() fenceAction {
 	}
 	local := c.collectSiteSummary(false)
 	isFirstFullNode := len(local.FullNodes) > 0 && slices.Min(local.FullNodes) == uint32(self)
+	peerMemberCount := len(c.options.GetPeerNodes())
 	switch {
-	case mayLackQuorums && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount):
+	case mayLackQuorums && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
-	case isFirstFullNode && isOutOfSpace(siteMap.GetFilePlacement(), liveNodes, local) && shouldFenceForSpace(local, c.fetchPeerSummary(), c.options.ShardCount):
+	case isFirstFullNode && isOutOfSpace(siteMap.GetFilePlacement(), liveNodes, local) && shouldFenceForSpace(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForSpace
 	default:
 		return actionNone

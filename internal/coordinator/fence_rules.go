@@ -40,9 +40,9 @@ func hasAllShards(site *Summary, shardCount int) bool {
 	return computeStatus(&Summary{Shards: site.GetShards()}, nil, shardCount).ShardsUnavailable == 0
 }
 
-// canTakeOver reports whether a site has all its shards and reaches the witness. site may be nil.
-func canTakeOver(site *Summary, shardCount int) bool {
-	return hasAllShards(site, shardCount) && site.reachesWitness() && !site.IsWitnessRecovering
+// canTakeOver reports whether a site has all its shards and can obtain their grants. site may be nil.
+func canTakeOver(site *Summary, shardCount, memberCount int) bool {
+	return hasAllShards(site, shardCount) && findTakeoverObstacle(site, memberCount) == "" && !site.IsWitnessRecovering
 }
 
 // findTakeoverObstacle returns "" if a peer that is in sync can find this site gone and obtain its grants. peer may be nil.
@@ -65,9 +65,9 @@ func canJudgeQuorums(liveCount, nodeCount int) bool {
 	return nodeCount-liveCount >= 2 && 2*liveCount >= nodeCount
 }
 
-func shouldFenceForQuorums(local, peer *Summary, shardCount int) bool {
+func shouldFenceForQuorums(local, peer *Summary, shardCount, peerMemberCount int) bool {
 	leaderlessCount := shardCount - len(local.indexShards())
-	return leaderlessCount*fenceShardDivisor > shardCount && canTakeOver(peer, shardCount) && hasPeerCaughtUp(local, peer)
+	return leaderlessCount*fenceShardDivisor > shardCount && canTakeOver(peer, shardCount, peerMemberCount) && hasPeerCaughtUp(local, peer)
 }
 
 // hasPeerCaughtUp reports whether peer holds all that this site is known to have acknowledged. A fenced site
@@ -101,6 +101,6 @@ func isOutOfSpace(files *placement.Files, liveNodes []ids.NodeID, site *Summary)
 
 // shouldFenceForSpace decides for a site that is out of space. A fence stops purges and cleanup at both sites,
 // so the peer must have space.
-func shouldFenceForSpace(local, peer *Summary, shardCount int) bool {
-	return canTakeOver(peer, shardCount) && len(peer.FullNodes) == 0 && hasAllShards(local, shardCount) && hasPeerCaughtUp(local, peer)
+func shouldFenceForSpace(local, peer *Summary, shardCount, peerMemberCount int) bool {
+	return canTakeOver(peer, shardCount, peerMemberCount) && len(peer.FullNodes) == 0 && hasAllShards(local, shardCount) && hasPeerCaughtUp(local, peer)
 }

@@ -22,10 +22,10 @@ func TestSiteIsOutOfSpaceOnceAFileGroupHasNoWriteQuorum(t *testing.T) {
 
 func TestFullSiteFencesItselfOnlyIfThePeerCanContinue(t *testing.T) {
 	newSummary := func(fullNodes ...uint32) *Summary {
-		return &Summary{WitnessReachableCount: 3, FullNodes: fullNodes, Shards: []*shard.Summary{{Header: &shard.Header{Protocol: &crosssite.State{}}}}}
+		return &Summary{NodeCount: 3, WitnessReachableCount: 3, FullNodes: fullNodes, Shards: []*shard.Summary{{Header: &shard.Header{Protocol: &crosssite.State{}}}}}
 	}
-	require.True(t, shouldFenceForSpace(newSummary(1, 2, 3), newSummary(), 1))
-	require.False(t, shouldFenceForSpace(newSummary(1, 2, 3), nil, 1))
+	require.True(t, shouldFenceForSpace(newSummary(1, 2, 3), newSummary(), 1, 3))
+	require.False(t, shouldFenceForSpace(newSummary(1, 2, 3), nil, 1, 3))
 	for name, change := range map[string]func(local, peer *Summary){
 		"the peer has a full disk":   func(_, peer *Summary) { peer.FullNodes = []uint32{1} },
 		"the peer has no witness":    func(_, peer *Summary) { peer.WitnessReachableCount = 0 },
@@ -35,7 +35,7 @@ func TestFullSiteFencesItselfOnlyIfThePeerCanContinue(t *testing.T) {
 	} {
 		local, peer := newSummary(1, 2, 3), newSummary()
 		change(local, peer)
-		require.False(t, shouldFenceForSpace(local, peer, 1), name)
+		require.False(t, shouldFenceForSpace(local, peer, 1, 3), name)
 	}
 }
 
@@ -48,7 +48,7 @@ func TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp(t *testing.T) {
 		}
 		return summary
 	}
-	require.True(t, shouldFenceForQuorums(newSummary(1), newSummary(2), 2))
+	require.True(t, shouldFenceForQuorums(newSummary(1), newSummary(2), 2, 3))
 	for name, change := range map[string]func(local, peer *Summary){
 		"the peer owes files":                       func(_, peer *Summary) { peer.Shards[0].Header.Owed = &shard.OwedTotals{RecordCount: 1} },
 		"the peer owes files of a leaderless shard": func(_, peer *Summary) { peer.Shards[1].Header.Owed = &shard.OwedTotals{RecordCount: 1} },
@@ -58,7 +58,7 @@ func TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp(t *testing.T) {
 	} {
 		local, peer := newSummary(1), newSummary(2)
 		change(local, peer)
-		require.False(t, shouldFenceForQuorums(local, peer, 2), name)
+		require.False(t, shouldFenceForQuorums(local, peer, 2, 3), name)
 	}
 }
 
@@ -80,4 +80,22 @@ func TestNodeThatReachesAMinorityDoesNotFenceItsSite(t *testing.T) {
 func TestTakeoverNeedsHalfOfAllMembersToReachTheWitness(t *testing.T) {
 	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 1}, 3), "only 1 of the other site's 3 members reach the witness")
 	require.Empty(t, findTakeoverObstacle(&Summary{NodeCount: 3, WitnessReachableCount: 2}, 4))
+}
+
+func TestAutomaticFenceCountsStoppedMembersOfThePeer(t *testing.T) {
+	newSummary := func(nodeCount, witnessReachableCount int32) *Summary {
+		return &Summary{NodeCount: nodeCount, WitnessReachableCount: witnessReachableCount, Shards: []*shard.Summary{{Header: &shard.Header{Protocol: &crosssite.State{}}}}}
+	}
+	for _, test := range []struct {
+		peer        *Summary
+		memberCount int
+		expected    bool
+	}{
+		{newSummary(2, 2), 3, true},
+		{newSummary(2, 1), 3, false},
+		{newSummary(2, 2), 4, false},
+	} {
+		require.Equal(t, test.expected, shouldFenceForSpace(newSummary(3, 3), test.peer, 1, test.memberCount), test)
+		require.Equal(t, test.expected, shouldFenceForQuorums(&Summary{}, test.peer, 1, test.memberCount), test)
+	}
 }

@@ -54,10 +54,12 @@ func (s *Summary) reachesWitness() bool {
 // computeStatus combines the summaries of both sites. peer is nil if that site cannot be reached.
 func computeStatus(local, peer *Summary, shardCount int) service.Status {
 	status := service.Status{
-		State: service.InSync, NodesUp: int(local.NodeCount), WitnessReachable: local.reachesWitness(),
+		State: service.InSync, NodesUp: int(local.NodeCount + local.UnresponsiveNodeCount), WitnessReachable: local.reachesWitness(),
 		FilesStored: local.FilesStored, UnderReplicated: int(local.UnderReplicated), ShardsTotal: shardCount,
 		FilesLost: len(ids.SplitFileKeySet(local.LostFileKeys)),
 	}
+	// The replicas of an unresponsive node are not known to be current.
+	status.UnderReplicated += int(local.UnresponsiveNodeCount)
 	isInSync := local.allowsInSync() && peer.allowsInSync()
 	localShards, peerShards := local.indexShards(), peer.indexShards()
 	for index := range uint32(shardCount) {

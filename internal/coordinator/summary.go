@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -20,6 +21,10 @@ const (
 	peerSummaryTimeout = 2 * time.Second
 	// peerSummaryHedgeDelay is the wait before another node of the peer site is asked as well.
 	peerSummaryHedgeDelay = 400 * time.Millisecond
+	// The status waits for up to stalledNodeTimeout for a node that has been down for less than maxStallDuration.
+	stalledNodeTimeout   = time.Second
+	maxStallDuration     = 2 * time.Second
+	livenessPollInterval = 10 * time.Millisecond
 )
 
 // GetStatus implements service.Store. Concurrent calls share one query of the cluster.
@@ -27,8 +32,12 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 	shared, _, _ := c.statusCalls.Do("", func() (any, error) {
 		var local, peer *Summary
 		var queries sync.WaitGroup
-		queries.Go(func() { local = c.collectStatusSummary(true) })
-		queries.Go(func() { peer = c.fetchPeerSummary() })
+		probesWitness := c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining
+		queries.Go(func() {
+			c.waitForStalledNodes()
+			local = c.collectStatusSummary(true)
+		})
+		queries.Go(func() { peer = c.requestPeerSummary(&SummaryRequest{ProbesWitness: probesWitness}) })
 		queries.Wait()
 		siteMap := c.options.SiteMap.GetMap()
 		status := computeStatus(local, peer, c.options.ShardCount)
@@ -42,10 +51,27 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 		}
 		if status.Mode == service.ModeDraining {
 			status.TakeoverObstacle = findTakeoverObstacle(peer, len(c.options.GetPeerNodes()))
+			if status.TakeoverObstacle == "" && !probesWitness {
+				status.TakeoverObstacle = "the other site has not called the witness since the drain began"
+			}
 		}
 		return status, nil
 	})
 	return shared.(service.Status), nil
+}
+
+// waitForStalledNodes returns once each node that has just missed a heartbeat is up again or has failed a call, or after stalledNodeTimeout.
+func (c *Coordinator) waitForStalledNodes() {
+	ctx, cancel := context.WithTimeout(context.Background(), stalledNodeTimeout)
+	defer cancel()
+	isStalled := func(node ids.NodeID) bool { return c.options.Liveness.HasFailedWithin(node, maxStallDuration) }
+	for node := range c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), isStalled, methodNodeSummary, nil) {
+		for isStalled(node) {
+			if ctxtime.Sleep(ctx, livenessPollInterval) != nil {
+				return
+			}
+		}
+	}
 }
 
 // CheckReadiness implements service.Store.
@@ -96,14 +122,23 @@ func (c *Coordinator) collectSiteSummary(includesRepair bool) *Summary {
 }
 
 func (c *Coordinator) sumNodeSummaries(includesRepair bool) *Summary {
-	ctx, cancel := context.WithTimeout(context.Background(), nodeSummaryTimeout)
+	return c.requestNodeSummaries(&SummaryRequest{IncludesRepair: includesRepair})
+}
+
+func (c *Coordinator) requestNodeSummaries(request *SummaryRequest) *Summary {
+	deadline := time.Now().Add(nodeSummaryTimeout)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	request, _ := (&SummaryRequest{IncludesRepair: includesRepair}).MarshalVT()
+	payload, _ := request.MarshalVT()
 	total := &Summary{}
-	for _, reply := range c.callSiteNodes(ctx, methodNodeSummary, request) {
+	for _, reply := range c.callSiteNodes(ctx, methodNodeSummary, payload) {
 		if node := new(Summary); node.UnmarshalVT(reply) == nil {
 			total.addSummary(node)
 		}
+	}
+	// After a quicker failure, the heartbeats may not have noticed yet that the node has stopped.
+	if !time.Now().Before(deadline) {
+		total.UnresponsiveNodeCount = max(int32(len(c.selectLiveNodes(c.options.SiteMap.GetMap().GetNodes())))-total.NodeCount, 0)
 	}
 	return total
 }
@@ -118,7 +153,7 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	}
 	summary := &Summary{Shards: shards, NodeCount: 1, IsWitnessRecovering: c.options.Witness.IsRecovering()}
 	summary.HasUnmergedReplicas = c.options.HasUnmergedReplicas()
-	if c.options.Witness.IsReachable() {
+	if c.options.Witness.IsReachable() && (!request.ProbesWitness || c.options.Witness.ProbeWitness(ctx)) {
 		summary.WitnessReachableCount = 1
 	}
 	if c.options.IsDiskFull() {
@@ -133,25 +168,39 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	return summary.MarshalVT()
 }
 
-func (c *Coordinator) serveSiteSummary([]byte) ([]byte, error) {
-	return c.collectStatusSummary(false).MarshalVT()
+func (c *Coordinator) serveSiteSummary(payload []byte) ([]byte, error) {
+	var request SummaryRequest
+	if err := request.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	if !request.ProbesWitness {
+		return c.collectStatusSummary(false).MarshalVT()
+	}
+	probed := make(chan *Summary, 1)
+	go func() { probed <- c.requestNodeSummaries(&request) }()
+	summary := c.collectStatusSummary(false)
+	summary.WitnessReachableCount = min(summary.WitnessReachableCount, (<-probed).WitnessReachableCount)
+	return summary.MarshalVT()
 }
 
-func (c *Coordinator) relaySiteSummary([]byte) ([]byte, error) {
-	if summary := c.queryPeerSite(nil); summary != nil {
+func (c *Coordinator) relaySiteSummary(payload []byte) ([]byte, error) {
+	if summary := c.queryPeerSite(nil, payload); summary != nil {
 		return summary.MarshalVT()
 	}
 	return nil, errors.New("the peer site does not answer")
 }
 
 // fetchPeerSummary returns nil if the peer site answers neither this node nor its neighbors.
-func (c *Coordinator) fetchPeerSummary() *Summary {
+func (c *Coordinator) fetchPeerSummary() *Summary { return c.requestPeerSummary(&SummaryRequest{}) }
+
+func (c *Coordinator) requestPeerSummary(request *SummaryRequest) *Summary {
+	payload, _ := request.MarshalVT()
 	neighbors := c.selectLiveNodes(c.options.SiteMap.GetMap().GetNodes())
-	return c.queryPeerSite(slices.DeleteFunc(neighbors, func(node ids.NodeID) bool { return node == c.options.Transport.GetSelf() }))
+	return c.queryPeerSite(slices.DeleteFunc(neighbors, func(node ids.NodeID) bool { return node == c.options.Transport.GetSelf() }), payload)
 }
 
 // queryPeerSite also asks relays after the first hedge delay, in case only this node has lost its route.
-func (c *Coordinator) queryPeerSite(relays []ids.NodeID) *Summary {
+func (c *Coordinator) queryPeerSite(relays []ids.NodeID, payload []byte) *Summary {
 	candidates := c.selectLiveNodes(c.options.GetPeerNodes())
 	deadline := time.Now().Add(peerSummaryTimeout)
 	summaries := make(chan *Summary, len(candidates)+len(relays))
@@ -164,7 +213,7 @@ func (c *Coordinator) queryPeerSite(relays []ids.NodeID) *Summary {
 			if summary := new(Summary); err == nil && summary.UnmarshalVT(reply) == nil {
 				summaries <- summary
 			}
-		})
+		}, payload)
 	}
 	for index := 0; time.Now().Before(deadline) && !c.options.Liveness.IsPeerSiteGone(); index++ {
 		askNode(candidates, index, methodSiteSummary)

@@ -16,3 +16,9 @@ func TestWitnessIsReachableFromHalfOfTheRunningNodes(t *testing.T) {
 		require.Equal(t, expected, computeStatus(summary, nil, 1).WitnessReachable, summary)
 	}
 }
+
+func TestUnresponsiveNodeIsUpButNotKnownToBeCurrent(t *testing.T) {
+	status := computeStatus(&Summary{NodeCount: 2, UnresponsiveNodeCount: 1}, nil, 0)
+	require.Equal(t, 3, status.NodesUp)
+	require.Positive(t, status.UnderReplicated)
+}

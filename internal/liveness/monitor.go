@@ -52,6 +52,8 @@ type Options struct {
 
 type nodeState struct {
 	isDown atomic.Bool
+	// changeTime is when isDown last changed. It is stored first.
+	changeTime atomic.Pointer[time.Time]
 	// isReported limits ReportFailure to one probe per reportTicks.
 	isReported atomic.Bool
 }
@@ -129,6 +131,12 @@ func (m *Monitor) SetReady() { m.updateDetector((*detector).setReady) }
 func (m *Monitor) IsUp(node ids.NodeID) bool {
 	state := m.getStates()[node]
 	return state == nil || !state.isDown.Load()
+}
+
+// HasFailedWithin reports whether node is down, and was up less than period ago.
+func (m *Monitor) HasFailedWithin(node ids.NodeID, period time.Duration) bool {
+	state := m.getStates()[node]
+	return state != nil && state.isDown.Load() && time.Since(*state.changeTime.Load()) < period
 }
 
 // IsPeerSiteGone reports whether a majority of this site's nodes each find that most of the
@@ -282,6 +290,7 @@ func (m *Monitor) updateDetector(applyEvent func(*detector)) {
 func (m *Monitor) publishState() (hasChanged bool) {
 	for node, state := range m.getStates() {
 		if isDown := !m.detector.isMember(node) || !m.detector.isUp(node); isDown != state.isDown.Load() {
+			state.changeTime.Store(new(time.Now()))
 			state.isDown.Store(isDown)
 			slog.Log(context.Background(), m.getLogLevel(node), "node liveness changed", "node", node, "is_up", !isDown)
 			hasChanged = true

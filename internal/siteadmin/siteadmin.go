@@ -47,6 +47,8 @@ func (o Operator) DrainSite(ctx context.Context, site string) error {
 }
 
 func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
+	// A node may answer with a query that began before this command, so one safe status is not enough.
+	wasSafe := false
 	for previousProgress, obstacleStartTime := "", time.Now(); ; {
 		status, err := o.Client.GetStatus(ctx, site)
 		if err != nil {
@@ -61,14 +63,16 @@ func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
 			fmt.Fprintln(o.Output, progress)
 			previousProgress = progress
 		}
+		isSafe := isDrained(status) && status.TakeoverObstacle == ""
 		switch {
+		case isSafe && wasSafe:
+			return nil
 		case !isDrained(status):
 			obstacleStartTime = time.Now()
-		case status.TakeoverObstacle == "":
-			return nil
-		case time.Since(obstacleStartTime) > takeoverObstacleTimeout:
+		case !isSafe && time.Since(obstacleStartTime) > takeoverObstacleTimeout:
 			return errors.New(status.TakeoverObstacle)
 		}
+		wasSafe = isSafe
 		if err := ctxtime.Sleep(ctx, statusPollInterval); err != nil {
 			return err
 		}

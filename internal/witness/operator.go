@@ -28,6 +28,15 @@ func QueryPresence(ctx context.Context, network *transport.Transport, state Fenc
 	return peer, callForOperator(ctx, network, methodQueryPresence, encodePresenceQuery(state), peer.UnmarshalVT)
 }
 
+// ProbeWitness reports whether the witness answers a new call. IsReachable notices a failure only after several heartbeats.
+func (c *Client) ProbeWitness(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := c.options.Transport.Call(ctx, ids.Witness, transport.ChannelControl, methodQueryPresence, encodePresenceQuery(FenceUnchanged))
+	// ErrNoHandler is the answer of release 05315de, or of a starting witness, which is not reachable.
+	return (err == nil || errors.Is(err, transport.ErrNoHandler)) && c.IsReachable()
+}
+
 // reportFence replaces the heartbeat of a fenced node, which must not count as up.
 func (c *Client) reportFence() {
 	_ = c.options.Transport.Send(ids.Witness, transport.ChannelControl, methodQueryPresence, encodePresenceQuery(fenceInForce)) // The next one repairs a loss.

@@ -8,12 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 )
 
 func TestSiteStatusCountsNodeThatStallsBriefly(t *testing.T) {
-	knownbug.ExpectFailure(t, "K27")
 	// The stall exceeds the heartbeat timeout, and ends within the timeout of the status query.
 	const stallBeforeQuery, stallAfterQuery = 800 * time.Millisecond, 100 * time.Millisecond
 	s := &fixture{scenario.Start(t), t}

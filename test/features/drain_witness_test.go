@@ -6,12 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
 func TestDrainReportsAWitnessThatHasJustFailed(t *testing.T) {
-	knownbug.ExpectFailure(t, "FE6")
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
 	require.NoError(t, cluster.GetOperator().SetSiteMode(t.Context(), "a", client.ModeDraining))
 	cluster.WaitForStatus("a", "has no takeover obstacle", func(status client.SiteStatus) bool {
