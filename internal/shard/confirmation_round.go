@@ -204,7 +204,7 @@ func (s *roundState) canEndPeerHold(own, peer *crosssite.State) bool {
 
 func (c *confirmer) judgeGrants(r *round, answer crosssite.PeerAnswer) crosssite.GrantAnswer {
 	own, peer := c.leader.protocol, r.reply.GetComparison().GetProtocol()
-	if answer == crosssite.PeerConfirmed && peer.HasTakeoverGrant {
+	if answer == crosssite.PeerConfirmed && peer.ExcludesPeerGrant() {
 		return crosssite.GrantClosed
 	}
 	if r.grants == nil {

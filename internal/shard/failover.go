@@ -38,6 +38,10 @@ type failoverController struct {
 	isDetachRequested bool
 	// grant has been received and not yet committed.
 	grant witness.Grant
+	// barredNumber is from the request for grant.
+	barredNumber uint64
+	// reportCount counts the answers to the witness's query.
+	reportCount uint64
 }
 
 func (c *failoverController) advanceHandoff() {
@@ -53,7 +57,7 @@ func (c *failoverController) advanceHandoff() {
 	transition := &Transition{MarkerKind: markerKind, AbandonsCreates: markerKind == crosssite.MarkerKind_MARKER_KIND_DETACH && c.abandonsCreates()}
 	if canCommitGrant {
 		transition.GrantDetachNumber, transition.WitnessCounter = c.grant.DetachNumber, c.grant.WitnessCounter
-		transition.GrantAllowsTakeover = c.grant.Kind == witness.GrantTakeover
+		transition.GrantAllowsTakeover, transition.GrantBarredNumber = c.grant.Kind == witness.GrantTakeover, c.barredNumber
 		if transition.GrantAllowsTakeover && c.needsTakeover() {
 			transition.MarkerKind = crosssite.MarkerKind_MARKER_KIND_TAKEOVER
 		}
@@ -148,7 +152,14 @@ func (c *failoverController) requestGrant() {
 	request := witness.GrantRequest{
 		Shard: c.machine.options.Shard, DetachNumber: protocol.DetachNumber, Closed: protocol.Closed, WantsTakeover: needsTakeover,
 	}
+	if needsTakeover && c.machine.isVersionActive(clusterversion.RevisedRules) {
+		request.BarredNumber = protocol.GetNextBarredNumber()
+	}
+	reportCount := c.reportCount
 	c.environment.RequestGrant(request, func(grant witness.Grant) {
+		if reportCount != c.reportCount {
+			grant.Kind = min(grant.Kind, witness.GrantSolo)
+		}
 		delay := retryDelay
 		if !c.peer.isGone() || c.isHandoffOverdue() {
 			delay = slowGrantInterval
@@ -156,7 +167,22 @@ func (c *failoverController) requestGrant() {
 		c.isRequestingGrant, c.nextGrantTime = false, c.environment.GetTime().Add(delay)
 		isNew := grant.Kind == witness.GrantTakeover || !protocol.HasSoloGrant
 		if isNew && grant.Kind > c.grant.Kind {
-			c.grant = grant
+			c.grant, c.barredNumber = grant, request.BarredNumber
 		}
 	})
+}
+
+// reportToWitness gives up the takeover grants that were requested so far, which the witness may have forgotten.
+// It does not call done while a Takeover may be in flight. The witness then repeats its query.
+func (c *failoverController) reportToWitness(done func(witness.Report)) {
+	if c.isProposing {
+		return
+	}
+	c.reportCount++
+	c.grant.Kind = min(c.grant.Kind, witness.GrantSolo)
+	report := witness.Report{DetachNumber: c.protocol.DetachNumber, WitnessCounter: c.machine.header.WitnessCounter}
+	if c.machine.isVersionActive(clusterversion.RevisedRules) {
+		report.AreTakeoversIngested, report.BarredNumber = c.protocol.AreTakeoversIngested(), c.protocol.GetBarredNumber()
+	}
+	done(report)
 }

@@ -45,3 +45,37 @@ func TestSecondTakeoverNeedsTheWitnessAgain(t *testing.T) {
 		require.Equal(t, kind == witness.GrantTakeover, leader.protocol.TakeoverPosition != 0)
 	}
 }
+
+func TestTakeoverGrantEndsWithReportOrPeerResync(t *testing.T) {
+	for name, invalidateGrant := range map[string]func(*testing.T, *cutOffGroup){
+		"report to the witness": func(t *testing.T, group *cutOffGroup) {
+			var report witness.Report
+			group.replicas[0].GetWitnessReport(func(sent witness.Report) { report = sent })
+			require.True(t, report.AreTakeoversIngested)
+		},
+		"resync of the peer": func(_ *testing.T, group *cutOffGroup) {
+			for _, replica := range group.replicas {
+				replica.machine.header.Protocol.Closed++
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newSitePair(t)
+			group := &cutOffGroup{instantGroup: pair.groups[ids.SiteA]}
+			leader := group.replicas[0].leader
+			leader.environment, leader.lease.issuedExpiry = group, leader.now
+			answerRequest := func() {
+				group.answerRequest(witness.Grant{Kind: witness.GrantTakeover, DetachNumber: leader.protocol.DetachNumber})
+			}
+			for _, event := range []func(){func() {}, func() { invalidateGrant(t, group) }, answerRequest, func() { leader.failover.nextGrantTime = leader.now }} {
+				group.postEvent(event)
+				pair.runEvents()
+			}
+			require.Zero(t, leader.protocol.TakeoverPosition)
+
+			group.postEvent(answerRequest)
+			pair.runEvents()
+			require.NotZero(t, leader.protocol.TakeoverPosition, "the grant for the next request was not used")
+		})
+	}
+}

@@ -195,6 +195,10 @@ func (m *machine) deleteLogEntries(startPosition, endPosition uint64) {
 
 func (m *machine) applyTransition(transition *Transition) {
 	protocol := m.header.Protocol
+	if transition.GrantAllowsTakeover && transition.GrantBarredNumber != 0 && transition.GrantBarredNumber != protocol.GetNextBarredNumber() {
+		// The peer has attached or been replaced since the request. The leader asks the witness again.
+		return
+	}
 	if transition.GrantDetachNumber != 0 {
 		protocol.CommitGrant(transition.GrantDetachNumber, transition.GrantAllowsTakeover)
 		m.header.WitnessCounter = max(m.header.WitnessCounter, transition.WitnessCounter)

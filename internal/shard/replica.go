@@ -156,9 +156,8 @@ func (r *Replica) GetSummary() *Summary {
 func (r *Replica) GetWitnessReport(done func(witness.Report)) {
 	if r.leader != nil && !r.leader.confirmer.isUnconfirmed() {
 		r.leader.confirmer.nextGrantCheckTime = time.Time{} // The witness is reachable again.
-		r.leader.proposer.runAsLeader(func() {
-			done(witness.Report{DetachNumber: r.machine.header.Protocol.DetachNumber, WitnessCounter: r.machine.header.WitnessCounter})
-		})
+		failover := r.leader.failover
+		r.leader.proposer.runAsLeader(func() { failover.reportToWitness(done) })
 	}
 }
 

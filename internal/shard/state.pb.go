@@ -1596,8 +1596,10 @@ type Transition struct {
 	MarkerKind          crosssite.MarkerKind   `protobuf:"varint,4,opt,name=marker_kind,json=markerKind,proto3,enum=serafin.crosssite.v1.MarkerKind" json:"marker_kind,omitempty"`
 	// For a Detach. See crosssite.State.AbandonCreates.
 	AbandonsCreates bool `protobuf:"varint,100,opt,name=abandons_creates,json=abandonsCreates,proto3" json:"abandons_creates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unless 0, the grant allows a takeover only while crosssite.State.GetNextBarredNumber has this value.
+	GrantBarredNumber uint64 `protobuf:"varint,200,opt,name=grant_barred_number,json=grantBarredNumber,proto3" json:"grant_barred_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Transition) Reset() {
@@ -1663,6 +1665,13 @@ func (x *Transition) GetAbandonsCreates() bool {
 		return x.AbandonsCreates
 	}
 	return false
+}
+
+func (x *Transition) GetGrantBarredNumber() uint64 {
+	if x != nil {
+		return x.GrantBarredNumber
+	}
+	return 0
 }
 
 type Halt struct {
@@ -2184,7 +2193,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x10overrides_denial\x18\n" +
 	" \x01(\bR\x0foverridesDenial\x12\"\n" +
 	"\rmust_not_seal\x182 \x01(\bR\vmustNotSealB\x14\n" +
-	"\x12_failover_position\"\x87\x02\n" +
+	"\x12_failover_position\"\xb8\x02\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
@@ -2192,7 +2201,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\x12A\n" +
 	"\vmarker_kind\x18\x04 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\n" +
 	"markerKind\x12)\n" +
-	"\x10abandons_creates\x18d \x01(\bR\x0fabandonsCreates\"M\n" +
+	"\x10abandons_creates\x18d \x01(\bR\x0fabandonsCreates\x12/\n" +
+	"\x13grant_barred_number\x18\xc8\x01 \x01(\x04R\x11grantBarredNumber\"M\n" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12-\n" +
 	"\x12confirmed_position\x18\x02 \x01(\x04R\x11confirmedPosition\"\xb5\x01\n" +

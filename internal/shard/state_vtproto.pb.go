@@ -1652,6 +1652,13 @@ func (m *Transition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrantBarredNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantBarredNumber))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AbandonsCreates {
 		i--
 		if m.AbandonsCreates {
@@ -2712,6 +2719,9 @@ func (m *Transition) SizeVT() (n int) {
 	}
 	if m.AbandonsCreates {
 		n += 3
+	}
+	if m.GrantBarredNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantBarredNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6987,6 +6997,25 @@ func (m *Transition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AbandonsCreates = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantBarredNumber", wireType)
+			}
+			m.GrantBarredNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantBarredNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11966,6 +11995,25 @@ func (m *Transition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AbandonsCreates = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantBarredNumber", wireType)
+			}
+			m.GrantBarredNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantBarredNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

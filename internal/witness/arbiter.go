@@ -41,7 +41,8 @@ func (a *arbiter) handleHeartbeat(from ids.NodeID, request *HeartbeatRequest) *H
 	a.presence.recordHeartbeat(from)
 	a.ledger.CheckCounter(from, request.SeenCounter)
 	for _, answer := range request.Answers {
-		a.ledger.RecordReport(site, ids.Shard(answer.Shard), request.QueryNonce, Report{answer.DetachNumber, answer.WitnessCounter})
+		a.ledger.RecordReport(site, ids.Shard(answer.Shard), request.QueryNonce,
+			Report{answer.DetachNumber, answer.WitnessCounter, answer.AreTakeoversIngested, answer.BarredNumber})
 	}
 	reply := &HeartbeatReply{QueriedShards: a.ledger.ListQueriedShards(site), IsRecovering: a.ledger.IsRecovering(site)}
 	reply.IsPeerSiteHeard = !a.presence.isSilent(site.GetPeer())
@@ -49,7 +50,7 @@ func (a *arbiter) handleHeartbeat(from ids.NodeID, request *HeartbeatRequest) *H
 		reply.QueryNonce = a.ledger.GetNonce()
 	}
 	for _, asked := range request.Requests {
-		grant := a.ledger.DecideGrant(site, GrantRequest{ids.Shard(asked.Shard), asked.DetachNumber, asked.Closed, asked.WantsTakeover},
+		grant := a.ledger.DecideGrant(site, GrantRequest{ids.Shard(asked.Shard), asked.DetachNumber, asked.Closed, asked.WantsTakeover, asked.BarredNumber},
 			a.presence.isGone(site.GetPeer()))
 		reply.Grants = append(reply.Grants, &ShardGrant{Kind: uint32(grant.Kind), DetachNumber: grant.DetachNumber, WitnessCounter: grant.WitnessCounter})
 	}

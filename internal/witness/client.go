@@ -148,7 +148,10 @@ func (c *Client) flushQueue() {
 	heartbeat := &HeartbeatRequest{SeenCounter: c.seenCounter}
 	for shard, report := range c.reports {
 		heartbeat.QueryNonce = c.queryNonce
-		heartbeat.Answers = append(heartbeat.Answers, &QueryAnswer{Shard: uint32(shard), DetachNumber: report.DetachNumber, WitnessCounter: report.WitnessCounter})
+		heartbeat.Answers = append(heartbeat.Answers, &QueryAnswer{
+			Shard: uint32(shard), DetachNumber: report.DetachNumber, WitnessCounter: report.WitnessCounter,
+			AreTakeoversIngested: report.AreTakeoversIngested, BarredNumber: report.BarredNumber,
+		})
 	}
 	clear(c.reports)
 	queued, isClosed := c.requests, c.isClosed
@@ -157,6 +160,7 @@ func (c *Client) flushQueue() {
 	for _, each := range queued {
 		heartbeat.Requests = append(heartbeat.Requests, &ShardRequest{
 			Shard: uint32(each.request.Shard), DetachNumber: each.request.DetachNumber, Closed: each.request.Closed, WantsTakeover: each.request.WantsTakeover,
+			BarredNumber: each.request.BarredNumber,
 		})
 	}
 	payload, err := heartbeat.MarshalVT()

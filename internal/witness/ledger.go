@@ -31,6 +31,8 @@ type GrantRequest struct {
 	// site's mirror of the peer.
 	DetachNumber, Closed uint64
 	WantsTakeover        bool
+	// BarredNumber is the highest detach number of the peer that the takeover must bar, or 0 for all.
+	BarredNumber uint64
 }
 
 // Grant is the best kind that the rules allow for a GrantRequest.
@@ -43,22 +45,42 @@ type Grant struct {
 type Report struct {
 	// WitnessCounter is the highest that the shard has committed with a grant.
 	DetachNumber, WitnessCounter uint64
+	// AreTakeoversIngested means that no takeover bars a grant of the peer. Otherwise BarredNumber is as in
+	// GrantRequest. A site that sets either takes over under no grant that it requested before this report.
+	AreTakeoversIngested bool
+	BarredNumber         uint64
 }
 
 type shardLedger struct {
 	granted, takeover [2]uint64
-	counter           uint64
-	isTrusted         bool
+	// barredBy is the highest BarredNumber of a site's takeovers, and unboundedTakeover is takeover for those without one.
+	barredBy, unboundedTakeover [2]uint64
+	counter                     uint64
+	isTrusted                   bool
 	// reports holds each site's answer to the query of this process.
 	reports [2]*Report
 }
 
 func (s *shardLedger) hasBothReports() bool { return s.reports[0] != nil && s.reports[1] != nil }
 
+func (s *shardLedger) recordTakeover(site ids.Site, detachNumber, barredNumber uint64) {
+	s.takeover[site], s.barredBy[site] = max(s.takeover[site], detachNumber), max(s.barredBy[site], barredNumber)
+	if barredNumber == 0 {
+		s.unboundedTakeover[site] = max(s.unboundedTakeover[site], detachNumber)
+	}
+}
+
+// isBarred reports whether the sender of request may have yet to ingest a Takeover of peer.
+func (s *shardLedger) isBarred(peer ids.Site, request GrantRequest) bool {
+	return s.unboundedTakeover[peer] > request.Closed || s.takeover[peer] > request.Closed && request.DetachNumber <= s.barredBy[peer]
+}
+
 func (s *shardLedger) getState() *ShardState {
 	return &ShardState{
 		GrantedA: s.granted[ids.SiteA], GrantedB: s.granted[ids.SiteB],
 		TakeoverA: s.takeover[ids.SiteA], TakeoverB: s.takeover[ids.SiteB],
+		BarredByA: s.barredBy[ids.SiteA], BarredByB: s.barredBy[ids.SiteB],
+		UnboundedTakeoverA: s.unboundedTakeover[ids.SiteA], UnboundedTakeoverB: s.unboundedTakeover[ids.SiteB],
 		Counter: s.counter, IsTrusted: s.isTrusted,
 	}
 }
@@ -93,9 +115,11 @@ func NewLedger(shardCount int, nonce uint64, saved *LedgerState) *Ledger {
 	maps.Copy(l.nodeCounters, saved.GetNodeCounters())
 	for index, shard := range saved.GetShards() {
 		l.shards[index] = shardLedger{
-			granted: [2]uint64{shard.GrantedA, shard.GrantedB}, takeover: [2]uint64{shard.TakeoverA, shard.TakeoverB},
+			granted: [2]uint64{shard.GrantedA, shard.GrantedB}, unboundedTakeover: [2]uint64{shard.UnboundedTakeoverA, shard.UnboundedTakeoverB},
 			counter: shard.Counter, isTrusted: shard.IsTrusted,
 		}
+		l.shards[index].recordTakeover(ids.SiteA, shard.TakeoverA, shard.BarredByA)
+		l.shards[index].recordTakeover(ids.SiteB, shard.TakeoverB, shard.BarredByB)
 	}
 	return l
 }
@@ -189,7 +213,9 @@ func (l *Ledger) RecordReport(site ids.Site, shardIndex ids.Shard, nonce uint64,
 	// An answer bounds the grants of earlier runs only. This run may have granted a higher number since.
 	for index, answer := range shard.reports {
 		shard.granted[index] = max(shard.granted[index], answer.DetachNumber)
-		shard.takeover[index] = max(shard.takeover[index], answer.DetachNumber)
+		if !answer.AreTakeoversIngested {
+			shard.recordTakeover(ids.Site(index), answer.DetachNumber, answer.BarredNumber)
+		}
 	}
 	shard.isTrusted, shard.counter = true, l.counter
 	if l.recoveredShardCount++; l.recoveredShardCount == len(l.shards) {
@@ -238,7 +264,7 @@ func (l *Ledger) DecideGrant(site ids.Site, request GrantRequest, isPeerGone boo
 		return grant
 	}
 	shard, peer := &l.shards[request.Shard], site.GetPeer()
-	if !l.canGrant(site, shard) || shard.takeover[peer] > request.Closed {
+	if !l.canGrant(site, shard) || shard.isBarred(peer, request) {
 		return grant
 	}
 	previous := *shard
@@ -246,7 +272,7 @@ func (l *Ledger) DecideGrant(site ids.Site, request GrantRequest, isPeerGone boo
 	shard.granted[site] = max(shard.granted[site], request.DetachNumber)
 	if request.WantsTakeover && isPeerGone && shard.granted[peer] <= request.Closed {
 		grant.Kind = GrantTakeover
-		shard.takeover[site] = max(shard.takeover[site], request.DetachNumber)
+		shard.recordTakeover(site, request.DetachNumber, request.BarredNumber)
 	}
 	if *shard != previous {
 		l.counter++

@@ -233,3 +233,28 @@ func TestReturnToAbandonedDiskIsFound(t *testing.T) {
 	answerQuery(l, siteA, 1)
 	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
 }
+
+func TestTakeoverBarsPeerUpToBarredNumber(t *testing.T) {
+	l := newRecoveredLedger()
+	require.Equal(t, GrantTakeover, l.DecideGrant(siteA, GrantRequest{DetachNumber: 1, Closed: 4, WantsTakeover: true, BarredNumber: 5}, true).Kind)
+	l = restartLedger(l)
+	l.RecordReport(siteA, 0, l.GetNonce(), Report{DetachNumber: 1, AreTakeoversIngested: true})
+	l.RecordReport(siteB, 0, l.GetNonce(), Report{DetachNumber: 5, AreTakeoversIngested: true})
+	require.Equal(t, GrantNone, requestSolo(l, siteB, 5, 0))
+	require.Equal(t, GrantSolo, requestTakeover(l, siteB, 6, 0))
+	require.Equal(t, GrantSolo, requestTakeover(l, siteA, 1, 5))
+}
+
+func TestTakeoverWithoutBarredNumberBarsPeerUntilResync(t *testing.T) {
+	l := newRecoveredLedger()
+	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 0))
+	require.Equal(t, GrantTakeover, l.DecideGrant(siteA, GrantRequest{DetachNumber: 1, WantsTakeover: true, BarredNumber: 1}, true).Kind)
+	earlierRelease := l.GetState()
+	earlierRelease.Shards[0].BarredByA, earlierRelease.Shards[0].UnboundedTakeoverA = 0, 0
+	for _, saved := range []*LedgerState{l.GetState(), earlierRelease} {
+		l = startLedger(l, saved)
+		answerQuery(l, siteB, 9)
+		require.Equal(t, GrantNone, requestSolo(l, siteB, 9, 0))
+		require.Equal(t, GrantSolo, requestSolo(l, siteB, 9, 1))
+	}
+}

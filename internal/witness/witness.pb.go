@@ -93,12 +93,14 @@ func (x *HeartbeatRequest) GetRequests() []*ShardRequest {
 }
 
 type QueryAnswer struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	DetachNumber   uint64                 `protobuf:"varint,2,opt,name=detach_number,json=detachNumber,proto3" json:"detach_number,omitempty"`
-	WitnessCounter uint64                 `protobuf:"varint,3,opt,name=witness_counter,json=witnessCounter,proto3" json:"witness_counter,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Shard                uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	DetachNumber         uint64                 `protobuf:"varint,2,opt,name=detach_number,json=detachNumber,proto3" json:"detach_number,omitempty"`
+	WitnessCounter       uint64                 `protobuf:"varint,3,opt,name=witness_counter,json=witnessCounter,proto3" json:"witness_counter,omitempty"`
+	AreTakeoversIngested bool                   `protobuf:"varint,4,opt,name=are_takeovers_ingested,json=areTakeoversIngested,proto3" json:"are_takeovers_ingested,omitempty"`
+	BarredNumber         uint64                 `protobuf:"varint,5,opt,name=barred_number,json=barredNumber,proto3" json:"barred_number,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *QueryAnswer) Reset() {
@@ -152,12 +154,27 @@ func (x *QueryAnswer) GetWitnessCounter() uint64 {
 	return 0
 }
 
+func (x *QueryAnswer) GetAreTakeoversIngested() bool {
+	if x != nil {
+		return x.AreTakeoversIngested
+	}
+	return false
+}
+
+func (x *QueryAnswer) GetBarredNumber() uint64 {
+	if x != nil {
+		return x.BarredNumber
+	}
+	return 0
+}
+
 type ShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	DetachNumber  uint64                 `protobuf:"varint,2,opt,name=detach_number,json=detachNumber,proto3" json:"detach_number,omitempty"`
 	Closed        uint64                 `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	WantsTakeover bool                   `protobuf:"varint,4,opt,name=wants_takeover,json=wantsTakeover,proto3" json:"wants_takeover,omitempty"`
+	BarredNumber  uint64                 `protobuf:"varint,5,opt,name=barred_number,json=barredNumber,proto3" json:"barred_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +235,13 @@ func (x *ShardRequest) GetWantsTakeover() bool {
 		return x.WantsTakeover
 	}
 	return false
+}
+
+func (x *ShardRequest) GetBarredNumber() uint64 {
+	if x != nil {
+		return x.BarredNumber
+	}
+	return 0
 }
 
 type HeartbeatReply struct {
@@ -700,9 +724,15 @@ type ShardState struct {
 	// No grant for this shard has carried a higher counter.
 	Counter uint64 `protobuf:"varint,5,opt,name=counter,proto3" json:"counter,omitempty"`
 	// True if the numbers stem from both sites' answers and the disk has not been found behind since.
-	IsTrusted     bool `protobuf:"varint,6,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTrusted bool `protobuf:"varint,6,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`
+	// The highest detach number of the other site that a site's takeovers bar. 0 bars all.
+	BarredByA uint64 `protobuf:"varint,7,opt,name=barred_by_a,json=barredByA,proto3" json:"barred_by_a,omitempty"`
+	BarredByB uint64 `protobuf:"varint,8,opt,name=barred_by_b,json=barredByB,proto3" json:"barred_by_b,omitempty"`
+	// The highest detach number with a takeover that bars all numbers of the other site.
+	UnboundedTakeoverA uint64 `protobuf:"varint,9,opt,name=unbounded_takeover_a,json=unboundedTakeoverA,proto3" json:"unbounded_takeover_a,omitempty"`
+	UnboundedTakeoverB uint64 `protobuf:"varint,10,opt,name=unbounded_takeover_b,json=unboundedTakeoverB,proto3" json:"unbounded_takeover_b,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -777,6 +807,34 @@ func (x *ShardState) GetIsTrusted() bool {
 	return false
 }
 
+func (x *ShardState) GetBarredByA() uint64 {
+	if x != nil {
+		return x.BarredByA
+	}
+	return 0
+}
+
+func (x *ShardState) GetBarredByB() uint64 {
+	if x != nil {
+		return x.BarredByB
+	}
+	return 0
+}
+
+func (x *ShardState) GetUnboundedTakeoverA() uint64 {
+	if x != nil {
+		return x.UnboundedTakeoverA
+	}
+	return 0
+}
+
+func (x *ShardState) GetUnboundedTakeoverB() uint64 {
+	if x != nil {
+		return x.UnboundedTakeoverB
+	}
+	return 0
+}
+
 // StoreFile is the payload of the witness's file.
 type StoreFile struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -849,16 +907,19 @@ const file_internal_witness_witness_proto_rawDesc = "" +
 	"\vquery_nonce\x18\x02 \x01(\x06R\n" +
 	"queryNonce\x129\n" +
 	"\aanswers\x18\x03 \x03(\v2\x1f.serafin.witness.v1.QueryAnswerR\aanswers\x12<\n" +
-	"\brequests\x18\x04 \x03(\v2 .serafin.witness.v1.ShardRequestR\brequests\"q\n" +
+	"\brequests\x18\x04 \x03(\v2 .serafin.witness.v1.ShardRequestR\brequests\"\xcc\x01\n" +
 	"\vQueryAnswer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12'\n" +
-	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\"\x88\x01\n" +
+	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\x124\n" +
+	"\x16are_takeovers_ingested\x18\x04 \x01(\bR\x14areTakeoversIngested\x12#\n" +
+	"\rbarred_number\x18\x05 \x01(\x04R\fbarredNumber\"\xad\x01\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\x04R\x06closed\x12%\n" +
-	"\x0ewants_takeover\x18\x04 \x01(\bR\rwantsTakeover\"\xfc\x01\n" +
+	"\x0ewants_takeover\x18\x04 \x01(\bR\rwantsTakeover\x12#\n" +
+	"\rbarred_number\x18\x05 \x01(\x04R\fbarredNumber\"\xfc\x01\n" +
 	"\x0eHeartbeatReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1f\n" +
 	"\vquery_nonce\x18\x02 \x01(\x06R\n" +
@@ -896,7 +957,7 @@ const file_internal_witness_witness_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1e.serafin.witness.v1.ShardStateR\x06shards\x1a?\n" +
 	"\x11NodeCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe1\x02\n" +
 	"\n" +
 	"ShardState\x12\x1b\n" +
 	"\tgranted_a\x18\x01 \x01(\x04R\bgrantedA\x12\x1b\n" +
@@ -907,7 +968,12 @@ const file_internal_witness_witness_proto_rawDesc = "" +
 	"takeover_b\x18\x04 \x01(\x04R\ttakeoverB\x12\x18\n" +
 	"\acounter\x18\x05 \x01(\x04R\acounter\x12\x1d\n" +
 	"\n" +
-	"is_trusted\x18\x06 \x01(\bR\tisTrusted\"\x87\x01\n" +
+	"is_trusted\x18\x06 \x01(\bR\tisTrusted\x12\x1e\n" +
+	"\vbarred_by_a\x18\a \x01(\x04R\tbarredByA\x12\x1e\n" +
+	"\vbarred_by_b\x18\b \x01(\x04R\tbarredByB\x120\n" +
+	"\x14unbounded_takeover_a\x18\t \x01(\x04R\x12unboundedTakeoverA\x120\n" +
+	"\x14unbounded_takeover_b\x18\n" +
+	" \x01(\x04R\x12unboundedTakeoverB\"\x87\x01\n" +
 	"\tStoreFile\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x127\n" +

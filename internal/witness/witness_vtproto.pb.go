@@ -117,6 +117,21 @@ func (m *QueryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BarredNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredNumber))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AreTakeoversIngested {
+		i--
+		if m.AreTakeoversIngested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WitnessCounter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessCounter))
 		i--
@@ -164,6 +179,11 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BarredNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredNumber))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.WantsTakeover {
 		i--
@@ -672,6 +692,26 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnboundedTakeoverB != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnboundedTakeoverB))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.UnboundedTakeoverA != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnboundedTakeoverA))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.BarredByB != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredByB))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.BarredByA != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredByA))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsTrusted {
 		i--
 		if m.IsTrusted {
@@ -810,6 +850,12 @@ func (m *QueryAnswer) SizeVT() (n int) {
 	if m.WitnessCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessCounter))
 	}
+	if m.AreTakeoversIngested {
+		n += 2
+	}
+	if m.BarredNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarredNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -831,6 +877,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	}
 	if m.WantsTakeover {
 		n += 2
+	}
+	if m.BarredNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarredNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1022,6 +1071,18 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.IsTrusted {
 		n += 2
+	}
+	if m.BarredByA != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarredByA))
+	}
+	if m.BarredByB != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarredByB))
+	}
+	if m.UnboundedTakeoverA != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnboundedTakeoverA))
+	}
+	if m.UnboundedTakeoverB != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnboundedTakeoverB))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1283,6 +1344,45 @@ func (m *QueryAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreTakeoversIngested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreTakeoversIngested = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredNumber", wireType)
+			}
+			m.BarredNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarredNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1411,6 +1511,25 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsTakeover = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredNumber", wireType)
+			}
+			m.BarredNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarredNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2620,6 +2739,82 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTrusted = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredByA", wireType)
+			}
+			m.BarredByA = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarredByA |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredByB", wireType)
+			}
+			m.BarredByB = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarredByB |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnboundedTakeoverA", wireType)
+			}
+			m.UnboundedTakeoverA = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnboundedTakeoverA |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnboundedTakeoverB", wireType)
+			}
+			m.UnboundedTakeoverB = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnboundedTakeoverB |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

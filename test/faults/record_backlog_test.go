@@ -141,26 +141,26 @@ func TestOpenEnvelopeIsSignedDuringCatchUpWithoutWitness(t *testing.T) {
 }
 
 func TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp(t *testing.T) {
-	knownbug.ExpectFailure(t, "K35")
 	s := startSlowSingleShard(t)
 	s.startRecordCatchUp()
 	s.requireSigningDuringCatchUp()
 	envelopeID := s.createTwoSiteEnvelope("b")
 	s.InjectFaults("cut a b")
-	s.requireAnswerBeforeKnownBugTimeout("b", s.NewAction(envelopeID, client.StepView))
+	s.WaitForSuccess("b", s.NewAction(envelopeID, client.StepView))
 }
 
 func TestWitnessThatStartsDuringCutGrants(t *testing.T) {
-	knownbug.ExpectFailure(t, "K35")
 	s := startSlowSingleShard(t)
-	envelopeID := s.CreateEnvelope("a")
+	envelopeIDs := map[string]string{"a": s.CreateEnvelope("a"), "b": s.CreateEnvelope("b")}
 	s.InjectFaults("kill witness", "cut a b")
 	for _, site := range history.Sites {
 		// The receipt shows that the site has detached.
 		s.CreateEnvelope(site)
 	}
 	s.InjectFaults("start witness")
-	s.requireAnswerBeforeKnownBugTimeout("a", s.NewAction(envelopeID, client.StepView))
+	for site, envelopeID := range envelopeIDs {
+		s.WaitForSuccess(site, s.NewAction(envelopeID, client.StepView))
+	}
 }
 
 func TestPurgeCompletesDuringRecordCatchUp(t *testing.T) {

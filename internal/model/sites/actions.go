@@ -65,7 +65,7 @@ func (m *model) ListActions(st *state, actions []action) []action {
 			}
 		}
 		for number := uint8(1); number <= self.detachNumber; number++ {
-			addIf(m.canGrantSolo(st, index), actionRequestSolo, number)
+			addIf(m.canGrantSolo(st, index, number), actionRequestSolo, number)
 			addIf(m.canGrantTakeover(st, index), actionRequestTakeover, number)
 		}
 		if self.lost {
@@ -119,6 +119,7 @@ func (m *model) ListActions(st *state, actions []action) []action {
 // ApplyAction changes st by one enabled action.
 func (m *model) ApplyAction(st *state, a action) {
 	self, peer := &st.sites[a.site], &st.sites[1-a.site]
+	previousClosed := self.closed
 	switch a.kind {
 	case actionCreate:
 		st.remaining.creates--
@@ -190,6 +191,9 @@ func (m *model) ApplyAction(st *state, a action) {
 	case actionReseed:
 		m.reseedPeer(st, a.site)
 	}
+	if self.closed != previousClosed && m.mutation != takeoverGrantForAnyClosed {
+		downgradeTakeoverGrants(st, a.site)
+	}
 	m.finalizeEntries(self, a.site)
 	m.normalizeState(st)
 }
@@ -203,7 +207,7 @@ func (m *model) normalizeState(st *state) {
 			st.witness.granted[index] = 0
 		}
 		if st.witness.takeover[index] <= closed {
-			st.witness.takeover[index] = 0
+			st.witness.takeover[index], st.witness.barred[index] = 0, 0
 		}
 		for kind, number := range st.grantReplies[index] {
 			dead := number < self.detachNumber || number == self.detachNumber && !self.isDetached()

@@ -176,7 +176,7 @@ func (m *model) acquireGrant(st *state, siteIndex uint8, kind grantKind) {
 		appendDetach(self)
 	}
 	m.ApplyAction(st, action{actionExpireLeases, siteIndex, 0})
-	if kind == grantSolo && m.canGrantSolo(st, siteIndex) || kind == grantTakeover && m.canGrantTakeover(st, siteIndex) {
+	if kind == grantSolo && m.canGrantSolo(st, siteIndex, self.detachNumber) || kind == grantTakeover && m.canGrantTakeover(st, siteIndex) {
 		m.recordGrant(st, siteIndex, kind, self.detachNumber)
 	}
 	if m.canCommitGrant(st, siteIndex, kind) {

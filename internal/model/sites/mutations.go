@@ -70,6 +70,10 @@ const (
 	confirmEmptyDisk            mutation = "confirm-empty-disk"
 	confirmationSurvivesRestart mutation = "confirmation-survives-restart"
 	witnessReportOverwrites     mutation = "witness-report-overwrites"
+	takeoverBarsOnlyClosed      mutation = "takeover-bars-only-closed"
+	takeoverGrantForAnyClosed   mutation = "takeover-grant-for-any-closed"
+	takeoverGrantSurvivesReport mutation = "takeover-grant-survives-report"
+	reportIgnoresOpenMirror     mutation = "report-ignores-open-mirror"
 )
 
 // mutationsByScenario lists each mutation under the scenario whose search must find a violation.
@@ -81,6 +85,7 @@ var mutationsByScenario = map[string][]mutation{
 		ingestWithoutDetach, ingestWithoutVoid, ingestWithoutWatermarks, resyncUnconfirmed, grantBeforeLeaseExpiry,
 		privateBeforeLeaseExpiry, leaseAnyNumber, readTentativeStep, grantReadAtNonHome, notFoundWithGrant, rejectionWithoutRead,
 		detachWhileDetached, createNeedsGrant, keptBeforeLeaseExpiry, takeoverVoidsKeptCreate, skipKeptCreate, skipUndecidedCreate, forcedDetachReportsKept,
+		takeoverBarsOnlyClosed, takeoverGrantForAnyClosed,
 	},
 	"transfer":   {transferWhileDetached, transferOwnAnyWatermark, transferBackAnyWatermark},
 	"purge":      {purgeSingleSite},
@@ -92,6 +97,7 @@ var mutationsByScenario = map[string][]mutation{
 	"witness": {
 		witnessTrustsOldDisk, witnessOneReport, witnessStaleReport, witnessRecoversGrantedOnly,
 		witnessTrustsIntactDisk, confirmOldDisk, confirmEmptyDisk, confirmationSurvivesRestart, witnessReportOverwrites,
+		takeoverGrantSurvivesReport, reportIgnoresOpenMirror,
 	},
 	"reseed":  {reseedLiveGroup, reseedKeepsPosition, reseedKeepsNumber, reseedKeepsSkipping},
 	"express": {reseedIgnoresExpressCopy, expressCopyWithoutVoid, expressCopyOfTentativeStep},

@@ -115,9 +115,11 @@ const (
 type witness struct {
 	granted        [2]uint8
 	takeover       [2]uint8
+	barred         [2]uint8 // by the site that takes over: the highest detach number of its peer that gets no grant
 	awaitingReport [2]bool
 	// The remaining fields are zero once both sites have reported.
 	reportedNumbers [2]uint8
+	reportedBarred  [2]uint8 // 0 if the site has reported no Takeover
 	disk            witnessDisk
 	isDiskConfirmed bool
 }
