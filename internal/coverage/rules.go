@@ -3,6 +3,8 @@
 package coverage
 
 import (
+	"slices"
+
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/witness"
 )
@@ -16,7 +18,7 @@ const (
 	LevelNone Level = iota
 	// LevelPartial means that the peer has the shard, but this site may have gone on under a grant.
 	LevelPartial
-	// LevelDetached means that the witness shows no open grant, but the peer lacks the end of a detachment, in which this
+	// LevelDetached means that the witness shows no open grant, but the peer lacks a detachment, in which this
 	// site may have created private envelopes.
 	LevelDetached
 	// LevelPresumed means that the witness shows no open grant, but has restarted on a disk that may be old.
@@ -38,17 +40,26 @@ func (l Level) String() string {
 	}[l]
 }
 
-// Mirror is what a replica has applied of the other site's log. A follower's may lag, which only lowers the Level.
+// Mirror is what a replica has applied of the other site's log. A follower's may lag.
 type Mirror struct {
 	Shard ids.Shard `json:"shard"`
 	// Closed is the number of the last Resync.
 	Closed uint64 `json:"closed"`
-	// IsOpen means that a Detach follows that Resync.
+	// IsOpen means that a Detach follows that Resync. Its confirmation counts as a grant.
 	IsOpen bool `json:"is_open"`
 	// HasTakeover means that the replica's site holds a takeover grant now, which excludes any grant of the other site.
 	HasTakeover bool `json:"has_takeover"`
 	// IsDeclaredDestroyed means that an operator has given up the other site's group, and no new one has been seeded.
 	IsDeclaredDestroyed bool `json:"is_declared_destroyed"`
+}
+
+// combineMirrors is decideLevel for all replicas of one shard. It ignores those that lag behind an open mirror.
+func combineMirrors(site ids.Site, mirrors []Mirror, grants *witness.GrantState, detachNumber uint64) (level Level) {
+	for _, mirror := range mirrors {
+		mirror.IsOpen = slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.IsOpen && other.Closed >= mirror.Closed })
+		level = max(level, decideLevel(site, mirror, grants, detachNumber))
+	}
+	return level
 }
 
 // decideLevel takes the peer's mirror of site. grants is nil if the witness has not answered. detachNumber
@@ -58,7 +69,7 @@ func decideLevel(site ids.Site, mirror Mirror, grants *witness.GrantState, detac
 		return LevelDeclared
 	}
 	level := judgeGrants(site, mirror, grants)
-	if mirror.IsOpen || detachNumber > mirror.Closed {
+	if detachNumber > mirror.Closed {
 		return min(level, LevelDetached)
 	}
 	return level
@@ -66,9 +77,9 @@ func decideLevel(site ids.Site, mirror Mirror, grants *witness.GrantState, detac
 
 func judgeGrants(site ids.Site, mirror Mirror, grants *witness.GrantState) Level {
 	switch {
-	case mirror.HasTakeover:
+	case mirror.HasTakeover && !mirror.IsOpen:
 		return LevelProven
-	case grants == nil || grants.Trust == witness.TrustNone || grants.Granted[site] > mirror.Closed:
+	case mirror.IsOpen || grants == nil || grants.Trust == witness.TrustNone || grants.Granted[site] > mirror.Closed:
 		return LevelPartial
 	case grants.Trust == witness.TrustDisk:
 		return LevelPresumed

@@ -32,5 +32,11 @@ func TestUnfinishedDetachmentIsNotCovered(t *testing.T) {
 	grants := &witness.GrantState{Trust: witness.TrustConfirmed}
 	require.Equal(t, LevelProven, decideLevel(ids.SiteA, Mirror{Closed: 2}, grants, 2))
 	require.Equal(t, LevelDetached, decideLevel(ids.SiteA, Mirror{Closed: 2, HasTakeover: true}, grants, 3))
-	require.Equal(t, LevelDetached, decideLevel(ids.SiteA, Mirror{Closed: 2, IsOpen: true}, grants, 0))
+	require.Equal(t, LevelPartial, decideLevel(ids.SiteA, Mirror{Closed: 2, IsOpen: true}, grants, 0))
+}
+
+func TestLaggingReplicaDoesNotHideOpenMirror(t *testing.T) {
+	grants := &witness.GrantState{Trust: witness.TrustConfirmed}
+	require.Equal(t, LevelPartial, combineMirrors(ids.SiteA, []Mirror{{Closed: 1}, {Closed: 2}, {Closed: 2, IsOpen: true}}, grants, 0))
+	require.Equal(t, LevelProven, combineMirrors(ids.SiteA, []Mirror{{Closed: 2, IsOpen: true}, {Closed: 3}}, grants, 0))
 }

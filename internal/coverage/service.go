@@ -32,26 +32,27 @@ func Serve(endpoint *transport.Transport, listMirrors func(context.Context) []Mi
 	})
 }
 
-// FindLevels asks the witness and peerNodes about shards. It returns as soon as all have reached LevelProven.
+// FindLevels asks the witness and peerNodes about shards. It waits for every node, since the first to answer may lag.
 func FindLevels(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]Level {
-	return compareWithPeer(ctx, endpoint, peerNodes, shards, nil, LevelProven)
+	return compareWithPeer(ctx, endpoint, peerNodes, shards, nil)
 }
 
 // QueryDeclaration reports whether the peer site has recorded, for each of shards, that this site is destroyed.
 func QueryDeclaration(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) bool {
-	return hasLevel(compareWithPeer(ctx, endpoint, peerNodes, shards, nil, LevelDeclared), shards, LevelDeclared)
+	return hasLevel(compareWithPeer(ctx, endpoint, peerNodes, shards, nil), shards, LevelDeclared)
 }
 
 func hasLevel(levels map[ids.Shard]Level, shards []ids.Shard, minimum Level) bool {
 	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < minimum })
 }
 
-func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64, sufficientLevel Level) map[ids.Shard]Level {
+func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64) map[ids.Shard]Level {
 	replies := make(chan []byte, len(peerNodes))
 	for _, node := range peerNodes {
 		endpoint.StartCall(node, transport.ChannelRequest, methodListMirrors, callTimeout, func(payload []byte, _ error) { replies <- payload })
 	}
 	grants, levels := queryWitness(endpoint, shards), map[ids.Shard]Level{}
+	mirrorsByShard := map[ids.Shard][]Mirror{}
 	for range peerNodes {
 		var mirrors []Mirror
 		select {
@@ -64,10 +65,11 @@ func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNod
 		}
 		for _, mirror := range mirrors {
 			if state, isRequested := grants[mirror.Shard]; isRequested {
-				levels[mirror.Shard] = max(levels[mirror.Shard], decideLevel(endpoint.GetSelf().GetSite(), mirror, state, detachNumbers[mirror.Shard]))
+				mirrorsByShard[mirror.Shard] = append(mirrorsByShard[mirror.Shard], mirror)
+				levels[mirror.Shard] = combineMirrors(endpoint.GetSelf().GetSite(), mirrorsByShard[mirror.Shard], state, detachNumbers[mirror.Shard])
 			}
 		}
-		if hasLevel(levels, shards, sufficientLevel) {
+		if hasLevel(levels, shards, LevelDeclared) {
 			break
 		}
 	}

@@ -47,7 +47,7 @@ func FindRebuildLevels(ctx context.Context, endpoint *transport.Transport, siteN
 		slog.Warn("cannot compare the surviving replicas with the peer site", "error", err)
 		return nil
 	}
-	return compareWithPeer(ctx, endpoint, peerNodes, shards, detachNumbers, LevelProven)
+	return compareWithPeer(ctx, endpoint, peerNodes, shards, detachNumbers)
 }
 
 // collectDetachNumbers returns the highest number of each shard on nodes. A node of an older release has none.

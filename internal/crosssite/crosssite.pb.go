@@ -373,6 +373,8 @@ type State struct {
 	// The grant for the open Detach. A takeover grant includes a solo grant.
 	HasSoloGrant     bool `protobuf:"varint,8,opt,name=has_solo_grant,json=hasSoloGrant,proto3" json:"has_solo_grant,omitempty"`
 	HasTakeoverGrant bool `protobuf:"varint,9,opt,name=has_takeover_grant,json=hasTakeoverGrant,proto3" json:"has_takeover_grant,omitempty"`
+	// The solo grant rests only on the peer's confirmation of the Detach, so the witness may have no record of it.
+	IsGrantFromPeer bool `protobuf:"varint,200,opt,name=is_grant_from_peer,json=isGrantFromPeer,proto3" json:"is_grant_from_peer,omitempty"`
 	// The position of the last ingested entry of the peer's log.
 	MirrorPosition uint64 `protobuf:"varint,10,opt,name=mirror_position,json=mirrorPosition,proto3" json:"mirror_position,omitempty"`
 	// The number of the last Resync in the mirror.
@@ -500,6 +502,13 @@ func (x *State) GetHasSoloGrant() bool {
 func (x *State) GetHasTakeoverGrant() bool {
 	if x != nil {
 		return x.HasTakeoverGrant
+	}
+	return false
+}
+
+func (x *State) GetIsGrantFromPeer() bool {
+	if x != nil {
+		return x.IsGrantFromPeer
 	}
 	return false
 }
@@ -1221,7 +1230,7 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x06Marker\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\x04kind\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\x04R\bargument\x129\n" +
-	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xb2\t\n" +
+	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xe0\t\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12-\n" +
@@ -1232,7 +1241,8 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x0fdetach_position\x18\x06 \x01(\x04R\x0edetachPosition\x12+\n" +
 	"\x11takeover_position\x18\a \x01(\x04R\x10takeoverPosition\x12$\n" +
 	"\x0ehas_solo_grant\x18\b \x01(\bR\fhasSoloGrant\x12,\n" +
-	"\x12has_takeover_grant\x18\t \x01(\bR\x10hasTakeoverGrant\x12'\n" +
+	"\x12has_takeover_grant\x18\t \x01(\bR\x10hasTakeoverGrant\x12,\n" +
+	"\x12is_grant_from_peer\x18\xc8\x01 \x01(\bR\x0fisGrantFromPeer\x12'\n" +
 	"\x0fmirror_position\x18\n" +
 	" \x01(\x04R\x0emirrorPosition\x12\x16\n" +
 	"\x06closed\x18\v \x01(\x04R\x06closed\x12$\n" +

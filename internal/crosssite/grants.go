@@ -27,3 +27,15 @@ func (s *State) AreTakeoversIngested() bool {
 
 // ExcludesPeerGrant reports whether this site's takeover grant proves that the peer holds no grant.
 func (s *State) ExcludesPeerGrant() bool { return s.HasTakeoverGrant && s.IsSkipping }
+
+// CommitPeerGrant counts the peer's confirmation of the open Detach as a solo grant: this site has ingested every
+// earlier Takeover, and the peer appends none while its mirror is open. That open mirror is also the evidence of
+// the grant if this group is lost. The caller must have waited until every lease that this site issued has expired.
+func (s *State) CommitPeerGrant(detachNumber uint64) {
+	if s.IsDetached && !s.HasSoloGrant && detachNumber == s.DetachNumber && s.ConfirmedPosition >= s.DetachPosition {
+		s.HasSoloGrant, s.IsGrantFromPeer = true, true
+	}
+}
+
+// HasWitnessGrant reports whether the witness has granted the open Detach.
+func (s *State) HasWitnessGrant() bool { return s.HasSoloGrant && !s.IsGrantFromPeer }

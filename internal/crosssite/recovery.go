@@ -73,13 +73,13 @@ func (s *State) startRun(runID uint64) {
 	r.RunId, r.Trust, r.RestartPosition = runID, Trust_TRUST_UNCONFIRMED, s.LogPosition
 }
 
-// setPeerHold spares the envelopes that are homed here only under a grant, which excludes a takeover by the peer.
+// setPeerHold spares the envelopes that are homed here only under the witness's grant, which excludes a takeover by the peer.
 func (s *State) setPeerHold(hold Hold) {
 	r := s.Recovery
 	switch {
 	case hold == Hold_HOLD_NONE:
 		r.PeerHold, r.PeerHoldPosition = hold, 0
-	case !s.HasSoloGrant:
+	case !s.HasWitnessGrant():
 		r.PeerHold, r.PeerHoldPosition = max(hold, r.PeerHold, Hold_HOLD_OLD), s.LogPosition
 	default:
 		r.PeerHold = max(hold, r.PeerHold)

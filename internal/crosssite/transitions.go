@@ -47,7 +47,7 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 		}
 	case MarkerKind_MARKER_KIND_RESYNC:
 		s.IsDetached, marker.Argument = false, s.DetachNumber
-		s.HasSoloGrant, s.HasTakeoverGrant = false, false
+		s.HasSoloGrant, s.HasTakeoverGrant, s.IsGrantFromPeer = false, false, false
 	case MarkerKind_MARKER_KIND_TAKEOVER:
 		s.startSkipping()
 		s.TakeoverPosition, marker.Argument, marker.Doubt = position, s.MirrorPosition, s.TakeoverDoubt
@@ -64,7 +64,7 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 // until every lease that this site issued has expired.
 func (s *State) CommitGrant(detachNumber uint64, allowsTakeover bool) {
 	if s.IsDetached && detachNumber == s.DetachNumber {
-		s.HasSoloGrant = true
+		s.HasSoloGrant, s.IsGrantFromPeer = true, false
 		s.HasTakeoverGrant = s.HasTakeoverGrant || allowsTakeover
 	}
 }

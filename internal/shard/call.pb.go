@@ -676,6 +676,7 @@ type Report struct {
 	MissingFiles []uint64 `protobuf:"fixed64,50,rep,packed,name=missing_files,json=missingFiles,proto3" json:"missing_files,omitempty"`
 	// The sender's site may have lost files that earlier confirmations covered.
 	HasDoubtfulFiles bool `protobuf:"varint,51,opt,name=has_doubtful_files,json=hasDoubtfulFiles,proto3" json:"has_doubtful_files,omitempty"`
+	IsMirrorOpen     bool `protobuf:"varint,200,opt,name=is_mirror_open,json=isMirrorOpen,proto3" json:"is_mirror_open,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -811,6 +812,13 @@ func (x *Report) GetMissingFiles() []uint64 {
 func (x *Report) GetHasDoubtfulFiles() bool {
 	if x != nil {
 		return x.HasDoubtfulFiles
+	}
+	return false
+}
+
+func (x *Report) GetIsMirrorOpen() bool {
+	if x != nil {
+		return x.IsMirrorOpen
 	}
 	return false
 }
@@ -2453,7 +2461,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\breleased\x18\x02 \x03(\v2\x1f.serafin.shard.v1.ReleasedFilesR\breleased\"H\n" +
 	"\rReleasedFiles\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
-	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\"\xa8\x04\n" +
+	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\"\xcf\x04\n" +
 	"\x06Report\x12F\n" +
 	"\fconfirmation\x18\x01 \x01(\v2\".serafin.crosssite.v1.ConfirmationR\fconfirmation\x12\x1f\n" +
 	"\vmirror_hash\x18\x02 \x01(\x06R\n" +
@@ -2474,7 +2482,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\rhas_peer_hold\x18n \x01(\bR\vhasPeerHold\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rmissing_files\x182 \x03(\x06R\fmissingFiles\x12,\n" +
-	"\x12has_doubtful_files\x183 \x01(\bR\x10hasDoubtfulFiles\"|\n" +
+	"\x12has_doubtful_files\x183 \x01(\bR\x10hasDoubtfulFiles\x12%\n" +
+	"\x0eis_mirror_open\x18\xc8\x01 \x01(\bR\fisMirrorOpen\"|\n" +
 	"\n" +
 	"Operations\x12;\n" +
 	"\n" +

@@ -52,6 +52,9 @@ func (c *failoverController) advanceHandoff() {
 	markerKind, canCommitGrant := c.chooseMarker(), c.grant.Kind != witness.GrantNone && c.isDue(c.lease.issuedExpiry)
 	if !canCommitGrant && markerKind == crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED {
 		c.requestGrant()
+		if c.canCommitPeerGrant() {
+			c.proposeTransition(&Transition{GrantDetachNumber: c.protocol.DetachNumber, IsGrantFromPeer: true})
+		}
 		return
 	}
 	transition := &Transition{MarkerKind: markerKind, AbandonsCreates: markerKind == crosssite.MarkerKind_MARKER_KIND_DETACH && c.abandonsCreates()}
@@ -63,6 +66,17 @@ func (c *failoverController) advanceHandoff() {
 		}
 		c.grant = witness.Grant{}
 	}
+	c.proposeTransition(transition)
+}
+
+// canCommitPeerGrant needs a report to this leader, because a restored group may have forgotten its Resync.
+func (c *failoverController) canCommitPeerGrant() bool {
+	protocol := c.protocol
+	return protocol.IsDetached && !protocol.HasSoloGrant && c.machine.isVersionActive(clusterversion.RevisedRules) &&
+		c.peer.report.GetIsMirrorOpen() && c.peer.confirmedPosition >= protocol.DetachPosition && c.isDue(c.lease.issuedExpiry)
+}
+
+func (c *failoverController) proposeTransition(transition *Transition) {
 	c.isProposing = true
 	c.proposer.proposeCommand(&Command{ConfirmedPosition: c.peer.confirmedPosition, Transition: transition}, func(*outcome) {
 		c.isProposing = false
@@ -143,7 +157,7 @@ func (c *failoverController) isHandoffOverdue() bool {
 
 func (c *failoverController) requestGrant() {
 	protocol := c.protocol
-	needsSolo := protocol.IsDetached && !protocol.HasSoloGrant && c.grant.Kind == witness.GrantNone
+	needsSolo := protocol.IsDetached && !protocol.HasWitnessGrant() && c.grant.Kind == witness.GrantNone
 	needsTakeover := c.needsTakeover() && c.grant.Kind != witness.GrantTakeover
 	if c.isRequestingGrant || !needsSolo && !needsTakeover || !c.isDue(c.nextGrantTime) {
 		return
@@ -165,7 +179,7 @@ func (c *failoverController) requestGrant() {
 			delay = slowGrantInterval
 		}
 		c.isRequestingGrant, c.nextGrantTime = false, c.environment.GetTime().Add(delay)
-		isNew := grant.Kind == witness.GrantTakeover || !protocol.HasSoloGrant
+		isNew := grant.Kind == witness.GrantTakeover || !protocol.HasWitnessGrant()
 		if isNew && grant.Kind > c.grant.Kind {
 			c.grant, c.barredNumber = grant, request.BarredNumber
 		}

@@ -199,7 +199,9 @@ func (m *machine) applyTransition(transition *Transition) {
 		// The peer has attached or been replaced since the request. The leader asks the witness again.
 		return
 	}
-	if transition.GrantDetachNumber != 0 {
+	if transition.IsGrantFromPeer {
+		protocol.CommitPeerGrant(transition.GrantDetachNumber)
+	} else if transition.GrantDetachNumber != 0 {
 		protocol.CommitGrant(transition.GrantDetachNumber, transition.GrantAllowsTakeover)
 		m.header.WitnessCounter = max(m.header.WitnessCounter, transition.WitnessCounter)
 	}

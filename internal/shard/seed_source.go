@@ -63,7 +63,7 @@ func (s *seedSource) expireSeedSource() {
 
 // awaitGrant reports whether the re-seeding should wait. Under a grant the hold spares this site's own envelopes.
 func (s *seedSource) awaitGrant() bool {
-	if s.protocol.HasSoloGrant || s.protocol.IsRecovering() {
+	if s.protocol.HasWitnessGrant() || s.protocol.IsRecovering() {
 		return false
 	}
 	if s.grantDeadline.IsZero() {

@@ -257,6 +257,8 @@ func (s *seeder) checkLostGrant(report *Report, next func()) {
 		switch {
 		case state.Granted[s.machine.options.Site] > report.Closed:
 			s.lossCause = "a lost group had the witness's grant"
+		case report.IsMirrorOpen:
+			s.lossCause = "a lost group had not finished sending its backlog"
 		case s.lostDetachNumber > report.Closed && s.environment.IsRecoveryRequested():
 			s.lossCause = "a lost disk had entries that were appended in isolation"
 		case state.Trust == witness.TrustNone && (err == nil && report.Confirmation.HasMirroredEntries() || s.environment.IsRecoveryRequested()):

@@ -1598,8 +1598,10 @@ type Transition struct {
 	AbandonsCreates bool `protobuf:"varint,100,opt,name=abandons_creates,json=abandonsCreates,proto3" json:"abandons_creates,omitempty"`
 	// Unless 0, the grant allows a takeover only while crosssite.State.GetNextBarredNumber has this value.
 	GrantBarredNumber uint64 `protobuf:"varint,200,opt,name=grant_barred_number,json=grantBarredNumber,proto3" json:"grant_barred_number,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The grant is the peer's confirmation of that Detach. See crosssite.State.CommitPeerGrant.
+	IsGrantFromPeer bool `protobuf:"varint,201,opt,name=is_grant_from_peer,json=isGrantFromPeer,proto3" json:"is_grant_from_peer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transition) Reset() {
@@ -1672,6 +1674,13 @@ func (x *Transition) GetGrantBarredNumber() uint64 {
 		return x.GrantBarredNumber
 	}
 	return 0
+}
+
+func (x *Transition) GetIsGrantFromPeer() bool {
+	if x != nil {
+		return x.IsGrantFromPeer
+	}
+	return false
 }
 
 type Halt struct {
@@ -2193,7 +2202,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x10overrides_denial\x18\n" +
 	" \x01(\bR\x0foverridesDenial\x12\"\n" +
 	"\rmust_not_seal\x182 \x01(\bR\vmustNotSealB\x14\n" +
-	"\x12_failover_position\"\xb8\x02\n" +
+	"\x12_failover_position\"\xe6\x02\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
@@ -2202,7 +2211,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\vmarker_kind\x18\x04 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\n" +
 	"markerKind\x12)\n" +
 	"\x10abandons_creates\x18d \x01(\bR\x0fabandonsCreates\x12/\n" +
-	"\x13grant_barred_number\x18\xc8\x01 \x01(\x04R\x11grantBarredNumber\"M\n" +
+	"\x13grant_barred_number\x18\xc8\x01 \x01(\x04R\x11grantBarredNumber\x12,\n" +
+	"\x12is_grant_from_peer\x18\xc9\x01 \x01(\bR\x0fisGrantFromPeer\"M\n" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12-\n" +
 	"\x12confirmed_position\x18\x02 \x01(\x04R\x11confirmedPosition\"\xb5\x01\n" +

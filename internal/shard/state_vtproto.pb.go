@@ -1652,6 +1652,18 @@ func (m *Transition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGrantFromPeer {
+		i--
+		if m.IsGrantFromPeer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.GrantBarredNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantBarredNumber))
 		i--
@@ -2722,6 +2734,9 @@ func (m *Transition) SizeVT() (n int) {
 	}
 	if m.GrantBarredNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantBarredNumber))
+	}
+	if m.IsGrantFromPeer {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7016,6 +7031,26 @@ func (m *Transition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGrantFromPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGrantFromPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12014,6 +12049,26 @@ func (m *Transition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGrantFromPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGrantFromPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

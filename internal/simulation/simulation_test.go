@@ -47,7 +47,7 @@ func getDefaultSeedCount() uint64 {
 
 // requiredPaths must each be reached by a search of at least coverageSeedCount seeds.
 var requiredPaths = []string{
-	"takeover", "second takeover of one detach", "solo grant", "resync", "transfer own", "transfer back", "step voided", "purge", "purge voided",
+	"takeover", "second takeover of one detach", "solo grant", "peer grant", "resync", "transfer own", "transfer back", "step voided", "purge", "purge voided",
 	"express copy", "express copy adopted", "re-seed", "snapshot of several pages", "step cut back", "single_site step lost",
 	"two_site receipt", "single_site receipt", "single_site upload", "record", "rejection", "forwarded operation",
 	"file deleted", "delete refused by a pin", "released files", "re-pin", "expiry", "list page", "feed consumer moved",

@@ -158,7 +158,7 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 		}
 		peer.loss.isUnnoticed, peer.loss.noticeTime = false, v.now
 	}
-	if current.HasSoloGrant && !v.witness.isGranted[v.site.id][current.DetachNumber] {
+	if current.HasWitnessGrant() && !v.witness.isGranted[v.site.id][current.DetachNumber] {
 		v.failCheck("grant matches", "site %s holds a grant for detach number %#x, which the witness never granted", v.site.id, current.DetachNumber)
 	}
 	if current.TakeoverPosition > previous.TakeoverPosition {
@@ -171,6 +171,7 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 	for path, isReached := range map[string]bool{
 		"takeover":      current.TakeoverPosition > previous.TakeoverPosition,
 		"solo grant":    current.HasSoloGrant && !previous.HasSoloGrant,
+		"peer grant":    current.IsGrantFromPeer && !previous.IsGrantFromPeer,
 		"resync":        previous.IsDetached && !current.IsDetached,
 		"transfer own":  current.OwnWatermark > previous.OwnWatermark && !current.IsDetached,
 		"transfer back": current.PeerWatermark < previous.PeerWatermark && !current.IsDetached,

@@ -130,14 +130,12 @@ func TestSiteSignsWhileSecondTakeoverIsBehindBacklog(t *testing.T) {
 }
 
 func TestOpenEnvelopeIsSignedDuringCatchUpWithoutWitness(t *testing.T) {
-	knownbug.ExpectFailure(t, "N52")
 	s := startSlowSingleShard(t)
-	envelopeID := s.CreateEnvelope("a")
+	envelopeIDs := []string{s.CreateEnvelope("a"), s.CreateEnvelope("b")}
 	s.InjectFaults("kill witness", "cut a b")
 	s.createRecordBacklog()
 	s.InjectFaults("heal")
-	s.createTwoSiteEnvelope("a")
-	s.requireAnswerBeforeKnownBugTimeout("a", s.NewAction(envelopeID, client.StepView))
+	s.requireSigningDuringCatchUp(envelopeIDs...)
 }
 
 func TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp(t *testing.T) {

@@ -27,6 +27,7 @@ const (
 	actionReportToWitness
 	actionLoseSite
 	actionReseed
+	actionCommitPeerGrant
 )
 
 type action struct {
@@ -97,6 +98,7 @@ func (m *model) ListActions(st *state, actions []action) []action {
 		addIf(self.isDetached() && !self.haveLeasesExpired(), actionExpireLeases, 0)
 		addIf(m.canCommitGrant(st, index, grantSolo), actionCommitGrant, uint8(grantSolo))
 		addIf(m.canCommitGrant(st, index, grantTakeover), actionCommitGrant, uint8(grantTakeover))
+		addIf(m.canCommitPeerGrant(st, index), actionCommitPeerGrant, 0)
 		addIf(hasCapacity && st.remaining.takeovers > 0 && m.canTakeover(self), actionTakeover, 0)
 		addIf(m.canResync(self), actionResync, 0)
 		if hasCapacity && st.remaining.transfers > 0 && (!self.isDetached() || m.mutation == transferWhileDetached) {
@@ -149,6 +151,8 @@ func (m *model) ApplyAction(st *state, a action) {
 		m.recordGrant(st, a.site, grantTakeover, a.argument)
 	case actionCommitGrant:
 		self.grant = grantKind(a.argument)
+	case actionCommitPeerGrant:
+		self.grant = grantSolo
 	case actionTakeover:
 		st.remaining.takeovers--
 		self.appendEntry(entry{kind: entryTakeover, argument: self.mirrorPosition})

@@ -74,6 +74,9 @@ const (
 	takeoverGrantForAnyClosed   mutation = "takeover-grant-for-any-closed"
 	takeoverGrantSurvivesReport mutation = "takeover-grant-survives-report"
 	reportIgnoresOpenMirror     mutation = "report-ignores-open-mirror"
+	peerGrantUnconfirmed        mutation = "peer-grant-unconfirmed"
+	peerGrantBeforeTakeover     mutation = "peer-grant-before-takeover"
+	peerGrantBeforeLeaseExpiry  mutation = "peer-grant-before-lease-expiry"
 )
 
 // mutationsByScenario lists each mutation under the scenario whose search must find a violation.
@@ -85,7 +88,7 @@ var mutationsByScenario = map[string][]mutation{
 		ingestWithoutDetach, ingestWithoutVoid, ingestWithoutWatermarks, resyncUnconfirmed, grantBeforeLeaseExpiry,
 		privateBeforeLeaseExpiry, leaseAnyNumber, readTentativeStep, grantReadAtNonHome, notFoundWithGrant, rejectionWithoutRead,
 		detachWhileDetached, createNeedsGrant, keptBeforeLeaseExpiry, takeoverVoidsKeptCreate, skipKeptCreate, skipUndecidedCreate, forcedDetachReportsKept,
-		takeoverBarsOnlyClosed, takeoverGrantForAnyClosed,
+		takeoverBarsOnlyClosed, takeoverGrantForAnyClosed, peerGrantUnconfirmed, peerGrantBeforeTakeover, peerGrantBeforeLeaseExpiry,
 	},
 	"transfer":   {transferWhileDetached, transferOwnAnyWatermark, transferBackAnyWatermark},
 	"purge":      {purgeSingleSite},

@@ -46,6 +46,14 @@ func (m *model) canCommitGrant(st *state, siteIndex uint8, kind grantKind) bool 
 		(self.haveLeasesExpired() || m.mutation == grantBeforeLeaseExpiry)
 }
 
+// canCommitPeerGrant reports whether the peer's confirmation of the open Detach replaces the witness's solo grant.
+func (m *model) canCommitPeerGrant(st *state, siteIndex uint8) bool {
+	self := &st.sites[siteIndex]
+	isConfirmed := self.confirmedPosition >= self.detachPosition || m.mutation == peerGrantUnconfirmed ||
+		st.sites[1-siteIndex].mirrorPosition >= self.detachPosition && m.mutation == peerGrantBeforeTakeover
+	return self.isDetached() && self.grant == grantNone && isConfirmed && (self.haveLeasesExpired() || m.mutation == peerGrantBeforeLeaseExpiry)
+}
+
 func (m *model) canTakeover(s *site) bool {
 	return (s.grant == grantTakeover || s.grant == grantSolo && m.mutation == takeoverWithSoloGrant) &&
 		(!s.mirrorOpen || m.mutation == takeoverWithOpenMirror)

@@ -20,6 +20,8 @@ func (m *model) DescribeAction(st *state, a action) string {
 		return fmt.Sprintf("witness grants takeover(%c, %d)", name, a.argument)
 	case actionCommitGrant:
 		return fmt.Sprintf("%c commits a %s grant", name, []string{"", "solo", "takeover"}[a.argument])
+	case actionCommitPeerGrant:
+		return fmt.Sprintf("%c commits the grant of its peer", name)
 	case actionAnswerRoundTrip:
 		return fmt.Sprintf("the peer answers the round trip of %c for envelope %d", name, a.argument)
 	case actionStoreExpressCopy:
