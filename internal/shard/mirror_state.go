@@ -9,6 +9,6 @@ func (r *Replica) DescribeMirror(isLeadershipConfirmed bool) coverage.Mirror {
 	isCurrent := r.IsLeader() && r.IsConfirmed() && isLeadershipConfirmed
 	return coverage.Mirror{
 		Shard: r.machine.options.Shard, Closed: protocol.Closed, IsOpen: protocol.IsMirrorOpen,
-		HasTakeover: isCurrent && protocol.HasTakeoverGrant, IsDeclaredDestroyed: isCurrent && protocol.Recovery.GetIsPeerDestroyed(),
+		HasTakeover: isCurrent && protocol.ExcludesPeerGrant(), IsDeclaredDestroyed: isCurrent && protocol.Recovery.GetIsPeerDestroyed(),
 	}
 }
