@@ -257,11 +257,12 @@ func (d *owedFileFetcher) declarePeerDestroyed(done func([]service.LostStep, err
 		return
 	}
 	d.environment.QueryGrants(func(grants witness.GrantState, _ error) {
-		if grants.Granted[d.machine.getPeerSite()] > reseed.ExpectedClosed {
+		switch {
+		case grants.Granted[d.machine.getPeerSite()] > reseed.ExpectedClosed:
 			reseed.LossCause = "the destroyed site had the witness's grant"
-		} else if d.protocol.IsMirrorOpen {
+		case d.protocol.IsMirrorOpen:
 			reseed.LossCause = "the destroyed site had not finished sending its backlog"
-		} else if grants.Trust == witness.TrustNone && !d.protocol.ExcludesPeerGrant() && !d.protocol.Recovery.GetIsPeerDestroyed() {
+		case grants.Trust == witness.TrustNone && !d.protocol.ExcludesPeerGrant() && !d.protocol.Recovery.GetIsPeerDestroyed():
 			reseed.LossCause = "the witness cannot tell whether the destroyed site had a grant"
 		}
 		d.abandonPeerGroup(reseed, done)

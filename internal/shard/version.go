@@ -12,8 +12,6 @@ func (m *machine) getVersion() clusterversion.Version {
 
 // isVersionActive reports whether the rules of version apply to this shard. All replicas change the result at
 // the same command. The peer's group commits version before it serves a call that this group made under it.
-//
-//nolint:unparam // Only one version has guarded rules so far.
 func (m *machine) isVersionActive(version clusterversion.Version) bool {
 	return m.getVersion() >= version
 }
