@@ -50,6 +50,9 @@ var actionDescriptions = [actionKindCount]string{
 	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header",
 }
 
+// grantFromPeer is the argument of actionGetGrant for a grant without the witness.
+const grantFromPeer = 1
+
 // actionFrequencies holds the kinds whose frequency is below 1.
 var actionFrequencies = map[actionKind]float64{
 	actionTransferOwn: 0.1, actionBackUp: 0.3, actionInjectFault: 0.05, actionRequestRecovery: 0.1, actionReturnDisk: 0.2, actionHeal: 0.03, actionCompare: 0.4,
@@ -151,7 +154,7 @@ func (w *world) listLocalActions(s *site, addIf addFunc) {
 		addIf(w.remaining.steps > 0 && w.canAppendStep(s, index), actionStep, index)
 	}
 	addIf(w.remaining.detaches > 0 && !p.IsDetached, actionDetach, 0)
-	addIf(w.canGetGrant(s) && !p.HasSoloGrant, actionGetGrant, 0)
+	addIf(w.canGetGrant(s) && !p.HasWitnessGrant(), actionGetGrant, 0)
 	addIf(w.remaining.takeovers > 0 && w.canTakeOver(s) && (!p.IsSkipping || p.TakeoverPosition < p.DetachPosition), actionTakeOver, 0)
 }
 
@@ -190,6 +193,7 @@ func (w *world) listExchanges(s *site, addIf addFunc) {
 		addIf(w.canMerge(s, peer, index), actionMergeAtPeer, index)
 	}
 	if !p.IsUnconfirmed() {
+		addIf(p.IsDetached && !p.HasSoloGrant && p.ConfirmedPosition >= p.DetachPosition && peer.protocol.IsMirrorOpen, actionGetGrant, grantFromPeer)
 		addIf(p.CanAppendMarker(crosssite.MarkerKind_MARKER_KIND_RESYNC) && p.ConfirmedPosition >= p.TakeoverPosition, actionResync, 0)
 		addIf(p.CanAppendMarker(crosssite.MarkerKind_MARKER_KIND_TRANSFER_BACK), actionTransferBack, 0)
 		addIf(w.remaining.transfers > 0 && p.CanAppendMarker(crosssite.MarkerKind_MARKER_KIND_TRANSFER_OWN), actionTransferOwn, 0)
@@ -220,7 +224,11 @@ func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
 		w.remaining.takeovers--
 		w.commitGrant(s, true)
 	case actionGetGrant:
-		w.commitGrant(s, false)
+		if a.argument == grantFromPeer {
+			s.protocol.CommitPeerGrant(s.protocol.DetachNumber)
+		} else {
+			w.commitGrant(s, false)
+		}
 	case actionTransferOwn:
 		w.remaining.transfers--
 		w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_TRANSFER_OWN)

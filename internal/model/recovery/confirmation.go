@@ -120,13 +120,13 @@ func (w *world) askPeer(s *site, voters crosssite.VoterCounts) crosssite.PeerAns
 func (w *world) judgeGrants(s *site, answer crosssite.PeerAnswer, variant uint8) crosssite.GrantAnswer {
 	p, peer, granted := s.protocol, w.getPeer(s), w.granted[s.id]
 	switch {
-	case answer == crosssite.PeerConfirmed && peer.protocol.HasTakeoverGrant, w.mutation == grantsAreNotChecked:
+	case answer == crosssite.PeerConfirmed && w.excludesPeerGrant(peer.protocol), w.mutation == grantsAreNotChecked:
 		return crosssite.GrantClosed
 	case variant&isWitnessSilent != 0:
 		return crosssite.GrantUnknown
 	case granted > p.Recovery.RestartDetachNumber:
 		return crosssite.GrantForgotten
-	case p.HasSoloGrant, answer != crosssite.PeerSilent && peer.isRunning() && granted > peer.protocol.Closed:
+	case p.HasSoloGrant, answer != crosssite.PeerSilent && peer.isRunning() && w.mayHaveGrant(s, peer.protocol, trustIgnoresPeerGrant):
 		return crosssite.GrantOpen
 	default:
 		return crosssite.GrantClosed

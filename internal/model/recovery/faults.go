@@ -132,8 +132,8 @@ func (w *world) canWaiveDisk(s *site) bool {
 		return false
 	}
 	p := peer.protocol
-	isGivenUp := (p.HasTakeoverGrant || p.Recovery.IsPeerDestroyed) && (!p.IsUnconfirmed() || w.mutation == unconfirmedPeerGivesUp)
-	return isGivenUp || w.granted[s.id] <= p.Closed || w.mutation == waiverIgnoresGrants
+	isGivenUp := (w.excludesPeerGrant(p) || p.Recovery.IsPeerDestroyed) && (!p.IsUnconfirmed() || w.mutation == unconfirmedPeerGivesUp)
+	return isGivenUp || !w.mayHaveGrant(s, p, waiverIgnoresPeerGrant) || w.mutation == waiverIgnoresGrants
 }
 
 // exposePrivateSteps runs when s is seeded. No grant protects the private steps of its missing disk.

@@ -105,7 +105,18 @@ func (w *world) writeMarker(s *site, marker *crosssite.Marker) {
 }
 
 func (w *world) canGetGrant(s *site) bool {
-	return s.protocol.IsDetached && !s.protocol.IsUnconfirmed() && w.takeover[s.id.GetPeer()] <= s.protocol.Closed
+	p, peer := s.protocol, s.id.GetPeer()
+	isBarred := w.unboundedTakeover[peer] > p.Closed || w.takeover[peer] > p.Closed && p.DetachNumber <= w.barredBy[peer]
+	return p.IsDetached && !p.IsUnconfirmed() && !isBarred
+}
+
+// mayHaveGrant takes the state of the peer of s. The mutation ignored leaves out the grants of that peer.
+func (w *world) mayHaveGrant(s *site, peer *crosssite.State, ignored mutation) bool {
+	return w.granted[s.id] > peer.Closed || peer.IsMirrorOpen && w.mutation != ignored
+}
+
+func (w *world) excludesPeerGrant(protocol *crosssite.State) bool {
+	return protocol.ExcludesPeerGrant() || protocol.HasTakeoverGrant && w.mutation == takeoverExcludesLaterGrant
 }
 
 func (w *world) canTakeOver(s *site) bool {
@@ -121,6 +132,10 @@ func (w *world) commitGrant(s *site, isTakeover bool) {
 	w.granted[s.id], w.getPeer(s).lease = max(w.granted[s.id], number), lease{}
 	if s.protocol.CommitGrant(number, isTakeover); isTakeover {
 		w.takeover[s.id] = max(w.takeover[s.id], number)
+		barredNumber := s.protocol.GetNextBarredNumber()
+		if w.barredBy[s.id] = max(w.barredBy[s.id], barredNumber); barredNumber == 0 {
+			w.unboundedTakeover[s.id] = max(w.unboundedTakeover[s.id], number)
+		}
 		w.appendTakeover(s)
 	}
 }

@@ -78,6 +78,12 @@ const (
 	seedIgnoresLostTakeover     mutation = "seed-ignores-lost-takeover"
 	mergePrecedesTakeover       mutation = "merge-precedes-takeover"
 
+	takeoverExcludesLaterGrant  mutation = "takeover-excludes-later-grant"
+	trustIgnoresPeerGrant       mutation = "trust-ignores-peer-grant"
+	waiverIgnoresPeerGrant      mutation = "waiver-ignores-peer-grant"
+	seedIgnoresPeerGrant        mutation = "seed-ignores-peer-grant"
+	declarationIgnoresPeerGrant mutation = "declaration-ignores-peer-grant"
+
 	trustIgnoresAnchor      mutation = "trust-ignores-anchor"
 	retirementIgnoresAnchor mutation = "retirement-ignores-anchor"
 	seedIgnoresAnchor       mutation = "seed-ignores-anchor"
@@ -91,6 +97,7 @@ const (
 
 // mutations must each violate an invariant.
 var mutations = []mutation{
+	takeoverExcludesLaterGrant, trustIgnoresPeerGrant, waiverIgnoresPeerGrant, seedIgnoresPeerGrant, declarationIgnoresPeerGrant,
 	coldStartIsTrusted, countersMissARollback, idWithoutEpoch, ownLogIsNotCompared, mirrorIsNotCompared, grantsAreNotChecked,
 	grantedNumbersAreIgnored, missingVoterIsIgnored, waiverIgnoresGrants, trustBeforeCatchUp, leaseDuringDoubt, leaseIsAlwaysComplete,
 	retiredGroupIsDeleted, seedFromUnconfirmedGroup, ownHoldIsIgnored, peerHoldIsIgnored, takeoverDuringHold, mergeAwayFromHome,

@@ -84,7 +84,7 @@ func (w *world) seedGroup(s *site) {
 		return
 	}
 	p := peer.protocol
-	hasLostGrant := w.granted[s.id] > p.Closed
+	hasLostGrant := w.mayHaveGrant(s, p, seedIgnoresPeerGrant)
 	sources := s.summarizeSources((hasLostGrant || p.Recovery.PeerHold != crosssite.Hold_HOLD_NONE) && w.mutation != seedIgnoresDownNode)
 	sources.IsTakeoverDoubtful = sources.IsTakeoverDoubtful && w.mutation != missedTakeoverIsTrusted || w.mutation == takeoverIsAlwaysDoubtful
 	if position, isFound := w.mutation.weakenSurvivor(p).FindMissedTakeover(sources); isFound && w.mutation != missedTakeoverIsIgnored {
@@ -127,7 +127,7 @@ func (w *world) declarePeerDestroyed(s *site) {
 		w.startShard(s, nil)
 		return
 	}
-	if w.granted[peer.id] > s.protocol.Closed && w.mutation != declarationHidesLoss || s.protocol.HasDefect() {
+	if w.mayHaveGrant(peer, s.protocol, declarationIgnoresPeerGrant) && w.mutation != declarationHidesLoss || s.protocol.HasDefect() {
 		w.reportLoss(s)
 	}
 	// The declaration hides the anchors of the peer, and the operator has confirmed the loss.

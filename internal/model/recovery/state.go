@@ -217,9 +217,9 @@ type world struct {
 	mutation                                                 mutation
 	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
 	sites                                                    [2]site
-	// granted and takeover are the witness's numbers.
-	granted, takeover [2]uint64
-	remaining         budget
+	// These are the witness's numbers.
+	granted, takeover, barredBy, unboundedTakeover [2]uint64
+	remaining                                      budget
 
 	envelopeIDs []envelopeID
 	stepCount   int

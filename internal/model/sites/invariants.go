@@ -114,7 +114,11 @@ func (m *model) checkReads(st *state) error {
 		finalVersion := m.getFinalVersion(st, id)
 		for siteIndex := range uint8(2) {
 			s := &st.sites[siteIndex]
-			if version := s.envelopes[id].version; version != finalVersion && !s.lost && m.canReadLocally(st, siteIndex, id) {
+			version, canRead := s.envelopes[id].version, m.canReadLocally(st, siteIndex, id)
+			if m.mutation == readIgnoresTentativePurge && version > m.terminalVersion && finalVersion >= m.terminalVersion && !canRead {
+				version, canRead = m.terminalVersion, true
+			}
+			if version != finalVersion && !s.lost && canRead {
 				return fmt.Errorf("4: %c reads version %d of envelope %d; the final version is %d", 'a'+siteIndex, version, id, finalVersion)
 			}
 		}

@@ -77,6 +77,7 @@ const (
 	peerGrantUnconfirmed        mutation = "peer-grant-unconfirmed"
 	peerGrantBeforeTakeover     mutation = "peer-grant-before-takeover"
 	peerGrantBeforeLeaseExpiry  mutation = "peer-grant-before-lease-expiry"
+	readIgnoresTentativePurge   mutation = "read-ignores-tentative-purge"
 )
 
 // mutationsByScenario lists each mutation under the scenario whose search must find a violation.
@@ -91,7 +92,7 @@ var mutationsByScenario = map[string][]mutation{
 		takeoverBarsOnlyClosed, takeoverGrantForAnyClosed, peerGrantUnconfirmed, peerGrantBeforeTakeover, peerGrantBeforeLeaseExpiry,
 	},
 	"transfer":   {transferWhileDetached, transferOwnAnyWatermark, transferBackAnyWatermark},
-	"purge":      {purgeSingleSite},
+	"purge":      {purgeSingleSite, readIgnoresTentativePurge},
 	"round-trip": {roundTripStaleReply, roundTripAtNonHome},
 	"retry": {
 		actionKeyNotMirrored, voidKeepsActionKey, createKeyWithoutOrigin,
