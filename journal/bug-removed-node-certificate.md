@@ -9,5 +9,15 @@
 **Test.** `TestFencedSiteRefusesRemovedNode` fails without the fix.
 
 **Open.** A process that was down or cut off during the removal accepts the certificate until it reaches one that knows. `TestSiteThatMissedRemovalRefusesRemovedNode` shows this, and is expected to fail.
-Without a message, that process cannot tell a removed node from a member. The ways out, of which none was built, are a decommission that waits for both sites and the witness,
-which would block the replacement of machines during an outage, or certificates that expire unless they are renewed.
+
+**Why no fix is possible within the promises.** Take a cut between the sites, after which only a4 reaches b1. In one run a4 is a member, and in the other site a has removed it during the cut.
+Site b receives the same messages in both, so b1 answers alike. That leaves two designs:
+
+- The removal waits for every process. Member commands must work with the other site down, and two dead machines would each block the other's removal.
+- b1 refuses a4 in both runs, unless a majority of site a has recently vouched for it. A site without a majority must be able to ask the other for its rosters, coverage and
+  declaration, or it is never rebuilt. Such a lease would also leave a removed node accepted until it ends.
+
+Neither was built. Neither would take the seal key from the removed machine, so it must be erased in any case.
+
+**What was fixed.** The command said "removed" and was silent about those processes. It now has every process confirm the roster, and names those that do not
+(`GET /v1/admin/nodes/{name}/removal`). `TestDecommissionNamesProcessesThatMissedRemoval` fails without that. It costs up to 3 s while a process is silent.

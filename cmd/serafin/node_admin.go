@@ -165,6 +165,7 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 			if err := client.DecommissionNode(command.Context(), node, isRackLossAllowed, f.newProgressPrinter(command)); err != nil {
 				return err
 			}
+			reportUnconfirmedRemoval(command, client, node)
 			if isLocal {
 				return devcluster.RemoveNode(command.Context(), f.GetDirectory(), node)
 			}
@@ -188,6 +189,17 @@ A node that is down is removed only once each of its files is known to have anot
 	command.MarkFlagsMutuallyExclusive("allow-rack-loss", "cancel")
 	command.MarkFlagsMutuallyExclusive("confirm-data-loss", "cancel")
 	return command
+}
+
+// reportUnconfirmedRemoval fails no command, because a decommission must complete while the other site is down.
+func reportUnconfirmedRemoval(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID) {
+	switch report, err := client.ConfirmRemoval(command.Context(), node); {
+	case err != nil:
+		command.PrintErrf("Cannot confirm that every process refuses the certificate of node %s: %v\n", node, err)
+	case len(report.UnconfirmedProcesses) > 0:
+		command.PrintErrf("Processes %v have not confirmed the removal, and accept the certificate of node %s until they reach a process that has. Erase the node's machine.\n",
+			report.UnconfirmedProcesses, node)
+	}
 }
 
 // newProgressPrinter returns a function that prints each change.

@@ -12,7 +12,7 @@ import (
 )
 
 func (n *node) getMembershipRoutes() []api.Route {
-	server := &nodeadmin.Server{Site: n.process.Self.GetSite(), Cluster: n.process.Cluster, SiteMap: n.siteMap, Members: n.members, IsUp: n.liveness.IsUp}
+	server := &nodeadmin.Server{Site: n.process.Self.GetSite(), Cluster: n.process.Cluster, SiteMap: n.siteMap, Members: n.members, IsUp: n.liveness.IsUp, Transport: n.transport}
 	return server.GetRoutes()
 }
 

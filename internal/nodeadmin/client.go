@@ -75,6 +75,11 @@ func (c *Client) CancelDecommission(ctx context.Context, node ids.NodeID) error 
 	return err
 }
 
+// ConfirmRemoval asks every process whether it knows that node is removed.
+func (c *Client) ConfirmRemoval(ctx context.Context, node ids.NodeID) (*RemovalReport, error) {
+	return callSite[RemovalReport](ctx, c, node.GetSite(), "/"+node.String()+removalSuffix, nil)
+}
+
 // CheckStop asks node's site whether node can be stopped now.
 func (c *Client) CheckStop(ctx context.Context, node ids.NodeID) (*StopVerdict, error) {
 	return callSite[StopVerdict](ctx, c, node.GetSite(), "/"+node.String()+safeToStopSuffix, nil)

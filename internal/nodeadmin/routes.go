@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/transport"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 	decommissionSuffix = "/decommission"
 	cancelSuffix       = "/cancel-decommission"
 	safeToStopSuffix   = "/safe-to-stop"
+	removalSuffix      = "/removal"
 	maxBodySize        = 4 << 10
 )
 
@@ -56,6 +58,11 @@ type StopVerdict struct {
 	Reasons []string   `json:"reasons"`
 }
 
+// RemovalReport names the processes that may still accept the certificate of a removed node.
+type RemovalReport struct {
+	UnconfirmedProcesses []ids.NodeID `json:"unconfirmed_processes"`
+}
+
 type decommissionRequest struct {
 	IsRackLossAllowed   bool `json:"allow_rack_loss"`
 	IsDataLossConfirmed bool `json:"confirm_data_loss,omitempty"`
@@ -65,10 +72,11 @@ type decommissionRequest struct {
 type Server struct {
 	Site ids.Site
 	// Cluster is the node's configuration, against which a new node's addresses are checked.
-	Cluster config.Cluster
-	SiteMap *sitemap.Manager
-	Members *membership.Directory
-	IsUp    func(ids.NodeID) bool
+	Cluster   config.Cluster
+	SiteMap   *sitemap.Manager
+	Members   *membership.Directory
+	IsUp      func(ids.NodeID) bool
+	Transport *transport.Transport
 }
 
 // GetRoutes returns the operator endpoints.
@@ -81,6 +89,7 @@ func (s *Server) GetRoutes() []api.Route {
 		newRoute("/{name}"+decommissionSuffix, map[string]api.Handler{http.MethodPost: s.bindNode(s.startDecommission)}),
 		newRoute("/{name}"+cancelSuffix, map[string]api.Handler{http.MethodPost: s.bindNode(s.cancelDecommission)}),
 		newRoute("/{name}"+safeToStopSuffix, map[string]api.Handler{http.MethodGet: s.bindNode(s.checkStop)}),
+		newRoute("/{name}"+removalSuffix, map[string]api.Handler{http.MethodGet: s.bindNode(s.confirmRemoval)}),
 	}
 }
 
@@ -190,6 +199,16 @@ func (s *Server) startDecommission(writer http.ResponseWriter, request *http.Req
 
 func (s *Server) cancelDecommission(writer http.ResponseWriter, request *http.Request, node ids.NodeID) error {
 	return s.confirmChange(writer, s.SiteMap.CancelDecommission(request.Context(), node))
+}
+
+func (s *Server) confirmRemoval(writer http.ResponseWriter, request *http.Request, node ids.NodeID) error {
+	if !s.Members.IsRemoved(node) {
+		return problem.Errorf(problem.NotFound, "node %s knows of no removal of node %s", s.Transport.GetSelf(), node)
+	}
+	processes := append(s.Members.GetAllNodeIDs(), ids.Witness)
+	confirmed := s.Members.FetchRosters(request.Context(), s.Transport, processes)
+	unconfirmed := slices.DeleteFunc(processes, func(process ids.NodeID) bool { return slices.Contains(confirmed, process) })
+	return api.WriteJSON(writer, RemovalReport{unconfirmed})
 }
 
 func (s *Server) checkStop(writer http.ResponseWriter, request *http.Request, node ids.NodeID) error {

@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
@@ -60,4 +61,27 @@ func TestSiteThatMissedRemovalRefusesRemovedNode(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, NodesPerSite: 4})
 	cluster.ApplyFaults("cut a b", "cut b witness")
 	require.ErrorContains(t, requestKeyDigest(t, removeNode(t, cluster)), removalMessage)
+}
+
+func TestDecommissionNamesProcessesThatMissedRemoval(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, NodesPerSite: 4})
+	admin, err := nodeadmin.NewClient(cluster.File)
+	require.NoError(t, err)
+	a4 := ids.NewNodeID(ids.SiteA, 4)
+	_, err = admin.ConfirmRemoval(t.Context(), a4)
+	require.ErrorContains(t, err, "no removal of node a4")
+
+	cluster.ApplyFaults("kill b2")
+	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "node", "decommission", "a4", "--dir", cluster.Directory).CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.Regexp(t, `Processes \[.*b2.*\] have not confirmed the removal`, string(output))
+
+	cluster.ApplyFaults("start b2")
+	cluster.WaitUntil("every process has confirmed", func() error {
+		report, err := admin.ConfirmRemoval(t.Context(), a4)
+		if err == nil && len(report.UnconfirmedProcesses) > 0 {
+			return fmt.Errorf("processes %v have not", report.UnconfirmedProcesses)
+		}
+		return err
+	})
 }
