@@ -32,9 +32,5 @@ The holder of either lease now takes the longest time that the monotonic clock, 
 monotonic clock, whose stop only makes it wait longer. Reading all three took 0.52 µs on a busy machine; Go has no vDSO call for `CLOCK_BOOTTIME`.
 
 A hypervisor can stop all three. If it does so for a whole site, no node there can tell, so no design without a round trip across the link is
-safe. A signal handler for `SIGCONT` was rejected: it would pass the emulation and do nothing for a virtual machine. Two settings remove the assumption,
-and `TestReadsWithoutLeasesNeedNoClock` runs them with all clocks stopped:
-
-- `disable_leader_lease` confirms each batch of reads with a follower. It is off because the mix has one or two reads or downloads per action, and each
-  confirmation is four messages. Its cost was not measured.
-- `disable_peer_lease` uses each lease only for the requests that arrived before it was requested. Creates, and reads of open envelopes, then wait for the link.
+safe. A signal handler for `SIGCONT` was rejected: it would pass the emulation and do nothing for a virtual machine. Reads have since
+[stopped using timed leases](bug-all-clocks-stopped.md).

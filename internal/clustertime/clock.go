@@ -46,6 +46,8 @@ type Clock struct {
 	latest     atomic.Pointer[estimate]
 	onStep     atomic.Pointer[func()]
 	wakeSignal chan struct{}
+	// doubtCount counts the calls of DoubtTime, and settledDoubtCount those that preceded the latest round.
+	doubtCount, settledDoubtCount atomic.Uint64
 	// firstRoundEnded is closed after the first round, whatever its result.
 	firstRoundEnded chan struct{}
 }
@@ -70,6 +72,7 @@ func ServeWallClock(network *transport.Transport) { New(Options{Transport: netwo
 // ReadTime returns the agreed time, without a monotonic reading. If isCertain is false, the time is only the best
 // guess, on which nothing irreversible may be based. That usually lasts for one round trip.
 func (c *Clock) ReadTime() (agreed time.Time, isCertain bool) {
+	isDoubted := c.settledDoubtCount.Load() < c.doubtCount.Load()
 	latest, now := c.latest.Load(), monotime.ReadClocks()
 	if latest == nil {
 		return time.Unix(0, int64(now.Wall)), false
@@ -77,7 +80,7 @@ func (c *Clock) ReadTime() (agreed time.Time, isCertain bool) {
 	if latest.isWallClockRight() && latest.getWallStep(now).Abs() > tolerance {
 		c.RequestRound()
 	}
-	return time.Unix(0, int64(latest.getTime(now))), !latest.mayBeBehind(now)
+	return time.Unix(0, int64(latest.getTime(now))), !isDoubted && !latest.mayBeBehind(now)
 }
 
 // GuessTime is ReadTime for a caller that cannot wait.
@@ -88,6 +91,12 @@ func (c *Clock) GuessTime() time.Time {
 
 // RequestRound makes the clock compare itself with the others now. It does not block.
 func (c *Clock) RequestRound() { wakeup.Notify(c.wakeSignal) }
+
+// DoubtTime makes the time uncertain until a new round has ended. It is for a node whose clocks may all have stopped.
+func (c *Clock) DoubtTime() {
+	c.doubtCount.Add(1)
+	c.RequestRound()
+}
 
 // SetStepObserver registers a function that is called when a round has set the agreed time forward or back.
 func (c *Clock) SetStepObserver(onStep func()) { c.onStep.Store(&onStep) }
@@ -111,7 +120,7 @@ func (c *Clock) RunRounds(ctx context.Context) {
 
 // runRound returns the time until the next round.
 func (c *Clock) runRound() time.Duration {
-	previous, start := c.latest.Load(), monotime.ReadClocks()
+	doubtCount, previous, start := c.doubtCount.Load(), c.latest.Load(), monotime.ReadClocks()
 	agreed, isDecided := c.readClocks(start, previous).chooseTime()
 	if !isDecided {
 		if c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
@@ -121,6 +130,7 @@ func (c *Clock) runRound() time.Duration {
 	}
 	latest := &estimate{start, agreed}
 	c.latest.Store(latest)
+	c.settledDoubtCount.Store(doubtCount)
 	if onStep := c.onStep.Load(); onStep != nil && previous != nil && (previous.getTime(start)-agreed).Abs() > tolerance {
 		(*onStep)()
 	}

@@ -66,8 +66,39 @@ func (s *State) WinsTieBreak() bool { return s.getSelf() == tieBreakWinner }
 
 // CanWithdraw reports whether a create loses against a withdrawable create of the peer with the same key.
 func (s *State) CanWithdraw(create StepLocation) bool {
-	return !s.WinsTieBreak() && create.Site == s.getSelf() && !create.IsBacklog && s.isWithdrawable(create.Position) &&
+	return !s.WinsTieBreak() && s.isTentativeCreate(create)
+}
+
+func (s *State) isTentativeCreate(create StepLocation) bool {
+	return create.Site == s.getSelf() && !create.IsBacklog && s.isWithdrawable(create.Position) &&
 		create.Position > max(s.DetachPosition, s.ConfirmedPosition)
+}
+
+// HasCreatePrecedence reports whether the peer must withdraw a tentative create for the one that this site appends now.
+// The peer may have appended it under a lease that had expired while its clocks were stopped.
+func (s *State) HasCreatePrecedence() bool { return s.IsDetached && s.canClaimPrecedence() }
+
+// canClaimPrecedence is false while the mirror may have confirmed a create of the peer and forgotten it.
+func (s *State) canClaimPrecedence() bool {
+	return !s.IsRecovering() && !s.getMirrorDoubt().IsPresent()
+}
+
+// LosesAgainstMirrored reports whether create must be withdrawn for the withdrawable create with the same key that
+// was just mirrored. A Detach of the peer gives that one precedence.
+func (s *State) LosesAgainstMirrored(create StepLocation, peer *Confirmation) bool {
+	return s.CanWithdraw(create) ||
+		peer.GetHasPrecedence() && s.MirrorPosition < peer.DetachPosition && peer.MirrorPosition < create.Position && s.CanYieldToPrecedence(create)
+}
+
+// CanYieldToPrecedence is CanWithdraw, at either site, against a create with precedence. After a cold start the
+// group may have forgotten a Detach that made its earlier creates final.
+func (s *State) CanYieldToPrecedence(create StepLocation) bool {
+	return s.isTentativeCreate(create) && create.Position > s.Recovery.GetRestartPosition()
+}
+
+// MayCauseWithdrawal reports whether the peer may withdraw its create with the same key when it ingests create.
+func (s *State) MayCauseWithdrawal(create StepLocation) bool {
+	return create.Site == s.getSelf() && !create.IsRestored && (create.IsBacklog || create.Position < s.DetachPosition || s.WinsTieBreak())
 }
 
 // WithdrawCreate records that the caller voids the create at position.
@@ -88,8 +119,8 @@ func (s *State) CommitConfirmation(position uint64) {
 func (s *State) JudgeCreate(peer *Confirmation, conflictPosition uint64) CreateVerdict {
 	position := s.MirrorPosition + 1
 	_, isWithdrawn := slices.BinarySearch(peer.GetWithdrawnPositions(), position)
-	// A peer that has taken over has detached, so it withdraws nothing. Its mirror may be waiting for this one.
-	mayWithdraw := peer.GetMirrorPosition() < conflictPosition && peer.GetTakeoverPosition() < position
+	// A peer that has detached or taken over since withdraws nothing. Its mirror may be waiting for this one.
+	mayWithdraw := peer.GetMirrorPosition() < conflictPosition && max(peer.GetDetachPosition(), peer.GetTakeoverPosition()) < position
 	switch {
 	case isWithdrawn:
 		return CreateVoided
@@ -107,6 +138,9 @@ func (s *State) JudgeCreate(peer *Confirmation, conflictPosition uint64) CreateV
 // RecordVerdict takes a result of JudgeCreate and its confirmation, so that a peer that lacks the decision is detected.
 func (s *State) RecordVerdict(verdict CreateVerdict, peer *Confirmation) {
 	s.PeerKeptPosition = max(s.PeerKeptPosition, peer.GetKeptPosition())
+	if verdict == CreateKept {
+		s.PeerKeptPosition = max(s.PeerKeptPosition, peer.GetDetachPosition())
+	}
 	if verdict == CreateVoided {
 		s.DiscardPosition = max(s.DiscardPosition, peer.GetMirrorPosition())
 	}

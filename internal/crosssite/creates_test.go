@@ -21,6 +21,7 @@ func TestMirrorFollowsTheOriginsDecision(t *testing.T) {
 		"withdrawn":              {false, conflictPosition, &Confirmation{MirrorPosition: conflictPosition, WithdrawnPositions: []uint64{position}}, CreateVoided},
 		"withdrawn, then Detach": {true, 0, &Confirmation{WithdrawnPositions: []uint64{position}, KeptPosition: position + 1}, CreateVoided},
 		"Detach before conflict": {false, conflictPosition, &Confirmation{KeptPosition: position + 1}, CreateKept},
+		"abandoning Detach":      {false, conflictPosition, &Confirmation{DetachPosition: position + 1}, CreateKept},
 		"Takeover not ingested":  {true, 0, &Confirmation{MirrorPosition: takeoverPosition - 1}, CreateUndecided},
 		"Detach before Takeover": {true, 0, &Confirmation{MirrorPosition: takeoverPosition, KeptPosition: position + 1}, CreateKept},
 		"forced Detach":          {true, 0, &Confirmation{MirrorPosition: takeoverPosition}, CreateVoided},
@@ -45,4 +46,19 @@ func TestOnlyWithdrawableCreateIsFinalAfterDetach(t *testing.T) {
 	assert.False(t, s.IsFinal(birth, create, Evidence{}))
 	assert.False(t, s.IsFinal(birth, action, evidence))
 	assert.False(t, s.IsFinal(Birth{ids.SiteB, earlier.Position}, earlier, evidence))
+}
+
+func TestColdStartEndsPrecedence(t *testing.T) {
+	s := &State{Site: uint32(ids.SiteA), Recovery: &Recovery{}}
+	create := StepLocation{Site: ids.SiteA, Position: s.AppendEntry()}
+	s.EnableWithdrawal()
+	assert.True(t, s.CanYieldToPrecedence(create))
+	s.startRun(1)
+	assert.False(t, s.CanYieldToPrecedence(create))
+
+	s.AppendMarker(MarkerKind_MARKER_KIND_DETACH)
+	s.Recovery.Trust = Trust_TRUST_CONFIRMED
+	assert.False(t, s.HasCreatePrecedence(), "the mirror may have forgotten a confirmation")
+	s.Recovery.CompleteMirrorPosition = 0
+	assert.True(t, s.HasCreatePrecedence())
 }

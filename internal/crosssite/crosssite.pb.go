@@ -1146,8 +1146,12 @@ type Confirmation struct {
 	KeptPosition       uint64                 `protobuf:"varint,100,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
 	WithdrawnPositions []uint64               `protobuf:"varint,101,rep,packed,name=withdrawn_positions,json=withdrawnPositions,proto3" json:"withdrawn_positions,omitempty"`
 	DiscardPosition    uint64                 `protobuf:"varint,102,opt,name=discard_position,json=discardPosition,proto3" json:"discard_position,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// 0 before cluster version 3.
+	DetachPosition uint64 `protobuf:"varint,130,opt,name=detach_position,json=detachPosition,proto3" json:"detach_position,omitempty"`
+	// The creates before detach_position have precedence.
+	HasPrecedence bool `protobuf:"varint,131,opt,name=has_precedence,json=hasPrecedence,proto3" json:"has_precedence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -1220,6 +1224,20 @@ func (x *Confirmation) GetDiscardPosition() uint64 {
 		return x.DiscardPosition
 	}
 	return 0
+}
+
+func (x *Confirmation) GetDetachPosition() uint64 {
+	if x != nil {
+		return x.DetachPosition
+	}
+	return 0
+}
+
+func (x *Confirmation) GetHasPrecedence() bool {
+	if x != nil {
+		return x.HasPrecedence
+	}
+	return false
 }
 
 var File_internal_crosssite_crosssite_proto protoreflect.FileDescriptor
@@ -1325,14 +1343,16 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x14is_takeover_doubtful\x18> \x01(\bR\x12isTakeoverDoubtful\x12\x14\n" +
 	"\x05nodes\x18n \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"has_defect\x18( \x01(\bR\thasDefect\"\x88\x02\n" +
+	"has_defect\x18( \x01(\bR\thasDefect\"\xda\x02\n" +
 	"\fConfirmation\x12'\n" +
 	"\x0fmirror_position\x18\x01 \x01(\x04R\x0emirrorPosition\x12+\n" +
 	"\x11takeover_position\x18\x02 \x01(\x04R\x10takeoverPosition\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12#\n" +
 	"\rkept_position\x18d \x01(\x04R\fkeptPosition\x12/\n" +
 	"\x13withdrawn_positions\x18e \x03(\x04R\x12withdrawnPositions\x12)\n" +
-	"\x10discard_position\x18f \x01(\x04R\x0fdiscardPosition*\xb0\x01\n" +
+	"\x10discard_position\x18f \x01(\x04R\x0fdiscardPosition\x12(\n" +
+	"\x0fdetach_position\x18\x82\x01 \x01(\x04R\x0edetachPosition\x12&\n" +
+	"\x0ehas_precedence\x18\x83\x01 \x01(\bR\rhasPrecedence*\xb0\x01\n" +
 	"\n" +
 	"MarkerKind\x12\x1b\n" +
 	"\x17MARKER_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +

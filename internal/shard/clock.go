@@ -15,6 +15,8 @@ type Clocks struct {
 	ReadAll func() monotime.Reading
 	// ReadAgreedTime is clustertime.Clock.ReadTime. It decides the times of steps, and expiry.
 	ReadAgreedTime func() (agreed time.Time, isCertain bool)
+	// RequestRound and DoubtTime are the methods of clustertime.Clock.
+	RequestRound, DoubtTime func()
 	// MayAllStop makes a create, like a read, use only a lease that was requested after its arrival.
 	MayAllStop bool
 }
@@ -24,6 +26,15 @@ func (c *Clocks) readAll() monotime.Reading {
 		return monotime.Reading{}
 	}
 	return c.ReadAll()
+}
+
+// doubtTimeAfterTakeover covers a site that was taken over because it was suspended with all its clocks.
+func (l *leader) doubtTimeAfterTakeover() {
+	isTakenOver := l.protocol.IsDetached && l.protocol.IsMirrorOpen
+	if doubtTime := l.machine.options.Clocks.DoubtTime; isTakenOver && !l.wasTakenOver && doubtTime != nil {
+		doubtTime()
+	}
+	l.wasTakenOver = isTakenOver
 }
 
 // readStepTime returns the agreed time in Unix microseconds. If that is uncertain, it arranges another Flush.

@@ -182,7 +182,7 @@ func (e *Entry) decodeRecord(record []byte) error {
 	if err := e.UnmarshalVTUnsafe(record[recordHashSize:]); err != nil {
 		return err
 	}
-	if (e.Step != nil || e.IsWithdrawable) && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
+	if (e.Step != nil || e.IsWithdrawable || e.HasPrecedence) && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
 		return errors.New("log entry has a key of the wrong length")
 	}
 	return e.validateAmendment()

@@ -24,6 +24,8 @@ type leader struct {
 	*leadership
 
 	lastTrimTime time.Time
+	// wasTakenOver is whether both sites were detached at the last flush, as they are after the peer's Takeover.
+	wasTakenOver bool
 	// nextCommand has no parts yet. Most flushes leave it so.
 	nextCommand *Command
 
@@ -57,6 +59,9 @@ func newLeader(environment Environment, state *machine, proposer *proposer) *lea
 	l.receiver.resetQueue(l.protocol.MirrorPosition)
 	l.feed.inheritedPosition = l.protocol.LogPosition
 	l.sender.backlog = newBacklogLimiter(&state.options, now)
+	if requestRound := state.options.Clocks.RequestRound; requestRound != nil {
+		requestRound() // The node may have been suspended since it last led.
+	}
 	l.confirmer.startLeading(l)
 	return l
 }
@@ -182,6 +187,7 @@ func (l *leader) flushWork() {
 	l.now, l.wakeTime = l.environment.GetTime(), time.Time{}
 	l.source.captureSnapshot(l.environment)
 	l.machine.histories.evictActiveEntries()
+	l.doubtTimeAfterTakeover()
 	l.peer.updatePeerView()
 	l.operations.restartOperationsIfNeeded()
 	l.proposer.runCallbacks()

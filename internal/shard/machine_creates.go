@@ -45,21 +45,32 @@ func (m *machine) hasExpressCopy(key ids.CreateKey) bool {
 	return isFound
 }
 
-// markWithdrawable takes the entry of a create that is being appended. A backlog entry needs no mark,
+// markWithdrawable takes the entry of a create that is being appended. A backlog entry is not withdrawable,
 // because no site ever voids or skips one.
 func (m *machine) markWithdrawable(entry *Entry) {
 	if m.isVersionActive(clusterversion.Recovery) {
 		m.header.Protocol.EnableWithdrawal()
 		entry.IsWithdrawable = !entry.IsBacklog
 	}
+	entry.HasPrecedence = m.isVersionActive(clusterversion.RevisedRules) && m.header.Protocol.HasCreatePrecedence()
+}
+
+// newConfirmation omits the fields that an older replica of the peer would ignore in its verdict on a create.
+func (m *machine) newConfirmation() *crosssite.Confirmation {
+	confirmation := m.header.Protocol.NewConfirmation()
+	if !m.isVersionActive(clusterversion.RevisedRules) {
+		confirmation.DetachPosition, confirmation.HasPrecedence = 0, false
+	}
+	return confirmation
 }
 
 // judgeCreate takes a withdrawable create that is the next entry of the mirror.
 func (m *machine) judgeCreate(entry *Entry, peer *crosssite.Confirmation) crosssite.CreateVerdict {
 	protocol, conflictPosition := m.header.Protocol, uint64(0)
-	if protocol.WinsTieBreak() && peer.GetMirrorPosition() < protocol.LogPosition {
+	mayHavePrecedence := m.isVersionActive(clusterversion.RevisedRules) && protocol.DetachPosition != 0
+	if (protocol.WinsTieBreak() || mayHavePrecedence) && peer.GetMirrorPosition() < protocol.LogPosition {
 		for _, own := range m.histories.listCreated(ids.EnvelopeKey(entry.EnvelopeKey).GetCreateKey()) {
-			if birth := own.steps[0].location; birth.Site == m.options.Site && !birth.IsBacklog && birth.Position <= protocol.LogPosition {
+			if birth := own.steps[0].location; protocol.MayCauseWithdrawal(birth) && (mayHavePrecedence || !birth.IsBacklog) && birth.Position <= protocol.LogPosition {
 				conflictPosition = max(conflictPosition, birth.Position)
 			}
 		}
@@ -67,14 +78,18 @@ func (m *machine) judgeCreate(entry *Entry, peer *crosssite.Confirmation) crosss
 	return protocol.JudgeCreate(peer, conflictPosition)
 }
 
-// withdrawCreates voids this site's tentative create with the key of a withdrawable create of the peer.
-func (m *machine) withdrawCreates(key ids.CreateKey) {
+// withdrawCreates voids this site's tentative create with the key of winner, a create of the peer.
+func (m *machine) withdrawCreates(winner *Entry, peer *crosssite.Confirmation) {
 	protocol := m.header.Protocol
-	if protocol.WinsTieBreak() || protocol.ConfirmedPosition == protocol.LogPosition {
+	if protocol.WinsTieBreak() && !winner.HasPrecedence && peer.GetDetachPosition() < protocol.MirrorPosition || protocol.ConfirmedPosition == protocol.LogPosition {
 		return
 	}
-	for _, own := range m.histories.listCreated(key) {
-		if own.getVersion() == 1 && !own.isPurged && protocol.CanWithdraw(own.steps[0].location) {
+	canWithdraw := func(create crosssite.StepLocation) bool { return protocol.LosesAgainstMirrored(create, peer) }
+	if winner.HasPrecedence {
+		canWithdraw = protocol.CanYieldToPrecedence
+	}
+	for _, own := range m.histories.listCreated(ids.EnvelopeKey(winner.EnvelopeKey).GetCreateKey()) {
+		if own.getVersion() == 1 && !own.isPurged && canWithdraw(own.steps[0].location) {
 			birth := own.getBirth()
 			protocol.WithdrawCreate(birth.Position)
 			m.recordVoidedCreate(own.key, own.steps[0].encoded)

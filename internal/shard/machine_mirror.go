@@ -43,7 +43,7 @@ func (m *machine) applyIngest(ingest *Ingest) error {
 			return nil
 		}
 		m.header.MirrorHash, m.header.MirrorTotals = getRecordHash(record), m.header.MirrorTotals.addEntry(entry)
-		if err := m.ingestEntry(entry, isSkipped); err != nil {
+		if err := m.ingestEntry(entry, ingest.PeerConfirmation, isSkipped); err != nil {
 			return fmt.Errorf("position %d of the peer's log: %w", protocol.MirrorPosition, err)
 		}
 		m.recordLogHash(m.getPeerSite(), protocol.MirrorPosition, m.header.MirrorHash)
@@ -51,7 +51,7 @@ func (m *machine) applyIngest(ingest *Ingest) error {
 	return nil
 }
 
-func (m *machine) ingestEntry(entry *Entry, isSkipped bool) error {
+func (m *machine) ingestEntry(entry *Entry, peer *crosssite.Confirmation, isSkipped bool) error {
 	m.releaseSkippedSteps(entry.Marker)
 	effect := m.header.Protocol.IngestEntry(entry.Marker)
 	m.header.PeerIdGeneration = max(m.header.PeerIdGeneration, entry.IdGeneration)
@@ -61,8 +61,8 @@ func (m *machine) ingestEntry(entry *Entry, isSkipped bool) error {
 		}
 		return m.mergeSkippedStep(entry, m.header.Protocol.TakeoverDoubt, m.header.Protocol.CanAppendStep)
 	}
-	if entry.IsWithdrawable {
-		m.withdrawCreates(ids.EnvelopeKey(entry.EnvelopeKey).GetCreateKey())
+	if entry.IsWithdrawable || entry.HasPrecedence {
+		m.withdrawCreates(entry, peer)
 	}
 	if effect.AppendedDetach != nil {
 		m.writeMarker(effect.AppendedDetach)

@@ -80,7 +80,7 @@ func (p *peerView) observeSuspension(startTime time.Time) {
 
 func (p *peerView) newReport() *Report {
 	return &Report{
-		Confirmation: p.protocol.NewConfirmation(), MirrorHash: p.machine.header.MirrorHash,
+		Confirmation: p.machine.newConfirmation(), MirrorHash: p.machine.header.MirrorHash,
 		DetachNumber: p.protocol.DetachNumber, Closed: p.protocol.Closed, IsDetached: p.protocol.IsDetached, IsMirrorOpen: p.protocol.IsMirrorOpen,
 		OwesFiles: p.machine.owesFiles(), MissingFiles: p.machine.header.MissingFiles, HasDoubtfulFiles: p.environment.HasDoubtfulFiles(),
 		IsDraining: p.environment.IsDraining(), ClusterVersion: p.machine.header.ClusterVersion,

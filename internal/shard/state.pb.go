@@ -730,6 +730,8 @@ type Entry struct {
 	IsBacklog bool             `protobuf:"varint,5,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
 	// The step is a create that applies at the peer unless this site voids it. See crosssite.State.JudgeCreate.
 	IsWithdrawable bool `protobuf:"varint,15,opt,name=is_withdrawable,json=isWithdrawable,proto3" json:"is_withdrawable,omitempty"`
+	// The step is a create of a detached site, for which the peer withdraws its tentative create with the same key.
+	HasPrecedence bool `protobuf:"varint,130,opt,name=has_precedence,json=hasPrecedence,proto3" json:"has_precedence,omitempty"`
 	// Set instead of marker and step.
 	Amendment *Amendment `protobuf:"bytes,60,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	// The new Header.id_generation of the site that appends the entry.
@@ -806,6 +808,13 @@ func (x *Entry) GetIsBacklog() bool {
 func (x *Entry) GetIsWithdrawable() bool {
 	if x != nil {
 		return x.IsWithdrawable
+	}
+	return false
+}
+
+func (x *Entry) GetHasPrecedence() bool {
+	if x != nil {
+		return x.HasPrecedence
 	}
 	return false
 }
@@ -2123,7 +2132,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x15pending_party_indexes\x18\b \x01(\fR\x13pendingPartyIndexes\x127\n" +
 	"\x18previous_time_unix_micro\x18> \x01(\x03R\x15previousTimeUnixMicro\x12#\n" +
 	"\roriginal_site\x18< \x01(\rR\foriginalSite\x12+\n" +
-	"\x11original_position\x18= \x01(\x04R\x10originalPosition\"\xd3\x02\n" +
+	"\x11original_position\x18= \x01(\x04R\x10originalPosition\"\xfb\x02\n" +
 	"\x05Entry\x124\n" +
 	"\x06marker\x18\x01 \x01(\v2\x1c.serafin.crosssite.v1.MarkerR\x06marker\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x12\x12\n" +
@@ -2131,7 +2140,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12\x1d\n" +
 	"\n" +
 	"is_backlog\x18\x05 \x01(\bR\tisBacklog\x12'\n" +
-	"\x0fis_withdrawable\x18\x0f \x01(\bR\x0eisWithdrawable\x129\n" +
+	"\x0fis_withdrawable\x18\x0f \x01(\bR\x0eisWithdrawable\x12&\n" +
+	"\x0ehas_precedence\x18\x82\x01 \x01(\bR\rhasPrecedence\x129\n" +
 	"\tamendment\x18< \x01(\v2\x1b.serafin.shard.v1.AmendmentR\tamendment\x12#\n" +
 	"\rid_generation\x18x \x01(\rR\fidGeneration\"\x8b\x01\n" +
 	"\n" +

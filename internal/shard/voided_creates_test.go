@@ -99,8 +99,10 @@ func TestDamagedReplicaProvesItsCreateOnlyByADetach(t *testing.T) {
 	kept, withdrawn := newCreateRace(), newCreateRace()
 	kept.b.commitCommand(detach)
 	require.Equal(t, FinalityFinal, kept.readSalvagedFinality())
+	tentative := VoidedCreate{kept.a.getFirstEnvelope().key, kept.loser.TimeUnixMicro}
 	kept.exchangeLogs()
-	require.Empty(t, slices.Concat(kept.a.listVoidedCreates(), kept.b.listVoidedCreates()))
+	kept.exchangeLogs()
+	require.Equal(t, []VoidedCreate{tentative, tentative}, slices.Concat(kept.a.listVoidedCreates(), kept.b.listVoidedCreates()))
 
 	withdrawn.exchangeLogs()
 	withdrawn.b.commitCommand(detach)

@@ -41,7 +41,7 @@ func (s *operationScheduler) restartWithdrawnOperations() {
 // awaitCreate reports whether it has suspended an action until the create of target is final. A second
 // step would prevent the withdrawal of the create. No client waits here, since none has the id yet.
 func (s *operationScheduler) awaitCreate(o *operation, target *history) bool {
-	if create := target.steps[0].location; !s.protocol.CanWithdraw(create) || create.Position <= s.peer.confirmedPosition {
+	if create := target.steps[0].location; !s.protocol.CanWithdraw(create) && !s.protocol.CanYieldToPrecedence(create) || create.Position <= s.peer.confirmedPosition {
 		return false
 	}
 	s.awaitFinality(o, target, 1, func() { s.evaluateOperation(o) })

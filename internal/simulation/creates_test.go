@@ -3,7 +3,10 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
@@ -14,6 +17,8 @@ const simultaneousCreateRate = 0.2
 
 // createRecord is what the oracle knows about one idempotency key of a create.
 type createRecord struct {
+	// mustBeWithdrawn is set if a site has appended a second create under a lease that its stopped clock has prolonged.
+	mustBeWithdrawn func() bool
 	// keys holds the envelopes that a site has appended for it, and firstAppendTime the time of the first.
 	keys            []ids.EnvelopeKey
 	firstAppendTime time.Duration
@@ -57,7 +62,15 @@ func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
 	wasPeerPresent := leader != nil && !leader.mayTreatPeerAsAbsent() && max(origin.lastPeerAbsenceTime, o.lastLossTime) < startTime &&
 		!origin.group.disks.isRecovering() && !origin.getPeer().group.disks.isRecovering()
 	for _, otherKey := range record.keys {
-		if wasPeerPresent && o.getEnvelope(otherKey).getVersionBefore(startTime) > 0 {
+		switch {
+		case !wasPeerPresent || o.getEnvelope(otherKey).getVersionBefore(startTime) == 0:
+		case startTime < leader.staleLeaseEndTime:
+			position := origin.getView().header.Protocol.LogPosition
+			record.mustBeWithdrawn = func() bool {
+				own, peer := origin.getView().header.GetProtocol(), origin.getPeer().getView().header.GetProtocol()
+				return max(own.GetDetachPosition(), own.GetRecovery().GetRestartPosition()) < position && peer.GetRecovery().GetRunId() == 0
+			}
+		default:
 			o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", origin.id, keyDescription(key), keyDescription(otherKey))
 		}
 	}
@@ -101,6 +114,8 @@ func (o *oracle) findObjectionToDuplicate(record *createRecord) string {
 	switch {
 	case o.lastLossTime >= record.firstAppendTime:
 		return ""
+	case record.mustBeWithdrawn != nil && record.mustBeWithdrawn():
+		return "the second origin has neither detached nor restarted"
 	case o.lastDetachedTime < record.firstAppendTime:
 		return "both sites were attached"
 	case !record.isAppendedAlone && !slices.ContainsFunc(o.sites[:], wasCutOff):
@@ -118,6 +133,9 @@ func (v *view) observeCreateRules() {
 		v.oracle.lastDetachedTime = v.now
 	}
 	v.coverage["create withdrawn"] += len(v.header.GetProtocol().GetWithdrawnPositions())
+	if v.site.id == ids.SiteA {
+		v.coverage["create withdrawn for one with precedence"] += len(v.header.GetProtocol().GetWithdrawnPositions())
+	}
 }
 
 func (l *workload) sendCreate(target *site) {
@@ -165,4 +183,26 @@ func (l *workload) newCreateWithoutFiles() write {
 // reportsAttempts reports whether the client of request tells a site of its attempt at the other.
 func reportsAttempts(request *envelope.Request) bool {
 	return isCreate(request) && request.RequestId[0]%2 == 0
+}
+
+func TestSuspendedSiteWithdrawsACreateThatItsPeerHasAcknowledged(t *testing.T) {
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		w.away.witnessCutEndTime, w.home.pauseEndTime = w.now+time.Hour, w.now+3*time.Second
+		for _, p := range w.home.group.processes {
+			p.extendPause(w.home.pauseEndTime, true)
+		}
+		// The create is appended before or after the Detach.
+		w.advanceTime(drawElement(w.scheduler, 0, 2*time.Second))
+		create := w.workload.newCreateWithoutFiles()
+		create.request.RequestId[0] |= 1 // The client does not report its first attempt.
+		original := w.awaitResult(w.workload.sendWrite(w.away, create)).Receipt
+		// The repeat arrives before any message of the peer.
+		w.away.cutEndTime = w.home.pauseEndTime + 100*time.Millisecond
+		w.advanceTime(w.home.pauseEndTime - w.now)
+		repeated := w.awaitResult(w.workload.sendWrite(w.home, create))
+		require.NotNil(t, repeated.Receipt, repeated)
+		require.Equal(t, original.GetEnvelopeKey(create.key), repeated.Receipt.GetEnvelopeKey(create.key))
+		w.awaitConvergence()
+		w.checkEqualRows()
+	})
 }

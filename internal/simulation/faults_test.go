@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
 )
 
 // fault acts on target for duration.
@@ -53,8 +54,9 @@ var faults = []fault{
 	}},
 	{"pause of a site", func(s *site, duration time.Duration) {
 		s.pauseEndTime = max(s.pauseEndTime, s.now+duration)
+		stopsClocks := s.drawBool(0.5)
 		for _, p := range s.group.processes {
-			p.pauseEndTime = max(p.pauseEndTime, s.pauseEndTime)
+			p.extendPause(s.pauseEndTime, stopsClocks)
 		}
 	}},
 	{"one-way cut", func(s *site, duration time.Duration) { s.cutEndTime = s.now + duration }},
@@ -162,14 +164,17 @@ func crashProcess(s *site, duration time.Duration) {
 	s.schedule(duration, func() { crashed.restartProcess(crashed.index) })
 }
 
+func (p *process) extendPause(endTime time.Duration, stopsClock bool) {
+	if extension := endTime - max(p.pauseEndTime, p.now); stopsClock && extension > 0 {
+		p.clockOrigin, p.staleLeaseEndTime = p.clockOrigin.Add(-extension), endTime+shard.CursorDoubtTime
+	}
+	p.pauseEndTime = max(p.pauseEndTime, endTime)
+}
+
 // pauseProcess usually replaces a paused leader, which goes on for a moment after it resumes.
 func (w *world) pauseProcess(p *process, duration time.Duration) {
 	w.writeTrace("%s pauses for %v", p, duration)
-	if w.drawBool(0.5) {
-		// The clock stops too.
-		p.clockOrigin = p.clockOrigin.Add(min(max(p.pauseEndTime, w.now)-(w.now+duration), 0))
-	}
-	p.pauseEndTime = max(p.pauseEndTime, w.now+duration)
+	p.extendPause(w.now+duration, w.drawBool(0.5))
 	if p.leader == p && w.drawBool(0.7) {
 		p.startElection(duration + w.drawDuration(time.Millisecond, 200*time.Millisecond))
 	}

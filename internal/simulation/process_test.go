@@ -48,6 +48,9 @@ type process struct {
 	clockRate       float64
 	timerGeneration int
 
+	// staleLeaseEndTime is the latest expiry of a lease from before the last stop of the clock.
+	staleLeaseEndTime time.Duration
+
 	// These are the process's copies of the site's state, which arrive late.
 	isPeerGone, isDraining bool
 	pinEpoch               uint64

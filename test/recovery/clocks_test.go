@@ -10,16 +10,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/test/knownbug"
+	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
-const year = 365 * 24 * time.Hour
+const (
+	year = 365 * 24 * time.Hour
+	// deliveryDelay lets requests reach the sockets of a paused node.
+	deliveryDelay = 200 * time.Millisecond
+)
 
 var siteANodes = []string{"a1", "a2", "a3"}
 
@@ -43,6 +51,7 @@ func buildWithClockOffsets(t *testing.T) string {
 		{Path: timePath, Old: "subMono(runtimeNano()", New: "subMono(ClockOffsets[1].Load()+runtimeNano()"},
 		{Path: timePath, Old: "subMono(t.ext, runtimeNano()", New: "subMono(t.ext, ClockOffsets[1].Load()+runtimeNano()"},
 		{Path: "internal/monotime/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
+		{Path: "internal/clustertime/clock.go", Old: "time.After(", New: "time.AfterShifted("},
 	}...)
 }
 
@@ -137,7 +146,6 @@ func TestWrongWallClockChangesNoStepTimeAndNoExpiry(t *testing.T) {
 // earlier version. getShift returns what the pause does to the clocks.
 func (f *clockFixture) sealDuringSuspension(target string, nodes []string, survivor string, getShift func(pause time.Duration) clockOffsets) {
 	f.t.Helper()
-	const deliveryDelay = 200 * time.Millisecond
 	envelopeIDs := f.createEnvelopes("a", 24)
 	var reads sync.WaitGroup
 	startReads := func() {
@@ -196,4 +204,65 @@ func TestReadsWithoutLeasesNeedNoClock(t *testing.T) {
 	f.restartInTurn(siteANodes...)
 	f.sealDuringSuspension("a", siteANodes, "b", stopAllClocks)
 	f.sealDuringSuspension("a1", siteANodes[:1], "a2", stopAllClocks)
+}
+
+// Site a resumes with a lease that seems valid, and finds repeats of the creates that site b has acknowledged meanwhile.
+func TestCreateRepeatedAtAResumedSiteMakesOneEnvelope(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string][]string{"takeover": {"pause a"}, "no witness": {"kill witness", "pause a"}} {
+		t.Run(name, func(t *testing.T) {
+			f := startClockFixture(t)
+			f.createEnvelopes("a", 24)
+			creates := make([]scenario.AttemptFunc, 24)
+			for index := range creates {
+				creates[index] = f.NewCreate(history.NewFile(scenario.SmallFileSize))
+			}
+			f.InjectFaults(faults...)
+			pauseTime := time.Now()
+			originals := f.SendConcurrently("b", len(creates), func(index int) scenario.AttemptFunc { return creates[index] })
+			var repeats sync.WaitGroup
+			for _, create := range creates {
+				repeats.Go(func() { f.SendOnce("a", create) })
+			}
+			time.Sleep(deliveryDelay)
+			f.shiftClocks(stopAllClocks(time.Since(pauseTime)), siteANodes...)
+			f.InjectFaults("resume a")
+			repeats.Wait()
+			for index, create := range creates {
+				assert.Equal(t, originals[index].EnvelopeID, f.WaitForSuccess("a", create).EnvelopeID)
+			}
+		})
+	}
+}
+
+func TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep(t *testing.T) {
+	f := startClockFixture(t)
+	envelopeIDs := f.createEnvelopes("a", 24)
+	f.requireRightTimesAfterSuspension(func() { f.signEnvelopes("b", envelopeIDs, signerIDs[0]) })
+}
+
+func TestSiteThatResumesWithoutTheWitnessBackdatesNoStep(t *testing.T) {
+	knownbug.ExpectFailure(t, "LE2")
+	f := startClockFixture(t)
+	f.InjectFaults("kill witness")
+	f.requireRightTimesAfterSuspension(func() {})
+}
+
+func (f *clockFixture) requireRightTimesAfterSuspension(runDuringPause func()) {
+	// A step may be early by the tolerance of the agreed time.
+	const pauseDuration, tolerance = 4 * time.Second, 2 * time.Second
+	t := f.t
+	f.InjectFaults("pause a")
+	pauseTime := time.Now()
+	runDuringPause()
+	time.Sleep(time.Until(pauseTime.Add(pauseDuration)))
+	resumeTime := time.Now()
+	f.shiftClocks(stopAllClocks(resumeTime.Sub(pauseTime)), siteANodes...)
+	f.InjectFaults("resume a")
+	siteClient := f.NewSiteClient("a")
+	for _, id := range f.createEnvelopes("a", 24) {
+		record, err := siteClient.GetEnvelope(t.Context(), id)
+		require.NoError(t, err)
+		require.WithinRange(t, record.Steps[0].Time, resumeTime.Add(-tolerance), time.Now().Add(tolerance))
+	}
 }

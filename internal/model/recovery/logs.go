@@ -86,6 +86,7 @@ func (w *world) appendStep(s *site, index int) {
 	birth := crosssite.Birth{Origin: s.id, Position: s.protocol.AppendEntry()}
 	w.writeEntry(s, entry{
 		envelope: index, birth: birth, parent: parent, ancestry: parent | 1<<w.stepCount, isBacklog: isDetached, isWithdrawable: parent == 0 && !isDetached,
+		hasPrecedence: parent == 0 && s.protocol.HasCreatePrecedence(),
 	})
 	w.stepCount++
 }
@@ -160,7 +161,7 @@ func (w *world) findNextEntry(s *site) (next *entry, isSkipped bool) {
 func (w *world) judgeCreate(s *site, create *entry) crosssite.CreateVerdict {
 	var conflictPosition uint64
 	for _, index := range w.listCreated(s, w.envelopeIDs[create.envelope].key) {
-		if own := s.envelopes[index].chain[0].location; s.protocol.WinsTieBreak() && own.Site == s.id && !own.IsBacklog {
+		if own := s.envelopes[index].chain[0].location; s.protocol.MayCauseWithdrawal(own) {
 			conflictPosition = max(conflictPosition, own.Position)
 		}
 	}
@@ -169,8 +170,14 @@ func (w *world) judgeCreate(s *site, create *entry) crosssite.CreateVerdict {
 
 // withdrawCreates voids the tentative create of s that has the key of the peer's winner.
 func (w *world) withdrawCreates(s *site, winner *entry) {
+	canWithdraw := func(create crosssite.StepLocation) bool {
+		return s.protocol.LosesAgainstMirrored(create, w.getPeer(s).protocol.NewConfirmation())
+	}
+	if winner.hasPrecedence {
+		canWithdraw = s.protocol.CanYieldToPrecedence
+	}
 	for _, index := range w.listCreated(s, w.envelopeIDs[winner.envelope].key) {
-		if chain := s.envelopes[index].chain; len(chain) == 1 && s.protocol.CanWithdraw(chain[0].location) {
+		if chain := s.envelopes[index].chain; len(chain) == 1 && canWithdraw(chain[0].location) {
 			s.protocol.WithdrawCreate(chain[0].location.Position)
 			w.voidSteps(s, index, 0)
 		}
@@ -186,7 +193,7 @@ func (w *world) ingestEntry(s *site) {
 	s.mirrorHash = next.hash
 	if next.isWithdrawable && isSkipped {
 		s.voidedCreates |= next.ancestry
-	} else if next.isWithdrawable {
+	} else if next.isWithdrawable || next.hasPrecedence && !isSkipped {
 		w.withdrawCreates(s, next)
 	}
 	switch stored := s.envelopes[next.envelope].getAncestry(); {

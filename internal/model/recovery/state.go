@@ -56,9 +56,9 @@ type entry struct {
 	envelope       int
 	birth          crosssite.Birth
 	// parent and ancestry are set for a step, and branchSteps for a fork.
-	parent, ancestry, branchSteps         stepSet
-	voidedCreates                         stepSet
-	isBacklog, isWithdrawable, isRestored bool
+	parent, ancestry, branchSteps                        stepSet
+	voidedCreates                                        stepSet
+	isBacklog, isWithdrawable, hasPrecedence, isRestored bool
 }
 
 // group is the replicated state at one site.

@@ -1,6 +1,9 @@
 package sites
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // tieBreakLoser is the index of the site that withdraws its Create.
 const tieBreakLoser = 1
@@ -23,14 +26,25 @@ func (e entry) isCreate() bool { return e.kind == entryStep && e.argument == 1 }
 
 // canWithdraw reports whether s gives up its envelope id for a withdrawable Create with the same key.
 func (m *model) canWithdraw(s *site, siteIndex, id uint8) bool {
+	return m.isTentativeCreate(s, siteIndex, id) && (siteIndex == tieBreakLoser || m.mutation == bothSitesWithdraw)
+}
+
+func (m *model) isTentativeCreate(s *site, siteIndex, id uint8) bool {
 	birth := s.envelopes[id].birth
-	return m.retries && id%2 == siteIndex && (siteIndex == tieBreakLoser || m.mutation == bothSitesWithdraw) &&
+	return m.retries && id%2 == siteIndex &&
 		s.log[birth].hasFlag(flagWithdrawable) && birth > s.confirmedPosition && (!s.isDetached() || m.mutation == withdrawAfterDetach)
 }
 
-// withdrawCreate runs when s applies the peer's withdrawable Create of envelope peerID.
-func (m *model) withdrawCreate(s *site, siteIndex, peerID uint8) {
-	if own := s.envelopes[peerID^1]; own.version == 1 && m.canWithdraw(s, siteIndex, peerID^1) && m.mutation != createWithoutTieBreak {
+func (s *site) hasDetachAfter(position uint8) bool {
+	return slices.ContainsFunc(s.log[position+1:s.logLength+1], func(e entry) bool { return e.kind == entryDetach })
+}
+
+// withdrawCreate runs when s applies winner, a Create of the peer. It has precedence if the peer was detached then or since.
+func (m *model) withdrawCreate(s, peer *site, siteIndex uint8, winner entry) {
+	id := winner.envelope ^ 1
+	hasPrecedence := !winner.hasFlag(flagWithdrawable) || peer.hasDetachAfter(s.mirrorPosition)
+	isLoser := m.canWithdraw(s, siteIndex, id) || hasPrecedence && m.isTentativeCreate(s, siteIndex, id)
+	if own := s.envelopes[id]; own.version == 1 && isLoser && m.mutation != createWithoutTieBreak {
 		m.undoStep(s, s.log[own.birth])
 		s.log[own.birth].flags |= flagVoided | flagWithdrawn
 	}
@@ -68,7 +82,7 @@ func (m *model) judgeEntry(st *state, siteIndex, confirmation uint8) createVerdi
 func (m *model) findConflictPosition(s *site, siteIndex, id uint8) uint8 {
 	birth := s.envelopes[id].birth
 	isWinner := siteIndex != tieBreakLoser || m.mutation == bothSitesWithdraw
-	if m.retries && isWinner && s.log[birth].hasFlag(flagWithdrawable) && m.mutation != ingestUndecidedCreate {
+	if m.retries && (isWinner || !s.log[birth].hasFlag(flagWithdrawable) || s.hasDetachAfter(birth)) && m.mutation != ingestUndecidedCreate {
 		return birth
 	}
 	return 0

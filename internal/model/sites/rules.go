@@ -138,8 +138,8 @@ func (m *model) ingestEntry(st *state, siteIndex, confirmation uint8) {
 	switch e.kind {
 	case entryStep:
 		st.versionMismatch = st.versionMismatch || e.argument != self.envelopes[e.envelope].version+1
-		if e.hasFlag(flagWithdrawable) {
-			m.withdrawCreate(self, siteIndex, e.envelope)
+		if e.isCreate() {
+			m.withdrawCreate(self, &st.sites[peerIndex], siteIndex, *e)
 		}
 		step := *e
 		if m.mutation == actionKeyNotMirrored {

@@ -31,3 +31,15 @@ func readShiftedClocks() (sec int64, nsec int32, mono int64) {
 	wall := sec*1e9 + int64(nsec) + ClockOffsets[0].Load()
 	return wall / 1e9, int32(wall % 1e9), mono + ClockOffsets[1].Load()
 }
+
+// AfterShifted is After on the shifted monotonic clock. The runtime's timers ignore the offsets.
+func AfterShifted(duration Duration) <-chan struct{} {
+	done, deadline := make(chan struct{}), Now().Add(duration)
+	go func() {
+		for Until(deadline) > 0 {
+			Sleep(Until(deadline))
+		}
+		close(done)
+	}()
+	return done
+}
