@@ -58,8 +58,16 @@ func (c *Coverage) isEnabled() bool {
 }
 
 // CountUncovered asks every live node of the site, and returns the number of file groups of which the
-// site may lack acknowledged files.
+// site may lack acknowledged files. The uncopied files of a failed node may be in any group.
 func (c *Coverage) CountUncovered(ctx context.Context) int {
+	if hasUncopiedFiles := c.service.options.HasUncopiedFiles; hasUncopiedFiles != nil && hasUncopiedFiles() {
+		return ids.FileGroupCount
+	}
+	return c.CountUncompared(ctx)
+}
+
+// CountUncompared is CountUncovered for the files that the peer site holds.
+func (c *Coverage) CountUncompared(ctx context.Context) int {
 	if !c.isEnabled() {
 		return 0
 	}
@@ -112,7 +120,10 @@ func (c *Coverage) buildReport() *CoverageReport {
 }
 
 // serveReport also learns that the sender has started or lost a copy.
-func (c *Coverage) serveReport(_ context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
+func (c *Coverage) serveReport(ctx context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
+	if c.service.isPeer(from) {
+		return c.serveFileTokens(ctx)
+	}
 	var request CoverageReport
 	if err := request.UnmarshalVT(payload); err != nil {
 		return nil, err

@@ -62,6 +62,8 @@ type Options struct {
 	IsUp              func(ids.NodeID) bool
 	ReportFailure     func(ids.NodeID)
 	IsPeerSiteGone    func() bool
+	// HasUncopiedFiles reports whether a move has left files on a failed node, and the site may still lack them. It may be nil.
+	HasUncopiedFiles func() bool
 	// Health names the degraded nodes. It may be nil.
 	Health NodeHealth
 	// Admission holds the memory budget and the turns on the link. If it is nil, the Service has its own.
@@ -152,7 +154,7 @@ func New(options Options) (*Service, error) {
 	})
 	options.Transport.Handle(methodLookUp, transport.ScopeCluster, s.server.handleLookUp)
 	options.Transport.Handle(methodRead, transport.ScopeCluster, s.server.handleRead)
-	s.handleInTask(methodGetCoverage, transport.ScopeSite, s.Coverage.serveReport)
+	s.handleInTask(methodGetCoverage, transport.ScopeCluster, s.Coverage.serveReport)
 	s.handleInTask(methodCompare, transport.ScopeCluster, comparisonServer{s}.serveComparison)
 	s.handleInTask(methodExchangeLosses, transport.ScopeCluster, s.Doubts.serveExchange)
 	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)

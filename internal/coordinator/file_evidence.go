@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
 
 	"serafin.example/store/internal/clusterversion"
@@ -14,11 +15,31 @@ func (c *Coordinator) CollectFileEvidence() placement.FileEvidence {
 		// The sites do not compare their files yet.
 		return placement.FileEvidence{}
 	}
+	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
+		return c.collectSummaryEvidence()
+	}
+	// Only a token that is equal before and after the summaries describes the state that they show.
+	earlierTokens, err := c.options.Files.Coverage.FetchPeerTokens(context.Background())
+	if err != nil {
+		return placement.FileEvidence{}
+	}
+	evidence := c.collectSummaryEvidence()
+	laterTokens, err := c.options.Files.Coverage.FetchPeerTokens(context.Background())
+	if evidence.PeerTokens = earlierTokens.CombineTokens(laterTokens); err != nil || evidence.PeerTokens.MayHaveLostFiles() {
+		return placement.FileEvidence{}
+	}
+	return evidence
+}
+
+func (c *Coordinator) collectSummaryEvidence() placement.FileEvidence {
 	var local, peer *Summary
+	// A comparison puts files on an owed list before it certifies their group, so the lists are read second.
+	uncomparedCount := c.options.Files.Coverage.CountUncompared(context.Background())
 	var queries sync.WaitGroup
-	queries.Go(func() { local = c.collectStatusSummary(false) })
+	queries.Go(func() { local = c.collectSiteSummary(false) })
 	queries.Go(func() { peer = c.fetchPeerSummary() })
 	queries.Wait()
+	local.UncoveredFileGroups = int32(uncomparedCount)
 	return computeFileEvidence(local, peer, c.options.ShardCount)
 }
 

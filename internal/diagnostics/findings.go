@@ -146,7 +146,7 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
 	}
 	if site.UncoveredFileGroups > 0 {
-		l.addFinding(SeverityWarning, "files_uncovered", "Keep the other site running: missing files are fetched from it.",
+		l.addFinding(SeverityWarning, "files_uncovered", "Keep the other site running: missing files are fetched from it. If this persists, start the nodes that are down.",
 			"Site %s may lack files of %d file groups, in which two nodes have restarted or lost copies.", site.Site, site.UncoveredFileGroups)
 	}
 	if site.FilesLost > 0 {

@@ -87,4 +87,35 @@ type FileEvidence struct {
 	IsSiteComplete bool
 	// PeerGeneration rises whenever a shard of the peer site is seeded. It is valid if either other field is set.
 	PeerGeneration uint64
+	// PeerTokens is valid together with PeerGeneration. It is empty before cluster version 3.
+	PeerTokens FileTokens
+}
+
+// FileTokens maps the ids.NodeID of each live node of a site to a number that changes whenever the node may have
+// lost a copy. That number is 0 while the node may lack files.
+type FileTokens map[uint32]uint64
+
+// CombineTokens returns the nodes of t and later, with 0 for each whose token differs.
+func (t FileTokens) CombineTokens(later FileTokens) FileTokens {
+	common := FileTokens{}
+	for _, tokens := range []FileTokens{t, later} {
+		for node, token := range tokens {
+			if t[node] != later[node] {
+				token = 0
+			}
+			common[node] = token
+		}
+	}
+	return common
+}
+
+// MayHaveLostFiles reports whether the nodes with token 0 could be the two holders of a file.
+func (t FileTokens) MayHaveLostFiles() bool {
+	unknownCount := 0
+	for _, token := range t {
+		if token == 0 {
+			unknownCount++
+		}
+	}
+	return unknownCount > 1
 }

@@ -59,6 +59,11 @@ func (r *MemberRecord) mayHaveOnlyCopies(evidence placement.FileEvidence) bool {
 	return !r.AreFilesGivenUp && (r.HasUncopiedFiles || len(r.StrayGroups) > 0 && (!evidence.IsSiteComplete || !evidence.IsPeerComplete))
 }
 
+// HasUncopiedFiles reports whether a failed member may have files that the site lacks, and that the operator has not given up.
+func (m *Map) HasUncopiedFiles() bool {
+	return slices.ContainsFunc(m.record.Members, func(member *MemberRecord) bool { return member.HasUncopiedFiles && !member.AreFilesGivenUp })
+}
+
 // fileMover computes the next version of the file placement.
 type fileMover struct {
 	record   *MapRecord
@@ -94,11 +99,11 @@ func (m *fileMover) clearMemberMarks() (hasChanged bool) {
 		isUp := slices.Contains(m.upNodes, ids.NodeID(member.Node))
 		switch {
 		case !member.HasUncopiedFiles || !m.evidence.IsSiteComplete:
-		case member.PeerGeneration == m.evidence.PeerGeneration:
+		case member.PeerGeneration == m.evidence.PeerGeneration && !m.evidence.PeerTokens.CombineTokens(member.PeerTokens).MayHaveLostFiles():
 			member.HasUncopiedFiles, hasChanged = false, true
 		case isUp:
-			// A rebuilt peer site is only a copy of this one. A running member reports its files as stray groups.
-			member.PeerGeneration, hasChanged = m.evidence.PeerGeneration, true
+			// A peer site that has lost files is only a copy of this one. A running member reports its files as stray groups.
+			member.PeerGeneration, member.PeerTokens, hasChanged = m.evidence.PeerGeneration, m.evidence.PeerTokens, true
 		}
 		if member.AreFilesGivenUp && isUp {
 			member.AreFilesGivenUp, hasChanged = false, true
@@ -118,7 +123,7 @@ func (m *fileMover) advanceIfComplete(id ids.FileGroup) {
 	if len(group.Next) == 0 && !m.areFilesOnOtherMembers(id, missing) {
 		for _, node := range missing {
 			if member := m.record.findMember(node); !member.HasUncopiedFiles {
-				member.HasUncopiedFiles, member.PeerGeneration = true, m.evidence.PeerGeneration
+				member.HasUncopiedFiles, member.PeerGeneration, member.PeerTokens = true, m.evidence.PeerGeneration, m.evidence.PeerTokens
 			}
 		}
 	}

@@ -305,6 +305,27 @@ func TestRebuiltPeerSiteDoesNotReplaceAFailedNode(t *testing.T) {
 	require.True(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
 }
 
+func TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlier, later placement.FileTokens
+		isRemoved      bool
+	}{
+		"one restart":                {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 4, 2: 2, 3: 3}, true},
+		"two restarts":               {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 4, 2: 5, 3: 3}, false},
+		"two nodes down":             {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{3: 3}, false},
+		"one restart during repairs": {placement.FileTokens{1: 0, 2: 2, 3: 3}, placement.FileTokens{1: 0, 2: 5, 3: 3}, false},
+	} {
+		input := newCopiedMove(switchedGroup, 4, 5)
+		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, PeerTokens: test.earlier}
+		input.current.findMember(4).IsDecommissioning = true
+		require.True(t, tryEndingPhase(input), name)
+
+		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true, PeerTokens: test.later}
+		tryEndingPhase(input)
+		require.Equal(t, test.isRemoved, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence), name)
+	}
+}
+
 func TestDecommissionKeepsRackSpread(t *testing.T) {
 	record := newInitialMap(newTestRoster(map[ids.NodeID]string{1: "r1", 2: "r2", 3: "r3", 4: "r1", 5: "r1"}), 1, nil, testBootstrapID, 1)
 	require.ErrorContains(t, record.startDecommission(2, false), `last active node in rack "r2"`)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
@@ -92,4 +94,42 @@ func TestConfirmedDataLossEndsTheDecommissionOfADeadNode(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "Giving up the files that only node a4 holds")
 	require.Contains(t, string(output), "Node a4 is removed.")
+}
+
+func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
+	files := f.storeFiles(12)
+	f.WaitUntilHealthy()
+	// Only a4 and site b keep their files, and site a cannot fetch any.
+	f.InjectFaults("hold bulk", "stop a")
+	files = slices.DeleteFunc(files, func(file history.File) bool { return len(f.FindCopies("a4", file)) == 0 })
+	require.NotEmpty(t, files)
+	for _, node := range allNodeNames[:3] {
+		f.removeFileStores(node)
+	}
+	f.InjectFaults("start a1", "start a2", "start a3")
+	isStarted := false
+	f.removeHolder(func(progress nodeadmin.Progress) {
+		if isStarted || progress.ShardCount+progress.FileGroupCount > 0 {
+			return
+		}
+		f.InjectFaults("stop b")
+		f.removeFileStores("b")
+		f.InjectFaults("heal", "start b")
+		f.WaitUntilRepaired("b")
+		f.waitUntilAttached()
+		for deadline := time.Now().Add(scenario.RefusalDuration); time.Now().Before(deadline); time.Sleep(probeInterval) {
+			for _, site := range history.Sites {
+				f.WaitForStatus(site, "answers", func(status client.SiteStatus) bool {
+					require.NotEqual(t, client.StateInSync, status.State, "only a4 has the files")
+					return true
+				})
+			}
+		}
+		isStarted = true
+		f.InjectFaults("start a4")
+	})
+	require.True(t, isStarted)
+	f.WaitForState("a", client.StateInSync)
+	f.SendConcurrently("b", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
 }

@@ -1,0 +1,63 @@
+package blob
+
+import (
+	"context"
+	"errors"
+
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/transport"
+)
+
+// computeFileTokens gives token 0 to each of liveNodes that has no report, or no certificate for a group of which it is a replica.
+func computeFileTokens(liveNodes []ids.NodeID, reports map[ids.NodeID]*CoverageReport, files *placement.Files) placement.FileTokens {
+	tokens := placement.FileTokens{}
+	for _, node := range liveNodes {
+		token := reports[node].GetToken()
+		var certified groupSet
+		for _, certificate := range reports[node].GetCertificates() {
+			for _, group := range new(decodeGroupSet(certificate.Groups)).listGroups() {
+				if certificate.Tokens[uint32(node)] == token {
+					certified.addGroup(group)
+				}
+			}
+		}
+		for index := range files.Groups {
+			if isReplica(files.Groups[index].Nodes, node) && !certified.hasGroup(ids.FileGroup(index)) {
+				token = 0
+			}
+		}
+		tokens[uint32(node)] = token
+	}
+	return tokens
+}
+
+// serveFileTokens answers methodGetCoverage for the peer site, with one certificate that has no groups.
+func (c *Coverage) serveFileTokens(ctx context.Context) ([]byte, error) {
+	var liveNodes []ids.NodeID
+	for _, node := range c.service.options.GetSiteNodes() {
+		if c.service.isUp(node) {
+			liveNodes = append(liveNodes, node)
+		}
+	}
+	tokens := computeFileTokens(liveNodes, c.collectReports(ctx), c.service.options.GetPlacement())
+	return (&CoverageReport{Certificates: []*Certificate{{Tokens: tokens}}}).MarshalVT()
+}
+
+// FetchPeerTokens needs cluster version 3.
+func (c *Coverage) FetchPeerTokens(ctx context.Context) (tokens placement.FileTokens, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*coverageTimeout)
+	defer cancel()
+	err = c.service.selector.tryPartners(ctx, func(partner ids.NodeID) error {
+		var reply CoverageReport
+		if err := c.service.callNode(ctx, partner, transport.ChannelRequest, methodGetCoverage, &CoverageReport{}, &reply); err != nil {
+			return err
+		}
+		if len(reply.Certificates) != 1 {
+			return errors.New("the reply of the peer site has no tokens")
+		}
+		tokens = reply.Certificates[0].Tokens
+		return nil
+	})
+	return tokens, err
+}
