@@ -15,14 +15,14 @@ Dropping the exemption for a grant in `mayHaveUnobservedSteps` was not enough (R
 
 ### The fix
 
-The exemption is gone. Besides, a group whose disks *may lack their last writes* is confirmed unaided only if the peer's log and the witness exclude steps of its own.
+A group whose disks *may lack their last writes* is confirmed unaided only if the peer's log and the witness exclude steps of its own.
 Its private envelopes wait in any case. Two things prove the last writes: the final counter of a graceful stop, and an anchor file that was not restored. The anchor
 now holds the kernel's boot id, its inode number and the time of its last write, which must match its change time.
 
 | Alternative | Why not |
 | --- | --- |
 | Require an observed stop in all these cases | Kills and cuts alone would need an operator, even with both sites back. An observed kill also hides the last 100 ms. |
-| Keep the exemption if the anchor is proven | A file system that is rolled back in place, without a reboot, keeps all three values. |
+| Also drop the exemption for proven disks | Tried: a lone site then needed an operator after most kills, and `TestOldDiskWaitsForTheLateVoter` failed. It matters only if the anchor's file system is rolled back without a reboot, and then only delays the second seal until site b returns. |
 | A second anchor in `/dev/shm` | Shared between users, often small, and never cleaned up after a kill. |
 
 An anchor of `fa3a08f` has no stamp, and counts as proven. Otherwise a stopped cluster with an open grant would need an operator after its upgrade.
@@ -31,7 +31,7 @@ A takeover by such a group used to drop a purge or a conflicting step that it ma
 That part reuses the rule for [possible loss](doubtful-takeover.md), and was not reproduced on processes.
 
 **Cost.** `site recover` is needed after every power loss of a site that runs alone, and after a kill of such a site if its configuration directories are read-only.
-It is needed after any unobserved stop while the other site stays down. A site that returns from a power loss waits for the witness, unless the other site has taken over.
+A site that returns from a power loss waits for the witness, unless the other site has taken over.
 
 **Tests.** `test/recovery/restored_machines_test.go`. Its three cases of RS1 had 45 to 1,630 violations without the fix. The recovery model has the mutation `restored-machine-is-trusted`.
 
@@ -54,4 +54,4 @@ The observers now tell an empty node whether they heard its last run end. If two
   both seals as a fork when a disk returns: `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`.
 - **A site that is restored whole to a time when it was in sync,** after it has created envelopes in isolation, equals one that lost power at that time. That one must resume unaided.
 - **Both sites restored whole** to one moment since which the witness has heard nothing equal both after a power loss. They still confirm each other, because refusing would end unaided restarts of the whole cluster.
-- **A snapshot with the machine's memory,** or a rollback of the anchor's file system in place, restores the stamp too.
+- **A snapshot with the machine's memory,** or a rollback of the anchor's file system without a reboot, restores the stamp too.

@@ -168,10 +168,10 @@ func (f Findings) isProvenByCounters() bool {
 }
 
 // mayHaveUnobservedSteps reports whether this site, alone or with its peer, may have continued after this state while cut from the witness.
-// The witness cannot distinguish that from a power loss.
+// The witness cannot distinguish that from a power loss. A lone site resumes unaided only on disks that provably have their last writes.
 func (s *State) mayHaveUnobservedSteps(f Findings) bool {
 	v := f.Voters
-	if v.intersectsQuorums(v.Current) || s.Recovery.IsPeerDestroyed {
+	if v.intersectsQuorums(v.Current) || s.HasSoloGrant && f.Grant == GrantOpen && v.intersectsQuorums(v.HasLastWrites) || s.Recovery.IsPeerDestroyed {
 		return false
 	}
 	return f.Peer == PeerSilent || f.Peer == PeerReplaceable && !v.intersectsQuorums(v.Compared-v.ComparedByWitness)

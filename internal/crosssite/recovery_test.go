@@ -58,13 +58,13 @@ func TestDecideTrust(t *testing.T) {
 	}
 }
 
-func TestStoredGrantNeedsAnObservedStop(t *testing.T) {
+func TestStoredGrantNeedsProofOfTheLastWrites(t *testing.T) {
 	state := newRestartedState(ids.SiteA, true)
 	state.CommitGrant(state.DetachNumber, true)
-	for grant, expected := range map[GrantAnswer]Trust{GrantOpen: Trust_TRUST_CONFIRMED, GrantUnknown: Trust_TRUST_CONFIRMED, GrantForgotten: Trust_TRUST_UNCONFIRMED} {
+	for grant, expected := range map[GrantAnswer]Trust{GrantOpen: Trust_TRUST_CONFIRMED, GrantUnknown: Trust_TRUST_UNCONFIRMED, GrantForgotten: Trust_TRUST_UNCONFIRMED} {
 		findings := Findings{Peer: PeerSilent, Grant: grant, Voters: VoterCounts{Total: 3, Compared: 3, ComparedByWitness: 3}}
 		require.Equal(t, Decision{Trust: Trust_TRUST_UNCONFIRMED}, state.DecideTrust(findings), grant)
-		findings.Voters = VoterCounts{Total: 3, Compared: 3, Current: 3}
+		findings.Voters.HasLastWrites = 2
 		require.Equal(t, Decision{Trust: expected}, state.DecideTrust(findings), grant)
 	}
 }

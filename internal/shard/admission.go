@@ -53,6 +53,8 @@ func (c *confirmer) canServe() bool { return !c.isRestarting && !c.leader.protoc
 // describeDoubt completes the sentence "The shard ...", or returns "" if no envelope is in doubt.
 func (c *confirmer) describeDoubt() string {
 	protocol, findings, peerSite := c.leader.protocol, c.rounds.findings, c.leader.machine.getPeerSite()
+	// The peer has not seen the steps under an open grant, so its return would not end the wait.
+	needsOperator := findings.Grant == crosssite.GrantOpen && protocol.MayLackLastSteps(findings) && findings.Voters.CanRecoverWithoutPeer()
 	switch recovery := protocol.Recovery; {
 	case protocol.IsUnconfirmed() && findings.MayLackBacklog:
 		return "has restarted on disks that lack steps which it accepted alone, and waits for the newest disks or `serafin site recover`"
@@ -60,7 +62,7 @@ func (c *confirmer) describeDoubt() string {
 		return fmt.Sprintf("disagrees with site %s (%s), and waits for that site", peerSite, recovery.DefectReason)
 	case c.isRestarting || c.decided != nil || protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerAwaited:
 		return fmt.Sprintf("has restarted, and is comparing its logs with site %s", peerSite)
-	case protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerSilent && !protocol.IsPeerKnownDestroyed(findings):
+	case protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerSilent && !protocol.IsPeerKnownDestroyed(findings) && !needsOperator:
 		return fmt.Sprintf("may have restarted on old disks, and waits for site %s or %s", peerSite, c.describeAlternativeToPeer())
 	case protocol.NeedsStartDisks() && protocol.MayLackLastSteps(findings):
 		return "has lost power or was restored from a copy, may lack its last single_site steps, and waits for " + c.describeProofOfLastSteps()

@@ -117,7 +117,7 @@ func TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope(t *testing.T) {
 func TestReplacedMachinesNeedTheOperatorOnlyAfterAnUnobservedStop(t *testing.T) {
 	f := startFixture(t)
 	f.createEnvelopesAtBothSites()
-	f.InjectFaults("wipe a")
+	f.InjectFaults("stop a", "wipe a")
 	f.damageAnchors("a", os.Remove)
 	f.InjectFaults("start a")
 	f.isolateSiteA()
@@ -130,4 +130,16 @@ func TestReplacedMachinesNeedTheOperatorOnlyAfterAnUnobservedStop(t *testing.T) 
 	f.requireCommand("site", "recover", "a")
 	f.waitForStatusText("replaced machines may have accepted envelopes")
 	f.requireRecovery()
+}
+
+func TestLoneSiteWaitsForTheOperatorAfterAPowerLoss(t *testing.T) {
+	f := startFixture(t)
+	f.signWhileAlone()
+	f.InjectFaults("kill a")
+	time.Sleep(historySaveTime)
+	f.damageAnchors("a", func(path string) error { return os.Chmod(path, 0o600) })
+	f.InjectFaults("start a")
+	f.waitForStatusText("may lack its last single_site steps, and waits for `serafin site recover a`")
+	f.requireCommand("site", "recover", "a")
+	f.requireServed("a")
 }

@@ -86,15 +86,13 @@ func TestSiteRecoverTakesOverAfterASilentStopOfBothSites(t *testing.T) {
 	f.requireRecovery()
 }
 
-// The cut hides the stop of site a, as in a power loss.
-func TestLoneSiteWaitsForTheOperatorAfterASilentStop(t *testing.T) {
+// The cut hides the stop of site a, and its anchor files prove the disks.
+func TestLoneSiteResumesAfterASilentStop(t *testing.T) {
 	f := startFixture(t)
 	f.signWhileAlone()
 	f.InjectFaults("pause a", "cut a witness", "kill a")
 	time.Sleep(historySaveTime)
 	f.InjectFaults("heal", "start a")
-	f.waitForStatusText("waits for site b or `serafin site recover")
-	f.requireCommand("site", "recover", "a")
 	f.requireServed("a")
 }
 
@@ -105,8 +103,6 @@ func TestStatusNamesTheUnconfirmedWitnessThatASiteAwaits(t *testing.T) {
 	f.InjectFaults("kill a", "kill witness", "start witness", "start a")
 	f.waitForStatusText("waits for site b or `serafin witness confirm-disk`")
 	f.requireCommand("witness", "confirm-disk")
-	f.waitForStatusText("waits for site b or `serafin site recover")
-	f.requireCommand("site", "recover", "a")
 	f.requireServed("a")
 }
 
