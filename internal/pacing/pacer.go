@@ -127,10 +127,15 @@ func (p *Pacer) ReserveFragment(now time.Duration, remainingBytes int) (size int
 		p.isLimited = true
 		return 0, p.nextSendTime - now
 	}
-	spacing := time.Duration(float64(p.getBaseDelay()) * float64(size) / (p.window * pacingGain))
-	p.nextSendTime = max(p.nextSendTime, now-maxBurst) + spacing
-	p.inFlightBytes += size
+	p.nextSendTime = max(p.nextSendTime, now-maxBurst)
+	p.chargeBytes(size)
 	return size, 0
+}
+
+// chargeBytes takes size from the window, and delays the next fragment by its share of a round trip.
+func (p *Pacer) chargeBytes(size int) {
+	p.nextSendTime += time.Duration(float64(p.getBaseDelay()) * float64(size) / (p.window * pacingGain))
+	p.inFlightBytes += size
 }
 
 // FinishFragment records the end of a fragment that was requested at sendTime.

@@ -58,7 +58,7 @@ func (f *Flow) SendFragment(now time.Time, send func(maxSize int) int) (isSent b
 	size := send(reservedSize)
 	f.inFlightBytes += size
 	s.mutex.Lock()
-	s.pacer.inFlightBytes += size - reservedSize
+	s.pacer.chargeBytes(size - reservedSize)
 	s.mutex.Unlock()
 	f.LeaveQueue()
 	return true, 0

@@ -33,3 +33,17 @@ func TestFlowsShareOneWindowInBytesAndTakeTurns(t *testing.T) {
 	require.Equal(t, 0, wokenIndex)
 	require.True(t, sendRecord(0))
 }
+
+func TestRecordBeyondItsReservationIsSpacedByItsSize(t *testing.T) {
+	getSpacing := func(recordSize int) time.Duration {
+		now := time.Now()
+		flow := NewSharedPacer(now, false).NewFlow(func() {})
+		flow.RecordRoundTrip(now, time.Second)
+		sendRecord := func(int) int { return recordSize }
+		isSent, _ := flow.SendFragment(now, sendRecord)
+		require.True(t, isSent)
+		_, delay := flow.SendFragment(now, sendRecord)
+		return delay
+	}
+	require.InEpsilon(t, 2*getSpacing(3<<10), getSpacing(6<<10), 0.2)
+}
