@@ -39,3 +39,16 @@ func TestTakeoverOfTheReportingSiteExcusesADuplicateOnlyAfterAPossibleDenial(t *
 		require.Equal(t, test.isViolation, hasViolation(t, "one_envelope_per_key", build), name)
 	}
 }
+
+func TestDuplicateOfAForwardedCreateCountsAsOneOfBothSites(t *testing.T) {
+	for _, reportsOtherSite := range []bool{false, true} {
+		build := func(b *builder, _ *operation) {
+			request := b.newRequest(client.StepCreate, "")
+			first := b.applyWrite("a", "second", request)
+			first.ReportsOtherSite = reportsOtherSite
+			b.applyWrite("a", "third", request).Start = first.Start
+		}
+		require.Equal(t, !reportsOtherSite, hasViolation(t, "idempotency", build))
+		require.True(t, hasViolation(t, "one_envelope_per_key", build))
+	}
+}
