@@ -27,6 +27,9 @@ import (
 // tokenKeySequenceFileName holds the sequence of the last rotation, which the reachable nodes may have missed.
 const tokenKeySequenceFileName = "token-key-sequence.json"
 
+// formerTokenKeysFileName holds the ids of the replaced token keys, of which the reachable nodes may not have heard.
+const formerTokenKeysFileName = "former-token-keys.json"
+
 // A new key stays in one of these files until its rotation is complete, so a repeat uses the same key.
 const (
 	pendingTokenKeyFileName = "pending-token-key.json"
@@ -121,6 +124,13 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 	if err := atomicfile.WriteJSON(sequencePath, sequence, atomicfile.Sync); err != nil {
 		return err
 	}
+	formerIDs, err := a.addFormerTokenKeyIDs(a.tokenKey.KeyID)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.WriteJSON(filepath.Join(a.directory, formerTokenKeysFileName), formerIDs, atomicfile.Sync); err != nil {
+		return err
+	}
 	if err := a.operator.ReplaceTokenKey(key, func(id string) bool { return slices.Contains(result.Newest.RevokedTokenIDs, id) }); err != nil {
 		return err
 	}
@@ -128,6 +138,15 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 	fmt.Fprintf(a.output, "It signs new tokens, and those in %s.\nOnce all clients have new tokens, run 'serafin keys retire-token-keys'.\n",
 		filepath.Join(a.directory, clusterfile.Name))
 	return os.Remove(filepath.Join(a.directory, pendingTokenKeyFileName))
+}
+
+// addFormerTokenKeyIDs returns the sorted union of keyIDs and the ids of the keys that this directory has replaced.
+func (a *Administrator) addFormerTokenKeyIDs(keyIDs ...string) ([]string, error) {
+	var formerIDs []string
+	if err := config.ReadJSON(filepath.Join(a.directory, formerTokenKeysFileName), &formerIDs); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(formerIDs, keyIDs...)))), nil
 }
 
 // restoreTokenKey adds the key of the operator directory if no known node has heard of it, as after the loss of the only site that had.
@@ -153,7 +172,11 @@ func (a *Administrator) RetireTokenKeys(ctx context.Context) error {
 		return err
 	}
 	// Retired keys are included, so that a repeat completes an interrupted run.
-	keyIDs := slices.DeleteFunc(known.listTokenKeyIDs(), func(id string) bool { return id == a.tokenKey.KeyID })
+	keyIDs, err := a.addFormerTokenKeyIDs(known.listTokenKeyIDs()...)
+	if err != nil {
+		return err
+	}
+	keyIDs = slices.DeleteFunc(keyIDs, func(id string) bool { return id == a.tokenKey.KeyID })
 	const subject = "the tokens of older keys"
 	incompleteErr := known.checkBothSites(subject)
 	for _, keyID := range keyIDs {

@@ -98,6 +98,24 @@ func TestRotationAtASiteThatMissedOneIsTheNewest(t *testing.T) {
 	f.waitForTokenStatus(http.StatusUnauthorized, missed, siteANodes)
 }
 
+func TestRetirementCoversKeysThatNoReachableNodeKnows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	f.ApplyFaults("kill b")
+	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
+	missed := f.issueOperatorToken()
+	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
+	f.ApplyFaults("kill a", "start b")
+	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
+	f.waitForText("site a may still accept", func() string {
+		_, err := f.trySerafin("keys", "retire-token-keys", "--dir", f.Directory)
+		return fmt.Sprint(err)
+	})
+	f.ApplyFaults("start a")
+	f.waitForTokenStatus(http.StatusOK, f.issueOperatorToken(), siteANodes)
+	f.waitForTokenStatus(http.StatusUnauthorized, missed, siteANodes)
+}
+
 func TestRevocationFailsUntilBothSitesHaveIt(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
