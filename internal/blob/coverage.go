@@ -71,7 +71,7 @@ func (c *Coverage) CountUncompared(ctx context.Context) int {
 	if !c.isEnabled() {
 		return 0
 	}
-	return computeCoverage(c.collectReports(ctx), c.service.options.GetPlacement()).uncoveredCount
+	return computeCoverage(c.collectReachableReports(ctx), c.service.options.GetPlacement()).uncoveredCount
 }
 
 func (c *Coverage) recordLostCopy() {
@@ -136,8 +136,12 @@ func (c *Coverage) serveReport(ctx context.Context, from ids.NodeID, payload []b
 
 func (c *Coverage) collectReports(ctx context.Context) map[ids.NodeID]*CoverageReport {
 	request, _ := (&CoverageReport{Token: c.buildReport().Token}).MarshalVT()
+	return decodeReports(callLiveNodes(ctx, c.service.environment, c.service.options.GetSiteNodes(), methodGetCoverage, coverageTimeout, request))
+}
+
+func decodeReports(replies map[ids.NodeID][]byte) map[ids.NodeID]*CoverageReport {
 	reports := map[ids.NodeID]*CoverageReport{}
-	for node, reply := range callLiveNodes(ctx, c.service.environment, c.service.options.GetSiteNodes(), methodGetCoverage, coverageTimeout, request) {
+	for node, reply := range replies {
 		if report := new(CoverageReport); report.UnmarshalVT(reply) == nil {
 			reports[node] = report
 		}

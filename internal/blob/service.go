@@ -160,6 +160,7 @@ func New(options Options) (*Service, error) {
 	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)
 	s.handleInTask(methodRenew, transport.ScopeSite, s.Local.serveRenewal)
 	s.Repairer.registerRepairHandlers()
+	s.Coverage.registerRelayHandlers()
 	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves), s.startTask(s.Doubts.runPulls))
 }
 

@@ -41,6 +41,7 @@ const (
 	methodRelaySiteSummary
 	// methodDeliverMap returns a sitemap.DeliveryReport in JSON.
 	methodDeliverMap
+	methodRelayNodeCall
 )
 
 // Options configures a Coordinator.
@@ -89,6 +90,7 @@ func New(options Options) *Coordinator {
 	c.startFileRecords()
 	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
 	c.handleInBackground(methodDeliverMap, transport.ScopeSite, c.serveMapDelivery)
+	c.getRelay().ServeMethods(methodNodeSummary, methodAcceptLostFiles)
 	c.rejoin.isComplete(c.hasRejoined)
 	return c
 }

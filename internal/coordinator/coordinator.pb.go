@@ -96,8 +96,10 @@ type Summary struct {
 	HasUnmergedReplicas bool  `protobuf:"varint,60,opt,name=has_unmerged_replicas,json=hasUnmergedReplicas,proto3" json:"has_unmerged_replicas,omitempty"`
 	// The nodes that answer heartbeats, but whose summary timed out. node_count omits them.
 	UnresponsiveNodeCount int32 `protobuf:"varint,61,opt,name=unresponsive_node_count,json=unresponsiveNodeCount,proto3" json:"unresponsive_node_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The nodes that answer heartbeats, or a relayed call. Only in the summary of a whole site.
+	LiveNodes     []uint32 `protobuf:"varint,62,rep,packed,name=live_nodes,json=liveNodes,proto3" json:"live_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -214,6 +216,13 @@ func (x *Summary) GetUnresponsiveNodeCount() int32 {
 	return 0
 }
 
+func (x *Summary) GetLiveNodes() []uint32 {
+	if x != nil {
+		return x.LiveNodes
+	}
+	return nil
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
@@ -221,7 +230,7 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
 	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
-	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xb1\x04\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xd0\x04\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -236,7 +245,9 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\x17is_lost_file_referenced\x18\t \x01(\bR\x14isLostFileReferenced\x122\n" +
 	"\x15uncovered_file_groups\x182 \x01(\x05R\x13uncoveredFileGroups\x122\n" +
 	"\x15has_unmerged_replicas\x18< \x01(\bR\x13hasUnmergedReplicas\x126\n" +
-	"\x17unresponsive_node_count\x18= \x01(\x05R\x15unresponsiveNodeCountB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\x17unresponsive_node_count\x18= \x01(\x05R\x15unresponsiveNodeCount\x12\x1d\n" +
+	"\n" +
+	"live_nodes\x18> \x03(\rR\tliveNodesB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

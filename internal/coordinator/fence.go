@@ -40,7 +40,7 @@ func (c *Coordinator) chooseFenceAction() fenceAction {
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
 	if siteMap.GetSiteMode() == service.ModeFenced {
-		if isFirstLiveNode && siteMap.IsFencedForSpace() && !isOutOfSpace(siteMap.GetFilePlacement(), liveNodes, c.collectSiteSummary(false)) {
+		if isFirstLiveNode && siteMap.IsFencedForSpace() && !isOutOfSpace(siteMap.GetFilePlacement(), c.collectSiteSummary(false)) {
 			return actionResume
 		}
 		return actionNone
@@ -55,7 +55,7 @@ func (c *Coordinator) chooseFenceAction() fenceAction {
 	switch {
 	case mayLackQuorums && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
-	case isFirstFullNode && isOutOfSpace(siteMap.GetFilePlacement(), liveNodes, local) && shouldFenceForSpace(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
+	case isFirstFullNode && isOutOfSpace(siteMap.GetFilePlacement(), local) && shouldFenceForSpace(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForSpace
 	default:
 		return actionNone

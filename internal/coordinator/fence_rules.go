@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
 )
 
@@ -85,13 +84,13 @@ func hasPeerCaughtUp(local, peer *Summary) bool {
 
 // isOutOfSpace reports whether full disks leave a file group without a write quorum. One such group
 // suffices: the first of its files that the peer ships blocks that shard's log at the gate.
-func isOutOfSpace(files *placement.Files, liveNodes []ids.NodeID, site *Summary) bool {
+func isOutOfSpace(files *placement.Files, site *Summary) bool {
 	return slices.ContainsFunc(files.Groups, func(group placement.FileGroup) bool {
 		fullCount, writableCount := 0, 0
 		for _, node := range group.Nodes {
 			if slices.Contains(site.FullNodes, uint32(node)) {
 				fullCount++
-			} else if slices.Contains(liveNodes, node) {
+			} else if slices.Contains(site.LiveNodes, uint32(node)) {
 				writableCount++
 			}
 		}

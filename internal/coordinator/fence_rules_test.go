@@ -13,11 +13,11 @@ import (
 
 func TestSiteIsOutOfSpaceOnceAFileGroupHasNoWriteQuorum(t *testing.T) {
 	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: []ids.NodeID{1, 2, 3}}, {Nodes: []ids.NodeID{2, 3, 4, 5, 6}}}}
-	allNodes := []ids.NodeID{1, 2, 3, 4, 5, 6}
-	require.False(t, isOutOfSpace(files, allNodes, &Summary{FullNodes: []uint32{1, 4, 5, 6}}))
-	require.True(t, isOutOfSpace(files, allNodes, &Summary{FullNodes: []uint32{1, 2}}))
-	require.True(t, isOutOfSpace(files, allNodes[1:], &Summary{FullNodes: []uint32{2}}))
-	require.False(t, isOutOfSpace(files, allNodes[2:], &Summary{}), "no disk is full")
+	allNodes := []uint32{1, 2, 3, 4, 5, 6}
+	require.False(t, isOutOfSpace(files, &Summary{LiveNodes: allNodes, FullNodes: []uint32{1, 4, 5, 6}}))
+	require.True(t, isOutOfSpace(files, &Summary{LiveNodes: allNodes, FullNodes: []uint32{1, 2}}))
+	require.True(t, isOutOfSpace(files, &Summary{LiveNodes: allNodes[1:], FullNodes: []uint32{2}}))
+	require.False(t, isOutOfSpace(files, &Summary{LiveNodes: allNodes[2:]}), "no disk is full")
 }
 
 func TestFullSiteFencesItselfOnlyIfThePeerCanContinue(t *testing.T) {

@@ -47,7 +47,7 @@ func (c *Coordinator) acceptReportedLosses(ctx context.Context, summary *Summary
 	}
 	ctx, cancel := context.WithTimeout(ctx, nodeSummaryTimeout)
 	defer cancel()
-	if count := len(c.callSiteNodes(ctx, methodAcceptLostFiles, summary.LostFileKeys)); count < int(summary.NodeCount) {
+	if count := len(c.callReachableNodes(ctx, methodAcceptLostFiles, summary.LostFileKeys)); count < int(summary.NodeCount) {
 		return nil, problem.Unavailablef(problem.ReasonNoQuorum, "%d of %d nodes accepted the lost files; repeat the request", count, summary.NodeCount)
 	}
 	for _, key := range ids.SplitFileKeySet(summary.LostFileKeys) {

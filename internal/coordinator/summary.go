@@ -102,6 +102,19 @@ func (c *Coordinator) callSiteNodes(ctx context.Context, method transport.Method
 	return slices.Collect(maps.Values(c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), c.options.Liveness.IsUp, method, payload)))
 }
 
+func (c *Coordinator) getRelay() transport.Relay {
+	return transport.Relay{Transport: c.options.Transport, Method: methodRelayNodeCall, IsUp: c.options.Liveness.IsUp}
+}
+
+// callReachableNodes is callSiteNodes, and also calls the nodes that only another live node reaches.
+func (c *Coordinator) callReachableNodes(ctx context.Context, method transport.Method, payload []byte) map[ids.NodeID][]byte {
+	nodes := c.options.SiteMap.GetMap().GetNodes()
+	waitForRelayed := c.getRelay().CallDownNodes(ctx, nodes, method, payload)
+	replies := c.options.Transport.CallEach(ctx, nodes, c.options.Liveness.IsUp, method, payload)
+	maps.Copy(replies, waitForRelayed())
+	return replies
+}
+
 // collectStatusSummary is collectSiteSummary with the coverage of the file groups.
 func (c *Coordinator) collectStatusSummary(includesRepair bool) *Summary {
 	counts := make(chan int, 1)
@@ -131,14 +144,19 @@ func (c *Coordinator) requestNodeSummaries(request *SummaryRequest) *Summary {
 	defer cancel()
 	payload, _ := request.MarshalVT()
 	total := &Summary{}
-	for _, reply := range c.callSiteNodes(ctx, methodNodeSummary, payload) {
-		if node := new(Summary); node.UnmarshalVT(reply) == nil {
+	replies := c.callReachableNodes(ctx, methodNodeSummary, payload)
+	for _, id := range c.options.SiteMap.GetMap().GetNodes() {
+		reply, hasAnswered := replies[id]
+		if node := new(Summary); hasAnswered && node.UnmarshalVT(reply) == nil {
 			total.addSummary(node)
+		}
+		if hasAnswered || c.options.Liveness.IsUp(id) {
+			total.LiveNodes = append(total.LiveNodes, uint32(id))
 		}
 	}
 	// After a quicker failure, the heartbeats may not have noticed yet that the node has stopped.
 	if !time.Now().Before(deadline) {
-		total.UnresponsiveNodeCount = max(int32(len(c.selectLiveNodes(c.options.SiteMap.GetMap().GetNodes())))-total.NodeCount, 0)
+		total.UnresponsiveNodeCount = int32(len(total.LiveNodes)) - total.NodeCount
 	}
 	return total
 }

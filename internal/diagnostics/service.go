@@ -39,6 +39,7 @@ const (
 	methodDiagnoseReplica
 	methodDiagnoseSite
 	methodGetAdmissionWait
+	methodRelayNodeCall
 )
 
 const (
@@ -93,7 +94,12 @@ func New(options Options) *Service {
 	handleMethod(s, methodSampleSite, transport.ScopeCluster, func(struct{}) (*siteSample, error) { return s.sampleSite(), nil })
 	handleMethod(s, methodDiagnoseReplica, transport.ScopeSite, s.diagnoseReplica)
 	handleMethod(s, methodDiagnoseSite, transport.ScopeCluster, func(key ids.EnvelopeKey) (*SiteDiagnosis, error) { return s.diagnoseSite(key), nil })
+	s.getRelay().ServeMethods(methodSampleNode, methodDiagnoseReplica)
 	return s
+}
+
+func (s *Service) getRelay() transport.Relay {
+	return transport.Relay{Transport: s.options.Transport, Method: methodRelayNodeCall, IsUp: s.options.Liveness.IsUp}
 }
 
 // GetRoutes returns the operator's endpoints.
@@ -160,17 +166,31 @@ func handleMethod[Argument, Result any](s *Service, method transport.Method, sco
 
 // callNode returns nil if the call fails.
 func callNode[Result any](ctx context.Context, s *Service, node ids.NodeID, method transport.Method, argument any) *Result {
+	reply, err := s.options.Transport.Call(ctx, node, transport.ChannelRequest, method, encodeArgument(argument))
+	if err != nil {
+		return nil
+	}
+	return decodeResult[Result](reply)
+}
+
+func encodeArgument(argument any) []byte {
 	payload, _ := json.Marshal(argument) // The arguments are byte arrays and empty structs.
-	reply, err := s.options.Transport.Call(ctx, node, transport.ChannelRequest, method, payload)
+	return payload
+}
+
+func decodeResult[Result any](reply []byte) *Result {
 	result := new(Result)
-	if err != nil || json.Unmarshal(reply, result) != nil {
+	if json.Unmarshal(reply, result) != nil {
 		return nil
 	}
 	return result
 }
 
-// callSiteNodes returns the results of the nodes that answered in time, in the order of nodes.
+// callSiteNodes returns the results of the nodes that answered in time, directly or through another of nodes, in the order of nodes.
 func callSiteNodes[Result any](s *Service, nodes []ids.NodeID, method transport.Method, argument any) []*Result {
+	relayContext, cancelRelayed := context.WithTimeout(context.Background(), nodeCallTimeout)
+	defer cancelRelayed()
+	waitForRelayed := s.getRelay().CallDownNodes(relayContext, nodes, method, encodeArgument(argument))
 	results := make([]*Result, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
@@ -185,6 +205,9 @@ func callSiteNodes[Result any](s *Service, nodes []ids.NodeID, method transport.
 		})
 	}
 	calls.Wait()
+	for node, reply := range waitForRelayed() {
+		results[slices.Index(nodes, node)] = decodeResult[Result](reply)
+	}
 	return slices.DeleteFunc(results, func(result *Result) bool { return result == nil })
 }
 

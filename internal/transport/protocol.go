@@ -65,6 +65,7 @@ const (
 	MethodBaseMultiraft   Method = 0x30
 	MethodBaseSiteMap     Method = 0x40
 	MethodBaseCoverage    Method = 0x58
+	MethodBaseBlobStatus  Method = 0x5d
 	MethodBaseMembership  Method = 0x5f
 	MethodBaseBlob        Method = 0x60
 	MethodBaseBlobCleanup Method = 0x6f
