@@ -102,6 +102,11 @@ func (m *Monitor) SetNodes(siteNodes, peerNodes []ids.NodeID) {
 	})
 }
 
+// AddFormerNodes makes IsUp false for those of nodes that are no members, even if SetNodes has never listed them.
+func (m *Monitor) AddFormerNodes(nodes []ids.NodeID) {
+	m.updateDetector(func(*detector) { m.addStates(nodes) })
+}
+
 func (m *Monitor) getStates() map[ids.NodeID]*nodeState { return *m.states.Load() }
 
 func (m *Monitor) addStates(nodes []ids.NodeID) {

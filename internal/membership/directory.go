@@ -1,7 +1,7 @@
 // Package membership tells every process of a cluster which nodes both sites have, and where they are.
 //
 // A site's map decides its members. Each decision becomes a numbered Roster, which processes pass to
-// each other and store. The highest version wins, so the order and the source of messages do not matter.
+// each other and store. No roster undoes an addition or a removal, so the order and the source of messages do not matter.
 package membership
 
 import (
@@ -138,7 +138,7 @@ func (d *Directory) Subscribe(onChange func()) {
 	onChange()
 }
 
-// InstallRoster applies and stores roster, unless the same or a later version is known.
+// InstallRoster merges roster with the known one, and stores the result if it is new.
 func (d *Directory) InstallRoster(site ids.Site, roster Roster) {
 	var rosters [2]Roster
 	rosters[site] = roster
@@ -160,8 +160,9 @@ func (d *Directory) installRosters(rosters [2]Roster) {
 
 func (d *Directory) applyRosters(rosters [2]Roster) (hasChanged bool) {
 	for site, roster := range rosters {
-		if roster.Version > d.GetRoster(ids.Site(site)).Version {
-			d.setRoster(ids.Site(site), roster)
+		known := d.GetRoster(ids.Site(site))
+		if merged := mergeRosters(*known, roster); merged.Version > known.Version {
+			d.setRoster(ids.Site(site), merged)
 			hasChanged = true
 		}
 	}

@@ -179,6 +179,7 @@ func (n *node) connectToCluster() (err error) {
 	n.liveness = liveness.New(liveness.Options{Transport: n.transport, SiteNodes: n.members.GetNodeIDs(site), PeerNodes: n.getPeerNodes()})
 	n.members.Subscribe(func() {
 		n.liveness.SetNodes(n.members.GetNodeIDs(site), n.getPeerNodes())
+		n.liveness.AddFormerNodes(n.members.GetRoster(site).Removed) // A site map from old disks lists them.
 		n.evidence.SetNodes(n.members.GetNodeIDs(site), n.getPeerNodes())
 		if n.members.IsRemoved(process.Self) {
 			slog.Info("stopping, because this node has been decommissioned", "node", process.Self)

@@ -133,7 +133,7 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 	}
 	newest := a.cache.getRecord()
 	if newest != nil && newest.findMember(a.self) == nil && findNode(newest.Invited, a.self) == nil {
-		return fmt.Errorf("%w: node %s has not been added to its site, whose members are %v", errNotAdmitted, a.self, a.cache.getMap().GetNodes())
+		return fmt.Errorf("%w: %w", errNotAdmitted, a.restoreMembership(ctx, newest, replies))
 	}
 	if !slices.Equal(surveyedNodes, a.getSurveyedNodes()) {
 		return fmt.Errorf("%w: the members have changed since the survey began", errNotAdmitted)
@@ -161,6 +161,21 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("%w: %d of %d nodes replied, and no majority has a registered disk",
 			errNotAdmitted, len(replies.states), replies.nodeCount), surveyErr)
 	}
+}
+
+// restoreMembership is for a node that newest does not list, and returns the reason for its wait. The site map's group
+// adopts a member that a map from old disks lacks. If no replica of that group runs, the member needs a ballot of its own.
+func (a *admission) restoreMembership(ctx context.Context, newest *MapRecord, replies survey) error {
+	if roster := a.getRoster(); roster.Version <= newest.MembersVersion || !slices.Contains(roster.GetNodeIDs(), a.self) {
+		return fmt.Errorf("node %s has not been added to its site, whose members are %v", a.self, a.cache.getMap().GetNodes())
+	}
+	err := fmt.Errorf("the site map is from before the addition of node %s; start the other nodes on their newest disks, or run `serafin site recover %s` if those are lost",
+		a.self, a.self.GetSite())
+	isRegistered := func(node ids.NodeID) bool { return replies.states[node].GetIsRegistered() }
+	if a.IsRecoveryRequested() && replies.findBallotLeader() == a.self && !slices.ContainsFunc(newest.MapGroup.getNodes(), isRegistered) {
+		return errors.Join(err, a.startBallot(ctx, replies))
+	}
+	return err
 }
 
 // replaceAbandonedMap needs a ballot, because the version of a node's map never decreases.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"serafin.example/store/internal/coverage"
 	"serafin.example/store/internal/multiraft"
 )
@@ -104,6 +106,8 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 			m.options.Members.InstallRoster(m.self.GetSite(), roster)
 			return fmt.Errorf("ballot %d: the newest map has members that have not promised", ballot)
 		}
+		newest = proto.CloneOf(newest)
+		newest.adoptRoster(*m.getRoster())
 		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot, time.Now())
 		record.MembersVersion = max(record.MembersVersion, promises.getHighestMembersVersion()+1)
 		m.logger.Warn("re-creating the site map's group from the newest cached map", "ballot", ballot, "source_node", holder, "map_version", newest.Version)

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -40,7 +41,12 @@ func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.N
 		record.insertMember(newMemberRecord(node), storeIDs[node.ID])
 	}
 	record.MembersVersion, record.RemovedNodes = roster.Version, convertNodes[uint32](roster.Removed)
+	// Two silent nodes could leave a group without a majority. They get their share when they join.
 	racks := record.getRacks()
+	maps.DeleteFunc(racks, func(node ids.NodeID, _ string) bool { return storeIDs[node] == 0 })
+	if len(racks) < placement.ReplicaCount {
+		racks = record.getRacks()
+	}
 	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(racks))
 	for _, nodes := range placement.GetInitialShardNodes(racks, shardCount) {
 		record.Shards = append(record.Shards, newGroup(record.Version, nodes))

@@ -29,7 +29,7 @@ func (m *Manager) handleCacheChange() {
 }
 
 func (m *Manager) publishRoster() {
-	if record := m.cache.getRecord(); record.GetMembersVersion() > m.getRoster().Version {
+	if record := m.cache.getRecord(); record != nil {
 		m.options.Members.InstallRoster(m.self.GetSite(), record.getRoster())
 	}
 }
@@ -87,6 +87,9 @@ func (m *Map) GetStrayGroups(node ids.NodeID) []byte {
 // CancelDecommission makes node an ordinary member again, unless it has been removed.
 func (m *Manager) CancelDecommission(ctx context.Context, node ids.NodeID) error {
 	return m.changeMembers(ctx, "cancel the decommission of node "+node.String(), func(successor *MapRecord) error {
+		if m.options.Members.IsRemoved(node) { // A map from old disks still lists it.
+			return newUnknownNodeError(node)
+		}
 		return successor.cancelDecommission(node)
 	})
 }

@@ -100,6 +100,7 @@ func (r *repairer) selectRemovableNodes(ctx context.Context, input repairInput, 
 }
 
 // classifyNodes sets upNodes and expiredNodes, and returns the time until the next node expires.
+// A member that a lost map has removed cannot return, so it expires at once.
 func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 	timeout := noTimeout
 	for _, member := range input.current.Members {
@@ -112,7 +113,7 @@ func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 		if r.downSince[node].IsZero() {
 			r.downSince[node] = time.Now()
 		}
-		if remaining := r.options.ReplaceAfter - time.Since(r.downSince[node]); remaining > 0 {
+		if remaining := r.options.ReplaceAfter - time.Since(r.downSince[node]); remaining > 0 && !slices.Contains(input.roster.Removed, node) {
 			timeout = min(timeout, remaining)
 		} else {
 			input.expiredNodes = append(input.expiredNodes, node)
