@@ -62,3 +62,13 @@ func TestDisksWithTheirLastWritesNeedNoFullHold(t *testing.T) {
 	findings.Grant = GrantForgotten
 	require.True(t, findings.MayPeerBeNewer())
 }
+
+func TestOnlyADetachOfThisRunExplainsAnOpenMirror(t *testing.T) {
+	require.False(t, newRestartedState(ids.SiteA, true).IsNewDetachMirrored(&State{MirrorPosition: 10}))
+	state := newRestartedState(ids.SiteA, false)
+	state.AppendMarker(MarkerKind_MARKER_KIND_DETACH)
+	require.False(t, state.IsNewDetachMirrored(&State{MirrorPosition: 10}))
+	require.True(t, state.IsNewDetachMirrored(&State{MirrorPosition: 11}))
+	state.ApplyRecoveryChange(&RecoveryChange{RunId: 2})
+	require.False(t, state.IsNewDetachMirrored(&State{MirrorPosition: 11}))
+}

@@ -183,6 +183,12 @@ func (s *State) MayLackLastSteps(f Findings) bool {
 	return f.Voters.mayLackLastWrites() && (f.Peer < PeerUnconfirmed || f.Grant < GrantClosedOnDisk || s.HasDoubtfulPrivateEnvelopes())
 }
 
+// IsNewDetachMirrored reports whether peer, whose logs must agree with this state, has ingested a Detach that follows the cold start.
+// Its open mirror then shows no grant of an earlier run.
+func (s *State) IsNewDetachMirrored(peer *State) bool {
+	return s.DetachPosition > s.Recovery.RestartPosition && peer.MirrorPosition >= s.DetachPosition
+}
+
 // canMergeAllCommits is isProvenByCounters for a proof that needs quarantined replicas. The group itself may then
 // lack committed entries, so it must retire.
 func (f Findings) canMergeAllCommits() bool {

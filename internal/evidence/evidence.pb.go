@@ -30,12 +30,12 @@ type Observation struct {
 	Counter uint64                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The last run on this disk that was checked. It equals run once that run is checked itself.
 	CheckedRun uint64 `protobuf:"varint,5,opt,name=checked_run,json=checkedRun,proto3" json:"checked_run,omitempty"`
-	// The remaining fields describe the observer's own process, so they are neither stored nor relayed.
+	// The next two fields describe the observer's own process, so they are neither stored nor relayed.
 	IsFirstHand bool `protobuf:"varint,6,opt,name=is_first_hand,json=isFirstHand,proto3" json:"is_first_hand,omitempty"`
 	// True if the observer heard the run until it ended.
 	HasEnded bool `protobuf:"varint,7,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
-	// True if it ended without a final publication, so counter may omit its last writes.
-	IsEndAbrupt   bool `protobuf:"varint,8,opt,name=is_end_abrupt,json=isEndAbrupt,proto3" json:"is_end_abrupt,omitempty"`
+	// True if the run has published counter as its last. This field is stored and relayed.
+	IsFinal       bool `protobuf:"varint,8,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,9 +119,9 @@ func (x *Observation) GetHasEnded() bool {
 	return false
 }
 
-func (x *Observation) GetIsEndAbrupt() bool {
+func (x *Observation) GetIsFinal() bool {
 	if x != nil {
-		return x.IsEndAbrupt
+		return x.IsFinal
 	}
 	return false
 }
@@ -602,7 +602,7 @@ var File_internal_evidence_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\n" +
-	" internal/evidence/evidence.proto\x12\x13serafin.evidence.v1\"\xee\x01\n" +
+	" internal/evidence/evidence.proto\x12\x13serafin.evidence.v1\"\xe5\x01\n" +
 	"\vObservation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x10\n" +
@@ -611,8 +611,8 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\vchecked_run\x18\x05 \x01(\x04R\n" +
 	"checkedRun\x12\"\n" +
 	"\ris_first_hand\x18\x06 \x01(\bR\visFirstHand\x12\x1b\n" +
-	"\thas_ended\x18\a \x01(\bR\bhasEnded\x12\"\n" +
-	"\ris_end_abrupt\x18\b \x01(\bR\visEndAbrupt\"\xc2\x02\n" +
+	"\thas_ended\x18\a \x01(\bR\bhasEnded\x12\x19\n" +
+	"\bis_final\x18\b \x01(\bR\aisFinal\"\xc2\x02\n" +
 	"\fAnnouncement\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x18\n" +

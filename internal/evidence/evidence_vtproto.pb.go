@@ -49,9 +49,9 @@ func (m *Observation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsEndAbrupt {
+	if m.IsFinal {
 		i--
-		if m.IsEndAbrupt {
+		if m.IsFinal {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -596,7 +596,7 @@ func (m *Observation) SizeVT() (n int) {
 	if m.HasEnded {
 		n += 2
 	}
-	if m.IsEndAbrupt {
+	if m.IsFinal {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -932,7 +932,7 @@ func (m *Observation) UnmarshalVT(dAtA []byte) error {
 			m.HasEnded = bool(v != 0)
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsEndAbrupt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFinal", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -949,7 +949,7 @@ func (m *Observation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsEndAbrupt = bool(v != 0)
+			m.IsFinal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,7 @@ func (o *Observation) getDiskKey() diskKey { return diskKey{ids.NodeID(o.Node), 
 
 // copyCounters returns the part of o that is stored and relayed.
 func (o *Observation) copyCounters() *Observation {
-	return &Observation{Node: o.Node, StoreId: o.StoreId, Run: o.Run, Counter: o.Counter, CheckedRun: o.CheckedRun}
+	return &Observation{Node: o.Node, StoreId: o.StoreId, Run: o.Run, Counter: o.Counter, CheckedRun: o.CheckedRun, IsFinal: o.IsFinal}
 }
 
 // observedDisk holds the runs of a disk in ascending order, from the last checked one.
@@ -97,11 +97,12 @@ func (o *Observer) recordPublication(publication *Publication) *Answer {
 		answer.PreviousRun = o.findLastRun(key.node)
 		return answer
 	}
+	publication.Own.IsFinal = publication.IsFinal
 	heard := o.mergeObservation(publication.Own)
-	heard.IsFirstHand, heard.HasEnded, heard.IsEndAbrupt, o.lastHeard[key.node] = true, publication.IsFinal, false, heard
+	heard.IsFirstHand, heard.HasEnded, o.lastHeard[key.node] = true, publication.IsFinal, heard
 	for _, seen := range o.disks[key].runs {
 		copied := seen.copyCounters()
-		copied.IsFirstHand, copied.HasEnded, copied.IsEndAbrupt = seen.IsFirstHand, seen.HasEnded, seen.IsEndAbrupt
+		copied.IsFirstHand, copied.HasEnded = seen.IsFirstHand, seen.HasEnded
 		answer.Observations = append(answer.Observations, copied)
 	}
 	for otherKey, other := range o.disks {
@@ -135,7 +136,8 @@ func (o *Observer) mergeObservation(seen *Observation) *Observation {
 		disk.runs = slices.Insert(disk.runs, index, seen.copyCounters())
 	}
 	entry := disk.runs[index]
-	if !isFound || seen.Counter > entry.Counter || seen.CheckedRun > entry.CheckedRun {
+	if !isFound || seen.Counter > entry.Counter || seen.CheckedRun > entry.CheckedRun || seen.IsFinal && !entry.IsFinal {
+		entry.IsFinal = entry.IsFinal || seen.IsFinal
 		entry.Counter, entry.CheckedRun = max(entry.Counter, seen.Counter), max(entry.CheckedRun, seen.CheckedRun)
 		o.version++
 		disk.version = o.version
@@ -149,8 +151,8 @@ func (o *Observer) mergeObservation(seen *Observation) *Observation {
 func (o *Observer) handleEvent(node ids.NodeID, event transport.Event) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if heard := o.lastHeard[node]; heard != nil && event == transport.EventExited && !heard.HasEnded {
-		heard.HasEnded, heard.IsEndAbrupt = true, true
+	if heard := o.lastHeard[node]; heard != nil && event == transport.EventExited {
+		heard.HasEnded = true
 	}
 }
 

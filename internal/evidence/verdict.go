@@ -108,7 +108,7 @@ func hasFinalCounters(history *History, testimonies iter.Seq2[ids.NodeID, testim
 	for _, given := range testimonies {
 		observations = append(observations, given.answer.GetObservations()...)
 	}
-	return history.hasAllAncestors(observations, func(seen *Observation) bool { return seen.HasEnded && !seen.IsEndAbrupt })
+	return history.hasAllAncestors(observations, (*Observation).GetIsFinal)
 }
 
 // wasPreviousRunHeardToEnd reports whether a process in testimonies has observed the end of the node's last run on another disk.

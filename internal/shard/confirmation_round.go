@@ -213,7 +213,7 @@ func (c *confirmer) judgeGrants(r *round, answer crosssite.PeerAnswer) crosssite
 	switch granted := r.grants.Granted[own.Site]; {
 	case granted > own.Recovery.RestartDetachNumber:
 		return crosssite.GrantForgotten
-	case own.HasSoloGrant, peer != nil && (granted > peer.Closed || peer.IsMirrorOpen):
+	case own.HasSoloGrant, peer != nil && (granted > peer.Closed || peer.IsMirrorOpen && (answer < crosssite.PeerUnconfirmed || !own.IsNewDetachMirrored(peer))):
 		return crosssite.GrantOpen
 	case r.grants.Trust == witness.TrustNone:
 		return crosssite.GrantNotRecorded

@@ -97,12 +97,16 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	go runTicker(ctx, evidence.SaveInterval, s.saveObservations)
 	go runTicker(ctx, tickInterval, s.advanceTick)
 	for {
+		// The last pass saves the final counters of nodes that have just stopped.
+		isStopping := ctx.Err() != nil
 		if err := s.flushReplies(disk); err != nil {
 			return fmt.Errorf("save witness state in %q: %w", options.Directory, err)
 		}
+		if isStopping {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
-			return nil
 		case <-s.wakeWriter:
 		}
 	}

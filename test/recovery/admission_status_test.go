@@ -32,7 +32,7 @@ func TestStatusNamesWaitingNodesAndMissingDisks(t *testing.T) {
 	f := startFixture(t)
 	envelopeIDs := f.signWhileAlone()
 	f.InjectFaults("stop a", "unmount a", "start a", "start b")
-	f.requireMissingDisksAdvice("CRITICAL node_not_admitted: Running, but not admitted to site a: a1, a2, a3.", "a1", "b1")
+	f.requireMissingDisksAdvice("CRITICAL node_not_admitted: Running, but not admitted to site a: a1, a2, a3.", "a1", "a2", "b1")
 	explanation, _ := f.runCommand("explain", envelopeIDs[0], "--tenant", testcluster.Tenant, "--url", f.GetNode("b1").URL)
 	require.Contains(t, explanation, "not admitted to site a: a1, a2, a3.")
 	require.NotContains(t, explanation, "declare-destroyed")

@@ -143,3 +143,15 @@ func TestLoneSiteWaitsForTheOperatorAfterAPowerLoss(t *testing.T) {
 	f.requireCommand("site", "recover", "a")
 	f.requireServed("a")
 }
+
+func TestClusterResumesAfterAStaggeredShutdownAndAReboot(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopesAtBothSites()
+	f.InjectFaults("stop a")
+	f.signEnvelopes("b", envelopeIDs, signerIDs[0])
+	f.InjectFaults("stop b", "stop witness")
+	time.Sleep(historySaveTime)
+	f.damageAnchors("", func(path string) error { return os.Chmod(path, 0o600) })
+	f.InjectFaults("start witness", "start a", "start b")
+	f.requireRecovery()
+}

@@ -126,6 +126,8 @@ func (w *world) judgeGrants(s *site, answer crosssite.PeerAnswer, variant uint8)
 		return crosssite.GrantUnknown
 	case granted > p.Recovery.RestartDetachNumber:
 		return crosssite.GrantForgotten
+	case !p.HasSoloGrant && answer >= crosssite.PeerUnconfirmed && granted <= peer.protocol.Closed && p.IsNewDetachMirrored(peer.protocol):
+		return crosssite.GrantClosed
 	case p.HasSoloGrant, answer != crosssite.PeerSilent && peer.isRunning() && w.mayHaveGrant(s, peer.protocol, trustIgnoresPeerGrant):
 		return crosssite.GrantOpen
 	default:
