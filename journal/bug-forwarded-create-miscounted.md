@@ -7,10 +7,10 @@
 **Cause.** One attempt had `Serafin-Tried-Other-Site`. Version 1 has no denials, so site a forwarded it for site b to append. The other attempt reached a node of `05315de` at the same time,
 and site a appended it. That is K16, which the rules of version 1 have, and which the test allows in `one_envelope_per_key`. The weaker check `idempotency` reported it, because it did not count site b.
 
-**Fix.** `idempotency` counts such an attempt at both sites. `one_envelope_per_key` still reports the duplicate.
+**Fix.** `idempotency` counts such an attempt at both sites if the history has `StartsAtInitialVersion`, which only that test sets. `one_envelope_per_key` still reports the duplicate.
 
 **Rejected.** The leader could remember forwarded keys. The opposite order would still make two envelopes, and only the replicated withdrawal of version 2 prevents that.
 
 **Test.** `TestDuplicateOfAForwardedCreateCountsAsOneOfBothSites`.
 
-**Cost.** A history with unrecorded faults skips `one_envelope_per_key`, so no check reports this duplicate there.
+**Cost.** The rolling upgrades from version 1 accept this duplicate, also after the version has risen.

@@ -42,3 +42,34 @@ A second reader found it as strict, except that the mismatch may now also come f
 A second reader, a model that did not write the change (88eb61f), read it and ran nothing. The old test was wrong: a restarted replica waits for the other voters,
 so a1 need not reach its damage while a2 and a3 have exited, and the test restarted those only after a1. A supervisor restarts each node independently.
 The new test is as strict. Every damaged node must still log its damage and gets exactly one restart, and the final checks of health and recovery are unchanged. One timeout now covers all nodes instead of each.
+
+## From `fa3a08f` to `d97a96b`
+
+A model that wrote none of these changes read them all. Four tests were deleted, and each has a successor below.
+
+| Test or check | Verdict |
+| --- | --- |
+| The checker's `idempotency` (CI15) | Needlessly weaker for every history. **Restored**: only the rolling upgrades from version 1 have the allowance. |
+| The simulation's "grant matches" | Weaker: it skipped a grant from the peer. **Restored**: the peer must have had that Detach in an open mirror. |
+| Invariants 5 and 6 of the recovery model (0e36bfe) | Weaker: a reboot without proof of the last writes counts as a major fault. A real restore counted twice, which switched both off; that is **restored**. The rest is needed: without it a takeover after a power loss, with no disk fault, forks needlessly. |
+| The simulation's "creates although its peer answers" | Weaker within one lease after a stopped clock, a fault that is new. The create must then be withdrawn. The waiver is wider than needed: any earlier cold start of the peer counts. |
+| The simulation's seeds | They draw differently, because the leader lease is gone and pauses may stop clocks. Their number is the same, and one more path is required. |
+| `TestDamagedAnchorsBlockNothing` | Weaker: `stop` replaces `kill`. A killed lone site without anchors now waits for the operator, which is a cost of fixing U3. |
+| `TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice` | Stricter for safety. Weaker for availability: it no longer requires creates during the isolation. |
+| `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope` | As strict. The old one demanded an id that no mounted disk had. |
+| The three tests of N52 and K35 | Stricter: they require success, two of them at both sites. The usual timeout replaces the short one of an expected failure. |
+| `TestLeaseReadsCostNoMessageEach` and the other lease tests | The lease is gone. The successors are stricter, and the followers' promises are still checked against a released leader's lease. |
+| The two timer tests of declarations | The timer is gone. The successor covers the expiry, the renewal and the end of a declaration. |
+| `TestStoredGrantNeedsOnlyComparedCounters`, `TestUnfinishedDetachmentIsNotCovered`, `TestDamagedReplicaProvesItsCreateOnlyByADetach`, the tests of a cursor beyond the peer's log, of K45 and of U4 | Stricter |
+| The models of sites and replicas, the other upgrade tests, `TestNodeWithHungDiskStops` | As strict. No mutation or case was removed. |
+| The fixture of `internal/sitemap` | The assertions are the same, but sites with verification now run only at the current cluster version. |
+
+No new test lacks an assertion that can fail. These depend on a fixed time:
+
+- `TestCreateRepeatedAtAResumedSiteMakesOneEnvelope` gives its requests 200 ms to arrive. A slow run can pass without the race.
+- `TestRepeatedUploadUsesTheTransferOfAnEarlierAttempt` needs one attempt to finish within 4 s.
+- `TestSignatureVerifiesTheFilesAtBothSites` and the tests of restored machines sleep through a timer of the server.
+
+**Open.** With `-walks 60000` the recovery model's scenario "2 faults" violates invariant 6; the default 1,500 walks do not. Site a withdraws a create for the detached site b,
+loses two disks and is seeded. It then quarantines a disk from before the withdrawal, and merges the voided create. This was not tried on real processes. The actions are
+`{0 0 1} {0 1 1} {6 0 0} {2 1 0} {12 0 0} {2 0 0} {14 0 0} {7 0 5} {21 0 0} {7 0 9} {24 0 0} {22 0 0}`.

@@ -142,6 +142,9 @@ func (v *view) observeCommand(command *shard.Command, batch memoryBatch) {
 	if command.Seed.GetPage().GetNextCursor() != nil && command.Seed.Page.NextCursor[0] <= prefixList {
 		v.coverage["snapshot of several pages"]++
 	}
+	if current := v.header.GetProtocol(); current.GetIsMirrorOpen() {
+		v.site.maxOpenMirrorPosition = max(v.site.maxOpenMirrorPosition, current.MirrorPosition)
+	}
 	if previous != nil {
 		v.observeTransitions(previous, v.header.Protocol)
 	}
@@ -160,6 +163,9 @@ func (v *view) observeTransitions(previous, current *crosssite.State) {
 	}
 	if current.HasWitnessGrant() && !v.witness.isGranted[v.site.id][current.DetachNumber] {
 		v.failCheck("grant matches", "site %s holds a grant for detach number %#x, which the witness never granted", v.site.id, current.DetachNumber)
+	}
+	if current.HasSoloGrant && current.IsGrantFromPeer && peer.maxOpenMirrorPosition < current.DetachPosition {
+		v.failCheck("grant matches", "site %s holds its peer's grant for the Detach at position %d, which the peer never ingested", v.site.id, current.DetachPosition)
 	}
 	if current.TakeoverPosition > previous.TakeoverPosition {
 		v.witness.checkTakeover(v.site)

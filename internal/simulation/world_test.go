@@ -154,6 +154,8 @@ type site struct {
 	loss lossState
 	// lastPeerAbsenceTime is the last time at which a leader had evidence that the peer is absent.
 	lastPeerAbsenceTime time.Duration
+	// maxOpenMirrorPosition is the highest MirrorPosition that any group of this site has had with IsMirrorOpen.
+	maxOpenMirrorPosition uint64
 }
 
 func (s *site) getPeer() *site { return s.sites[s.id.GetPeer()] }

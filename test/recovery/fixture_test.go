@@ -35,12 +35,14 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 type fixture struct {
 	*scenario.Scenario
 	t *testing.T
+	// startsAtInitialVersion is the value of History.StartsAtInitialVersion for the checker.
+	startsAtInitialVersion bool
 }
 
 // startFixture marks the test as parallel, and returns a cluster with the default settings that is in sync.
 func startFixture(t *testing.T, adjustments ...func(*testcluster.Options)) *fixture {
 	useDefaults := func(options *testcluster.Options) { *options = testcluster.Options{RTT: options.RTT} }
-	return &fixture{scenario.Start(t, append([]func(*testcluster.Options){useDefaults}, adjustments...)...), t}
+	return &fixture{Scenario: scenario.Start(t, append([]func(*testcluster.Options){useDefaults}, adjustments...)...), t: t}
 }
 
 // createEnvelopes returns the ids of count new envelopes, each with its own document.
@@ -88,10 +90,16 @@ func (f *fixture) probeEnvelopes(duration time.Duration, envelopeIDs []string, t
 	f.requireRightAnswers()
 }
 
+func (f *fixture) getHistory() *history.History {
+	recorded := f.Recorder.GetHistory()
+	recorded.StartsAtInitialVersion = f.startsAtInitialVersion
+	return recorded
+}
+
 // requireRightAnswers runs the checks that need no record of the faults on all answers so far.
 func (f *fixture) requireRightAnswers() {
 	f.t.Helper()
-	recorded := f.Recorder.GetHistory()
+	recorded := f.getHistory()
 	recorded.HasUnrecordedFaults = true
 	scenario.RequireNoViolations(f.t, recorded)
 }

@@ -129,6 +129,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
 			f := startRelease(t, order.version)
+			f.startsAtInitialVersion = order.version == clusterversion.Initial
 			f.StartLoad()
 			f.WaitForActions(client.TwoSite, "a", "b")
 			f.upgradeInTurn(order.beforeFailover...)
@@ -147,7 +148,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 			for index, create := range creates["a"] {
 				require.Equal(t, create.EnvelopeID, creates["b"][index].EnvelopeID, "one key made two envelopes after the upgrade")
 			}
-			for _, violation := range trial.CheckHistory(f.Recorder.GetHistory(), scenario.EnforcesTiming).Violations {
+			for _, violation := range trial.CheckHistory(f.getHistory(), scenario.EnforcesTiming).Violations {
 				// The rules of clusterversion.Initial do not keep this promise, and they apply until the version rises.
 				require.Equal(t, clusterversion.Initial, order.version, violation.Message)
 				require.Equal(t, "one_envelope_per_key", violation.Check, violation.Message)

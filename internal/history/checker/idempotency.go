@@ -153,7 +153,7 @@ func (x *index) checkCreateKey(creates []*operation, envelopeIDs []string, repor
 	for _, o := range creates {
 		if o.MayHaveApplied() && o.Start <= replicationTime && !o.IsAudit {
 			acceptingSites[o.Site] = true
-			if o.ReportsOtherSite {
+			if o.ReportsOtherSite && x.StartsAtInitialVersion {
 				acceptingSites[history.GetPeerSite(o.Site)] = true // Its site may forward it for the other to append.
 			}
 		}

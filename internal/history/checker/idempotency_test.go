@@ -41,14 +41,16 @@ func TestTakeoverOfTheReportingSiteExcusesADuplicateOnlyAfterAPossibleDenial(t *
 }
 
 func TestDuplicateOfAForwardedCreateCountsAsOneOfBothSites(t *testing.T) {
-	for _, reportsOtherSite := range []bool{false, true} {
+	for _, test := range []struct{ reportsOtherSite, startsAtInitialVersion, isViolation bool }{
+		{true, true, false}, {true, false, true}, {false, true, true},
+	} {
 		build := func(b *builder, _ *operation) {
 			request := b.newRequest(client.StepCreate, "")
 			first := b.applyWrite("a", "second", request)
-			first.ReportsOtherSite = reportsOtherSite
+			first.ReportsOtherSite, b.StartsAtInitialVersion = test.reportsOtherSite, test.startsAtInitialVersion
 			b.applyWrite("a", "third", request).Start = first.Start
 		}
-		require.Equal(t, !reportsOtherSite, hasViolation(t, "idempotency", build))
+		require.Equal(t, test.isViolation, hasViolation(t, "idempotency", build), "%+v", test)
 		require.True(t, hasViolation(t, "one_envelope_per_key", build))
 	}
 }

@@ -213,7 +213,8 @@ func (w *world) adoptFindings(s *site, sourceNodes []uint32, findings crosssite.
 		isUnchecked := findings.Voters.Behind == 0 && findings.Peer == crosssite.PeerSilent && p.Recovery.IsPeerDestroyed
 		w.isRollbackUnnoticed = w.isRollbackUnnoticed || s.isOld && adopted.IsLossPossible && isUnchecked
 		holds.MayLackCommits = findings.MayLackCommits() && w.mutation != unprovenRunIsNotRecorded
-		if holds.IsLossPossible = findings.MayLackConfirmations(); holds.IsLossPossible {
+		// A reboot on current disks cannot be told from a restore. injectFault has already counted a real one.
+		if holds.IsLossPossible = findings.MayLackConfirmations(); holds.IsLossPossible && !s.isOld {
 			w.majorFaultCount++
 		}
 		if s.decided = (&decision{trust: adopted.Trust}); adopted.IsLossPossible && w.mutation != recoverHidesLoss {
