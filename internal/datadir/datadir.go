@@ -68,6 +68,7 @@ type Directory struct {
 	watcher   *filewatch.Watcher
 
 	damageReport sync.Once
+	compactions  pausableScheduler
 	hasFlushed   atomic.Bool
 	stopSignal   chan struct{}
 	monitor      sync.WaitGroup
@@ -157,7 +158,7 @@ func (d *Directory) openStores(found *inspection) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := multiraft.OpenDB(listed.WrapFS(d.ReportDamage), o.getPath(dbName), d.observeDB)
+	db, err := multiraft.OpenDB(listed.WrapFS(d.ReportDamage), o.getPath(dbName), d.observeDB, d.compactions.wrapScheduler)
 	if err != nil {
 		return errors.Join(err, listed.Close())
 	}

@@ -191,9 +191,6 @@ func (n *node) connectToCluster() (err error) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	var exchanges sync.WaitGroup
 	exchanges.Go(func() { n.members.RunExchanges(lifetime, n.transport, n.liveness.IsUp) })
-	exchanges.Go(func() {
-		process.ClusterVersion.RunUpgrade(lifetime, n.members.GetAllNodeIDs, n.transport.QuerySupportedVersion)
-	})
 	n.clock = clustertime.New(clustertime.Options{Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp})
 	n.liveness.Subscribe(n.clock.RequestRound)
 	exchanges.Go(func() { n.clock.RunRounds(lifetime) })
@@ -203,6 +200,15 @@ func (n *node) connectToCluster() (err error) {
 
 func (n *node) getPeerNodes() []ids.NodeID {
 	return n.members.GetNodeIDs(n.process.Self.GetSite().GetPeer())
+}
+
+func (n *node) startUpgrade() {
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	var upgrade sync.WaitGroup
+	upgrade.Go(func() {
+		n.process.ClusterVersion.RunUpgrade(lifetime, n.members.GetAllNodeIDs, n.siteMap.QuerySupportedVersion)
+	})
+	n.cleanups = append(n.cleanups, upgrade.Wait, endLifetime)
 }
 
 // joinSite returns once the site has admitted this node and its replicas run.
@@ -227,6 +233,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	n.startUpgrade()
 	n.raft, err = multiraft.NewHost(multiraft.Options{
 		DB: n.records, Log: n.log, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
 		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: func(err error) { stopProcess(n.stopIfDamaged(err)) },

@@ -21,7 +21,6 @@ import (
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/quarantine"
 	"serafin.example/store/internal/shard"
-	"serafin.example/store/internal/sitemap"
 )
 
 // ErrRestartNeeded is the error of Run if the node has stopped in order to be admitted to its site again.
@@ -116,12 +115,13 @@ func (r diskRecovery) MarkDiskChecked() (isMarked bool) {
 	return isMarked
 }
 
-// CopyToQuarantine skips the site map's group, because every node has the map in its cache.
 func (r diskRecovery) CopyToQuarantine(id multiraft.GroupID, reason string) error {
-	if id == sitemap.GroupID {
-		return nil
-	}
-	return r.quarantine.AddReplica(r.records, id, reason, r.evidence.IsOldCopy())
+	return r.CopyAllToQuarantine([]multiraft.GroupID{id}, reason)
+}
+
+// CopyAllToQuarantine skips the site map's group, because every node has the map in its cache.
+func (r diskRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error {
+	return r.directory.QuarantineReplicas(groups, reason, r.evidence.IsOldCopy())
 }
 
 func (r diskRecovery) HasQuarantinedRecords() bool {

@@ -154,11 +154,6 @@ func (s *Store) publishSources(sources []source) {
 	}
 }
 
-// AddReplica is AddReplicas for one group.
-func (s *Store) AddReplica(db *pebble.DB, group multiraft.GroupID, reason string, isOldCopy bool) error {
-	return s.AddReplicas(db, []multiraft.GroupID{group}, reason, isOldCopy)
-}
-
 // AddReplicas durably keeps what db holds of the replicas of groups, which the caller may then delete.
 // They must not be running, and all their writes must have reached db. Tables are linked, not copied.
 func (s *Store) AddReplicas(db *pebble.DB, groups []multiraft.GroupID, reason string, isOldCopy bool) error {

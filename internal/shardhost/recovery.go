@@ -57,10 +57,11 @@ func (h *Host) ListRecoveryWaits(ctx context.Context) []string {
 	if waits = slices.DeleteFunc(waits, func(wait string) bool { return wait == "" }); len(waits) > 0 {
 		return slices.Sorted(slices.Values(waits))
 	}
-	siteMap := h.options.GetMap()
+	// A follower without space may be unable to store a seed, so only its leader can tell whether the shard serves.
+	siteMap, isSpaceLow := h.options.GetMap(), h.options.IsSpaceLow != nil && h.options.IsSpaceLow()
 	for id := range ids.Shard(h.options.ShardCount) {
 		isExpected := slices.Contains(siteMap.GetShardNodes(id), h.router.self) && !siteMap.IsShardMoving(id)
-		if hosted := h.findReplica(id); isExpected && (hosted == nil || hosted.group.GetLeader() == 0 || !hosted.canServe.Load()) {
+		if hosted := h.findReplica(id); isExpected && (hosted == nil || hosted.group.GetLeader() == 0 || !hosted.canServe.Load() && !isSpaceLow) {
 			return []string{fmt.Sprintf("shard %d has no leader that serves", id)}
 		}
 	}

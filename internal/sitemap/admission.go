@@ -93,13 +93,8 @@ func (a *admission) resetDisk(reason string) error {
 	if len(groups) > 0 {
 		a.logger.Warn("quarantining this disk's replicas and rejoining as an empty disk", "reason", reason, "replica_count", len(groups))
 	}
-	for _, id := range groups {
-		if id == GroupID {
-			continue
-		}
-		if err := a.options.Recovery.CopyToQuarantine(id, reason); err != nil {
-			return err
-		}
+	if err := a.options.Recovery.CopyAllToQuarantine(groups, reason); err != nil {
+		return err
 	}
 	if err := a.host.ResetDisk(); err != nil {
 		return fmt.Errorf("reset the disk of node %s: %w", a.self, err)

@@ -46,7 +46,8 @@ type Recovery interface {
 	FindPreviousRun() (isFound, hasWitnessAnswered bool)
 	// MarkDiskChecked is called once all replicas of the node are verified and confirmed, until it reports true.
 	MarkDiskChecked() (isMarked bool)
-	CopyToQuarantine(id multiraft.GroupID, reason string) error
+	// CopyAllToQuarantine makes one copy for all groups except GroupID. A copy per group would keep the tables of every compaction in between.
+	CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error
 	HasQuarantinedRecords() bool
 	HasUnmergedData() bool
 	ListIntactQuarantined(id multiraft.GroupID, generation uint64) []multiraft.Member
@@ -107,7 +108,12 @@ func (m *Manager) handleRequestRecovery(ctx context.Context, _ *transport.Reques
 	if !m.isAdmitted.Load() {
 		return encodeMessage(&RecoveryReport{Waits: []string{m.GetAdmissionWait()}}), nil
 	}
-	return encodeMessage(&RecoveryReport{Waits: append(m.listGroupWaits(), m.options.Recovery.ListShardWaits(ctx)...)}), nil
+	shardWaits := m.options.Recovery.ListShardWaits(ctx)
+	if len(shardWaits) > 0 && m.cache.getMap().GetSiteMode() == service.ModeFenced {
+		// Behind a fence the shards take the peer site for gone, and would advise declaring it destroyed.
+		shardWaits = []string{fmt.Sprintf("shards cannot recover while the site is fenced; if the fence stays, run `serafin site resume %s`", m.self.GetSite())}
+	}
+	return encodeMessage(&RecoveryReport{Waits: append(m.listGroupWaits(), shardWaits...)}), nil
 }
 
 func (m *Manager) listGroupWaits() (waits []string) {

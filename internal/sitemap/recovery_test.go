@@ -78,6 +78,15 @@ func (r *fakeRecovery) CopyToQuarantine(id multiraft.GroupID, _ string) error {
 	return nil
 }
 
+func (r *fakeRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error {
+	for _, id := range groups {
+		if err := r.CopyToQuarantine(id, reason); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *fakeRecovery) FindCoverage(_ context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level {
 	level, levels := coverage.LevelProven, map[ids.Shard]coverage.Level{}
 	if r.site.isPeerSiteLost.Load() {

@@ -36,12 +36,15 @@ func startPreviousRelease(t *testing.T) *upgradeFixture {
 	return startRelease(t, clusterversion.Initial)
 }
 
-func startRelease(t *testing.T, version clusterversion.Version) *upgradeFixture {
+func startRelease(t *testing.T, version clusterversion.Version, adjustments ...func(*testcluster.Options)) *upgradeFixture {
 	f := &upgradeFixture{}
 	f.fixture = startFixture(t, func(options *testcluster.Options) {
 		f.previous, f.current = testcluster.GetReleaseExecutable(t, releaseCommits[version]), testcluster.GetExecutable(t)
 		f.launcher = testcluster.NewLauncher(t, f.previous)
 		options.Executable, options.Directory = f.launcher.Path, t.TempDir()
+		for _, adjust := range adjustments {
+			adjust(options)
+		}
 		// The cluster replaces these addresses with the ports that it reserves.
 		var machines strings.Builder
 		for index, site := range []string{"a", "a", "a", "b", "b", "b", "witness"} {

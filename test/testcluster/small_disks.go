@@ -20,18 +20,36 @@ const (
 	smallDiskScript = `#!/bin/sh
 exec unshare --map-root-user --mount sh -c 'mkdir -p "$5" && mount -t tmpfs -o size=%d,mode=700 tmpfs "$5" && exec "$0" "$@"' '%s' "$@"
 `
+	// copiedDiskScript takes the size, the free bytes and the program. Its working directory stays on the covered data directory.
+	copiedDiskScript = `#!/bin/sh
+exec unshare --map-root-user --mount sh -ec 'cd "$5"; mount -t tmpfs -o size=%d,mode=700 tmpfs "$5"; cp -a . "$5"; cd /
+fallocate --length $(($(stat --file-system --format="%%a * %%S" "$5") - %d)) "$5/filler"; exec "$0" "$@"' '%s' "$@"
+`
 )
 
 // WithSmallDisks gives each named node a private tmpfs as its data directory, which ends with its process.
 // It skips the test on a machine that allows no user namespaces.
 func WithSmallDisks(t testing.TB, nodeNames ...string) func(*Options) {
-	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a tmpfs in a user namespace: %v: %s", err, output)
-	}
+	skipWithoutUserNamespaces(t)
 	launcher, scriptPath := NewLauncher(t, GetExecutable(t)), filepath.Join(t.TempDir(), "small-disk")
 	writeScript(t, scriptPath, fmt.Sprintf(smallDiskScript, smallDiskBytes, GetExecutable(t)))
 	launcher.SetExecutable(scriptPath, nodeNames...)
 	return func(options *Options) { options.Executable = launcher.Path }
+}
+
+// GetCopiedDiskExecutable returns a program for Launcher.SetExecutable. It runs a node on a copy of its data directory,
+// on a disk like those of WithSmallDisks, after FillDisk with freeBytes.
+func GetCopiedDiskExecutable(t testing.TB, freeBytes int) string {
+	skipWithoutUserNamespaces(t)
+	scriptPath := filepath.Join(t.TempDir(), "copied-disk")
+	writeScript(t, scriptPath, fmt.Sprintf(copiedDiskScript, smallDiskBytes, freeBytes, GetExecutable(t)))
+	return scriptPath
+}
+
+func skipWithoutUserNamespaces(t testing.TB) {
+	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a tmpfs in a user namespace: %v: %s", err, output)
+	}
 }
 
 func (c *Cluster) getSmallDiskPath(nodeName string) string {

@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/testcluster"
+)
+
+// The restarts leave only the other site as proof that a dead node has no only copy, and cluster version 1 lacks that proof.
+func TestUpgradeFinishesWithADeadNodeAtEachSite(t *testing.T) {
+	f := startRelease(t, clusterversion.Initial, func(options *testcluster.Options) { options.ReplaceAfter = 3 * time.Second })
+	f.createEnvelopesAtBothSites()
+	f.WaitForRecovery()
+	survivors := []string{"witness", "a1", "a2", "b1", "b2"}
+	f.launcher.SetExecutable(f.current, append(survivors, "a4", "b4")...)
+	f.InjectFaults("kill a3", "kill b3")
+	f.injectFaultOnEach("stop", survivors)
+	f.injectFaultOnEach("start", survivors)
+	for _, site := range []string{"a", "b"} {
+		f.CreateEnvelope(site)
+		_, err := devcluster.AddNode(t.Context(), f.Directory, site)
+		require.NoError(t, err)
+	}
+	var removals errgroup.Group
+	startRemoval := func(node ids.NodeID) {
+		admin, err := nodeadmin.NewClient(f.File)
+		require.NoError(t, err)
+		removals.Go(func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+			defer cancel()
+			return errors.Join(admin.DecommissionNode(ctx, node, true, func(nodeadmin.Progress) {}), devcluster.RemoveNode(ctx, f.Directory, node))
+		})
+		f.WaitUntil(node.String()+" has no shard replica", func() error {
+			if site, err := admin.ListNodes(t.Context(), node.GetSite()); err != nil || site.FindNode(node) != nil && site.FindNode(node).ShardCount > 0 {
+				return errors.Join(err, errors.New("it may have some"))
+			}
+			return nil
+		})
+	}
+	startRemoval(ids.NewNodeID(ids.SiteA, 3))
+	f.waitForStatusText("Cluster version 1; the next awaits b3")
+	startRemoval(ids.NewNodeID(ids.SiteB, 3))
+	require.NoError(t, removals.Wait())
+	f.reloadClusterFile()
+	f.requireCompleteUpgrade()
+}
