@@ -25,6 +25,10 @@ now holds the kernel's boot id, its inode number and the time of its last write,
 | Also drop the exemption for proven disks | Tried: a lone site then needed an operator after most kills, and `TestOldDiskWaitsForTheLateVoter` failed. It matters only if the anchor's file system is rolled back without a reboot, and then only delays the second seal until site b returns. |
 | A second anchor in `/dev/shm` | Shared between users, often small, and never cleaned up after a kill. |
 
+A final counter proves the end of a run, but not that no run followed. An independent tester of grants, a model, restored cold snapshots after both sites had
+run while cut from the witness, and got second signatures (GR3). So rebooted machines also wait while the other site is silent, unless it is declared destroyed
+or most of their own site has kept running: `TestMachinesRestoredToAGracefulStopSignNothingTwice`. A lone site that reboots whole thus needs that site or `site recover`.
+
 An anchor of `fa3a08f` has no stamp, and counts as proven. Otherwise a stopped cluster with an open grant would need an operator after its upgrade.
 
 A takeover by such a group used to drop a purge or a conflicting step that it may have confirmed and forgotten. It now applies the purge, and keeps the step as a fork.
@@ -39,12 +43,13 @@ A site that returns from a power loss waits for the witness, unless the other si
 
 Site a creates an envelope while cut from both others, and starts again without disks and anchors. It was rebuilt unaided, and a repeat made a second envelope.
 
-The observers now tell an empty node whether they heard its last run end. If two nodes have neither that nor an anchor, the bootstrap waits for the disks,
+If two nodes have neither a disk nor an anchor, the bootstrap now waits for the disks,
 `declare-destroyed` or `site recover`, which reports possible loss. A wiped site keeps its anchors, and is rebuilt unaided as before.
+The first fix exempted an observed stop. An independent tester of grants, a model, then started the site again in isolation before replacing it (GR4).
 
 **Cost.** A site that was in sync and burned down needs one of the two commands, as the runbook already told.
 
-**Tests.** `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestReplacedMachinesNeedTheOperatorOnlyAfterAnUnobservedStop`.
+**Tests.** `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestReplacedMachinesNeedTheOperator`.
 
 ## What no rule can fix
 

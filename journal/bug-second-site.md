@@ -11,8 +11,8 @@ The bootstrap marker did not prevent that, because those directories contain it.
 either may have been down during the growth. Under `serafin site recover` one answer suffices. A map that still turns out to be behind a roster [adopts it](bug-rebuild-omits-added-nodes.md).
 
 **Cost.** A new cluster does not start without its witness, unless the operator runs `site recover`. A silent process delays a bootstrap by 3 s.
-If none of the processes that answer has heard of the growth, they have still seen the initial nodes run, which [voids their markers](bug-copied-marker.md). The site grew
-unobserved, so it then waits like any [replaced site](bug-restore-without-evidence.md#an-isolated-site-is-replaced): `TestReinstalledNodesOfASiteThatGrewInIsolationStartNoSecondSite`.
+If none of the processes that answer has heard of the growth, they have still seen the initial nodes run, which [voids their markers](bug-copied-marker.md). The site
+then waits like any [replaced site](bug-restore-without-evidence.md#an-isolated-site-is-replaced): `TestReinstalledNodesOfASiteThatGrewInIsolationStartNoSecondSite`.
 
 **Test.** `TestReinstalledNodesOfAGrownSiteStartNoSecondSite`.
 The tester's script passes.

@@ -40,6 +40,8 @@ type VoterCounts struct {
 	// MayLackLastWrites counts the Compared voters whose whole machines may be copies that lack writes which no observer has seen.
 	// HasLastWrites counts the Compared and Stale voters for which an anchor file or a final counter excludes that.
 	MayLackLastWrites, HasLastWrites int
+	// MayBeRestored counts the voters whose anchor files may be copies. Even a final counter does not exclude a later, unobserved run.
+	MayBeRestored int
 	// Missing voters neither replicate nor have their replica in quarantine. Down counts those of them whose node is down.
 	Missing, Down int
 	// ComparedInQuarantine counts the voters whose quarantined replica comes from a disk with the verdict Compared.
@@ -171,7 +173,9 @@ func (f Findings) isProvenByCounters() bool {
 // The witness cannot distinguish that from a power loss. A lone site resumes unaided only on disks that provably have their last writes.
 func (s *State) mayHaveUnobservedSteps(f Findings) bool {
 	v := f.Voters
-	if v.intersectsQuorums(v.Current) || s.HasSoloGrant && f.Grant == GrantOpen && v.intersectsQuorums(v.HasLastWrites) || s.Recovery.IsPeerDestroyed {
+	isEndKnown := v.intersectsQuorums(v.Current) || s.HasSoloGrant && f.Grant == GrantOpen && v.intersectsQuorums(v.HasLastWrites)
+	mayHaveLaterRun := v.MayBeRestored > 0 && !v.intersectsQuorums(v.Compared-v.MayBeRestored) && !v.IsProvenBySite
+	if isEndKnown && !mayHaveLaterRun || s.Recovery.IsPeerDestroyed {
 		return false
 	}
 	return f.Peer == PeerSilent || f.Peer == PeerReplaceable && !v.intersectsQuorums(v.Compared-v.ComparedByWitness)

@@ -24,8 +24,8 @@ type diskAnchor struct {
 
 	// Tracker.mutex guards the remaining fields.
 	isDiskAbsent bool
-	// isPastUnknown is the result of Tracker.IsPastUnknown.
-	isPastUnknown bool
+	// isPastUnknown is the result of Tracker.IsPastUnknown, and hasPreviousRun that of Tracker.FindPreviousRun.
+	isPastUnknown, hasPreviousRun bool
 	// lostDetachNumbers is replaced and never changed, because announcements share it.
 	lostDetachNumbers map[uint32]uint64
 }
@@ -59,8 +59,8 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 	}
 }
 
-// IsPastUnknown reports whether the node has started with neither a disk nor an anchor, and no process has observed the end of its
-// previous run. If it had one, it may have acknowledged writes in isolation.
+// IsPastUnknown reports whether the node has started with neither a disk nor an anchor.
+// If it has run before, it may have acknowledged writes in isolation.
 func (t *Tracker) IsPastUnknown() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -118,7 +118,6 @@ func (o *Observer) findLastRun(node ids.NodeID) (last *Observation) {
 	for key, disk := range o.disks {
 		if seen := disk.runs[len(disk.runs)-1]; key.node == node && seen.Run > last.GetRun() {
 			last = seen.copyCounters()
-			last.HasEnded = seen.HasEnded
 		}
 	}
 	return last

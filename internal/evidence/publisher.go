@@ -118,7 +118,7 @@ func (t *Tracker) handleReply(node ids.NodeID, published *Observation, reply []b
 
 func (t *Tracker) recordAnswerLocked(l *link, published *Observation, answer *Answer) {
 	l.recordAnswer(answer)
-	t.anchor.isPastUnknown = t.anchor.isPastUnknown && !wasPreviousRunHeardToEnd(t.links.iterateTestimonies)
+	t.anchor.hasPreviousRun = t.anchor.hasPreviousRun || answer.PreviousRun != nil
 	hasChanged := t.history.compareAnswer(answer)
 	if site := l.node.GetSite(); site != t.self.GetSite() && published.CheckedRun == published.Run && len(answer.Observations) > 0 {
 		hasChanged = t.history.markKnown(site) || hasChanged

@@ -138,6 +138,21 @@ func (t *Tracker) GetDiskEvidence(node ids.NodeID) (verdict Verdict, mayLackLast
 	return Unknown, false
 }
 
+// MayBeRestored gives Announcement.MayBeRestored of a node of this site.
+func (t *Tracker) MayBeRestored(node ids.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node == t.self {
+		return t.mayBeRestoredLocked()
+	}
+	found := t.links.findLink(node)
+	return found == nil || found.announcement == nil || found.announcement.MayBeRestored
+}
+
+func (t *Tracker) mayBeRestoredLocked() bool {
+	return !t.history.isChecked() && t.anchor.file.MayBeRestored()
+}
+
 // IsConnected reports whether node is this one, or another of its site that has announced a verdict in its current run.
 func (t *Tracker) IsConnected(node ids.NodeID) bool {
 	t.mutex.Lock()
@@ -158,10 +173,8 @@ func (t *Tracker) IsProvenBySite() bool {
 func (t *Tracker) FindPreviousRun() (isFound, hasWitnessAnswered bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for node, given := range t.links.iterateTestimonies {
-		isFound, hasWitnessAnswered = isFound || given.answer.GetPreviousRun() != nil, hasWitnessAnswered || node == ids.Witness && given.answer != nil
-	}
-	return isFound, hasWitnessAnswered
+	witness := t.links.findLink(ids.Witness)
+	return t.anchor.hasPreviousRun, witness != nil && witness.answer != nil
 }
 
 // IsOldCopy reports whether this run has been Behind another copy of its own disk. A disk that was only unmounted is not.
@@ -255,7 +268,7 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	if _, counter := t.disk.GetDiskCounter(); counter == 0 && t.anchor.isDiskAbsent {
 		verdict = Behind
 	}
-	mayLackLastWrites := !t.history.isChecked() && t.anchor.file.MayBeRestored() && !hasFinalCounters(t.history, t.links.iterateTestimonies)
+	mayLackLastWrites := t.mayBeRestoredLocked() && !hasFinalCounters(t.history, t.links.iterateTestimonies)
 	if verdict == t.verdict && isProvenBySite == t.isProvenBySite && mayLackLastWrites == t.mayLackLastWrites {
 		return false
 	}
@@ -289,6 +302,7 @@ func (t *Tracker) updateLink(node ids.NodeID, applyEvent func(*link)) {
 func (t *Tracker) getAnnouncementLocked() *Announcement {
 	return &Announcement{
 		ProcessId: t.processID, Version: t.version, Verdict: uint32(t.verdict), LostDetachNumbers: t.anchor.lostDetachNumbers, MayLackLastWrites: t.mayLackLastWrites,
+		MayBeRestored: t.mayBeRestoredLocked(),
 	}
 }
 

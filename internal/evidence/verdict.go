@@ -110,14 +110,3 @@ func hasFinalCounters(history *History, testimonies iter.Seq2[ids.NodeID, testim
 	}
 	return history.hasAllAncestors(observations, (*Observation).GetIsFinal)
 }
-
-// wasPreviousRunHeardToEnd reports whether a process in testimonies has observed the end of the node's last run on another disk.
-func wasPreviousRunHeardToEnd(testimonies iter.Seq2[ids.NodeID, testimony]) (hasEnded bool) {
-	var lastRun uint64
-	for _, given := range testimonies {
-		if seen := given.answer.GetPreviousRun(); seen.GetRun() > lastRun || seen.GetRun() == lastRun && seen.GetHasEnded() {
-			lastRun, hasEnded = seen.Run, seen.HasEnded
-		}
-	}
-	return hasEnded
-}

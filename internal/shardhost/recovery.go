@@ -126,11 +126,17 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	recovery := r.host.options.Recovery
 	sources, err := recovery.ListSources(ctx, r.shard)
 	voters := countVoters(status, sources, recovery.Evidence.GetDiskEvidence, r.host.options.Liveness.IsUp)
+	for _, voter := range status.Voters {
+		if slices.Contains(status.Current, voter) && recovery.Evidence.MayBeRestored(voter.Node) {
+			voters.MayBeRestored++
+		}
+	}
+	hasPreviousRun, _ := recovery.Evidence.FindPreviousRun()
 	voters.IsProvenBySite = recovery.Evidence.IsProvenBySite()
 	voters.ComparedInQuarantine = countComparedSources(status, r.group.GetGeneration(), sources)
 	summary, downNodes := summarizeSources(sources)
 	return shard.GroupInspection{
 		Voters: voters, Sources: summary, DownNodes: downNodes,
-		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: recovery.Evidence.IsPastUnknown(),
+		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: hasPreviousRun && recovery.Evidence.IsPastUnknown(),
 	}, err
 }

@@ -49,7 +49,7 @@ func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) 
 			return fmt.Errorf("nodes %v have no usable disk, and for shard %d %s; put their disks back, or run `serafin site recover %s` if those are lost",
 				nodes, shard, level, m.self.GetSite())
 		case level < coverage.LevelDeclared && len(replacedNodes) > 0:
-			return fmt.Errorf("nodes %v have no usable disk and no anchor file, and their stop was not observed, so %s; put their disks back, or run `serafin site recover %s` if those are lost",
+			return fmt.Errorf("nodes %v have no usable disk and no anchor file, so %s; put their disks back, or run `serafin site recover %s` if those are lost",
 				replacedNodes, coverage.LevelDetached, m.self.GetSite())
 		}
 	}

@@ -893,7 +893,7 @@ type NodeState struct {
 	HasQuarantinedRecords bool `protobuf:"varint,31,opt,name=has_quarantined_records,json=hasQuarantinedRecords,proto3" json:"has_quarantined_records,omitempty"`
 	// The version of the file placement in the node's map. It is 0 without a map, and from release 05315de.
 	PlacementVersion uint64 `protobuf:"varint,40,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	// The node has neither a disk nor an anchor file, and no process has observed the end of an earlier run.
+	// The node has neither a disk nor an anchor file.
 	IsPastUnknown bool `protobuf:"varint,50,opt,name=is_past_unknown,json=isPastUnknown,proto3" json:"is_past_unknown,omitempty"`
 	// The node is not admitted yet. Earlier releases never set this.
 	IsStarting    bool `protobuf:"varint,51,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`

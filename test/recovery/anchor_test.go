@@ -91,7 +91,7 @@ func TestDamagedAnchorsBlockNothing(t *testing.T) {
 	f.damageAnchors("a1", os.Remove)
 	f.damageAnchors("a2", flipBitAt(22))
 	f.damageAnchors("a3", func(path string) error { return os.Truncate(path, 20) })
-	f.InjectFaults("start a")
+	f.InjectFaults("start a", "start b")
 	f.requireServed("a")
 }
 

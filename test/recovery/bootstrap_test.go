@@ -115,5 +115,5 @@ func TestReinstalledNodesOfASiteThatGrewInIsolationStartNoSecondSite(t *testing.
 	f.damageAnchors("a[123]", os.Remove)
 	f.InjectFaults("heal")
 	f.injectFaultOnEach("start", initialNodes)
-	f.requireNoSecondBootstrap("their stop was not observed")
+	f.requireNoSecondBootstrap("no usable disk and no anchor file")
 }

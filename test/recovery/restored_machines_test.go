@@ -107,26 +107,20 @@ func TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope(t *testing.T) {
 	f.InjectFaults("kill a", "unmount a")
 	f.damageAnchors("a", os.Remove)
 	f.InjectFaults("heal", "start a")
-	f.waitForStatusText("their stop was not observed")
+	f.waitForStatusText("no usable disk and no anchor file")
 	require.Equal(t, http.StatusServiceUnavailable, f.SendOnce("a", create).Status)
 	f.InjectFaults("remount a", "start a")
 	f.requireCommand("site", "recover", "a")
 	require.Equal(t, first.EnvelopeID, f.WaitForSuccess("a", create).EnvelopeID)
 }
 
-func TestReplacedMachinesNeedTheOperatorOnlyAfterAnUnobservedStop(t *testing.T) {
+func TestReplacedMachinesNeedTheOperator(t *testing.T) {
 	f := startFixture(t)
 	f.createEnvelopesAtBothSites()
 	f.InjectFaults("stop a", "wipe a")
 	f.damageAnchors("a", os.Remove)
 	f.InjectFaults("start a")
-	f.isolateSiteA()
-	require.NotContains(t, f.requireCommand("status"), "steps_lost")
-
-	f.InjectFaults("wipe a")
-	f.damageAnchors("a", os.Remove)
-	f.InjectFaults("heal", "start a")
-	f.waitForStatusText("their stop was not observed")
+	f.waitForStatusText("no usable disk and no anchor file")
 	f.requireCommand("site", "recover", "a")
 	f.waitForStatusText("replaced machines may have accepted envelopes")
 	f.requireRecovery()
@@ -154,4 +148,17 @@ func TestClusterResumesAfterAStaggeredShutdownAndAReboot(t *testing.T) {
 	f.damageAnchors("", func(path string) error { return os.Chmod(path, 0o600) })
 	f.InjectFaults("start witness", "start a", "start b")
 	f.requireRecovery()
+}
+
+func TestMachinesRestoredToAGracefulStopSignNothingTwice(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopesAtBothSites()
+	f.InjectFaults("cut b witness", "stop a", "stop b", "cut a witness")
+	restoreMachines := f.snapshotMachines("a")
+	f.InjectFaults("start a", "start b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.InjectFaults("kill b")
+	restoreMachines()
+	f.InjectFaults("heal", "start a")
+	f.probeEnvelopes(2*witnessSettleTime, envelopeIDs, "a")
 }
