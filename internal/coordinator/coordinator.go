@@ -59,7 +59,11 @@ type Options struct {
 	HasUnmergedReplicas func() bool
 	// IsDiskFull reports whether this node's free space is within its reserve. It is called for every write.
 	IsDiskFull func() bool
-	Witness    *witness.Client
+	// IsSpaceExhausted reports whether this node's shard replicas refuse to store commands.
+	IsSpaceExhausted func() bool
+	// HasSpaceMargin reports whether this node has twice its reserve free.
+	HasSpaceMargin func() bool
+	Witness        *witness.Client
 }
 
 // Coordinator is safe for concurrent use.

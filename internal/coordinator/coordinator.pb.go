@@ -97,9 +97,13 @@ type Summary struct {
 	// The nodes that answer heartbeats, but whose summary timed out. node_count omits them.
 	UnresponsiveNodeCount int32 `protobuf:"varint,61,opt,name=unresponsive_node_count,json=unresponsiveNodeCount,proto3" json:"unresponsive_node_count,omitempty"`
 	// The nodes that answer heartbeats, or a relayed call. Only in the summary of a whole site.
-	LiveNodes     []uint32 `protobuf:"varint,62,rep,packed,name=live_nodes,json=liveNodes,proto3" json:"live_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveNodes []uint32 `protobuf:"varint,62,rep,packed,name=live_nodes,json=liveNodes,proto3" json:"live_nodes,omitempty"`
+	// The full nodes whose shard replicas store nothing. Older programs omit this and the following fields.
+	ExhaustedNodes []uint32 `protobuf:"varint,63,rep,packed,name=exhausted_nodes,json=exhaustedNodes,proto3" json:"exhausted_nodes,omitempty"`
+	// The nodes that have twice their reserve free.
+	SpaceMarginCount int32 `protobuf:"varint,64,opt,name=space_margin_count,json=spaceMarginCount,proto3" json:"space_margin_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -223,6 +227,20 @@ func (x *Summary) GetLiveNodes() []uint32 {
 	return nil
 }
 
+func (x *Summary) GetExhaustedNodes() []uint32 {
+	if x != nil {
+		return x.ExhaustedNodes
+	}
+	return nil
+}
+
+func (x *Summary) GetSpaceMarginCount() int32 {
+	if x != nil {
+		return x.SpaceMarginCount
+	}
+	return 0
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
@@ -230,7 +248,7 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
 	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
-	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xd0\x04\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xa7\x05\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -247,7 +265,9 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\x15has_unmerged_replicas\x18< \x01(\bR\x13hasUnmergedReplicas\x126\n" +
 	"\x17unresponsive_node_count\x18= \x01(\x05R\x15unresponsiveNodeCount\x12\x1d\n" +
 	"\n" +
-	"live_nodes\x18> \x03(\rR\tliveNodesB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"live_nodes\x18> \x03(\rR\tliveNodes\x12'\n" +
+	"\x0fexhausted_nodes\x18? \x03(\rR\x0eexhaustedNodes\x12,\n" +
+	"\x12space_margin_count\x18@ \x01(\x05R\x10spaceMarginCountB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

@@ -15,6 +15,7 @@ import (
 const (
 	fenceCheckInterval = 2 * time.Second
 	fenceCommitTimeout = 5 * time.Second
+	changePollInterval = 100 * time.Millisecond
 )
 
 // RunFenceMonitor fences this site if it blocks writes while the peer is healthy, so that the peer can
@@ -23,8 +24,10 @@ func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
 	c.options.Transport.MarkRecoveryMethod(methodConsentToFence) // A fenced site must be able to refuse.
 	var current fenceAction
 	var startTime time.Time
-	for ctxtime.Sleep(ctx, fenceCheckInterval) == nil {
-		if next := c.chooseFenceAction(); next != current {
+	for isFull := false; waitForChange(ctx, fenceCheckInterval, c.options.IsDiskFull, isFull) == nil; {
+		wasFull := isFull
+		isFull = c.options.IsDiskFull()
+		if next := c.chooseFenceAction(isFull && !wasFull); next != current {
 			current, startTime = next, time.Now()
 		}
 		if current != actionNone && time.Since(startTime) >= current.getDelay() {
@@ -33,14 +36,23 @@ func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
 	}
 }
 
+// waitForChange returns nil once getValue differs from previous, or after timeout.
+func waitForChange(ctx context.Context, timeout time.Duration, getValue func() bool, previous bool) error {
+	for deadline := time.Now().Add(timeout); ; {
+		if err := ctxtime.Sleep(ctx, changePollInterval); err != nil || getValue() != previous || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // chooseFenceAction queries the site only if this node has a reason to: its disk is full, or it is the
 // first live node and the site is fenced for space or has enough nodes down to break a quorum.
-func (c *Coordinator) chooseFenceAction() fenceAction {
+func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	siteMap, self := c.options.SiteMap.GetMap(), c.options.Transport.GetSelf()
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
 	if siteMap.GetSiteMode() == service.ModeFenced {
-		if isFirstLiveNode && siteMap.IsFencedForSpace() && !isOutOfSpace(siteMap.GetFilePlacement(), c.collectSiteSummary(false)) {
+		if isFirstLiveNode && siteMap.IsFencedForSpace() && !c.lacksSpace(siteMap, c.collectSiteSummary(false)) {
 			return actionResume
 		}
 		return actionNone
@@ -55,11 +67,17 @@ func (c *Coordinator) chooseFenceAction() fenceAction {
 	switch {
 	case mayLackQuorums && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
-	case isFirstFullNode && isOutOfSpace(siteMap.GetFilePlacement(), local) && shouldFenceForSpace(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
-		return actionFenceForSpace
+	case (isFirstFullNode || hasBecomeFull) && c.lacksSpace(siteMap, local):
+		// Without a delay, the heartbeats may not have noticed yet that the witness has failed.
+		peer := c.requestPeerSummary(&SummaryRequest{ProbesWitness: true})
+		return chooseSpaceAction(local, peer, c.options.ShardCount, len(siteMap.GetNodes()), peerMemberCount)
 	default:
 		return actionNone
 	}
+}
+
+func (c *Coordinator) lacksSpace(siteMap *sitemap.Map, local *Summary) bool {
+	return isOutOfSpace(siteMap.GetFilePlacement(), local) || hasExhaustedShards(siteMap.GetShardNodes, local, c.options.ShardCount)
 }
 
 func (c *Coordinator) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
 )
 
@@ -24,15 +25,20 @@ const (
 	actionNone fenceAction = iota
 	actionFenceForQuorums
 	actionFenceForSpace
+	actionFenceForSpaceImmediately
 	actionResume
 )
 
 // getDelay returns how long the reason for the action must have lasted.
 func (a fenceAction) getDelay() time.Duration {
-	if a == actionFenceForQuorums {
+	switch a {
+	case actionFenceForQuorums:
 		return quorumFenceDelay
+	case actionFenceForSpaceImmediately:
+		return 0
+	default:
+		return spaceFenceDelay
 	}
-	return spaceFenceDelay
 }
 
 func hasAllShards(site *Summary, shardCount int) bool {
@@ -86,20 +92,56 @@ func hasPeerCaughtUp(local, peer *Summary) bool {
 // suffices: the first of its files that the peer ships blocks that shard's log at the gate.
 func isOutOfSpace(files *placement.Files, site *Summary) bool {
 	return slices.ContainsFunc(files.Groups, func(group placement.FileGroup) bool {
-		fullCount, writableCount := 0, 0
-		for _, node := range group.Nodes {
-			if slices.Contains(site.FullNodes, uint32(node)) {
-				fullCount++
-			} else if slices.Contains(site.LiveNodes, uint32(node)) {
-				writableCount++
-			}
-		}
-		return fullCount > 0 && writableCount < min(fileWriteQuorum, len(group.Nodes))
+		return lacksWriteQuorum(group.Nodes, min(fileWriteQuorum, len(group.Nodes)), site.LiveNodes, site.FullNodes)
 	})
+}
+
+// hasExhaustedShards reports whether exhausted disks leave more than one shard in fenceShardDivisor without a quorum. Such
+// a shard may still have a leader, and unlike a file group it cannot move to other nodes.
+func hasExhaustedShards(getShardNodes func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
+	blockedCount := 0
+	for index := range shardCount {
+		// A moving shard also lists replicas that do not vote yet, so it too tolerates only one failure.
+		if nodes := getShardNodes(ids.Shard(index)); lacksWriteQuorum(nodes, len(nodes)-1, site.LiveNodes, site.ExhaustedNodes) {
+			blockedCount++
+		}
+	}
+	return blockedCount*fenceShardDivisor > shardCount
+}
+
+// lacksWriteQuorum is false if no node of group is in fullNodes.
+func lacksWriteQuorum(group []ids.NodeID, quorum int, liveNodes, fullNodes []uint32) bool {
+	fullCount, writableCount := 0, 0
+	for _, node := range group {
+		if slices.Contains(fullNodes, uint32(node)) {
+			fullCount++
+		} else if slices.Contains(liveNodes, uint32(node)) {
+			writableCount++
+		}
+	}
+	return fullCount > 0 && writableCount < quorum
+}
+
+// hasSpaceMargin reports whether each group of a site has a quorum of nodes that are not about to fill. site may be nil.
+func hasSpaceMargin(site *Summary, memberCount int) bool {
+	return memberCount-int(site.GetSpaceMarginCount()) < fileWriteQuorum
 }
 
 // shouldFenceForSpace decides for a site that is out of space. A fence stops purges and cleanup at both sites,
 // so the peer must have space.
 func shouldFenceForSpace(local, peer *Summary, shardCount, peerMemberCount int) bool {
-	return canTakeOver(peer, shardCount, peerMemberCount) && len(peer.FullNodes) == 0 && hasAllShards(local, shardCount) && hasPeerCaughtUp(local, peer)
+	return canTakeOver(peer, shardCount, peerMemberCount) && (len(peer.FullNodes) == 0 || hasSpaceMargin(peer, peerMemberCount)) && hasPeerCaughtUp(local, peer)
+}
+
+// chooseSpaceAction decides for a site that is out of space. The fence is delayed while the peer may fill too,
+// or while the return of a node that is down could make it unnecessary.
+func chooseSpaceAction(local, peer *Summary, shardCount, memberCount, peerMemberCount int) fenceAction {
+	switch {
+	case !shouldFenceForSpace(local, peer, shardCount, peerMemberCount):
+		return actionNone
+	case len(local.LiveNodes) == memberCount && hasSpaceMargin(peer, peerMemberCount):
+		return actionFenceForSpaceImmediately
+	default:
+		return actionFenceForSpace
+	}
 }

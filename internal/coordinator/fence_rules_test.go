@@ -62,6 +62,41 @@ func TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards(t *testing.T) {
+	getShardNodes := func(index ids.Shard) []ids.NodeID {
+		if index == 0 {
+			return []ids.NodeID{1, 2, 3}
+		}
+		return []ids.NodeID{3, 4, 5}
+	}
+	site := &Summary{LiveNodes: []uint32{2, 3, 4, 5}, FullNodes: []uint32{3}}
+	require.False(t, hasExhaustedShards(getShardNodes, site, 9), "node 3 still stores records")
+	site.ExhaustedNodes = site.FullNodes
+	require.True(t, hasExhaustedShards(getShardNodes, site, 9))
+	require.False(t, hasExhaustedShards(getShardNodes, site, 10), "only a tenth of the shards")
+	site.LiveNodes = append(site.LiveNodes, 1)
+	require.False(t, hasExhaustedShards(getShardNodes, site, 9))
+}
+
+func TestFenceForSpaceIsImmediateOnlyIfNoDelayCouldAvoidIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(local, peer *Summary)
+		expected fenceAction
+	}{
+		"two nodes are full":         {func(_, _ *Summary) {}, actionFenceForSpaceImmediately},
+		"one peer node is full":      {func(_, peer *Summary) { peer.FullNodes, peer.SpaceMarginCount = []uint32{1}, 2 }, actionFenceForSpaceImmediately},
+		"the peer is about to fill":  {func(_, peer *Summary) { peer.SpaceMarginCount = 1 }, actionFenceForSpace},
+		"the peer has begun to fill": {func(_, peer *Summary) { peer.FullNodes, peer.SpaceMarginCount = []uint32{1}, 1 }, actionNone},
+		"a shard's leader is down":   {func(local, _ *Summary) { local.LiveNodes, local.Shards = []uint32{1, 2}, nil }, actionFenceForSpace},
+	} {
+		shards := []*shard.Summary{{Header: &shard.Header{Protocol: &crosssite.State{}}}}
+		local := &Summary{Shards: shards, LiveNodes: []uint32{1, 2, 3}, FullNodes: []uint32{1, 2}}
+		peer := &Summary{Shards: shards, NodeCount: 3, WitnessReachableCount: 3, SpaceMarginCount: 3}
+		test.change(local, peer)
+		require.Equal(t, test.expected, chooseSpaceAction(local, peer, 1, 3, 3), name)
+	}
+}
+
 func TestDrainNeedsAPeerThatCanTakeOver(t *testing.T) {
 	require.Empty(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 2}, 3))
 	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 3}, 3), "witness")

@@ -9,6 +9,8 @@ import (
 func (s *Summary) addSummary(other *Summary) {
 	s.Shards = append(s.Shards, other.Shards...)
 	s.FullNodes = append(s.FullNodes, other.FullNodes...)
+	s.ExhaustedNodes = append(s.ExhaustedNodes, other.ExhaustedNodes...)
+	s.SpaceMarginCount += other.SpaceMarginCount
 	s.NodeCount += other.NodeCount
 	s.WitnessReachableCount += other.WitnessReachableCount
 	s.IsWitnessRecovering = s.IsWitnessRecovering || other.IsWitnessRecovering

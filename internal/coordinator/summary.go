@@ -177,6 +177,12 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	if c.options.IsDiskFull() {
 		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
 	}
+	if c.options.IsSpaceExhausted() {
+		summary.ExhaustedNodes = summary.FullNodes
+	}
+	if c.options.HasSpaceMargin() {
+		summary.SpaceMarginCount = 1
+	}
 	summary.SetLostFiles(c.options.Files.Losses.ListLostFiles())
 	if request.IncludesRepair {
 		stats := c.options.Files.GetStats()

@@ -352,6 +352,8 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
 		HasUnmergedReplicas: func() bool { return n.merge.GetInventory().UnmergedCount > 0 },
 		IsDiskFull:          n.newSpaceCheck(pack.SpaceInReserve),
+		IsSpaceExhausted:    n.newSpaceCheck(pack.SpaceExhausted),
+		HasSpaceMargin:      n.packs.HasSpaceMargin,
 	})
 	n.coordinator.Store(store)
 	go store.RunFenceMonitor(ctx)

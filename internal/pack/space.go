@@ -52,6 +52,12 @@ func (s *Store) RunChargedWrite(byteCount int, write func() error) error {
 	return write()
 }
 
+// HasSpaceMargin reports whether twice the reserve is free.
+func (s *Store) HasSpaceMargin() bool {
+	space := s.disk.readSpace()
+	return space.availableBytes >= 2*space.reserveBytes
+}
+
 // SpaceLevel says how much of the reserve is used. Each level includes the restrictions of the lower ones.
 type SpaceLevel int32
 

@@ -97,10 +97,56 @@ func TestOneFullNodeStopsNeitherItselfNorAShard(t *testing.T) {
 }
 
 func TestTwoFullNodesFailNoWriteAtTheOtherSite(t *testing.T) {
-	knownbug.ExpectFailure(t, "K36")
 	c := startSmallDiskCluster(t, "a1", "a2")
 	c.FillDisk("a1", testcluster.SmallDiskReserveBytes-1<<20)
 	c.FillDisk("a2", testcluster.SmallDiskReserveBytes-1<<20)
 	c.document = client.NewFile("document.pdf", []byte(rand.Text()))
 	require.NoError(t, c.createLargeEnvelopes(t, c.b, 1))
+}
+
+func (c *smallDiskCluster) waitForMode(expected client.SiteMode) {
+	c.WaitForStatus("a", "is "+string(expected), func(status client.SiteStatus) bool { return status.Mode == expected })
+}
+
+// createWithNewDocument sends one create to site b, with a file that neither site has.
+func (c *smallDiskCluster) createWithNewDocument(t *testing.T) error {
+	c.document = client.NewFile("document.pdf", []byte(rand.Text()))
+	return c.createLargeEnvelopes(t, c.b, 1)
+}
+
+func TestSiteWithAnExhaustedAndADeadNodeFencesItselfUntilThereIsSpace(t *testing.T) {
+	c := startSmallDiskCluster(t, "a3")
+	c.FillDisk("a3", testcluster.SmallDiskReserveBytes/5)
+	c.ApplyFaults("kill a1")
+	c.waitForMode(client.ModeFenced)
+	c.WaitUntil("site b accepts a create", func() error { return c.createWithNewDocument(t) })
+	c.RemoveFiller("a3")
+	c.waitForMode(client.ModeActive)
+	c.WaitForState("a", client.StateInSync)
+}
+
+func TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode(t *testing.T) {
+	fullNodes := []string{"b1", "a1", "a2"}
+	c := startSmallDiskCluster(t, fullNodes...)
+	for _, name := range fullNodes {
+		c.FillDisk(name, testcluster.SmallDiskReserveBytes-1<<20)
+	}
+	c.waitForMode(client.ModeFenced)
+	c.document = client.NewFile("document.pdf", []byte(rand.Text()))
+	require.NoError(t, c.createLargeEnvelopes(t, c.NewSiteClient("b"), 1))
+}
+
+func TestTwoFullNodesStopNoCreateWithoutTheWitness(t *testing.T) {
+	knownbug.ExpectFailure(t, "K36")
+	const attemptCount = 4 // These outlast the delay of a fence.
+	c := startSmallDiskCluster(t, "a1", "a2")
+	c.ApplyFaults("kill witness")
+	c.WaitForStatus("b", "has lost the witness", func(status client.SiteStatus) bool { return !status.WitnessReachable })
+	c.FillDisk("a1", testcluster.SmallDiskReserveBytes-1<<20)
+	c.FillDisk("a2", testcluster.SmallDiskReserveBytes-1<<20)
+	err := c.createWithNewDocument(t)
+	for attempt := 1; err != nil && attempt < attemptCount; attempt++ {
+		err = c.createWithNewDocument(t)
+	}
+	require.NoError(t, err)
 }
