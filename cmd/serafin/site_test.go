@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -100,6 +101,15 @@ func TestSiteDrainDoesNotTrustItsFirstStatus(t *testing.T) {
 	output, err := runSiteCommand(t, "drain", "b", "--cluster", startFakeSites(t, drained, obstructed, drained).clusterPath)
 	require.NoError(t, err)
 	require.Contains(t, output, obstructed.TakeoverObstacle)
+}
+
+func TestSiteDrainFailsOnAnObstacleBeforeTheHandoff(t *testing.T) {
+	const obstructedPollCount = 80 // These take at least 20 s.
+	obstructed := client.SiteStatus{Mode: client.ModeDraining, State: client.StateAlone, ShardsTotal: 4, TakeoverObstacle: "no peer"}
+	drained := client.SiteStatus{Mode: client.ModeDraining, State: client.StateInSync, ShardsTotal: 4, ShardsHandedOff: 4}
+	statuses := append(slices.Repeat([]client.SiteStatus{obstructed}, obstructedPollCount), drained)
+	_, err := runSiteCommand(t, "drain", "b", "--cluster", startFakeSites(t, statuses...).clusterPath)
+	require.ErrorContains(t, err, obstructed.TakeoverObstacle)
 }
 
 func TestSiteFenceAndResume(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -77,6 +78,7 @@ type Coordinator struct {
 	fanOuts, fanOutCalls fairQueue
 	recordPager          recordPager
 	rejoin               rejoinGuard
+	isDrainOverridden    atomic.Bool
 	references           *referenceBatcher
 }
 

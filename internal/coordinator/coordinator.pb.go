@@ -102,8 +102,11 @@ type Summary struct {
 	ExhaustedNodes []uint32 `protobuf:"varint,63,rep,packed,name=exhausted_nodes,json=exhaustedNodes,proto3" json:"exhausted_nodes,omitempty"`
 	// The nodes that have twice their reserve free.
 	SpaceMarginCount int32 `protobuf:"varint,64,opt,name=space_margin_count,json=spaceMarginCount,proto3" json:"space_margin_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	DrainingCount    int32 `protobuf:"varint,65,opt,name=draining_count,json=drainingCount,proto3" json:"draining_count,omitempty"`
+	// The nodes that are draining or cannot serve.
+	UnreadyCount  int32 `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -241,6 +244,20 @@ func (x *Summary) GetSpaceMarginCount() int32 {
 	return 0
 }
 
+func (x *Summary) GetDrainingCount() int32 {
+	if x != nil {
+		return x.DrainingCount
+	}
+	return 0
+}
+
+func (x *Summary) GetUnreadyCount() int32 {
+	if x != nil {
+		return x.UnreadyCount
+	}
+	return 0
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
@@ -248,7 +265,7 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
 	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
-	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xa7\x05\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xf3\x05\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -267,7 +284,9 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"live_nodes\x18> \x03(\rR\tliveNodes\x12'\n" +
 	"\x0fexhausted_nodes\x18? \x03(\rR\x0eexhaustedNodes\x12,\n" +
-	"\x12space_margin_count\x18@ \x01(\x05R\x10spaceMarginCountB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\x12space_margin_count\x18@ \x01(\x05R\x10spaceMarginCount\x12%\n" +
+	"\x0edraining_count\x18A \x01(\x05R\rdrainingCount\x12#\n" +
+	"\runready_count\x18B \x01(\x05R\funreadyCountB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once

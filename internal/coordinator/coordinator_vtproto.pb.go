@@ -103,6 +103,20 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadyCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.DrainingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainingCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SpaceMarginCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpaceMarginCount))
 		i--
@@ -362,6 +376,12 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.SpaceMarginCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpaceMarginCount))
+	}
+	if m.DrainingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainingCount))
+	}
+	if m.UnreadyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -980,6 +1000,44 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpaceMarginCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainingCount", wireType)
+			}
+			m.DrainingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainingCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyCount", wireType)
+			}
+			m.UnreadyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadyCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,6 +28,11 @@ func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) er
 	if mode == service.ModeFenced {
 		return c.fenceAllNodes(ctx)
 	}
+	if mode == service.ModeDraining && !c.isDraining() && !c.isFenced() {
+		if err := c.checkPeerNotDraining(); err != nil {
+			return err
+		}
+	}
 	return c.options.SiteMap.SetSiteMode(ctx, mode)
 }
 

@@ -11,6 +11,8 @@ func (s *Summary) addSummary(other *Summary) {
 	s.FullNodes = append(s.FullNodes, other.FullNodes...)
 	s.ExhaustedNodes = append(s.ExhaustedNodes, other.ExhaustedNodes...)
 	s.SpaceMarginCount += other.SpaceMarginCount
+	s.DrainingCount += other.DrainingCount
+	s.UnreadyCount += other.UnreadyCount
 	s.NodeCount += other.NodeCount
 	s.WitnessReachableCount += other.WitnessReachableCount
 	s.IsWitnessRecovering = s.IsWitnessRecovering || other.IsWitnessRecovering

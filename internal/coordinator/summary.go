@@ -32,7 +32,7 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 	shared, _, _ := c.statusCalls.Do("", func() (any, error) {
 		var local, peer *Summary
 		var queries sync.WaitGroup
-		probesWitness := c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining
+		probesWitness := c.isDraining()
 		queries.Go(func() {
 			c.waitForStalledNodes()
 			local = c.collectStatusSummary(true)
@@ -51,6 +51,9 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 		}
 		if status.Mode == service.ModeDraining {
 			status.TakeoverObstacle = findTakeoverObstacle(peer, len(c.options.GetPeerNodes()))
+			if peer.isDraining() {
+				status.TakeoverObstacle = "the other site is draining too; run 'serafin site resume' for one of them"
+			}
 			if status.TakeoverObstacle == "" && !probesWitness {
 				status.TakeoverObstacle = "the other site has not called the witness since the drain began"
 			}
@@ -76,7 +79,7 @@ func (c *Coordinator) waitForStalledNodes() {
 
 // CheckReadiness implements service.Store.
 func (c *Coordinator) CheckReadiness() error {
-	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining {
+	if c.isDraining() && !c.isDrainOverridden.Load() {
 		return problem.Unavailablef(problem.ReasonDraining, "site %s is draining", c.site)
 	}
 	if count := c.options.SiteMap.CountUnverifiedReplicas(); count > 0 {
@@ -182,6 +185,11 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	}
 	if c.options.HasSpaceMargin() {
 		summary.SpaceMarginCount = 1
+	}
+	if c.isDraining() {
+		summary.DrainingCount, summary.UnreadyCount = 1, 1
+	} else if c.CheckReadiness() != nil {
+		summary.UnreadyCount = 1
 	}
 	summary.SetLostFiles(c.options.Files.Losses.ListLostFiles())
 	if request.IncludesRepair {

@@ -357,6 +357,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	})
 	n.coordinator.Store(store)
 	go store.RunFenceMonitor(ctx)
+	go store.RunDrainMonitor(ctx)
 	n.startFileComparison(store.GetFileRecords())
 	n.stopStartupAPI()
 	listener, err := n.apiSocket.takeListener()

@@ -165,7 +165,7 @@ type SiteMode string
 const (
 	// ModeActive is the default.
 	ModeActive SiteMode = "active"
-	// ModeDraining moves homes to the other site and fails readiness checks. Requests are still served.
+	// ModeDraining moves homes to the other site and fails readiness checks while that site passes them. Requests are still served.
 	ModeDraining SiteMode = "draining"
 	// ModeFenced stops all traffic to the other site and the witness, and refuses requests.
 	ModeFenced SiteMode = "fenced"

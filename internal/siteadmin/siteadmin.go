@@ -67,9 +67,9 @@ func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
 		switch {
 		case isSafe && wasSafe:
 			return nil
-		case !isDrained(status):
+		case status.TakeoverObstacle == "":
 			obstacleStartTime = time.Now()
-		case !isSafe && time.Since(obstacleStartTime) > takeoverObstacleTimeout:
+		case time.Since(obstacleStartTime) > takeoverObstacleTimeout:
 			return errors.New(status.TakeoverObstacle)
 		}
 		wasSafe = isSafe
