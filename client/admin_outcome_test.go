@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/commanddeadline"
 )
 
 func TestLaterAttemptDoesNotHideUnknownOutcomeOfCommand(t *testing.T) {
@@ -28,4 +30,17 @@ func TestLaterAttemptDoesNotHideUnknownOutcomeOfCommand(t *testing.T) {
 	var problem *Problem
 	require.ErrorAs(t, newTestClient(t, Options{}, []string{a1.URL}).SetSiteMode(ctx, "a", ModeDraining), &problem)
 	require.Equal(t, reasonOutcomeUnknown, problem.Reason)
+}
+
+func TestRefusalAfterTheDeadlineRequestIsDefinite(t *testing.T) {
+	a1 := startNode(t, func(_ int, writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(commanddeadline.HeaderName) == commanddeadline.RequestValue {
+			writer.Header().Set(commanddeadline.HeaderName, "2030-01-01T00:00:00Z")
+			return
+		}
+		writeProblem(writer, http.StatusConflict, CodeInvalidTransition)
+	})
+	err := newTestClient(t, Options{}, []string{a1.URL}).SetSiteMode(t.Context(), "a", ModeDraining)
+	require.True(t, HasCode(err, CodeInvalidTransition), err)
+	require.NotErrorAs(t, err, new(*WriteError))
 }

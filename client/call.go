@@ -120,7 +120,10 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	}()
 	var response *http.Response
 	if call.isAdminWrite() {
-		response, err = commanddeadline.SendRequest(parent, request, c.transport.RoundTrip)
+		response, err = commanddeadline.SendRequest(parent, request, func(request *http.Request) (*http.Response, error) {
+			watchdog.connection.resetConnection() // The command is no replay of the request for its deadline.
+			return c.transport.RoundTrip(request)
+		})
 	} else {
 		response, err = c.sendRequest(request, stream != nil)
 	}

@@ -33,6 +33,12 @@ func (o *connectionObserver) newTrace() *httptrace.ClientTrace {
 	}
 }
 
+// resetConnection precedes a request if the attempt has had no effect so far.
+func (o *connectionObserver) resetConnection() {
+	o.connection.Store(nil)
+	o.isReplayed.Store(false)
+}
+
 // mayHaveSentRequest is false only if the transport has asked for a connection and got none.
 func (o *connectionObserver) mayHaveSentRequest() bool {
 	return !o.isRequested.Load() || o.connection.Load() != nil

@@ -18,4 +18,27 @@
 
 **Cost.** A full node fails `/readyz`. A shard with two replicas under a quarter of the reserve takes no write and cannot move until a disk is enlarged. Up to one `statfs` per millisecond, and a lock per command; not measured.
 
-**Still open.** Two full nodes stall writes at both sites until their site has fenced itself, about 10 s. Without the witness, or with a full disk at the other site, that lasts until there is space. The answer is 503 `timeout`, not a quick refusal. `TestTwoFullNodesFailNoWriteAtTheOtherSite` shows it. No fix was tried. The docs said that it takes all or most disks, and now say two.
+## Two full nodes stall writes at both sites
+
+**How it showed.** Writes got 503 `timeout` for about 10 s, until the site fenced itself. With one full disk at the other site, or without the witness, they failed until there was space.
+
+**Cause.** The fence monitor looked every 2 s and then waited 6 s. Any full disk of the peer forbade the fence, although the peer can write with one.
+
+**Fix.** A node judges its site within 100 ms of becoming full. The fence has no delay if all of the site's nodes run and all but one of the peer's have twice their reserve free.
+That margin also allows the fence with one full disk at the peer. The peer calls the witness first, since its heartbeats may not have noticed a failure yet.
+
+**Not chosen.** No delay in any case. Sites with equal disks fill within seconds of each other, and a fence would then end the purges and cleanup that could free space.
+
+**Tests.** `TestTwoFullNodesFailNoWriteAtTheOtherSite` (a create without retries, sent as the disks fill) and `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode` fail without the fix, and passed ten times each.
+`TestFenceForSpaceIsImmediateOnlyIfNoDelayCouldAvoidIt` covers the rule.
+
+**Cost.** Two disks that enter their reserves for only a moment, as in a compaction, can now cost about 10 s of `single_site`. One `statfs` per node every 100 ms.
+
+**Still open.**
+
+- Without the witness, writes fail until there is space or the witness returns. `TestTwoFullNodesStopNoCreateWithoutTheWitness` shows it. A build that fences without the witness was tried:
+  3 of 3 creates succeeded in place of 0, but 0 of 4 reads of open envelopes in place of 4, because the peer gets no grant. That is worse, so it was dropped.
+  A fix needs the full site to grant its homes to the peer itself, which changes the protocol and has not been modeled.
+- The stall of about 10 s remains while a node of the full site is down or the peer is nearly full. If both sites fill, writes fail until there is space.
+- A file that exceeds what two nodes have free outside their reserves gets 503 at the other site, and causes no fence. Other creates succeeded in that state (one run).
+- These answers are 503 `timeout`, not a quick refusal.

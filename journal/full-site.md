@@ -22,6 +22,8 @@ machines writes stopped at both sites for as long as the disks were full (`real-
 - Only full nodes query their site, so a healthy cluster sends nothing.
 - The site resumes by itself in its previous mode, unless an operator has set a mode meanwhile.
 
+[K36](bug-records-ignore-reserve.md) and [RB2](bug-full-and-dead-node.md) have since changed the conditions and the delay.
+
 ## Measurement
 
 Two runs on a shared machine at 100 actions/s with retries. Site a's data directories were on a tmpfs, which `fallocate` filled into the reserve for 19 and 18 s.

@@ -224,6 +224,7 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(nodeadmin.Pr
 			command.PrintErrln("If a node that is down may have the only copies of files, the removal waits until it returns or the other site has supplied them. " +
 				"If neither can happen, give them up with `serafin node decommission --confirm-data-loss NAME` for each lost node. " +
 				"A shard that has lost its majority is rebuilt from the other site. If that may lack steps, the shard waits for its nodes or for `serafin site recover`. " +
+				"A shard with a replica that is down and one on a full disk cannot move: free space on the nodes that `serafin status` names under disk_nearly_full. " +
 				"A fenced site needs `serafin site resume` before it can fetch anything.")
 		}
 		previous = progress
