@@ -60,11 +60,7 @@ type Options struct {
 	HasUnmergedReplicas func() bool
 	// IsDiskFull reports whether this node's free space is within its reserve. It is called for every write.
 	IsDiskFull func() bool
-	// IsSpaceExhausted reports whether this node's shard replicas refuse to store commands.
-	IsSpaceExhausted func() bool
-	// HasSpaceMargin reports whether this node has twice its reserve free.
-	HasSpaceMargin func() bool
-	Witness        *witness.Client
+	Witness    *witness.Client
 }
 
 // Coordinator is safe for concurrent use.

@@ -16,8 +16,8 @@ func (c *Coordinator) isDraining() bool {
 	return c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining
 }
 
-// RunDrainMonitor lets a node of a draining site pass its readiness check while the peer site has no ready node. It returns when ctx ends.
-func (c *Coordinator) RunDrainMonitor(ctx context.Context) {
+// runDrainMonitor lets a node of a draining site pass its readiness check while the peer site has no ready node. It returns when ctx ends.
+func (c *Coordinator) runDrainMonitor(ctx context.Context) {
 	for isGone := false; waitForChange(ctx, drainCheckInterval, c.options.Liveness.IsPeerSiteGone, isGone) == nil; {
 		isGone = c.options.Liveness.IsPeerSiteGone()
 		if isOverridden := c.isDraining() && c.isPeerUnready(ctx); isOverridden != c.isDrainOverridden.Swap(isOverridden) {

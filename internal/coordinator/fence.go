@@ -19,9 +19,10 @@ const (
 )
 
 // RunFenceMonitor fences this site if it blocks writes while the peer is healthy, so that the peer can
-// take over. It resumes a site that has space again. It returns when ctx ends.
+// take over. It resumes a site that has space again, and runs runDrainMonitor. It returns when ctx ends.
 func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
 	c.options.Transport.MarkRecoveryMethod(methodConsentToFence) // A fenced site must be able to refuse.
+	go c.runDrainMonitor(ctx)
 	var current fenceAction
 	var startTime time.Time
 	for isFull := false; waitForChange(ctx, fenceCheckInterval, c.options.IsDiskFull, isFull) == nil; {

@@ -180,10 +180,10 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	if c.options.IsDiskFull() {
 		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
 	}
-	if c.options.IsSpaceExhausted() {
+	if c.options.Files.IsSpaceExhausted() {
 		summary.ExhaustedNodes = summary.FullNodes
 	}
-	if c.options.HasSpaceMargin() {
+	if c.options.Files.HasSpaceMargin() {
 		summary.SpaceMarginCount = 1
 	}
 	if c.isDraining() {

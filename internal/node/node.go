@@ -352,12 +352,9 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness,
 		HasUnmergedReplicas: func() bool { return n.merge.GetInventory().UnmergedCount > 0 },
 		IsDiskFull:          n.newSpaceCheck(pack.SpaceInReserve),
-		IsSpaceExhausted:    n.newSpaceCheck(pack.SpaceExhausted),
-		HasSpaceMargin:      n.packs.HasSpaceMargin,
 	})
 	n.coordinator.Store(store)
 	go store.RunFenceMonitor(ctx)
-	go store.RunDrainMonitor(ctx)
 	n.startFileComparison(store.GetFileRecords())
 	n.stopStartupAPI()
 	listener, err := n.apiSocket.takeListener()
