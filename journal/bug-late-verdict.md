@@ -10,4 +10,8 @@ It now runs every 2 s. `TestVerdictNeedsOnlyMostOfPeerSiteToFail` demands 4 s of
 The faults of a seed have changed since, and the 4.3 s were [probably a documented exception](random-fault-check.md). But `no_hang` skips the times in which the recorder itself
 stalls, and other runs on that machine did abandon uploads after 6 s. No timer can answer in a process that is not scheduled, so that limit stays.
 
+**Open: silences on saturated cores.** With a cluster on four shared cores, at over three times their capacity, reads took up to 12 s, which includes up to 6 s of the generator's lag.
+A request's timer starts when the node reads it. `TestSchedulingDelayCountsTowardsRequestTimeout` shows that with a pause of 1.5 s, and is expected to fail.
+The kernel's arrival time could backdate the timer. That was not tried: it cannot cover a node that is not scheduled when the timer is due, and it would turn late successes into 503.
+
 **Unchanged:** the withdrawal of a verdict can take 2.6 s in the simulation of a network that never ends a dial.

@@ -13,5 +13,4 @@ the same order, so the rejection was permanent. A run with a kill in place of th
 
 **Cost.** A stop takes up to 1 s longer. A write that is open for longer is still ambiguous, which is safe.
 
-**The other parts of K38 are not fixed:** shards without a leader for 4 to 7 s during a move on saturated cores, and `under_replicated` for 50 s after a total power loss.
-Neither case was rerun. At a load average of 700 a repair after another fault had not ended within 60 s. Both depend on the machine's speed, so no test shows them.
+The other parts of K38 have [their own entry](bug-snapshots-block-writes.md).

@@ -39,6 +39,10 @@ type snapshotReceiver struct {
 	mutex     sync.Mutex
 	transfers map[uint64]incomingTransfer
 	isClosed  bool
+
+	// installMutex serializes the installations. lastFlush is closed once the DB has flushed the last one, and is nil before the first.
+	installMutex sync.Mutex
+	lastFlush    <-chan struct{}
 }
 
 func newSnapshotReceiver(host *Host) (*snapshotReceiver, error) {
@@ -114,7 +118,7 @@ func (r *snapshotReceiver) startTransferLocked(first chunkCall) error {
 	r.transfers[id] = transfer
 	r.goroutines.Go(func() {
 		staged := newStagedSnapshot(group, first)
-		if err := receiveChunks(staged, transfer.calls); err != nil {
+		if err := r.receiveChunks(staged, transfer.calls); err != nil {
 			slog.Info("incoming snapshot was discarded", "group", group.id, "error", err)
 		}
 		staged.removeFiles()
@@ -128,7 +132,7 @@ func (r *snapshotReceiver) startTransferLocked(first chunkCall) error {
 	return nil
 }
 
-func receiveChunks(staged *stagedSnapshot, calls <-chan chunkCall) error {
+func (r *snapshotReceiver) receiveChunks(staged *stagedSnapshot, calls <-chan chunkCall) error {
 	for sequence := uint64(0); ; sequence++ {
 		var call chunkCall
 		select {
@@ -138,7 +142,7 @@ func receiveChunks(staged *stagedSnapshot, calls <-chan chunkCall) error {
 		if call.chunk == nil {
 			return fmt.Errorf("the transfer was replaced, closed or timed out before chunk %d", sequence)
 		}
-		if err := receiveChunk(staged, call.chunk, sequence); err != nil {
+		if err := r.receiveChunk(staged, call.chunk, sequence); err != nil {
 			call.request.Fail(err)
 			return err
 		}
@@ -148,7 +152,7 @@ func receiveChunks(staged *stagedSnapshot, calls <-chan chunkCall) error {
 	}
 }
 
-func receiveChunk(staged *stagedSnapshot, chunk *SnapshotChunk, expectedSequence uint64) error {
+func (r *snapshotReceiver) receiveChunk(staged *stagedSnapshot, chunk *SnapshotChunk, expectedSequence uint64) error {
 	if chunk.Sequence != expectedSequence || len(chunk.Keys) != len(chunk.Values) {
 		return fmt.Errorf("expected snapshot chunk %d, got chunk %d with %d keys and %d values",
 			expectedSequence, chunk.Sequence, len(chunk.Keys), len(chunk.Values))
@@ -168,10 +172,29 @@ func receiveChunk(staged *stagedSnapshot, chunk *SnapshotChunk, expectedSequence
 	if err := staged.finishTable(); err != nil {
 		return err
 	}
+	return r.offerAfterFlush(staged)
+}
+
+// offerAfterFlush keeps installations from filling the DB's queue of memtables. An ingestion that finds
+// the queue full waits for a flush, and blocks the writes of all groups meanwhile.
+func (r *snapshotReceiver) offerAfterFlush(staged *stagedSnapshot) error {
+	timeout := time.After(snapshotChunkTimeout)
+	r.installMutex.Lock()
+	defer r.installMutex.Unlock()
+	if r.lastFlush != nil {
+		select {
+		case <-r.lastFlush:
+		case <-timeout:
+			return fmt.Errorf("the flush of the previous snapshot took more than %s", snapshotChunkTimeout)
+		}
+	}
 	// No timeout: the files must exist until the group has finished with them.
 	_, err := callGroup(context.Background(), staged.group, func() (struct{}, error) {
 		staged.group.offerSnapshot(staged)
 		return struct{}{}, nil
 	})
+	if err == nil {
+		r.lastFlush, err = r.host.options.DB.AsyncFlush()
+	}
 	return err
 }
