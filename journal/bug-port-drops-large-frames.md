@@ -15,4 +15,4 @@ The first three showed [another bug](bug-isolated-node-fences-site.md) after the
 
 **Cost.** Each node sends 90 KB/s more inside its site, or 30 KB/s in a site of over eight nodes.
 
-**Left.** Heartbeats between the sites are not padded, because they would fill a slow link. So a route that drops large frames only between the sites is not detected.
+**Left** were the loss of large frames [only towards a node](bug-node-receives-no-large-frames.md) and [only between the sites](bug-link-drops-large-packets.md). Both are fixed now.

@@ -46,6 +46,8 @@ type effects struct {
 	needsBroadcast bool
 	// staleControlNodes and staleDataNodes ask to close the control connection, or all others, to a node.
 	staleControlNodes, staleDataNodes []ids.NodeID
+	// mtuPrecheckNode, unless 0, asks to find out whether large packets pass between this node and that one.
+	mtuPrecheckNode ids.NodeID
 	// isSiteLate is indexed by ids.Site, and true if a node of that site is late to answer.
 	isSiteLate [ids.SiteWitness]bool
 }
@@ -142,10 +144,13 @@ func (d *detector) isUp(node ids.NodeID) bool {
 	return t == nil || !t.isUnreachable
 }
 
+// isPeerSiteGone counts the vote of an unreachable node, which other nodes relay, only while this node agrees
+// with it and reaches half of its site. Otherwise it might miss the withdrawal.
 func (d *detector) isPeerSiteGone() bool {
+	acceptsRelayedVotes := d.isVoting && !isMajority(d.site.countUnreachable(), len(d.table))
 	voteCount := 0
 	for _, entry := range d.table {
-		if entry.record.isVoting() && d.isUp(entry.node) {
+		if entry.record.isVoting() && (acceptsRelayedVotes || d.isUp(entry.node)) {
 			voteCount++
 		}
 	}
@@ -348,6 +353,9 @@ func (d *detector) mergeTable(received table) {
 func (d *detector) followVote(wasVoting, isVoting bool) {
 	if isVoting {
 		d.remainingGraceTicks = 0
+	}
+	if partner := d.peer.getPartner(); partner != nil && isVoting && !wasVoting {
+		d.output.mtuPrecheckNode = partner.node // An idle node has no data connection that could stall.
 	}
 	switch {
 	case wasVoting && !isVoting:

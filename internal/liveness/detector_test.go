@@ -362,6 +362,22 @@ func TestVoteOfDeadNodeExpires(t *testing.T) {
 	require.True(t, s.nodes[second].isVoting)
 }
 
+func TestNodeThatReachesHalfOfItsSiteSharesTheVerdict(t *testing.T) {
+	for _, size := range []int{4, 6, 12} {
+		s := startSimulation(t, 0, size, size)
+		first, unreachable := s.sites[siteA][0], s.sites[siteA][1:1+size/2]
+		s.isCut = func(r route) bool {
+			return r.from == first && slices.Contains(unreachable, r.to) || r.to == first && slices.Contains(unreachable, r.from)
+		}
+		s.requireThroughout(4*time.Second, siteA, hasNoVerdict)
+		s.killNodes(s.sites[siteB]...)
+		s.requireWithin(3*time.Second, siteA, hasVerdict)
+		s.requireThroughout(8*time.Second, siteA, hasVerdict)
+		s.startNodes(s.sites[siteB]...)
+		s.requireWithin(3*time.Second, siteA, hasNoVerdict)
+	}
+}
+
 func TestLateTicksStillSendHeartbeats(t *testing.T) {
 	s := newSimulation(t, 0, 12, 12)
 	d := newDetector(s.sites[siteA][0], s.sites[siteA], s.sites[siteB], 0)

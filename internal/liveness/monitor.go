@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// methodHeartbeat carries the digest of the sender's table and padding inside a site, and nothing across sites.
-	// The reply is the receiver's table if its digest differs.
+	// methodHeartbeat carries the digest of the sender's table and padding inside a site. Across sites it is empty, except for an MTU check.
+	// The reply is the receiver's table if its digest differs, followed by padding inside a site or on request.
 	methodHeartbeat = transport.MethodBaseLiveness + iota
 	// methodTable carries the sender's table and has no reply.
 	methodTable
@@ -33,8 +33,10 @@ const (
 const (
 	// probeTimeout ends a probe that a fenced node has dropped on a working connection.
 	probeTimeout = 3 * time.Second
+	// mtuCheckTimeout replaces probeTimeout for a padded probe of the peer site, which a saturated link delays.
+	mtuCheckTimeout = 15 * time.Second
 	// siteHeartbeatSize fills a jumbo frame, so that a node behind a port that drops large frames is down.
-	siteHeartbeatSize = 9000
+	siteHeartbeatSize = transport.LargePayloadSize
 	// reportTicks is the least interval between two probes that reports of one node cause.
 	reportTicks = 2
 	// minOutageLength is the least silence that causes a reset. A younger connection was made after it, and has live calls.
@@ -42,6 +44,9 @@ const (
 )
 
 var errNotReady = errors.New("node is not ready")
+
+// heartbeatPadding is read-only. An earlier release decodes it as table entries of node 0, which it ignores.
+var heartbeatPadding = make([]byte, siteHeartbeatSize)
 
 // Options configures a Monitor.
 type Options struct {
@@ -68,6 +73,8 @@ type Monitor struct {
 	isIsolated     atomic.Bool
 	observer       atomic.Pointer[Observer]
 
+	isPrecheckRunning atomic.Bool
+
 	mutex       sync.Mutex
 	detector    *detector
 	subscribers []func()
@@ -89,7 +96,7 @@ func New(options Options) *Monitor {
 	m.addStates(slices.Concat(options.SiteNodes, options.PeerNodes))
 	options.Transport.Handle(methodHeartbeat, transport.ScopeCluster, m.handleHeartbeat)
 	options.Transport.Handle(methodTable, transport.ScopeSite, m.handleTable)
-	options.Transport.SetFailureObserver(m.probeNode)
+	options.Transport.SetFailureObserver(m.handleConnectionFailure)
 	m.updateDetector(func(*detector) {})
 	return m
 }
@@ -171,6 +178,13 @@ func (m *Monitor) probeNode(node ids.NodeID) {
 	m.updateDetector(func(d *detector) { d.reportFailure(node) })
 }
 
+func (m *Monitor) handleConnectionFailure(node ids.NodeID, isTimeout bool) {
+	m.probeNode(node)
+	if isTimeout {
+		m.startMTUPrecheck(node)
+	}
+}
+
 func (m *Monitor) advanceTick() {
 	m.updateDetector(func(d *detector) {
 		clockTick := getClockTick(m.readTickClock().Round(tickInterval))
@@ -221,10 +235,13 @@ func (m *Monitor) handleHeartbeat(request *transport.Request) {
 			reply = d.table.encode()
 		}
 	})
-	if isAnswered {
-		request.Reply(reply)
-	} else {
+	switch {
+	case !isAnswered:
 		request.Fail(errNotReady)
+	case m.isInSite(request.From) || bytes.HasPrefix(request.Payload, paddedReplyRequest):
+		request.Reply(reply, heartbeatPadding)
+	default:
+		request.Reply(reply)
 	}
 }
 
@@ -248,7 +265,7 @@ func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []b
 	}
 	var received table
 	if err == nil && m.isInSite(sent.node) {
-		received, err = decodeTable(payload)
+		received, err = decodeTable(bytes.TrimSuffix(payload, heartbeatPadding))
 	}
 	m.updateDetector(func(d *detector) {
 		if !d.isMember(sent.node) {
@@ -323,6 +340,9 @@ func (m *Monitor) getLogLevel(node ids.NodeID) slog.Level {
 func (m *Monitor) runEffects(output effects, snapshot table) {
 	network := m.options.Transport
 	m.reportLateSites(output)
+	if output.mtuPrecheckNode != 0 {
+		m.startMTUPrecheck(output.mtuPrecheckNode)
+	}
 	for _, node := range output.staleControlNodes {
 		network.ResetConnections(node, func(channel transport.Channel) bool { return channel == transport.ChannelControl })
 	}
@@ -340,11 +360,14 @@ func (m *Monitor) runEffects(output effects, snapshot table) {
 	sendTime := time.Now()
 	for _, sent := range output.probes {
 		var payload []byte
+		timeout := probeTimeout
 		if m.isInSite(sent.node) {
 			payload = make([]byte, siteHeartbeatSize)
 			copy(payload, encodeDigest(snapshot))
+		} else if sent.isMTUCheck {
+			payload, timeout = slices.Concat(paddedReplyRequest, heartbeatPadding), mtuCheckTimeout
 		}
-		network.StartCall(sent.node, transport.ChannelControl, methodHeartbeat, probeTimeout,
+		network.StartCall(sent.node, transport.ChannelControl, methodHeartbeat, timeout,
 			func(reply []byte, err error) { m.handleProbeResult(sent, time.Since(sendTime), reply, err) }, payload)
 	}
 }

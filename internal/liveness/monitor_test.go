@@ -155,6 +155,57 @@ func TestNodeThatReceivesOnlySmallFramesIsDown(t *testing.T) {
 	require.Eventually(t, func() bool { return !monitor.IsUp(a2) }, waitTimeout, pollInterval)
 }
 
+func TestNodeThatReceivesNoLargeRepliesIsIsolated(t *testing.T) {
+	c := startCluster(t)
+	for _, isDropped := range []bool{true, false} {
+		c.network.SetLargeRepliesDropped(isDropped)
+		require.Eventually(t, func() bool { return c.monitors[a1].IsIsolated() == isDropped }, waitTimeout, pollInterval)
+	}
+}
+
+func startSingleNodeSite(t *testing.T, endpoint *transport.Transport, peer ids.NodeID) *liveness.Monitor {
+	monitor := liveness.New(liveness.Options{Transport: endpoint, PeerNodes: []ids.NodeID{peer}})
+	t.Cleanup(monitor.Close)
+	monitor.SetReady()
+	return monitor
+}
+
+// As on a congested link, some connections stall while others deliver large frames in the same direction.
+func TestStalledDataConnectionGivesNoVerdictWhileLargeFramesArrive(t *testing.T) {
+	t.Parallel()
+	const method = transport.MethodBaseShard
+	network, payload := transporttest.NewNetwork(t), make([]byte, transport.LargePayloadSize)
+	caller, callee := network.StartTransport(a1), network.StartTransport(b1)
+	callee.Handle(method, transport.ScopeCluster, func(request *transport.Request) {
+		request.Reply(payload)
+		_ = callee.Send(a1, transport.ChannelRecord, method, payload) // The next call repeats it.
+	})
+	startSingleNodeSite(t, callee, a1)
+	monitor := startSingleNodeSite(t, caller, b1)
+	network.SetLargeRepliesDropped(true)
+	require.Never(t, func() bool {
+		caller.StartCall(b1, transport.ChannelRecord, method, time.Second, func([]byte, error) {})
+		return monitor.IsPeerSiteGone()
+	}, waitTimeout, 100*time.Millisecond)
+}
+
+func TestStalledDataConnectionRevealsMTUBlackHole(t *testing.T) {
+	t.Parallel()
+	const method = transport.MethodBaseShard
+	network := transporttest.NewNetwork(t)
+	caller, callee := network.StartTransport(a1), network.StartTransport(b1)
+	callee.Handle(method, transport.ScopeCluster, func(request *transport.Request) { request.Reply(make([]byte, 10_000)) })
+	startSingleNodeSite(t, callee, a1)
+	monitor := startSingleNodeSite(t, caller, b1)
+	for _, isDropped := range []bool{true, false} {
+		network.SetLargeRepliesDropped(isDropped)
+		require.Eventually(t, func() bool {
+			caller.StartCall(b1, transport.ChannelRecord, method, time.Second, func([]byte, error) {})
+			return monitor.IsPeerSiteGone() == isDropped
+		}, 3*waitTimeout, 100*time.Millisecond)
+	}
+}
+
 func TestFencedSiteIsGone(t *testing.T) {
 	c := startCluster(t)
 	for _, isIsolated := range []bool{true, false} {

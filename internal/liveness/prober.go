@@ -24,6 +24,8 @@ type probe struct {
 	node ids.NodeID
 	// isTimed is true if the probe left on a working connection, so its delay is a round trip sample.
 	isTimed bool
+	// isMTUCheck pads a probe of the peer site, and its reply.
+	isMTUCheck bool
 }
 
 // proberConfig holds the timing of a prober, in ticks.
@@ -57,6 +59,7 @@ type target struct {
 	stallExpiryTick int
 	// expectedTicks is the prober's roundTripTicks at the last probe.
 	expectedTicks int
+	mtu           mtuCheck
 }
 
 // prober finds out which nodes of one site answer this node. It sends regular heartbeats to one partner
@@ -92,7 +95,7 @@ func (p *prober) setTargets(config proberConfig, nodes []ids.NodeID, firstIndex 
 
 func (p *prober) getPartner() *target {
 	for _, t := range p.targets {
-		if !t.isUnreachable {
+		if !t.isUnreachable && !t.mtu.isRunning {
 			return t
 		}
 	}
@@ -165,7 +168,7 @@ func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 	p.isInTick = true
 	partner, needsSweep := p.getPartner(), false
 	for _, t := range p.targets {
-		if t.isAwaited {
+		if t.isAwaited && (t.isUnreachable || !t.mtu.isRunning) {
 			if t.awaitedTicks < 0 {
 				t.awaitedTicks = 0
 			} else {
@@ -191,6 +194,7 @@ func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 	for _, t := range p.targets {
 		p.retryTarget(t)
 	}
+	p.probeBeforeMTUChecks()
 	p.isInTick = false
 }
 
@@ -199,13 +203,21 @@ func (p *prober) sendProbe(t *target) {
 	p.sendHeartbeat(t)
 }
 
-func (p *prober) sendHeartbeat(t *target) {
+func (p *prober) sendHeartbeat(t *target) { p.queueProbe(t, t.mtu.hasFailed) }
+
+func (p *prober) queueProbe(t *target, isMTUCheck bool) {
+	if t.mtu.isRunning {
+		return
+	}
+	if isMTUCheck {
+		t.mtu.isRequested, t.mtu.isRunning = false, true
+	}
 	if !t.isAwaited && !p.isInTick {
 		t.awaitedTicks = -1
 	}
 	t.isAwaited, t.probeTick, t.expectedTicks = true, p.tickCount, p.roundTripTicks
 	t.pendingCount++
-	p.output.probes = append(p.output.probes, probe{t.node, t.isConnected})
+	p.output.probes = append(p.output.probes, probe{node: t.node, isTimed: t.isConnected && !isMTUCheck, isMTUCheck: isMTUCheck})
 }
 
 // startSweep probes every node that has no probe in flight.
@@ -245,7 +257,7 @@ func (p *prober) retryTarget(t *target) {
 		return
 	case t.pendingCount == 0:
 		p.sendProbe(t)
-	case p.isStale(t) || p.isProbeDropped(t):
+	case !t.mtu.isRunning && (p.isStale(t) || p.isProbeDropped(t)):
 		t.isConnected, t.probeTick = false, p.tickCount
 		p.output.staleControlNodes = append(p.output.staleControlNodes, t.node)
 		return // The next tick dials again.
@@ -293,10 +305,11 @@ func (p *prober) recordReply(sent probe, delayTicks int) {
 		p.recordDelay(t, delayTicks)
 		p.roundTripTicks = min(delayTicks, maxRoundTripTicks)
 	}
-	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true, stallExpiryTick: t.stallExpiryTick, expectedTicks: t.expectedTicks}
+	*t = target{node: t.node, pendingCount: t.pendingCount - 1, isConnected: true, stallExpiryTick: t.stallExpiryTick, expectedTicks: t.expectedTicks, mtu: t.mtu}
 	if t.pendingCount > 0 {
 		t.isAwaited, t.isSuspected, t.awaitedTicks = true, true, -1
 	}
+	p.advanceMTUCheck(t, sent, hasReturned)
 	if hasReturned {
 		p.recordHintForAll()
 	}
@@ -307,6 +320,9 @@ func (p *prober) recordError(sent probe) {
 	t := p.byNode[sent.node]
 	wasPartner := t == p.getPartner()
 	t.isAwaited, t.isUnreachable, t.isConnected = true, true, false
+	if sent.isMTUCheck {
+		p.recordMTUFailure(t)
+	}
 	if wasPartner && p.lastSweepTick != p.tickCount {
 		p.startSweep()
 	}

@@ -48,6 +48,11 @@ type simulation struct {
 	broadcastLossRate   float64
 	isCut               func(route) bool
 	probeCount          int
+
+	// dropsLargePackets and mtuCheckDelay apply to the padded probes between the sites.
+	dropsLargePackets bool
+	mtuCheckDelay     time.Duration
+	mtuCheckCount     int
 }
 
 func newSimulation(t *testing.T, seed uint64, sizeA, sizeB int) *simulation {
@@ -151,6 +156,9 @@ func (s *simulation) applyEvent(node *simulatedNode, event func()) {
 			s.schedule(0, node, func() { s.closeConnection(node, id, connection) })
 		}
 	}
+	if id := output.mtuPrecheckNode; id != 0 && s.dropsLargePackets {
+		s.schedule(2*probeTimeout, node, func() { node.peer.recordPrecheckFailure(id) })
+	}
 	if output.needsBroadcast {
 		snapshot := slices.Clone(node.table)
 		for _, entry := range snapshot {
@@ -216,18 +224,25 @@ func (s *simulation) sendMessage(node *simulatedNode, to ids.NodeID, sent *probe
 
 func (s *simulation) sendProbe(node *simulatedNode, sent probe) {
 	s.probeCount++
+	timeout, transferDelay := probeTimeout, time.Duration(0)
+	if sent.isMTUCheck {
+		s.mtuCheckCount++
+		if !s.dropsLargePackets { // Otherwise the transport closes the silent connection after about probeTimeout.
+			timeout, transferDelay = mtuCheckTimeout, s.mtuCheckDelay
+		}
+	}
 	digest, sendTime := node.table.getDigest(), s.now
 	var connection *simulatedConnection
 	connection = s.sendMessage(node, sent.node, &sent, func(target *simulatedNode) {
 		backward := route{sent.node, node.self}
-		if connection.isBroken = connection.isBroken || s.isCut(backward); connection.isBroken {
+		if connection.isBroken = connection.isBroken || s.isCut(backward) || sent.isMTUCheck && s.dropsLargePackets; connection.isBroken {
 			return
 		}
 		var received table
 		if sent.node.GetSite() == node.self.GetSite() && target.table.getDigest() != digest {
 			received = slices.Clone(target.table)
 		}
-		s.schedule(s.getDelay(backward), node, func() {
+		s.schedule(s.getDelay(backward)+transferDelay, node, func() {
 			if index := slices.Index(connection.pending, &sent); index >= 0 {
 				connection.pending = slices.Delete(connection.pending, index, index+1)
 				node.recordReply(sent, s.now-sendTime)
@@ -235,7 +250,7 @@ func (s *simulation) sendProbe(node *simulatedNode, sent probe) {
 			}
 		})
 	})
-	s.schedule(probeTimeout, node, func() {
+	s.schedule(timeout, node, func() {
 		if slices.Contains(connection.pending, &sent) {
 			s.closeConnection(node, sent.node, connection)
 		}

@@ -138,6 +138,8 @@ type cluster struct {
 	filter             atomic.Pointer[messageFilter]
 	messageCount       atomic.Int64
 	commandNumber      atomic.Int64
+	// isolatedNode is the id of the node whose Options.IsIsolated is true, or 0.
+	isolatedNode atomic.Uint32
 
 	mutex     sync.Mutex
 	processes map[ids.NodeID]*process
@@ -246,6 +248,7 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 			defer c.mutex.Unlock()
 			return !c.isDown[other]
 		},
+		IsIsolated:    func() bool { return ids.NodeID(c.isolatedNode.Load()) == node },
 		ReportFailure: func(ids.NodeID) {},
 		CopyToQuarantine: func(GroupID, string) error {
 			p.quarantinedCopyCount.Add(1)

@@ -28,6 +28,8 @@ const (
 	maxStalledTicks = 10
 	// lostVoterTicks is the silence that confirms that a voter which is down has been lost.
 	lostVoterTicks = 3
+	// maxIsolatedTicks lets liveness notice the end of an outage before an isolated leader starts a transfer.
+	maxIsolatedTicks = 5
 )
 
 type electionState struct {
@@ -39,6 +41,8 @@ type electionState struct {
 	// isTransferring stays true until leadership ends.
 	isTransferring    bool
 	transferTickCount int
+	// isolatedTickCount counts this leader's consecutive ticks with Options.IsIsolated.
+	isolatedTickCount int
 	// durableTerm is the term on the disk.
 	durableTerm uint64
 	// deferredVotes holds the last vote that each node has granted for a term above durableTerm.
@@ -47,7 +51,7 @@ type electionState struct {
 
 // updateElection follows a change of term, role or leader.
 func (g *Group) updateElection() {
-	g.election.isTransferring, g.election.transferTickCount = false, 0
+	g.election.isTransferring, g.election.transferTickCount, g.election.isolatedTickCount = false, 0, 0
 	switch {
 	case g.leader != raft.None:
 		g.election.fastDeadline, g.election.suspendedUntil = 0, 0
@@ -216,7 +220,7 @@ func (g *Group) superviseLeadership() {
 		g.stepDown()
 		return
 	}
-	if g.pendingWriteCount == 0 {
+	if g.transferFromIsolatedNode() || g.pendingWriteCount == 0 {
 		return
 	}
 	if g.stalledTickCount++; g.stalledTickCount < maxStalledTicks {
@@ -232,6 +236,29 @@ func (g *Group) superviseLeadership() {
 		g.logger.Warn("the leader's disk has stalled, so it transfers leadership", "target", decodeMember(target).String())
 		g.startTransfer(target)
 	}
+}
+
+// transferFromIsolatedNode reports whether it has started a transfer. A node that receives only small frames is
+// isolated, but keeps its quorums, because the responses of its followers are small.
+func (g *Group) transferFromIsolatedNode() bool {
+	if isIsolated := g.host.options.IsIsolated; isIsolated == nil || !isIsolated() {
+		g.election.isolatedTickCount = 0
+		return false
+	}
+	if g.election.isolatedTickCount++; g.election.isolatedTickCount < maxIsolatedTicks {
+		return false
+	}
+	target, targetMatch := raft.None, uint64(0)
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		// A voter that is up for this node shares its isolation.
+		if id != g.leader && g.isVoter(id) && !g.isUp(id) && g.getFollower(id).silentTickCount < lostVoterTicks && progress.Match > targetMatch {
+			target, targetMatch = id, progress.Match
+		}
+	})
+	if target != raft.None {
+		g.startTransfer(target)
+	}
+	return target != raft.None
 }
 
 // hasLostQuorum finds sooner than Raft's own check, which takes up to two election timeouts, that a leader is cut

@@ -85,6 +85,17 @@ func TestGroupWorksWhileLivenessReportsAllNodesDown(t *testing.T) {
 	c.commitCommands(0, 3)
 }
 
+// Raft's messages still arrive, so node1 keeps its quorum.
+func TestIsolatedLeaderTransfersToRespondingVoter(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	c.isolatedNode.Store(uint32(node1))
+	c.setDown(node2, true)
+	c.setDown(node3, true)
+	c.waitForLeader(node2, node3)
+	c.commitCommands(0, 3)
+}
+
 func TestRestartOfAllNodesKeepsCommands(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.commitCommands(0, 20)

@@ -85,6 +85,8 @@ type Options struct {
 	NewStateMachine func(*Group) StateMachine
 	// IsUp may be wrong: it affects availability, never safety.
 	IsUp func(ids.NodeID) bool
+	// IsIsolated reports whether this node serves no request, because most of its site is down for it. It may be nil.
+	IsIsolated func() bool
 	// ReportFailure is called with a node whose Raft messages are overdue.
 	ReportFailure func(ids.NodeID)
 	// OnFatal is called with a storage error, after which the process must end: a group or the log

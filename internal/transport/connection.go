@@ -26,6 +26,8 @@ type pendingCall struct {
 	timer      atomic.Pointer[time.Timer]
 	connection *connection
 	id         uint32
+	// isLarge is true if the request has at least LargePayloadSize bytes.
+	isLarge bool
 	// startTime is a reading of monotime, or 0 for a call without a timeout.
 	startTime time.Duration
 }

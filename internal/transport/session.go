@@ -41,13 +41,14 @@ func (t *Transport) runOutbound(key route, outbound *connection) {
 	err := t.serveOutbound(key, outbound)
 	outbound.fail(err)
 	slog.Debug("connection failed", "peer", key.node, "channel", channelNames[key.channel], "error", err)
+	cause := outbound.waitForFailure()
 	if observe := t.onFailure.Load(); observe != nil {
-		(*observe)(key.node)
+		(*observe)(key.node, errors.Is(cause, errSilent) || errors.Is(cause, context.DeadlineExceeded))
 	}
 	if key.channel == ChannelControl {
 		t.reportEvent(key.node, EventDisconnected)
 	}
-	if !errors.Is(outbound.waitForFailure(), errReset) {
+	if !errors.Is(cause, errReset) {
 		time.Sleep(redialDelay)
 	}
 	t.mutex.Lock()
@@ -73,12 +74,13 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	raw.onRead = t.trackReadTime(key, outbound, monitor.recordResponse)
 	return t.runVersionedSession(&session{
 		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse, isOutbound: true,
-		handleFrame: func(received frame) { deliverReply(outbound, received) },
+		handleFrame: func(received frame) { t.deliverReply(outbound, received) },
 	})
 }
 
-func deliverReply(outbound *connection, received frame) {
+func (t *Transport) deliverReply(outbound *connection, received frame) {
 	call := outbound.takeCall(received.callID)
+	t.countLargeFrames(outbound.peer, received, call)
 	if call == nil {
 		return
 	}
@@ -150,6 +152,7 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *co
 }
 
 func (t *Transport) dispatchRequest(inbound *connection, received frame) {
+	t.countLargeFrames(inbound.peer, received, nil)
 	if t.isBlocked(inbound.peer, received.method) {
 		if received.callID != 0 {
 			inbound.hasDroppedCall.Store(true)

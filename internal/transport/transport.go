@@ -54,10 +54,11 @@ type Transport struct {
 	isIsolated       atomic.Bool
 	isRecovery       [256]atomic.Bool
 	onEvent          atomic.Pointer[func(ids.NodeID, Event)]
-	onFailure        atomic.Pointer[func(ids.NodeID)]
+	onFailure        atomic.Pointer[func(ids.NodeID, bool)]
 	removedNodes     atomic.Pointer[[]ids.NodeID]
 	// outdatedNodes has a key for each node whose program was refused.
 	outdatedNodes sync.Map
+	largeFrames   LargeFrameCounts
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection
@@ -86,8 +87,10 @@ func (t *Transport) Handle(method Method, scope Scope, handler Handler) {
 }
 
 // SetFailureObserver registers a function that is called when a connection to a node breaks or
-// cannot be established. It must not block.
-func (t *Transport) SetFailureObserver(observe func(ids.NodeID)) { t.onFailure.Store(&observe) }
+// cannot be established. isTimeout is true if the cause is silence, and not a close or a refusal. It must not block.
+func (t *Transport) SetFailureObserver(observe func(node ids.NodeID, isTimeout bool)) {
+	t.onFailure.Store(&observe)
+}
 
 // SetIsolated stops or resumes all requests to and from processes outside this site, except recovery traffic.
 func (t *Transport) SetIsolated(isIsolated bool) {
@@ -157,12 +160,13 @@ func (t *Transport) Call(ctx context.Context, to ids.NodeID, channel Channel, me
 
 // startRequest returns a nil call if done is nil. If it returns an error, done is never called.
 func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts [][]byte, body Body) (*pendingCall, error) {
-	if length := getTotalLength(parts) + len(body.Data); length > MaxPayloadSize {
+	length := getTotalLength(parts) + len(body.Data)
+	if length > MaxPayloadSize {
 		return nil, fmt.Errorf("%w: payload length %d exceeds %d", ErrNotSent, length, MaxPayloadSize)
 	}
 	var call *pendingCall
 	if done != nil {
-		call = &pendingCall{done: done}
+		call = &pendingCall{done: done, isLarge: length >= LargePayloadSize}
 	}
 	if to == t.options.Self {
 		handler, err := t.findHandler(to, method)

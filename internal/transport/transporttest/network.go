@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +29,8 @@ type Network struct {
 	mutex     sync.Mutex
 	addresses map[ids.NodeID]string
 	isStalled map[ids.NodeID]bool
+
+	dropsLargeReplies atomic.Bool
 }
 
 // NewNetwork returns a Network with no nodes.
@@ -70,6 +73,13 @@ func (n *Network) SetStalled(node ids.NodeID, isStalled bool) {
 	n.isStalled[node] = isStalled
 }
 
+// maxSmallWriteSize exceeds each flight of a TLS handshake.
+const maxSmallWriteSize = 4000
+
+// SetLargeRepliesDropped simulates an MTU black hole from the acceptor to the dialer of every connection.
+// As with TCP, a connection that has lost a write of over maxSmallWriteSize delivers no later one.
+func (n *Network) SetLargeRepliesDropped(isDropped bool) { n.dropsLargeReplies.Store(isDropped) }
+
 func (n *Network) waitUntilResumed(node ids.NodeID) {
 	for {
 		n.mutex.Lock()
@@ -104,8 +114,9 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, accepted.Close())
 	}
-	go relayBytes(ends[0], &gatedConnection{accepted, l})
-	go relayBytes(accepted, ends[0])
+	gated := &gatedConnection{Conn: accepted, listener: l}
+	go relayBytes(ends[0], gated)
+	go relayBytes(gated, ends[0])
 	return ends[1], nil
 }
 
@@ -116,7 +127,16 @@ func relayBytes(destination, source net.Conn) {
 
 type gatedConnection struct {
 	net.Conn
-	listener *gatedListener
+	listener     *gatedListener
+	hasLostWrite bool
+}
+
+func (c *gatedConnection) Write(data []byte) (int, error) {
+	c.hasLostWrite = c.hasLostWrite || len(data) > maxSmallWriteSize && c.listener.network.dropsLargeReplies.Load()
+	if c.hasLostWrite {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
 }
 
 func (c *gatedConnection) Read(buffer []byte) (int, error) {
