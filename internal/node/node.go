@@ -236,7 +236,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	n.startUpgrade()
 	n.raft, err = multiraft.NewHost(multiraft.Options{
 		DB: n.records, Log: n.log, FS: vfs.Default, SnapshotDirectory: filepath.Join(n.dataDirectory, "snapshots"), Transport: n.transport,
-		IsUp: n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, OnFatal: func(err error) { stopProcess(n.stopIfDamaged(err)) },
+		IsUp: n.liveness.IsUp, IsIsolated: n.liveness.IsIsolated, ReportFailure: n.liveness.ReportFailure, OnFatal: func(err error) { stopProcess(n.stopIfDamaged(err)) },
 		CopyToQuarantine: diskRecovery{n}.CopyToQuarantine, IsQuarantined: diskRecovery{n}.isQuarantined, OnQuarantineRequest: n.siteMap.NotifyQuarantineRequest,
 		OnCounterRaised: n.evidence.RecordWrite, CanStoreCommand: n.canStoreCommand, CanStoreSnapshot: n.hasSpaceForGroup,
 		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
