@@ -149,6 +149,7 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 		return errNotAdmitted
 	case admissionRegister:
 		if err := a.registerOrRecover(ctx, replies); err != nil {
+			a.updateBootstrapRank(ctx, replies)
 			return fmt.Errorf("%w: %w", errNotAdmitted, errors.Join(err, surveyErr))
 		}
 		return nil

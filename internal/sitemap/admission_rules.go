@@ -140,11 +140,30 @@ func (s survey) selectBootstrap(bootstrapID uint64) survey {
 	return survey{nodeCount: s.nodeCount, states: states}
 }
 
-// findBallotLeader returns the only node that should start a ballot, or 0: the lowest unregistered
-// node, else the lowest with an unfinished ballot. Any choice would be safe; a single one keeps ballots
+// initialBootstrapRank is the rank of a node that has found no process unreachable.
+const initialBootstrapRank = 1
+
+func (s survey) getHighestBootstrapRank() (rank uint64) {
+	for _, state := range s.states {
+		rank = max(rank, state.BootstrapRank)
+	}
+	return rank
+}
+
+// listBallotCandidates orders the nodes by id. In an empty site whose nodes all report a rank, that takes precedence.
+func (s survey) listBallotCandidates() []ids.NodeID {
+	nodes := slices.Sorted(maps.Keys(s.states))
+	if !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node].MapVersion != 0 || s.states[node].BootstrapRank == 0 }) {
+		slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(s.states[a].BootstrapRank, s.states[b].BootstrapRank) })
+	}
+	return nodes
+}
+
+// findBallotLeader returns the only node that should start a ballot, or 0: the first unregistered
+// candidate, else the first with an unfinished ballot. Any choice would be safe; a single one keeps ballots
 // from preempting each other. Each node's own view counts, because only that makes it act.
 func (s survey) findBallotLeader() (leader ids.NodeID) {
-	for _, node := range slices.Sorted(maps.Keys(s.states)) {
+	for _, node := range s.listBallotCandidates() {
 		state := s.states[node]
 		if !state.IsRegistered {
 			return node

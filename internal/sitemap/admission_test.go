@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/ids"
 )
 
 func TestEmptyNodeNamesTheNodeThatMustBootstrap(t *testing.T) {
@@ -17,4 +21,21 @@ func TestEmptyNodeNamesTheNodeThatMustBootstrap(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestEmptySiteIsBootstrappedByTheOnlyNodeWithRoutes(t *testing.T) {
+	site := newTestSite(t, 3)
+	site.getRecovery(1).isCutFromOtherSites.Store(true)
+	site.getRecovery(2).isCutFromOtherSites.Store(true)
+	site.startNodes(1, 2, 3)
+	site.waitUntilHealthy()
+}
+
+func TestBootstrapRankAppliesOnlyToEmptySiteOfCurrentRelease(t *testing.T) {
+	replies := survey{nodeCount: 3, states: map[ids.NodeID]*NodeState{1: {BootstrapRank: 2}, 2: {BootstrapRank: 1}, 3: {BootstrapRank: 1}}}
+	require.EqualValues(t, 2, replies.findBallotLeader())
+	replies.states[3] = &NodeState{}
+	require.EqualValues(t, 1, replies.findBallotLeader())
+	replies.states[3] = &NodeState{BootstrapRank: 1, MapVersion: 1}
+	require.EqualValues(t, 1, replies.findBallotLeader())
 }

@@ -30,6 +30,21 @@ func (m *Manager) refreshRoster(ctx context.Context) error {
 		site, peerNodes, responders, site)
 }
 
+// updateBootstrapRank follows a failed attempt in an empty site. If the ballot leader lacks a reply from the witness
+// or a node of the peer site, it takes the last rank, so that each node tries in turn over its own routes.
+func (a *admission) updateBootstrapRank(ctx context.Context, replies survey) {
+	isLeader := replies.findBallotLeader() == a.self
+	if a.cache.getRecord() != nil || time.Since(a.startTime) < partialBootstrapDelay || !isLeader && a.bootstrapRank.Load() <= initialBootstrapRank {
+		return
+	}
+	processes := append(slices.Clip(a.options.Members.GetNodeIDs(a.self.GetSite().GetPeer())), ids.Witness)
+	if len(a.options.Recovery.FetchRosters(ctx, processes)) == len(processes) {
+		a.bootstrapRank.Store(initialBootstrapRank)
+	} else if isLeader {
+		a.bootstrapRank.Store(replies.getHighestBootstrapRank() + 1)
+	}
+}
+
 // hasValidBootstrapMarker is false for a marker that was installed again after the node's first admission.
 func (m *Manager) hasValidBootstrapMarker() bool {
 	hasRunBefore, _ := m.options.Recovery.FindPreviousRun()

@@ -85,6 +85,8 @@ type Manager struct {
 	recoveryDeadline atomic.Pointer[time.Time]
 	// isDeclaredDestroyed is the last result of Recovery.QueryDeclaration.
 	isDeclaredDestroyed atomic.Bool
+	// bootstrapRank gives NodeState.BootstrapRank, and is 0 until updateBootstrapRank sets it.
+	bootstrapRank atomic.Uint64
 	// admissionWait is the last reason why the node was not admitted, or nil.
 	admissionWait atomic.Pointer[string]
 	// awaitedDisks holds the missing voters of this node's unverified replicas, or nil.

@@ -18,6 +18,8 @@ import (
 // fakeRecovery is the Recovery of one node across its restarts.
 type fakeRecovery struct {
 	isDiskProvenBySite atomic.Bool
+	// isCutFromOtherSites makes FetchRosters return no responder.
+	isCutFromOtherSites atomic.Bool
 
 	site                          *testSite
 	isMarkerRemoved, needsRestart atomic.Bool
@@ -61,6 +63,9 @@ func (r *fakeRecovery) FindRebuildCoverage(ctx context.Context, _ []ids.NodeID, 
 }
 
 func (r *fakeRecovery) FetchRosters(_ context.Context, processes []ids.NodeID) []ids.NodeID {
+	if r.isCutFromOtherSites.Load() {
+		return nil
+	}
 	return processes
 }
 

@@ -896,7 +896,9 @@ type NodeState struct {
 	// The node has neither a disk nor an anchor file.
 	IsPastUnknown bool `protobuf:"varint,50,opt,name=is_past_unknown,json=isPastUnknown,proto3" json:"is_past_unknown,omitempty"`
 	// The node is not admitted yet. Earlier releases never set this.
-	IsStarting    bool `protobuf:"varint,51,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	IsStarting bool `protobuf:"varint,51,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// Of the nodes of an empty site, the one with the lowest rank bootstraps it. It is 0 only from earlier releases.
+	BootstrapRank uint64 `protobuf:"varint,60,opt,name=bootstrap_rank,json=bootstrapRank,proto3" json:"bootstrap_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1022,13 @@ func (x *NodeState) GetIsStarting() bool {
 		return x.IsStarting
 	}
 	return false
+}
+
+func (x *NodeState) GetBootstrapRank() uint64 {
+	if x != nil {
+		return x.BootstrapRank
+	}
+	return 0
 }
 
 // ReplicaStatesRequest fails unless the receiver's map has map_version and its replicas match that map.
@@ -1579,7 +1588,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\x88\x04\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xaf\x04\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
@@ -1595,7 +1604,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\x11placement_version\x18( \x01(\x04R\x10placementVersion\x12&\n" +
 	"\x0fis_past_unknown\x182 \x01(\bR\risPastUnknown\x12\x1f\n" +
 	"\vis_starting\x183 \x01(\bR\n" +
-	"isStarting\"\x81\x01\n" +
+	"isStarting\x12%\n" +
+	"\x0ebootstrap_rank\x18< \x01(\x04R\rbootstrapRank\"\x81\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +

@@ -826,6 +826,13 @@ func (m *NodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootstrapRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootstrapRank))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsStarting {
 		i--
 		if m.IsStarting {
@@ -1816,6 +1823,9 @@ func (m *NodeState) SizeVT() (n int) {
 	}
 	if m.IsStarting {
 		n += 3
+	}
+	if m.BootstrapRank != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootstrapRank))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4346,6 +4356,25 @@ func (m *NodeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStarting = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapRank", wireType)
+			}
+			m.BootstrapRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootstrapRank |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
