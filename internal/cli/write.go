@@ -16,6 +16,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/bulkcsv"
 	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
 )
 
@@ -281,9 +282,11 @@ func (s Session) PurgeEnvelopes(ctx context.Context, envelopeIDs []string) error
 }
 
 // purgeTerminalEnvelope sends no purge for an open envelope, because a delayed attempt would delete it once it is completed.
+// A record whose file is lost cannot be read, so only the server checks its status.
 func (s Session) purgeTerminalEnvelope(ctx context.Context, envelopeID string) error {
-	switch record, err := s.Client.GetEnvelope(ctx, envelopeID); {
-	case client.HasCode(err, client.CodePurged):
+	record, err := s.Client.GetEnvelope(ctx, envelopeID)
+	switch refusal, isRefused := errors.AsType[*client.Problem](err); {
+	case client.HasCode(err, client.CodePurged), isRefused && refusal.Reason == string(problem.ReasonFileUnavailable):
 	case err != nil:
 		return err
 	case record.Status == client.StatusSent || record.Status == client.StatusAwaitingSeal:
