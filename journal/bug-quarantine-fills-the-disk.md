@@ -8,11 +8,13 @@ The disk also filled up when a restored site retired its shards (MB2). Nothing w
 **Cause.** Each shard got its own checkpoint, which flushes the DB and links its tables. The flush started compactions. Those freed nothing, and the next checkpoint linked their output too.
 
 **Fix.** The reset of a disk makes one checkpoint for all shards. That did not help MB2, where the shards are retired one by one. So on a disk with less free space than twice
-the records, no compaction starts for 5 s after a checkpoint, and consecutive checkpoints share their tables.
+the records, no compaction starts for 30 s after the start and after each checkpoint, and consecutive checkpoints share their tables.
+
+**What failed.** A pause at the checkpoints alone passed the tester's script. But a DB that is due for a compaction starts it when it opens, just before the reset, and that filled the disk too.
 
 **Rejected on paper.** A pause for as long as the quarantine has a replica. A damaged one can stay for days, and Pebble stops all writes at 200 uncompacted flushes.
 
 **Test.** `TestQuarantineNeedsNoSpaceForASecondCopy`, with one case for each.
 
-**Cost.** The space of a returned disk's records is freed only when its last shard is merged. Retirements that are over 5 s apart, and a compaction that is already running, can still copy linked tables.
-Over 200 retirements in a row on one such node can stall its writes until the pause ends; that was not run.
+**Cost.** The space of a returned disk's records is freed only when its last shard is merged. Compactions can still copy linked tables if one is already running,
+if retirements are over 30 s apart, and after 100 uncompacted flushes, which override the pause. That last case was not run. No compaction checks the free space.

@@ -21,7 +21,6 @@ import (
 	"serafin.example/store/internal/filewatch"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/inventory"
-	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/quarantine"
 	"serafin.example/store/internal/wal"
 )
@@ -68,7 +67,7 @@ type Directory struct {
 	watcher   *filewatch.Watcher
 
 	damageReport sync.Once
-	compactions  pausableScheduler
+	compactions  *pausableScheduler
 	hasFlushed   atomic.Bool
 	stopSignal   chan struct{}
 	monitor      sync.WaitGroup
@@ -158,7 +157,7 @@ func (d *Directory) openStores(found *inspection) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := multiraft.OpenDB(listed.WrapFS(d.ReportDamage), o.getPath(dbName), d.observeDB, d.compactions.wrapScheduler)
+	db, err := d.openDB(listed.WrapFS(d.ReportDamage))
 	if err != nil {
 		return errors.Join(err, listed.Close())
 	}

@@ -43,6 +43,7 @@ func TestQuarantineNeedsNoSpaceForASecondCopy(t *testing.T) {
 	const shardCount = 12
 	for name, makeDiskOld := range map[string]func(*fixture){
 		"returned disk": func(f *fixture) {
+			f.restartInTurn("a3") // Its flush brings the DB to the threshold of a compaction.
 			f.InjectFaults("stop a3", "unmount a3", "start a3")
 			f.WaitUntilHealthy()
 			f.InjectFaults("remount a3")
