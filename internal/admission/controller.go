@@ -53,11 +53,13 @@ type Controller struct {
 	Link *Limiter
 	// Processing counts requests and their bytes. Its signal is the latency of writes, which covers CPU and disk.
 	Processing *Limiter
+	// records counts the JSON of large writes in progress, and pushes the unacknowledged bytes of pushed files.
+	records, pushes *Limiter
 
 	startProbe atomic.Pointer[StartProbe]
 	isRunning  atomic.Bool
 
-	isOverloaded atomic.Bool
+	isOverloaded, isLinkSaturated atomic.Bool
 
 	mutex      sync.Mutex
 	roundTrips roundTripFilter
@@ -67,6 +69,7 @@ type Controller struct {
 	writeLatencies           []time.Duration
 	linkRule, processingRule limitRule
 	isolation                isolationRule
+	retainedPermits          []*retainedPermit
 }
 
 // NewController returns a Controller that sets no limit until it measures a queue. It runs a goroutine only while in use.
@@ -77,7 +80,11 @@ func NewController(memoryBudget int64) *Controller {
 		roundTrips: roundTripFilter{returnDelays: map[ids.NodeID]windowedMinimum{}},
 		linkRule:   limitRule{increment: linkIncrement}, processingRule: limitRule{increment: processingIncrement},
 	}
-	c.Link.onUse, c.Processing.onUse = c.startUpdates, c.startUpdates
+	c.records, c.pushes = newLimiter(CauseLink, c.Link.resourceName), newLimiter(CauseLink, c.Link.resourceName)
+	c.records.limit, c.pushes.limit = minRecordWindow, minPushWindow
+	for _, limiter := range []*Limiter{c.Link, c.Processing, c.records, c.pushes} {
+		limiter.onUse = c.startUpdates
+	}
 	c.Processing.minRefusalDemand = minProcessingLimit
 	return c
 }
@@ -157,6 +164,7 @@ func (c *Controller) updateLimits(now time.Time) (isActive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isLinkActive := c.Link.endInterval(func(usage intervalUsage) int64 { return c.computeLinkLimitLocked(now, usage) })
+	isLinkActive = c.updateWindowsLocked(now) || isLinkActive
 	defer c.Processing.refuseBacklog(now.Add(-maxBacklogAge))
 	defer c.Link.refuseBacklog(now.Add(-maxLinkBacklogAge))
 	return c.Processing.endInterval(c.computeProcessingLimitLocked) || isLinkActive
@@ -172,6 +180,7 @@ func (c *Controller) computeLinkLimitLocked(now time.Time, usage intervalUsage) 
 	if c.roundTrips.median.getValue() > c.roundTrips.base.getValue()+c.siteMedian.getValue()+busyLinkDelay {
 		sample.maxLimit = int64(usage.costPerSecond*(acknowledgementDelay+socketQueueTarget).Seconds()) + socketQueueBytes
 	}
+	c.isLinkSaturated.Store(sample.delay > target || sample.maxLimit != 0)
 	limit := c.linkRule.updateLimit(usage, sample)
 	if limit != noLimit && usage.hasQueued && isCalibrating(now) {
 		return pausedLimit

@@ -104,7 +104,7 @@ func (s *simulation) occupyResource(cost int64) time.Duration {
 func (s *simulation) sendWrite(node *Controller, tenant string, size int64, result *outcome) {
 	var ticket Ticket
 	startTime := time.Now()
-	err := ticket.AdmitRequest(s.t.Context(), node, Demand{Account{ids.NewTenant(tenant), ClassCreate}, size, size})
+	err := ticket.AdmitRequest(s.t.Context(), node, Demand{Account: Account{ids.NewTenant(tenant), ClassCreate}, BodyBytes: size, FileBytes: size})
 	if err == nil {
 		ticket.FinishBody(s.t.Context())
 		time.Sleep(s.occupyResource(RequestCost + size))

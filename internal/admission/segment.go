@@ -14,6 +14,13 @@ func WithTicket(parent context.Context, ticket *Ticket) context.Context {
 	return context.WithValue(parent, ticketKey{}, ticket)
 }
 
+// ReleaseTicket returns the permits of the request of ctx, if there is one, whose transfers now take their own.
+func ReleaseTicket(ctx context.Context) {
+	if ticket, isFound := ctx.Value(ticketKey{}).(*Ticket); isFound {
+		ticket.ReleasePermits()
+	}
+}
+
 // SegmentGate lets one large file take turns with other work. It is not safe for concurrent use.
 type SegmentGate struct {
 	Controller *Controller
@@ -31,13 +38,11 @@ func (g *SegmentGate) AdmitSegment(ctx context.Context, length int) (release fun
 		progress.Report(ctx)
 	}
 	if g.hasStarted {
-		held, err = g.Controller.acquirePermits(ctx, (*Limiter).WaitForPermit, Demand{account, int64(length), int64(length)})
+		held, err = g.Controller.acquirePermits(ctx, (*Limiter).WaitForPermit, Demand{Account: account, BodyBytes: int64(length), FileBytes: int64(length)})
 		return release, err
 	}
 	g.hasStarted = true
-	held = permits{g.Controller.Link.takePermit(account, MaxPermitBytes), g.Controller.Processing.takePermit(account, MaxPermitBytes)}
-	if ticket, isFound := ctx.Value(ticketKey{}).(*Ticket); isFound {
-		ticket.ReleasePermits()
-	}
+	held = permits{link: g.Controller.Link.takePermit(account, MaxPermitBytes), processing: g.Controller.Processing.takePermit(account, MaxPermitBytes)}
+	ReleaseTicket(ctx)
 	return held.releaseAll, nil
 }

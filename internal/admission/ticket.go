@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"serafin.example/store/internal/progress"
 )
 
 // slowBodyDuration is the time after which a request whose body is still arriving returns its permits.
@@ -17,10 +19,12 @@ type Demand struct {
 	Account
 	// BodyBytes and FileBytes are at most MaxPermitBytes. FileBytes is the part of the body that may cross the link as files.
 	BodyBytes, FileBytes int64
+	// RecordBytes is the length of the JSON of a create or an action, or 0 if the head does not show it.
+	RecordBytes int64
 }
 
-// permits holds what one Demand takes of both limiters.
-type permits struct{ link, processing Permit }
+// permits holds what one Demand takes of the limiters.
+type permits struct{ record, link, processing Permit }
 
 type acquireFunc func(*Limiter, context.Context, Account, int64) (Permit, error)
 
@@ -42,6 +46,7 @@ func (c *Controller) acquirePermits(ctx context.Context, acquire acquireFunc, de
 }
 
 func (p *permits) releaseAll() {
+	p.record.Release()
 	p.link.Release()
 	p.processing.Release()
 }
@@ -64,26 +69,45 @@ type Ticket struct {
 // AdmitRequest precedes the first read of the body. It returns an error with code Overloaded, or that of ctx.
 func (t *Ticket) AdmitRequest(ctx context.Context, controller *Controller, demand Demand) error {
 	t.controller, t.demand = controller, demand
-	if err := t.acquirePermits(ctx, (*Limiter).AcquirePermit, demand.BodyBytes > 0); err != nil || demand.BodyBytes == 0 {
-		return err
-	}
-	if t.slowBodyTimer == nil {
-		t.slowBodyTimer = time.AfterFunc(slowBodyDuration, t.suspendPermits)
-	} else {
-		t.slowBodyTimer.Reset(slowBodyDuration)
-	}
-	return nil
+	return t.acquirePermits(ctx, (*Limiter).AcquirePermit, true, demand.BodyBytes > 0)
 }
 
-func (t *Ticket) acquirePermits(ctx context.Context, acquire acquireFunc, isBodyPending bool) error {
-	held, err := t.controller.acquirePermits(ctx, acquire, t.demand)
+// AdmitRecord follows the read of recordBytes of JSON. It is a second AdmitRequest if Demand.RecordBytes has not covered them.
+func (t *Ticket) AdmitRecord(ctx context.Context, recordBytes int64) error {
+	if recordBytes <= maxSmallRecordBytes || t.demand.RecordBytes > 0 {
+		return nil
+	}
+	t.mutex.Lock()
+	isBodyPending := t.isBodyPending
+	t.mutex.Unlock()
+	// All requests take their permits in the same order, which prevents a deadlock.
+	t.ReleasePermits()
+	t.demand.RecordBytes = recordBytes
+	defer func(startTime time.Time) { progress.AddQueueTime(ctx, time.Since(startTime)) }(time.Now())
+	return t.acquirePermits(ctx, (*Limiter).WaitForPermit, true, isBodyPending)
+}
+
+func (t *Ticket) acquirePermits(ctx context.Context, acquire acquireFunc, mayRefuseRecord, isBodyPending bool) error {
+	record, err := t.controller.acquireRecordPermit(ctx, t.demand, mayRefuseRecord)
 	if err != nil {
 		return err
 	}
-	t.startTime = time.Now()
+	held, err := t.controller.acquirePermits(ctx, acquire, t.demand)
+	if err != nil {
+		record.Release()
+		return err
+	}
+	held.record, t.startTime = record, time.Now()
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	t.permits, t.isBodyPending = held, isBodyPending
+	t.mutex.Unlock()
+	switch {
+	case !isBodyPending:
+	case t.slowBodyTimer == nil:
+		t.slowBodyTimer = time.AfterFunc(slowBodyDuration, t.suspendPermits)
+	default:
+		t.slowBodyTimer.Reset(slowBodyDuration)
+	}
 	return nil
 }
 
@@ -103,12 +127,22 @@ func (t *Ticket) FinishBody(ctx context.Context) {
 	t.isBodyPending = false
 	t.mutex.Unlock()
 	if t.startTime = time.Now(); isSuspended {
-		_ = t.acquirePermits(ctx, (*Limiter).WaitForPermit, false) // The request notices the end of ctx itself.
+		_ = t.acquirePermits(ctx, (*Limiter).WaitForPermit, false, false) // The request notices the end of ctx itself.
 	}
 }
 
 // RecordWrite reports the latency of a write that has succeeded.
 func (t *Ticket) RecordWrite() { t.controller.RecordWriteLatency(time.Since(t.startTime)) }
+
+// RetainRecordPermit follows a write with an unknown outcome, whose record still crosses the link if it was appended.
+func (t *Ticket) RetainRecordPermit() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.record.limiter != nil {
+		t.controller.retainPermit(t.record)
+		t.record = Permit{}
+	}
+}
 
 // ReleasePermits ends the request. It may be called repeatedly.
 func (t *Ticket) ReleasePermits() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/admission"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 )
 
@@ -26,6 +27,9 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 	if c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
 		c.ticket.RecordWrite()
 	}
+	if err != nil && c.hasSubmittedWrite && (c.ctx.Err() != nil || problem.HasCode(err, problem.Unavailable)) {
+		c.ticket.RetainRecordPermit()
+	}
 	return err
 }
 
@@ -45,6 +49,9 @@ func (c *call) computeDemand() admission.Demand {
 	demand.BodyBytes = estimateBodyBytes(c.request.ContentLength, hasFiles)
 	if hasFiles {
 		demand.Class, demand.FileBytes = admission.ClassUpload, demand.BodyBytes
+	} else if c.isEnvelopeWrite() && pattern != bulkSendsPattern && c.request.ContentLength >= 0 {
+		// The rows of a bulk send have a window of their own.
+		demand.RecordBytes = demand.BodyBytes
 	}
 	switch pattern {
 	case envelopesPattern:

@@ -108,10 +108,11 @@ func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestPar
 	}
 	parseWithKey := func(data []byte) (*envelope.Request, error) {
 		request, err := parse(data)
-		if err == nil {
-			setIdempotencyKey(request, key)
+		if err != nil {
+			return nil, err
 		}
-		return request, err
+		setIdempotencyKey(request, key)
+		return request, c.ticket.AdmitRecord(c.ctx, int64(len(data)))
 	}
 	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
 		return c.readMultipart(contentType, envelopeKey, parseWithKey)

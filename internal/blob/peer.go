@@ -89,10 +89,17 @@ func (p *PeerReplicator) Push(ctx context.Context, files []ids.FileInfo) error {
 	return errors.Join(runFlights(ctx, files, p.startPush)...)
 }
 
-func (p *PeerReplicator) startPush(file ids.FileInfo) *flight {
+func (p *PeerReplicator) startPush(file ids.FileInfo) *flight { return p.startPushFlight(file, true) }
+
+// startResend is startPush for an upload in progress, whose request has been admitted with one chunk.
+func (p *PeerReplicator) startResend(file ids.FileInfo) {
+	p.startPushFlight(file, file.Size > pack.ChunkSize)
+}
+
+func (p *PeerReplicator) startPushFlight(file ids.FileInfo, needsPermits bool) *flight {
 	return p.startFlight(&p.pushes, file.Key, func(ctx context.Context, state *flight) error {
 		err := pushRelay{p}.pushOrRelay(ctx, file, func(partner ids.NodeID) error {
-			return p.pushFile(ctx, partner, file, state)
+			return p.pushFile(ctx, partner, file, state, needsPermits)
 		})
 		if err == nil {
 			p.peerPins.addFile(file, 0)
@@ -102,7 +109,7 @@ func (p *PeerReplicator) startPush(file ids.FileInfo) *flight {
 }
 
 // pushFile asks before it sends more than maxDirectPushBytes, since an earlier attempt or the backlog may have delivered the file.
-func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight) error {
+func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, needsPermits bool) error {
 	budget, cost := p.directPushBudget, max(file.Size, minWriteCost)
 	if !budget.TryAcquire(cost) {
 		if isDurable, err := p.isDurableAtPeer(ctx, partner, file.Key); isDurable || err != nil {
@@ -116,10 +123,10 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 		}
 	}
 	defer budget.Release(cost)
-	return progress.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state) })
+	return progress.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state, needsPermits) })
 }
 
-func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight) error {
+func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, needsPermits bool) error {
 	if _, isFound := p.peerPins.getSize(file.Key, 0); isFound {
 		return nil
 	}
@@ -137,7 +144,13 @@ func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file 
 	}
 	file.Size, stream.OnProgress = int64(first.answer), func() { state.chunkCount.Add(1) }
 	source := state.observeReads(reuseFirstChunk(first, p.downloader.readLiveChunk))
-	return p.downloader.copyLargeFile(ctx, file, source, func() transfer.Sink { return stream })
+	var sink transfer.Sink = stream
+	if needsPermits {
+		admitted := newPushSink(stream, p.options.Admission, file.Key.GetTenant())
+		defer admitted.releasePermits()
+		sink = admitted
+	}
+	return p.downloader.copyLargeFile(ctx, file, source, func() transfer.Sink { return sink })
 }
 
 // reuseFirstChunk returns a source that takes over the bytes of first, and reads the other chunks from source.

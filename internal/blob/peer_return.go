@@ -21,7 +21,7 @@ func (p *PeerReplicator) connectToPartner() {
 func (u *Upload) pushIfPeerReturns() {
 	time.AfterFunc(unsentUploadDelay, func() {
 		if !u.peer.options.IsPeerSiteGone() && !u.isAbandoned.Load() {
-			u.peer.startPush(u.FileInfo)
+			u.peer.startResend(u.FileInfo)
 		}
 	})
 }

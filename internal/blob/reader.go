@@ -22,6 +22,9 @@ import (
 // readAheadCount is the number of chunks that are read while the current one is consumed.
 const readAheadCount = 2
 
+// maxFetchWait is the time for which a download waits for the fetch of a large file. It leaves time to answer within the API's 4 s.
+const maxFetchWait = 3 * time.Second
+
 // Downloader reads whole files, from either site.
 type Downloader struct {
 	*environment
@@ -40,8 +43,8 @@ func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (service.FileRea
 	if err != nil {
 		return nil, 0, err
 	}
-	first := newChunkRead(key, 0)
-	source, err := d.readFirstChunk(ctx, first)
+	first, fetchDeadline := newChunkRead(key, 0), time.Now().Add(maxFetchWait)
+	source, fetch, err := d.readFirstChunk(ctx, first)
 	if estimated.releaseAmount(); err != nil {
 		return nil, 0, err
 	}
@@ -51,7 +54,7 @@ func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (service.FileRea
 		first.releaseData()
 		return nil, 0, err
 	}
-	return &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory, current: first}, file.Size, nil
+	return &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory, current: first, fetch: fetch, fetchDeadline: fetchDeadline}, file.Size, nil
 }
 
 // reserveFirstChunk assumes a full chunk. It asks for the file's size only if that does not fit.
@@ -69,21 +72,25 @@ func (d *Downloader) reserveFirstChunk(ctx context.Context, key ids.FileKey) (re
 	return memory, memory.acquireAmount()
 }
 
-// readFirstChunk returns the source of the further chunks.
-func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chunkSource, error) {
+// readFirstChunk returns the source of the further chunks, and the file's fetch if this site lacks it.
+func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chunkSource, *flight, error) {
 	requestTime := time.Now()
 	if d.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first}); first.answer.isHeld() {
-		return d.readLiveChunk, nil
+		return d.readLiveChunk, nil, nil
 	}
 	if source := d.openCollected(ctx, first); source != nil {
-		return source, nil
+		return source, nil, nil
 	}
 	reportSiteMiss(ctx, first.key)
-	err := d.peer.fetchForRequest(ctx, first.key, requestTime, func(state *flight) error { return state.shareFirstChunk(ctx, first) })
+	var fetch *flight
+	err := d.peer.fetchForRequest(ctx, first.key, requestTime, func(state *flight) error {
+		fetch = state
+		return state.shareFirstChunk(ctx, first)
+	})
 	if errors.Is(err, errAbsent) {
 		err = NewNotFoundError(first.key)
 	}
-	return d.readLiveChunk, err
+	return d.readLiveChunk, fetch, err
 }
 
 // shareFirstChunk waits until a fetch has found its source, which is before it has stored the file.
@@ -110,6 +117,9 @@ type fileReader struct {
 	ctx        context.Context
 	file       ids.FileInfo
 	source     chunkSource
+	// fetch, unless nil, is storing the file at this site.
+	fetch         *flight
+	fetchDeadline time.Time
 	// memory covers current.
 	memory  reservation
 	offset  int64
@@ -199,9 +209,26 @@ func (r *fileReader) discardPending() {
 	r.pending = nil
 }
 
+// waitForFetch keeps downloads from reading their own copies across the link, ahead of the fetch. If the
+// fetch fails, as on full disks, they do read from the peer site.
+func (r *fileReader) waitForFetch() error {
+	ctx, cancel := context.WithDeadline(r.ctx, r.fetchDeadline)
+	defer cancel()
+	if err := r.fetch.waitUntilFinished(ctx); err != nil && ctx.Err() != nil {
+		return newFileUnavailableError(r.file.Key, nil)
+	}
+	r.fetch = nil
+	return nil
+}
+
 func (r *fileReader) ReadSlice(maxLength int64) ([]byte, error) {
 	if r.offset >= r.file.Size {
 		return nil, io.EOF
+	}
+	if r.fetch != nil && r.offset+min(maxLength, r.file.Size-r.offset) > pack.ChunkSize {
+		if err := r.waitForFetch(); err != nil {
+			return nil, err
+		}
 	}
 	chunk, err := r.getChunk(int(r.offset / pack.ChunkSize))
 	if err != nil {

@@ -25,7 +25,7 @@ type resender struct {
 func (p *PeerReplicator) watchPeerWrite(upload *Upload) {
 	if upload.peerWrite == nil {
 		if p.isCutFromPeerSite() {
-			p.startPush(upload.FileInfo)
+			p.startResend(upload.FileInfo)
 		}
 		return
 	}
@@ -57,7 +57,7 @@ func (p *PeerReplicator) resendLostWrites(dueTime time.Time) {
 		switch {
 		case upload.isAbandoned.Load():
 		case canResend && (first.IsLost() || p.waitsForDegradedPartner(upload, partner)):
-			p.startPush(upload.FileInfo)
+			p.startResend(upload.FileInfo)
 			first.MarkSuperseded()
 		case first.IsFinished():
 		default:

@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/transport"
 )
@@ -65,4 +66,29 @@ func TestBacklogStopsCopyingFileThatWasFetched(t *testing.T) {
 	}))
 	require.Less(t, pullCount.Load(), int64(chunkCount))
 	c.requireDurable(ids.SiteB, file)
+}
+
+func TestDownloadOfMissingLargeFileSendsNoByteBeforeItsFetchEnds(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	node, file := c.getNode(ids.SiteB, 1), c.newFile(3*pack.ChunkSize)
+	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
+	var releases []func()
+	for _, partner := range c.siteNodes[ids.SiteA] {
+		for range maxReadsPerConnection {
+			release, err := node.Quorum.acquireReadSlot(c.ctx, partner, transport.ChannelBulkStream)
+			require.NoError(t, err)
+			releases = append(releases, release)
+		}
+	}
+	reader, _, err := node.Downloader.Open(c.ctx, file.Key)
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.ReadSlice(file.Size)
+	requireCode(t, problem.Unavailable, err)
+	for _, release := range releases {
+		release()
+	}
+	c.waitForReplicas(ids.SiteB, file)
+	c.requireDownloads(node, file)
 }

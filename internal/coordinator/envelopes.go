@@ -43,11 +43,14 @@ func (c *Coordinator) selectOrigin(mayExistAtPeer bool) ids.Site {
 // ApplyAction implements service.Store.
 func (c *Coordinator) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (service.Receipt, error) {
 	pins, err := c.pinFiles(ctx, key.GetTenant(), request.Files, staged)
+	operation := newWriteOperation(key, request, pins)
+	if err == nil {
+		operation.HasUnsentFiles, err = c.sendUnsentFiles(ctx, staged)
+	}
 	if err != nil {
 		service.AbandonFiles(staged)
 		return service.Receipt{}, problem.MarkNotApplied(err)
 	}
-	operation := newWriteOperation(key, request, pins)
 	for _, file := range staged {
 		operation.StagedFiles = append(operation.StagedFiles, shard.NewFileReference(file.FileInfo, file.IsNew))
 	}

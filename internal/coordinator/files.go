@@ -87,6 +87,8 @@ func (c *Coordinator) recordUpload(ctx context.Context, file ids.FileInfo, isNew
 type stagedTransfer struct {
 	coordinator *Coordinator
 	upload      *blob.Upload
+	// isUnsent is the result of waitBeforeStep.
+	isUnsent bool
 }
 
 // Abandon records a new file during an outage. A later request finds it at this site, so its step would not count it as owed.
@@ -112,10 +114,11 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 	if err != nil {
 		return service.StagedFile{}, err
 	}
-	if err := waitBeforeStep(ctx, upload, target.PrecedingBytes+upload.Size); err != nil {
+	isUnsent, err := waitBeforeStep(ctx, upload, target.PrecedingBytes+upload.Size)
+	if err != nil {
 		return service.StagedFile{}, err
 	}
-	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload}}, nil
+	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload, isUnsent}}, nil
 }
 
 // maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"serafin.example/store/internal/admission"
 	"serafin.example/store/internal/blob"
+	"serafin.example/store/internal/progress"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 )
 
@@ -26,16 +29,38 @@ func waitForPeerCopy(ctx context.Context, upload peerTransfer) error {
 }
 
 // waitBeforeStep returns when a step may reference upload, of which byteCount bytes cross the link. It abandons upload if it fails.
-func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) error {
+// isUnsent means that upload must still cross before its step if the peer site returns.
+func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) (isUnsent bool, err error) {
 	if byteCount > shard.MaxGatedSize && !upload.CanOverlapStep() {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
-			return err
+			return false, err
 		}
-		return nil
+		return true, nil
 	}
-	err := upload.WaitUntilNearlyAtPeer(ctx)
-	if err != nil {
+	if err = upload.WaitUntilNearlyAtPeer(ctx); err != nil {
 		upload.Abandon()
 	}
-	return err
+	return false, err
+}
+
+// sendUnsentFiles sends the files that were staged during an outage. hasUnsentFiles means that the peer site is still gone.
+func (c *Coordinator) sendUnsentFiles(ctx context.Context, staged []service.StagedFile) (hasUnsentFiles bool, err error) {
+	for _, file := range staged {
+		transfer, _ := file.Transfer.(stagedTransfer)
+		if !transfer.isUnsent {
+			continue
+		}
+		if c.options.Liveness.IsPeerSiteGone() {
+			return true, nil
+		}
+		admission.ReleaseTicket(ctx)
+		switch err := transfer.upload.WaitForPeer(ctx); {
+		case errors.Is(err, blob.ErrPeerGone):
+			return true, nil
+		case err != nil:
+			return false, err
+		}
+		progress.Report(ctx)
+	}
+	return false, nil
 }

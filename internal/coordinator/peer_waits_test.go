@@ -23,9 +23,15 @@ func (f *fakeTransfer) Abandon()                                    { f.isAbando
 
 func TestOnlyAFailedWaitAbandonsTheUpload(t *testing.T) {
 	for name, waitForUpload := range map[string]func(peerTransfer) error{
-		"file without a step":  func(upload peerTransfer) error { return waitForPeerCopy(t.Context(), upload) },
-		"gated file of a step": func(upload peerTransfer) error { return waitBeforeStep(t.Context(), upload, shard.MaxGatedSize) },
-		"large file of a step": func(upload peerTransfer) error { return waitBeforeStep(t.Context(), upload, shard.MaxGatedSize+1) },
+		"file without a step": func(upload peerTransfer) error { return waitForPeerCopy(t.Context(), upload) },
+		"gated file of a step": func(upload peerTransfer) error {
+			_, err := waitBeforeStep(t.Context(), upload, shard.MaxGatedSize)
+			return err
+		},
+		"large file of a step": func(upload peerTransfer) error {
+			_, err := waitBeforeStep(t.Context(), upload, shard.MaxGatedSize+1)
+			return err
+		},
 	} {
 		for _, waitError := range []error{nil, context.Canceled} {
 			upload := &fakeTransfer{waitError: waitError}
@@ -38,6 +44,8 @@ func TestOnlyAFailedWaitAbandonsTheUpload(t *testing.T) {
 func TestUploadIsKeptWhenThePeerSiteIsGone(t *testing.T) {
 	upload := &fakeTransfer{waitError: blob.ErrPeerGone}
 	require.ErrorIs(t, waitForPeerCopy(t.Context(), upload), blob.ErrPeerGone)
-	require.NoError(t, waitBeforeStep(t.Context(), upload, shard.MaxGatedSize+1))
+	isUnsent, err := waitBeforeStep(t.Context(), upload, shard.MaxGatedSize+1)
+	require.NoError(t, err)
+	require.True(t, isUnsent)
 	require.False(t, upload.isAbandoned)
 }

@@ -892,10 +892,12 @@ type Operation struct {
 	PinEpoch  uint64     `protobuf:"varint,7,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
 	ListQuery *ListQuery `protobuf:"bytes,8,opt,name=list_query,json=listQuery,proto3" json:"list_query,omitempty"`
 	// Lets a read answer with only some of the steps.
-	RecordRange   *RecordRange  `protobuf:"bytes,140,opt,name=record_range,json=recordRange,proto3" json:"record_range,omitempty"`
-	MergeRequest  *MergeRequest `protobuf:"bytes,60,opt,name=merge_request,json=mergeRequest,proto3" json:"merge_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordRange  *RecordRange  `protobuf:"bytes,140,opt,name=record_range,json=recordRange,proto3" json:"record_range,omitempty"`
+	MergeRequest *MergeRequest `protobuf:"bytes,60,opt,name=merge_request,json=mergeRequest,proto3" json:"merge_request,omitempty"`
+	// Some of staged_files are not on their way to the peer site, because it was gone.
+	HasUnsentFiles bool `protobuf:"varint,170,opt,name=has_unsent_files,json=hasUnsentFiles,proto3" json:"has_unsent_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -996,6 +998,13 @@ func (x *Operation) GetMergeRequest() *MergeRequest {
 		return x.MergeRequest
 	}
 	return nil
+}
+
+func (x *Operation) GetHasUnsentFiles() bool {
+	if x != nil {
+		return x.HasUnsentFiles
+	}
+	return false
 }
 
 type Result struct {
@@ -2489,7 +2498,7 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1b.serafin.shard.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\x8f\x04\n" +
+	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\"\xba\x04\n" +
 	"\tOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.OperationKindR\x04kind\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x126\n" +
@@ -2501,7 +2510,8 @@ const file_internal_shard_call_proto_rawDesc = "" +
 	"\n" +
 	"list_query\x18\b \x01(\v2\x1b.serafin.shard.v1.ListQueryR\tlistQuery\x12A\n" +
 	"\frecord_range\x18\x8c\x01 \x01(\v2\x1d.serafin.shard.v1.RecordRangeR\vrecordRange\x12C\n" +
-	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\"\xc7\x03\n" +
+	"\rmerge_request\x18< \x01(\v2\x1e.serafin.shard.v1.MergeRequestR\fmergeRequest\x12)\n" +
+	"\x10has_unsent_files\x18\xaa\x01 \x01(\bR\x0ehasUnsentFiles\"\xc7\x03\n" +
 	"\x06Result\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x19.serafin.shard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06record\x18\x02 \x01(\v2\x18.serafin.shard.v1.RecordR\x06record\x123\n" +

@@ -26,6 +26,7 @@ type forwarder struct {
 
 	forwardQueue   []suspension
 	mirrorWatchers map[watchKey]*operation
+	sharedReads    map[pageKey]*sharedRead
 }
 
 // newWatchKey uses only the CreateKey of a create, because the peer's id epoch is unknown.
@@ -93,7 +94,7 @@ func (f *forwarder) sendForwards() {
 		case !waiter.isCurrent():
 		case waiter.operation.mayWriteAtPeer():
 			writes = append(writes, waiter)
-		default:
+		case !f.joinSharedRead(waiter):
 			reads = append(reads, waiter)
 		}
 	}
@@ -107,8 +108,10 @@ func (f *forwarder) sendForwards() {
 
 func (f *forwarder) sendForwardBatch(waiters []suspension) {
 	request, timeout := &Operations{}, time.Duration(0)
+	var finishReads []func(*Result)
 	for _, waiter := range waiters {
 		o := waiter.operation
+		finishReads = append(finishReads, f.startSharedRead(o))
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
 		forwarded.PinEpoch = 0
@@ -142,6 +145,13 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 				f.handleForwardResult(o, result)
 			default:
 				f.operations.parkOperation(o)
+			}
+		}
+		for index, finishRead := range finishReads {
+			if isAccepted {
+				finishRead(results[index])
+			} else if !f.isStopped {
+				finishRead(nil)
 			}
 		}
 	})

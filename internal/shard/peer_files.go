@@ -65,14 +65,17 @@ func (e *operationEvaluator) transferFilesBeforeAppend(o *operation, target *his
 	return false
 }
 
-// findReferencesToConfirm returns the files that the request names without carrying them, if they are large or may be owed.
+// findReferencesToConfirm returns the files that the request has not sent to the peer, if they are large or may be owed.
 // The report of this shard does not show a file that another shard owes, or that the peer's cleanup has deleted.
 func (e *operationEvaluator) findReferencesToConfirm(o *operation) []ids.FileInfo {
 	if o.isForwarded {
 		// The peer has pinned the files of a request that it forwards.
 		return nil
 	}
-	files := e.removeFilesAtPeer(o.removeStagedFiles(o.Request.GetFileInfos(o.key.GetTenant())))
+	files := e.removeFilesAtPeer(o.Request.GetFileInfos(o.key.GetTenant()))
+	if !o.HasUnsentFiles {
+		files = o.removeStagedFiles(files)
+	}
 	if e.peer.mayOweFiles() {
 		return files
 	}

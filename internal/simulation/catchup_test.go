@@ -125,6 +125,12 @@ func TestFileThatCannotCrossDelaysOnlyItsEnvelope(t *testing.T) {
 			w.away.files.holdEndTime = w.now + time.Hour
 			return newReference(w, shard.MaxGatedSize+1)
 		},
+		"large file that was staged during an outage": func(_ *testing.T, w scriptedWorld) write {
+			w.away.files.holdEndTime = w.now + time.Hour
+			create := w.newCreateWithFile(shard.MaxGatedSize + 1)
+			create.isStagedDuringOutage = true
+			return create
+		},
 		"small reference while files are owed": func(t *testing.T, w scriptedWorld) write {
 			w.runOutage(func() { w.requireReceipt(t, w.home, w.newCreateWithFile(smallFileSize)) })
 			return newReference(w, smallFileSize)

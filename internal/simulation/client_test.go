@@ -61,7 +61,10 @@ func (r *request) prepareFiles(staged []ids.FileInfo) {
 	for _, file := range staged {
 		r.operation.StagedFiles = append(r.operation.StagedFiles, shard.NewFileReference(file, !store.hasFile(file)))
 		store.uploadFile(file, epoch)
-		if file.Size > shard.MaxGatedSize && !r.site.isPeerGone {
+		if file.Size <= shard.MaxGatedSize {
+			continue
+		}
+		if r.operation.HasUnsentFiles = r.operation.HasUnsentFiles || r.site.isPeerGone; !r.operation.HasUnsentFiles {
 			large = append(large, file)
 		}
 	}

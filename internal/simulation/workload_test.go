@@ -25,6 +25,8 @@ type write struct {
 	key     ids.EnvelopeKey
 	request *envelope.Request
 	staged  []ids.FileInfo
+	// isStagedDuringOutage means that staged was stored while the peer site was gone.
+	isStagedDuringOutage bool
 }
 
 // workload generates the clients' requests.
@@ -200,6 +202,7 @@ func (l *workload) sendWrite(target *site, sent write) *request {
 		record.isUnreported[target.id] = record.isUnreported[target.id] || key.GetOrigin() == target.id
 	}
 	r := l.newRequest(target, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: key[:], Request: sent.request})
+	r.operation.HasUnsentFiles = sent.isStagedDuringOutage
 	r.prepareFiles(sent.staged)
 	return r
 }

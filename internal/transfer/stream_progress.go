@@ -64,3 +64,12 @@ func (s *Stream) isAdvancing() bool {
 	}
 	return monotime.ReadClock()-max(watchStartTime, s.links.options.Transport.GetReadTime(s.message.Node, s.message.Channel)) < maxConnectionSilence
 }
+
+// AwaitsUnresponsiveNode reports whether a segment is unacknowledged and its destination is silent. Any goroutine may call it.
+func (s *Stream) AwaitsUnresponsiveNode() bool {
+	if s.window.unacknowledgedBytes.Load() == 0 {
+		return false
+	}
+	waitDuration := monotime.ReadClock() - time.Duration(s.lastSendTime.Load())
+	return waitDuration > maxConnectionSilence && !s.isAdvancing() && s.links.IsUnresponsive(s.message.Node, time.Now().Add(-waitDuration))
+}
