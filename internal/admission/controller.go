@@ -60,6 +60,7 @@ type Controller struct {
 	isRunning  atomic.Bool
 
 	isOverloaded, isLinkSaturated atomic.Bool
+	saturatedIntervalCount        atomic.Int64
 
 	mutex      sync.Mutex
 	roundTrips roundTripFilter

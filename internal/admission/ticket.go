@@ -59,6 +59,8 @@ type Ticket struct {
 	// startTime is the grant or the end of the body, whichever is later.
 	startTime     time.Time
 	slowBodyTimer *time.Timer
+	// recordWait is the total wait of the request for its record permit.
+	recordWait time.Duration
 
 	// mutex guards the fields below against slowBodyTimer.
 	mutex         sync.Mutex
@@ -69,45 +71,63 @@ type Ticket struct {
 // AdmitRequest precedes the first read of the body. It returns an error with code Overloaded, or that of ctx.
 func (t *Ticket) AdmitRequest(ctx context.Context, controller *Controller, demand Demand) error {
 	t.controller, t.demand = controller, demand
-	return t.acquirePermits(ctx, (*Limiter).AcquirePermit, true, demand.BodyBytes > 0)
-}
-
-// AdmitRecord follows the read of recordBytes of JSON. It is a second AdmitRequest if Demand.RecordBytes has not covered them.
-func (t *Ticket) AdmitRecord(ctx context.Context, recordBytes int64) error {
-	if recordBytes <= maxSmallRecordBytes || t.demand.RecordBytes > 0 {
-		return nil
-	}
-	t.mutex.Lock()
-	isBodyPending := t.isBodyPending
-	t.mutex.Unlock()
-	// All requests take their permits in the same order, which prevents a deadlock.
-	t.ReleasePermits()
-	t.demand.RecordBytes = recordBytes
-	defer func(startTime time.Time) { progress.AddQueueTime(ctx, time.Since(startTime)) }(time.Now())
-	return t.acquirePermits(ctx, (*Limiter).WaitForPermit, true, isBodyPending)
-}
-
-func (t *Ticket) acquirePermits(ctx context.Context, acquire acquireFunc, mayRefuseRecord, isBodyPending bool) error {
-	record, err := t.controller.acquireRecordPermit(ctx, t.demand, mayRefuseRecord)
-	if err != nil {
+	t.recordWait = 0
+	if err := t.acquireRecordPermit(ctx, demand.RecordBytes); err != nil {
 		return err
 	}
-	held, err := t.controller.acquirePermits(ctx, acquire, t.demand)
-	if err != nil {
-		record.Release()
+	if err := t.acquirePermits(ctx, (*Limiter).AcquirePermit, demand.BodyBytes > 0); err != nil || demand.BodyBytes == 0 {
 		return err
 	}
-	held.record, t.startTime = record, time.Now()
-	t.mutex.Lock()
-	t.permits, t.isBodyPending = held, isBodyPending
-	t.mutex.Unlock()
-	switch {
-	case !isBodyPending:
-	case t.slowBodyTimer == nil:
+	if t.slowBodyTimer == nil {
 		t.slowBodyTimer = time.AfterFunc(slowBodyDuration, t.suspendPermits)
-	default:
+	} else {
 		t.slowBodyTimer.Reset(slowBodyDuration)
 	}
+	return nil
+}
+
+// AdmitRecord follows a body with recordBytes of JSON. It can wait and refuse, like AdmitRequest, if the head
+// did not show that length or the body was slow.
+func (t *Ticket) AdmitRecord(ctx context.Context, recordBytes int64) error {
+	t.mutex.Lock()
+	isAdmitted := recordBytes <= maxSmallRecordBytes || t.record.limiter != nil
+	if t.isBodyPending = false; !isAdmitted {
+		// The holder of a record permit may be waiting for this one.
+		t.processing.Release()
+	}
+	t.mutex.Unlock()
+	if isAdmitted {
+		return nil
+	}
+	defer func(startTime time.Time) {
+		progress.AddQueueTime(ctx, time.Since(startTime))
+		t.startTime = time.Now()
+	}(time.Now())
+	return t.acquireRecordPermit(ctx, recordBytes)
+}
+
+func (t *Ticket) acquireRecordPermit(ctx context.Context, recordBytes int64) error {
+	if recordBytes <= maxSmallRecordBytes {
+		return nil
+	}
+	startTime := time.Now()
+	permit, err := t.controller.acquireRecordPermit(ctx, t.demand.Tenant, recordBytes, maxBurstWait-t.recordWait)
+	t.recordWait += time.Since(startTime)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.record = permit
+	return err
+}
+
+func (t *Ticket) acquirePermits(ctx context.Context, acquire acquireFunc, isBodyPending bool) error {
+	held, err := t.controller.acquirePermits(ctx, acquire, t.demand)
+	if err != nil {
+		return err
+	}
+	t.startTime = time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.link, t.processing, t.isBodyPending = held.link, held.processing, isBodyPending
 	return nil
 }
 
@@ -127,7 +147,7 @@ func (t *Ticket) FinishBody(ctx context.Context) {
 	t.isBodyPending = false
 	t.mutex.Unlock()
 	if t.startTime = time.Now(); isSuspended {
-		_ = t.acquirePermits(ctx, (*Limiter).WaitForPermit, false, false) // The request notices the end of ctx itself.
+		_ = t.acquirePermits(ctx, (*Limiter).WaitForPermit, false) // The request notices the end of ctx itself.
 	}
 }
 

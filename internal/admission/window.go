@@ -34,6 +34,9 @@ type retainedPermit struct {
 
 // updateWindowsLocked keeps pushes within the limit of Link while uploads wait for it.
 func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
+	if c.isLinkSaturated.Load() {
+		c.saturatedIntervalCount.Add(1)
+	}
 	c.retainedPermits = slices.DeleteFunc(c.retainedPermits, func(retained *retainedPermit) bool {
 		if c.isLinkSaturated.Load() && now.Before(retained.expiryTime) {
 			return false
@@ -56,26 +59,19 @@ func (c *Controller) WaitForPushPermit(ctx context.Context, tenant ids.Tenant, b
 	return c.pushes.WaitForPermit(ctx, Account{tenant, ClassUpload}, byteCount)
 }
 
-// acquireRecordPermit refuses only after maxBurstWait, and not if a few stalled writes, as in a failover, have caused the wait.
-func (c *Controller) acquireRecordPermit(ctx context.Context, demand Demand, mayRefuse bool) (Permit, error) {
-	if demand.RecordBytes <= maxSmallRecordBytes {
-		return Permit{}, nil
-	}
-	account := Account{demand.Tenant, ClassUpload}
-	if !mayRefuse {
-		return c.records.WaitForPermit(ctx, account, demand.RecordBytes)
-	}
-	arrivalState := c.records.getState()
-	waitCtx, cancel := context.WithTimeout(ctx, maxBurstWait)
+// acquireRecordPermit refuses only after timeout, and not if a few stalled writes, as in a failover, have caused the wait.
+func (c *Controller) acquireRecordPermit(ctx context.Context, tenant ids.Tenant, byteCount int64, timeout time.Duration) (Permit, error) {
+	account, arrivalState, arrivalCount := Account{tenant, ClassUpload}, c.records.getState(), c.saturatedIntervalCount.Load()
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	permit, err := c.records.WaitForPermit(waitCtx, account, demand.RecordBytes)
+	permit, err := c.records.WaitForPermit(waitCtx, account, byteCount)
 	switch {
 	case err == nil || ctx.Err() != nil:
 		return permit, err
-	case c.isLinkSaturated.Load() || arrivalState.Used+arrivalState.Queued >= minProcessingLimit:
+	case c.isLinkSaturated.Load(), c.saturatedIntervalCount.Load()-arrivalCount >= engageSampleCount, arrivalState.Used+arrivalState.Queued >= minProcessingLimit:
 		return Permit{}, c.records.newRefusal()
 	default:
-		return c.records.takePermit(account, demand.RecordBytes), nil
+		return c.records.takePermit(account, byteCount), nil
 	}
 }
 

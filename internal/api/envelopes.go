@@ -106,20 +106,31 @@ func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestPar
 	if err != nil {
 		return nil, nil, err
 	}
+	var jsonLength int
 	parseWithKey := func(data []byte) (*envelope.Request, error) {
 		request, err := parse(data)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			setIdempotencyKey(request, key)
 		}
-		setIdempotencyKey(request, key)
-		return request, c.ticket.AdmitRecord(c.ctx, int64(len(data)))
+		jsonLength = len(data)
+		return request, err
 	}
+	if request, staged, err = c.readEnvelopeBody(envelopeKey, parseWithKey); err != nil {
+		return nil, nil, err
+	}
+	if err = c.ticket.AdmitRecord(c.ctx, int64(jsonLength)); err != nil {
+		service.AbandonFiles(staged)
+	}
+	return request, staged, err
+}
+
+func (c *call) readEnvelopeBody(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
 	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
-		return c.readMultipart(contentType, envelopeKey, parseWithKey)
+		return c.readMultipart(contentType, envelopeKey, parse)
 	}
 	data, err := c.readJSONBody(maxJSONLength)
 	if err == nil {
-		request, err = parseWithKey(data)
+		request, err = parse(data)
 	}
 	return request, nil, err
 }
