@@ -16,4 +16,8 @@ a call that is sent after their arrival. Later pages are checked against the has
 **Cost.** A single download of a missing large file no longer streams during the fetch. A forwarded read can wait for one earlier read of its envelope.
 Fetches are still not merged across nodes, so a file crosses once for each node that is asked for it.
 
-**Tests.** `TestDownloadOfMissingLargeFileSendsNoByteBeforeItsFetchEnds`, `TestReadersOfOwedRecordShareItsPages`.
+**The file counted twice.** After 60 s without a settled owed record, the comparison of files took the catch-up for stalled and owed the file again, which doubled
+`files_owed` and `bytes_owed`. Any file that needs over a minute caused that. The chunks that the backlog pulls now count as progress.
+A catch-up that pulls no chunk for a minute still gets a comparison, and its files are then counted twice until they arrive.
+
+**Tests.** `TestComparisonWaitsWhileLargeOwedFileAdvances`, `TestDownloadOfMissingLargeFileSendsNoByteBeforeItsFetchEnds`, `TestReadersOfOwedRecordShareItsPages`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,11 +42,15 @@ type BacklogFetcher struct {
 	resolver   *Resolver
 	losses     *LossTracker
 
-	backlog     *transfer.Backlog
-	drainClaims claimTable
+	backlog          *transfer.Backlog
+	drainClaims      claimTable
+	pulledChunkCount atomic.Int64
 
 	throttleTurn, drainTurn, drainBatches, drainWrites *semaphore.Weighted
 }
+
+// GetPulledChunkCount rises while this node copies a large owed file. It omits first chunks, which each failed attempt reads again.
+func (f *BacklogFetcher) GetPulledChunkCount() int64 { return f.pulledChunkCount.Load() }
 
 // splitBatches groups files into batches of small files, and batches that hold one large file.
 func splitBatches(files []ids.FileInfo) (batches [][]ids.FileInfo) {
@@ -256,7 +261,11 @@ func (f *BacklogFetcher) copyBatchToSite(ctx context.Context, batch []ids.FileIn
 			if unpinned, _ := f.resolver.findUnpinned(ctx, batch); len(unpinned) == 0 {
 				return errAlreadyDurable
 			}
-			return source.readChunk(ctx, read)
+			err := source.readChunk(ctx, read)
+			if err == nil && read.index > 0 && read.answer.isHeld() {
+				f.pulledChunkCount.Add(1)
+			}
+			return err
 		}
 		err := f.downloader.copyLargeFile(ctx, file, readChunk, func() transfer.Sink {
 			return f.quorum.openVerifiedSiteWrite(transport.ChannelBulkBacklog, file.Key)

@@ -3,7 +3,7 @@ package coordinator
 import "time"
 
 const (
-	// stalledCatchUpTimeout exceeds the time that a slow link needs for one batch of owed files.
+	// stalledCatchUpTimeout exceeds the time that a slow link needs for one batch of small owed files, or one chunk of a large one.
 	stalledCatchUpTimeout = time.Minute
 	// blockedCatchUpTimeout applies if a lost file or an unavailable shard explains the lack of progress.
 	blockedCatchUpTimeout = 5 * time.Second
@@ -17,13 +17,16 @@ type catchUpProgress struct {
 }
 
 // catchUpRemainder sums over both sites.
-type catchUpRemainder struct{ unavailableShards, openMirrors, owedRecords, backlogSteps int64 }
+type catchUpRemainder struct{ unavailableShards, openMirrors, owedRecords, backlogSteps, pulledChunks int64 }
 
 func (r *catchUpRemainder) addSite(receiver, sender *Summary, shardCount int) {
 	receivers, senders := receiver.indexShards(), sender.indexShards()
 	for index := range uint32(shardCount) {
 		own, other := receivers[index].GetHeader(), senders[index].GetHeader()
 		r.owedRecords += own.GetOwed().GetRecordCount()
+		if own.GetOwed().GetRecordCount() > 0 {
+			r.pulledChunks += receivers[index].PulledChunkCount
+		}
 		if own == nil || other == nil {
 			r.unavailableShards++
 		} else if !isMirroredLive(other, own) {
@@ -37,11 +40,16 @@ func (p *catchUpProgress) isAdvancing(local, peer *Summary, shardCount int, now 
 	var remainder catchUpRemainder
 	remainder.addSite(local, peer, shardCount)
 	remainder.addSite(peer, local, shardCount)
+	hasLostFiles := len(local.LostFileKeys)+len(peer.LostFileKeys) > 0
+	if hasLostFiles {
+		// The intact chunks of a lost file are pulled repeatedly.
+		remainder.pulledChunks = 0
+	}
 	if remainder != p.remainder {
 		p.remainder, p.changeTime = remainder, now
 	}
 	timeout := stalledCatchUpTimeout
-	if len(local.LostFileKeys)+len(peer.LostFileKeys) > 0 || remainder.owedRecords == 0 {
+	if hasLostFiles || remainder.owedRecords == 0 {
 		timeout = blockedCatchUpTimeout
 	}
 	return remainder != catchUpRemainder{} && now.Sub(p.changeTime) < timeout

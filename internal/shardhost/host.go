@@ -178,7 +178,11 @@ func collectFromReplicas[T any](ctx context.Context, h *Host, isSelected func(*s
 
 // GetSummaries describes the shards that this node leads.
 func (h *Host) GetSummaries(ctx context.Context) ([]*shard.Summary, error) {
-	return collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(*shard.Summary)) { done(leader.replica.GetSummary()) })
+	return collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(*shard.Summary)) {
+		summary := leader.replica.GetSummary()
+		summary.PulledChunkCount = h.options.Files.Backlog.GetPulledChunkCount()
+		done(summary)
+	})
 }
 
 // DeclarePeerDestroyed acts on the shards that this node leads, and returns those that it completed

@@ -141,10 +141,11 @@ func TestPushesOfOwedFilesFailNoUploadOfAnotherTenant(t *testing.T) {
 	s.InjectFaults("kill b")
 	s.WaitForState("a", client.StateAlone)
 	creates := s.SendConcurrently("a", envelopeCount, func(int) scenario.AttemptFunc { return s.NewCreate(history.NewFile(documentSize)) })
-	s.InjectFaults("start b")
+	s.InjectFaults("hold bulk", "start b")
 	s.WaitForStatus("b", "lacks only files", func(status client.SiteStatus) bool {
 		return status.ShardsUnavailable == 0 && status.RecordsOwed == 0 && status.FilesOwed > 0
 	})
+	s.InjectFaults("heal")
 	siteClient := s.NewSiteClient("a")
 	s.requireCreatesDuring(400_000, func() {
 		var signatures errgroup.Group
