@@ -22,7 +22,7 @@ type pushSink struct {
 
 func newPushSink(stream *transfer.Stream, controller *admission.Controller, tenant ids.Tenant) *pushSink {
 	sink := &pushSink{Stream: stream, controller: controller, tenant: tenant}
-	stream.AdmitSegment = sink.admitChunk
+	stream.AdmitSegment, stream.UsesLastLane = sink.admitChunk, true
 	return sink
 }
 

@@ -19,7 +19,10 @@ func (s *Stream) selectConnection(size int) {
 		return
 	}
 	lanes, best := &s.link.laneBytes, 0
-	for lane := 1; lane < len(lanes) && lanes[best].Load() > maxSharedLaneBytes; lane++ {
+	if s.UsesLastLane {
+		best = len(lanes) - 1
+	}
+	for lane := best + 1; lane < len(lanes) && lanes[best].Load() > maxSharedLaneBytes; lane++ {
 		isEstablished := s.links.options.Transport.PrepareConnection(s.message.Node, transport.ChannelBulkWrite+transport.Channel(lane))
 		if isEstablished && lanes[lane].Load() < lanes[best].Load() {
 			best = lane

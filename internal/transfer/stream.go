@@ -69,6 +69,8 @@ type Stream struct {
 	AdmitSegment func(ctx context.Context, length int) (release func(), err error)
 	// OnProgress, unless nil, is called on any goroutine while a stream over InitialWindow advances in the queue of its link.
 	OnProgress func()
+	// UsesLastLane keeps the stream off the connections that other streams prefer, so that they do not queue behind it.
+	UsesLastLane bool
 	// releaseSegment is the latest such result until sendSegment takes it.
 	releaseSegment func()
 
