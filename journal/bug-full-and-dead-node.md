@@ -13,6 +13,7 @@ because such a shard may keep its leader. Without it, a larger site would resume
 **Not chosen.** Counting an exhausted node as down in the fence for quorums. That fence takes 30 s, never ends by itself, and misses the shards that keep a leader.
 
 **Tests.** `TestSiteWithAnExhaustedAndADeadNodeFencesItselfUntilThereIsSpace` fails without the fix, and passed ten times. `TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards` covers the count.
+A first version of the process test passed without the fix: no shard loses its leader unless a3 has fallen behind, so the test now writes before the kill.
 The tester's script signs 120 of 120 with three and with five nodes.
 
 **Cost.** Writes stall for about 10 s, and are then `single_site`. As in the fence for quorums, the site cannot check that the peer has caught up on a leaderless shard.

@@ -117,6 +117,11 @@ func (c *smallDiskCluster) createWithNewDocument(t *testing.T) error {
 func TestSiteWithAnExhaustedAndADeadNodeFencesItselfUntilThereIsSpace(t *testing.T) {
 	c := startSmallDiskCluster(t, "a3")
 	c.FillDisk("a3", testcluster.SmallDiskReserveBytes/5)
+	// A shard loses its leader only if its replica on a3 lacks commands.
+	api := c.NewSiteClient("b")
+	for range 12 {
+		require.NoError(t, c.createLargeEnvelopes(t, api, 2))
+	}
 	c.ApplyFaults("kill a1")
 	c.waitForMode(client.ModeFenced)
 	c.WaitUntil("site b accepts a create", func() error { return c.createWithNewDocument(t) })
