@@ -20,7 +20,7 @@ An earlier release ignores the payload and sends an empty reply, so the change n
 That also held for a loss in one direction, and for a limit of 8,000 bytes, which lets handshakes pass. With that limit the verdicts took 20 to 30 s, at a load average of 400.
 
 **What failed.** The first version had no precheck. On a link of 2 Mbit/s with jumbo frames and an overflowing queue, six checks failed in 40 s, and each closed a connection of the heartbeats.
-With the precheck, two such runs had one failed precheck and no verdict after it. A sudden cap can still silence the heartbeats themselves for 2 s: one run had a verdict
-3 s after the cap, before any precheck could end, and the program without this fix had verdicts at 1 Mbit/s.
+Prechecks still fail on a link that loses that many packets. In eight runs at 1.5 Mbit/s, the program gave 707 `single_site` answers with this fix and 825 without it,
+because such a link [silences the heartbeats themselves](bug-lossy-link-gives-verdict.md). In one of the eight, the first verdict followed a failed precheck, so a contribution is not ruled out.
 
-**Cost.** A node sends and requests 9 KB after a timeout of a connection, one precheck at a time. If a site fails while its nodes are being checked, the verdict can be 3 s later.
+**Cost.** A node sends and requests 9 KB after a timeout of a connection, and then waits 10 s if they passed. A black hole that begins in that time is found up to 10 s later. If a site fails while its nodes are being checked, the verdict can be 3 s later.

@@ -15,6 +15,8 @@ const (
 	mtuPrecheckDuration = 5 * time.Second
 	// mtuPrecheckRetryDelay exceeds the transport's redial delay.
 	mtuPrecheckRetryDelay = 100 * time.Millisecond
+	// mtuPrecheckInterval follows a precheck that found nothing. It bounds the load that prechecks add to a congested link.
+	mtuPrecheckInterval = 10 * time.Second
 	// mtuPrecheckChannel has the least traffic between the sites, so a precheck rarely queues.
 	mtuPrecheckChannel = transport.ChannelBulkRead
 )
@@ -37,6 +39,8 @@ func (m *Monitor) startMTUPrecheck(node ids.NodeID) {
 				slog.Warn("a node of the peer site answers heartbeats, but no large packet passes; check the path's MTU", "node", node)
 				d.peer.recordPrecheckFailure(node)
 			})
+		} else {
+			time.Sleep(mtuPrecheckInterval)
 		}
 	}()
 }
