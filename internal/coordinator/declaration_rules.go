@@ -77,7 +77,7 @@ func (t *declarationTally) getReport() (service.DeclarationReport, error) {
 	case len(pending) == 0, t.canDefer && t.failure == nil && t.replyCount > 0:
 		return service.DeclarationReport{LostSteps: append([]service.LostStep{}, t.lostSteps...), PendingShards: pending}, nil
 	default:
-		return service.DeclarationReport{}, problem.Unavailablef(problem.ReasonNoQuorum, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. Cause: %v",
+		return service.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. Cause: %v",
 			len(pending), t.shardCount, pending[0], cmp.Or(t.failure, shard.ErrNotLeader))
 	}
 }

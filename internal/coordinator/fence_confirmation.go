@@ -52,6 +52,6 @@ func checkFenceConfirmed(members []ids.NodeID, reports []sitemap.DeliveryReport)
 	if 2*len(unconfirmed) < len(members) && !slices.ContainsFunc(unconfirmed, func(node ids.NodeID) bool { return slices.Contains(live, node) }) {
 		return nil
 	}
-	return problem.Unavailablef(problem.ReasonNoQuorum,
+	return problem.Unavailablef(problem.ReasonOutcomeUnknown,
 		"the fence is stored, but nodes %v have not confirmed it and may still acknowledge writes; repeat the command, or make sure that they are stopped", unconfirmed)
 }

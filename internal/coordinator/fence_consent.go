@@ -50,7 +50,10 @@ func (c *Coordinator) fenceForOperator(ctx context.Context) error {
 		}
 		return nil
 	})
+	refusal, isProblem := errors.AsType[*problem.Error](err)
 	switch peer := c.site.GetPeer(); {
+	case isProblem && refusal.Reason == problem.ReasonOutcomeUnknown:
+		return err
 	case errors.Is(err, errSiteFenced):
 		return problem.Errorf(problem.InvalidTransition, "site %s is fenced, so no site would serve; run 'serafin site resume %s' first", peer, peer)
 	case err != nil:

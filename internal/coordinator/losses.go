@@ -48,7 +48,7 @@ func (c *Coordinator) acceptReportedLosses(ctx context.Context, summary *Summary
 	ctx, cancel := context.WithTimeout(ctx, nodeSummaryTimeout)
 	defer cancel()
 	if count := len(c.callReachableNodes(ctx, methodAcceptLostFiles, summary.LostFileKeys)); count < int(summary.NodeCount) {
-		return nil, problem.Unavailablef(problem.ReasonNoQuorum, "%d of %d nodes accepted the lost files; repeat the request", count, summary.NodeCount)
+		return nil, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d nodes accepted the lost files; repeat the request", count, summary.NodeCount)
 	}
 	for _, key := range ids.SplitFileKeySet(summary.LostFileKeys) {
 		hashes = append(hashes, key.GetHash())

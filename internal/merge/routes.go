@@ -70,7 +70,7 @@ func (s *Service) acknowledgeLoss(ctx context.Context) (*Acknowledgement, error)
 	}
 	counts, err := callLiveNodes[int](ctx, s, methodReleaseDamaged)
 	if err != nil {
-		return nil, errors.Join(problem.Unavailablef(problem.ReasonNoQuorum, "a node has not released its damaged replicas; repeat the request"), err)
+		return nil, errors.Join(problem.Unavailablef(problem.ReasonOutcomeUnknown, "a node has not released its damaged replicas; repeat the request"), err)
 	}
 	for _, count := range counts {
 		acknowledged.ReleasedCount += count

@@ -192,7 +192,9 @@ func (s *Server) startDecommission(writer http.ResponseWriter, request *http.Req
 	}
 	err := s.SiteMap.StartDecommission(request.Context(), node, body.IsRackLossAllowed)
 	if err == nil && body.IsDataLossConfirmed {
-		err = s.SiteMap.GiveUpFiles(request.Context(), node)
+		if err := s.SiteMap.GiveUpFiles(request.Context(), node); err != nil {
+			return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the decommission of node %s has started, but confirm_data_loss may not be stored; repeat the command: %v", node, err)
+		}
 	}
 	return s.confirmChange(writer, err)
 }

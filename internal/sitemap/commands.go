@@ -41,7 +41,8 @@ func (m *Manager) runCommand(ctx context.Context, change mapChange) error {
 		return err
 	}
 	isProposed, err := m.commitChange(ctx, change)
-	if isProposed && (errors.Is(err, errCommandExpired) || errors.Is(err, errClosed) || err != nil && ctx.Err() != nil) {
+	// A fence that commits without a reply withdraws its own proposal.
+	if isProposed && (errors.Is(err, errProposalWithdrawn) || errors.Is(err, errCommandExpired) || errors.Is(err, errClosed) || err != nil && ctx.Err() != nil) {
 		return problem.Unavailablef(problem.ReasonOutcomeUnknown,
 			"the site map's quorum has not confirmed the request to %s, which can still take effect; repeat or reverse the command until that succeeds", change.description)
 	}

@@ -103,3 +103,20 @@ func TestQuorumLossDuringCommandIsReportedAsUnknownOutcome(t *testing.T) {
 	require.ErrorAs(t, err, &refusal)
 	require.Equal(t, problem.ReasonOutcomeUnknown, refusal.Reason)
 }
+
+func TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome(t *testing.T) {
+	manager := startHealthySite(t, 3).nodes[1].manager
+	firstVersion, hasAttempted := manager.cache.getRecord().Version+1, false
+	err := manager.runCommand(t.Context(), mapChange{apply: func(successor *MapRecord) error {
+		if hasAttempted {
+			return errProposalWithdrawn
+		}
+		if hasAttempted = successor.Version > firstVersion; hasAttempted {
+			return manager.SetSiteMode(t.Context(), service.ModeFenced) // takes the version of successor
+		}
+		return nil
+	}})
+	var refusal *problem.Error
+	require.ErrorAs(t, err, &refusal)
+	require.Equal(t, problem.ReasonOutcomeUnknown, refusal.Reason)
+}

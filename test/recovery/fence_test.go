@@ -27,6 +27,7 @@ func TestFenceNamesTheNodesThatMayStillAcknowledge(t *testing.T) {
 		if !strings.Contains(output, "nodes [a3 a4] have not confirmed") {
 			return errors.New(output)
 		}
+		require.Contains(t, output, "outcome_unknown")
 		return nil
 	})
 	f.InjectFaults("start a3")
