@@ -29,6 +29,13 @@ type flightTable struct {
 	flights map[ids.FileKey]*flight
 }
 
+// findFlight returns nil if no flight of key is running.
+func (t *flightTable) findFlight(key ids.FileKey) *flight {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.flights[key]
+}
+
 // flight is a transfer that continues when its waiters leave.
 type flight struct {
 	startTime time.Time

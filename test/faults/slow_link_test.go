@@ -14,6 +14,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/workload"
 	"serafin.example/store/test/scenario"
@@ -189,4 +190,20 @@ func TestRepeatedUploadUsesTheTransferOfAnEarlierAttempt(t *testing.T) {
 		return s.Recorder.UploadFile(ctx, target, file)
 	})
 	require.Equal(t, client.TwoSite, upload.Durability)
+}
+
+func TestRelayedUploadCompletesOnSlowLink(t *testing.T) {
+	s := &fixture{scenario.Start(t, scenario.WithBandwidthMbit(4), scenario.WithoutCleanup), t}
+	s.InjectFaults("cut a1 b")
+	s.waitForFirstNode("a1 is degraded", func(node diagnostics.NodeReport) bool { return node.DegradedReason != "" })
+	nodeClient, err := client.New(client.Options{Token: s.File.Tokens[testcluster.Tenant], DisableRetries: true, Sites: []client.Site{{Name: "a", URLs: []string{s.GetNode("a1").URL}}}})
+	require.NoError(t, err)
+	defer nodeClient.CloseIdleConnections()
+	var receipt client.FileReceipt
+	s.WaitUntil("one attempt uploads a new file", func() (err error) {
+		receipt, err = nodeClient.UploadFile(t.Context(), client.NewFile("document", history.NewFile(3_500_000).GetContent()))
+		return err
+	})
+	require.Equal(t, client.TwoSite, receipt.Durability)
+	s.InjectFaults("heal")
 }
