@@ -68,12 +68,12 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 			return err
 		}
 	}
-	isDeleted, err := r.findRevivedFiles(ctx, candidates)
+	deletions, err := r.findRevivedFiles(ctx, candidates)
 	if err != nil {
 		return err
 	}
 	pushTime := r.options.Packs.GetTime()
-	if err := r.pushUploadTimes(ctx, state.replicas, removeDeletedFiles(candidates, isDeleted)); err != nil {
+	if err := r.pushUploadTimes(ctx, state.replicas, removeDeletedFiles(candidates, deletions)); err != nil {
 		return err
 	}
 	// The pins come second, because a replica ignores the upload time of a file that it has just deleted.
@@ -82,7 +82,10 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 		return err
 	}
 	for _, file := range evictable {
-		if isFileDeleted, hadTombstone := isDeleted[file.Key]; hadTombstone && !isFileDeleted {
+		if deletions[file.Key] == deletionUnconfirmed {
+			continue // The replicas lack the upload time, which they need if the peer site holds the file.
+		}
+		if deletions[file.Key] == deletionSuperseded {
 			continue // A running query may have seen the tombstones that the renewal has just ended.
 		}
 		// A pin at a later epoch or a later upload has not been passed on to the replicas, and keeps the copy for now.

@@ -92,6 +92,30 @@ func TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain(t *testing.T) {
 	}
 }
 
+func TestHandoffWithoutThePeerSiteKeepsTombstones(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteA, file)
+	replicas, formerMember := placement.GetReplicas(list), c.getOtherNode(ids.SiteA, list...).self
+	c.waitForAuthority()
+	c.killWithCopy(formerMember, file)
+	for _, node := range replicas {
+		_, err := c.nodes[node].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
+		require.NoError(t, err)
+	}
+	for _, node := range c.siteNodes[ids.SiteB] {
+		c.stopNode(node)
+	}
+	c.startNode(formerMember)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.ElementsMatch(t, append([]ids.NodeID{formerMember}, replicas...), c.getHolders(ids.SiteA, file))
+		locations, err := c.nodes[replicas[0]].Quorum.findTombstones(c.ctx, []ids.FileKey{file.Key})
+		require.NoError(t, err)
+		require.Equal(t, answerDeleted, locations[0].getDeletionAnswer())
+	})
+}
+
 func TestRevivedFileCountsAsDeletedAfterARestart(t *testing.T) {
 	knownbug.ExpectFailure(t, "K45")
 	c := newTestCluster(t, 3)

@@ -77,40 +77,59 @@ func (d *Downloader) MayBeDeleted(ctx context.Context, key ids.FileKey) (bool, e
 	return isDeletedAtBothSites(own, answers[0]), nil
 }
 
-// findRevivedFiles has an entry for each of files that has a tombstone at this site. It is true if the file is certainly deleted.
-func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (isDeleted map[ids.FileKey]bool, err error) {
+// deletionState classifies a surplus copy. It is 0 if this site has no tombstone of the file.
+type deletionState uint8
+
+const (
+	// deletionSuperseded means that a site may hold a later upload.
+	deletionSuperseded deletionState = iota + 1
+	// deletionUnconfirmed means that the file is deleted at this site, and the peer site does not answer.
+	deletionUnconfirmed
+	deletionConfirmed
+)
+
+// findRevivedFiles has an entry for each of files that has a tombstone at this site.
+func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (map[ids.FileKey]deletionState, error) {
 	locations, err := r.quorum.findTombstones(ctx, getKeys(files))
 	if err != nil {
 		return nil, err
 	}
-	isDeleted = map[ids.FileKey]bool{}
+	states := map[ids.FileKey]deletionState{}
 	for _, file := range selectFiles(files, locations, func(found *location) bool { return found.deletedCount > 0 }) {
-		isDeleted[file.Key] = false
+		states[file.Key] = deletionSuperseded
 	}
 	keys := getKeys(selectFiles(files, locations, func(found *location) bool { return found.getDeletionAnswer() == answerDeleted }))
 	if len(keys) > 0 {
-		answers, _ := r.peer.fetchDeletionAnswers(ctx, keys) // A handoff does not wait for the peer site.
-		for index, peer := range answers {
-			isDeleted[keys[index]] = isDeletedAtBothSites(answerDeleted, peer)
+		answers, peerErr := r.peer.fetchDeletionAnswers(ctx, keys)
+		for index, key := range keys {
+			if peerErr != nil {
+				states[key] = deletionUnconfirmed
+			} else if isDeletedAtBothSites(answerDeleted, answers[index]) {
+				states[key] = deletionConfirmed
+			}
 		}
 	}
-	return isDeleted, nil
+	return states, nil
+}
+
+func (s deletionState) keepsTombstones() bool {
+	return s == deletionUnconfirmed || s == deletionConfirmed
 }
 
 // handOffDeletedFiles copies the deleted ones of files to replicas without ending their tombstones, and returns the others.
 func (r *Repairer) handOffDeletedFiles(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) ([]ids.FileInfo, error) {
-	isDeleted, err := r.findRevivedFiles(ctx, files)
+	states, err := r.findRevivedFiles(ctx, files)
 	for _, file := range files {
 		header := writeHeader{file.Key, stamp{epoch: r.options.GetEpoch(), placementVersion: repairPlacementVersion}}
-		for index := 0; index < len(replicas) && isDeleted[file.Key] && err == nil; index++ {
+		for index := 0; index < len(replicas) && states[file.Key].keepsTombstones() && err == nil; index++ {
 			err = r.downloader.copyLargeFile(ctx, file, batchSource(r.pullFromSelf).readChunk, func() transfer.Sink {
 				return r.links.OpenStream(replicas[index], transport.ChannelBulkBacklog, header.encodeHeader())
 			})
 		}
 	}
-	return removeDeletedFiles(files, isDeleted), err
+	return removeDeletedFiles(files, states), err
 }
 
-func removeDeletedFiles(files []ids.FileInfo, isDeleted map[ids.FileKey]bool) []ids.FileInfo {
-	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return isDeleted[file.Key] })
+func removeDeletedFiles(files []ids.FileInfo, states map[ids.FileKey]deletionState) []ids.FileInfo {
+	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return states[file.Key].keepsTombstones() })
 }
