@@ -107,6 +107,9 @@ func (m *Monitor) GetReason(node ids.NodeID) Reason { return m.shared.verdicts.g
 // leaderships. It needs a verdict, so a stall of storage that the whole site shares leaves at least half of the nodes up.
 func (m *Monitor) IsSelfStalled() bool { return m.shared.IsDiskSlow() && m.IsDegraded(m.shared.self) }
 
+// HasSlowDisk reports whether node is degraded with ReasonDiskSlow.
+func (m *Monitor) HasSlowDisk(node ids.NodeID) bool { return m.GetReason(node) == ReasonDiskSlow }
+
 // IsCutFromPeerSite reports whether this node cannot reach the peer site, although other nodes of its site can.
 func (m *Monitor) IsCutFromPeerSite() bool {
 	return m.routes[m.shared.self.GetSite().GetPeer()].isCut.Load()

@@ -16,6 +16,8 @@ const (
 	auditTicks = 40
 	// isolationTicks is how long most of its own site must be silent before a node counts as isolated.
 	isolationTicks = 12
+	// stalledMajorityTicks is how long isMajorityStalled must hold before a node counts as isolated.
+	stalledMajorityTicks = 80
 	// inboundOnlyTicks covers the redials after an outage, during which only the peer site's calls may arrive.
 	inboundOnlyTicks = 60
 )
@@ -68,6 +70,10 @@ type detector struct {
 	isDegraded bool
 	// isStalled is true while this node answers heartbeats, but cannot do its work.
 	isStalled bool
+	// hasStalledMember is true while a node of this site, which may be this one, is down because it is stalled.
+	hasStalledMember bool
+	// stalledMajorityTickCount counts the consecutive ticks with isMajorityStalled.
+	stalledMajorityTickCount int
 	// isCutFromSite is true while the peer site confirms an isolation, which is sooner than silence would.
 	isCutFromSite       bool
 	remainingGraceTicks int
@@ -158,10 +164,28 @@ func (d *detector) isPeerSiteGone() bool {
 }
 
 // isIsolated reports whether the nodes that still answer this node are, with it, less than half of its site.
+// After stalledMajorityTicks, stalled nodes count as silent.
 func (d *detector) isIsolated() bool {
 	silenceTicks := isolationTicks + d.starvation.getExtensionTicks()
 	silentCount := d.site.countTargets(func(t *target) bool { return t.isUnreachable && t.awaitedTicks >= silenceTicks })
-	return d.isCutFromSite || isMajority(silentCount, len(d.table))
+	return d.isCutFromSite || isMajority(silentCount, len(d.table)) || d.isSiteStalled()
+}
+
+func (d *detector) isSiteStalled() bool { return d.stalledMajorityTickCount >= stalledMajorityTicks }
+
+// isMajorityStalled reports whether most of the site is down, in part by a stall. At most half of a site counts as
+// stalled, so a stall of shared storage does not suffice.
+func (d *detector) isMajorityStalled() bool {
+	if !d.hasStalledMember {
+		return false
+	}
+	downCount := 0
+	for _, entry := range d.table {
+		if !d.isUp(entry.node) {
+			downCount++
+		}
+	}
+	return isMajority(downCount, len(d.table))
 }
 
 // isInboundOnly reports whether the peer site's heartbeats arrive, while this site finds it gone and no probe of this
@@ -252,6 +276,9 @@ func (d *detector) advanceTick(clockTick int) {
 	d.lastClockTick, d.plannedClockTick = clockTick, 0
 	d.site.advanceTicks(clockTick, elapsedTicks)
 	d.claimUnreachableNodes()
+	if d.stalledMajorityTickCount += elapsedTicks; !d.isMajorityStalled() {
+		d.stalledMajorityTickCount = 0
+	}
 	d.updateIsolation()
 	if !d.isReady {
 		return

@@ -71,6 +71,7 @@ type Monitor struct {
 	states         atomic.Pointer[map[ids.NodeID]*nodeState]
 	isPeerSiteGone atomic.Bool
 	isIsolated     atomic.Bool
+	isSiteStalled  atomic.Bool
 	observer       atomic.Pointer[Observer]
 
 	isPrecheckRunning atomic.Bool
@@ -162,9 +163,12 @@ func (m *Monitor) ReportFailure(node ids.NodeID) {
 	}
 }
 
-// IsIsolated reports whether most of this site has stopped answering this node. Such a node can reach
+// IsIsolated reports whether most of this site has stopped answering this node, or is stalled. Such a node can reach
 // no quorum, so it also fails the peer site's heartbeats.
 func (m *Monitor) IsIsolated() bool { return m.isIsolated.Load() }
+
+// IsSiteStalled reports whether stalled nodes have left most of this site down for stalledMajorityTicks. It implies IsIsolated.
+func (m *Monitor) IsSiteStalled() bool { return m.isSiteStalled.Load() }
 
 // Subscribe registers a function that is called after any change of IsUp, IsIsolated or IsPeerSiteGone. It must not
 // block, and may run concurrently with itself or inside a call of ReportFailure or SetReady.
@@ -318,6 +322,7 @@ func (m *Monitor) publishState() (hasChanged bool) {
 			hasChanged = true
 		}
 	}
+	m.isSiteStalled.Store(m.detector.isSiteStalled())
 	if isIsolated := m.detector.isIsolated(); isIsolated != m.isIsolated.Swap(isIsolated) {
 		slog.Warn("isolation from most of this site changed", "is_isolated", isIsolated)
 		hasChanged = true

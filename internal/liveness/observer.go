@@ -1,6 +1,10 @@
 package liveness
 
-import "serafin.example/store/internal/ids"
+import (
+	"slices"
+
+	"serafin.example/store/internal/ids"
+)
 
 // MinPartialLossCount is the number of unreachable nodes that can hold all replicas of a file.
 const MinPartialLossCount = 3
@@ -14,6 +18,8 @@ type Observer interface {
 	IsDegraded(node ids.NodeID) bool
 	// IsSelfStalled makes this node announce itself as down.
 	IsSelfStalled() bool
+	// HasSlowDisk reports whether node is degraded for the cause of IsSelfStalled.
+	HasSlowDisk(node ids.NodeID) bool
 }
 
 // SetObserver registers the only Observer.
@@ -40,5 +46,6 @@ func (m *Monitor) copyOwnVerdicts(d *detector) {
 	if observer := m.observer.Load(); observer != nil {
 		d.isDegraded = (*observer).IsDegraded(d.self)
 		d.setStalled((*observer).IsSelfStalled())
+		d.hasStalledMember = d.isStalled || slices.ContainsFunc(d.site.targets, func(t *target) bool { return !d.isUp(t.node) && (*observer).HasSlowDisk(t.node) })
 	}
 }

@@ -29,3 +29,33 @@ func TestStalledNodeAnnouncesItselfAsDown(t *testing.T) {
 		require.Equal(t, !isStalled, other.isUp(1))
 	}
 }
+
+func TestSiteIsStalledOnlyAfterMostOfItHasBeenDownForTheDelay(t *testing.T) {
+	d, clockTick := newDetector(1, []ids.NodeID{1, 2, 3}, nil, 1), 0
+	d.setReady()
+	runTicks := func(isStalled bool, deadNode ids.NodeID, tickCount int) bool {
+		d.hasStalledMember = isStalled
+		d.setStalled(isStalled)
+		for range tickCount {
+			clockTick++
+			d.advanceTick(clockTick)
+			for _, sent := range d.takeEffects().probes {
+				if sent.node == deadNode {
+					d.recordError(sent)
+				} else {
+					d.recordReply(sent, 0)
+				}
+			}
+		}
+		require.Equal(t, d.isSiteStalled(), d.isIsolated())
+		return d.isSiteStalled()
+	}
+	require.False(t, runTicks(true, 0, 3*stalledMajorityTicks), "only one node of three can count as stalled")
+	d.reportFailure(3)
+	for range 3 {
+		require.False(t, runTicks(true, 3, stalledMajorityTicks-1))
+		require.False(t, runTicks(false, 3, 1))
+	}
+	require.True(t, runTicks(true, 3, stalledMajorityTicks))
+	require.False(t, runTicks(false, 3, 1))
+}

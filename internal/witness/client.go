@@ -44,6 +44,8 @@ type ClientOptions struct {
 	SetSilent func(isSilent bool)
 	// SetPeerHeard is told HeartbeatReply.IsPeerSiteHeard, and false while the witness is silent. It must not block.
 	SetPeerHeard func(isHeard bool)
+	// IsSiteStalled suppresses the heartbeats, so that the peer site can obtain grants. It may be nil.
+	IsSiteStalled func() bool
 }
 
 type queuedRequest struct {
@@ -164,7 +166,7 @@ func (c *Client) flushQueue() {
 		})
 	}
 	payload, err := heartbeat.MarshalVT()
-	if err != nil || isClosed {
+	if err != nil || isClosed || c.options.IsSiteStalled != nil && c.options.IsSiteStalled() {
 		refuseRequests(queued)
 		return
 	}

@@ -133,6 +133,20 @@ func TestNodeWithSlowDiskStopsNoShard(t *testing.T) {
 	f.WaitUntilRepaired("a")
 }
 
+func TestPeerTakesOverFromSiteWithSlowDiskAndDeadNode(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	envelopeID := createEnvelope(t, f.NewSiteClient("a"))
+	f.ApplyFaults("kill a3")
+	stopDelay := f.delaySystemCalls(t, "fsync,fdatasync,io_submit", "6s")
+	f.WaitForStatus("b", "site b is alone", func(status client.SiteStatus) bool { return status.State == client.StateAlone })
+	_, err := f.NewSiteClient("b").ApplyAction(t.Context(), envelopeID, client.ActionRequest{Type: client.StepSign, PartyID: "p1"})
+	require.NoError(t, err)
+	stopDelay()
+	f.WaitForStatus("a", "site a has returned without a3", func(status client.SiteStatus) bool { return status.State == client.StateInSync })
+	completeEnvelope(t, f.NewSiteClient("a"))
+}
+
 func TestNodeWithHungDiskStops(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
