@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 )
@@ -59,11 +60,17 @@ type EventPage struct {
 
 // ReadEvents returns one page of the tenant's change feed.
 func (c *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
+	return c.readEventPage(ctx, query, nil)
+}
+
+func (c *Client) readEventPage(ctx context.Context, query EventQuery, canRetry func() bool) (EventPage, error) {
 	waitSeconds := int((query.Wait + time.Second - 1) / time.Second)
 	encoded := encodeQuery(map[string]string{
 		"cursor": query.Cursor, "limit": formatOptionalInteger(query.Limit), "wait_seconds": formatOptionalInteger(waitSeconds),
 	})
-	page, err := sendForJSON[EventPage](ctx, c, &call{method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait, isLongPoll: true})
+	page, err := sendForJSON[EventPage](ctx, c, &call{
+		method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait, isLongPoll: true, canRetry: canRetry,
+	})
 	if err == nil && page.Cursor == "" {
 		return EventPage{}, newVerificationError("event page has no cursor")
 	}
@@ -75,6 +82,12 @@ func (c *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, e
 func (c *Client) FollowEvents(ctx context.Context, cursor string, handlePage func(EventPage) error) error {
 	for {
 		page, err := c.ReadEvents(ctx, EventQuery{Cursor: cursor, Limit: followPageLimit, Wait: followWait})
+		if c.retryTimeout > 0 && isPossibleGatewayTimeout(err) {
+			// One attempt without a wait distinguishes an idle feed from a dead node, even if the gateway hides /readyz.
+			if immediatePage, readErr := c.readEventPage(ctx, EventQuery{Cursor: cursor, Limit: followPageLimit}, func() bool { return false }); readErr == nil {
+				page, err = immediatePage, nil
+			}
+		}
 		if err == nil && page.Cursor != cursor {
 			cursor, err = page.Cursor, handlePage(page)
 		}
@@ -82,4 +95,12 @@ func (c *Client) FollowEvents(ctx context.Context, cursor string, handlePage fun
 			return err
 		}
 	}
+}
+
+func isPossibleGatewayTimeout(err error) bool {
+	if problem, ok := errors.AsType[*Problem](err); ok {
+		return problem.Status == http.StatusGatewayTimeout || problem.Status == http.StatusBadGateway
+	}
+	_, isNetworkError := errors.AsType[*NetworkError](err)
+	return isNetworkError && !errors.Is(err, ErrStalled)
 }

@@ -82,7 +82,7 @@ func (c *Client) runAttempts(ctx context.Context, call *call) error {
 }
 
 // hasWaitedInLongPoll reports whether an attempt was a healthy long poll before it failed with err after
-// duration. silence is the time since its node last answered any request with a status below 500.
+// duration. silence is the time since its node last answered any request with a 2xx status.
 func (c *call) hasWaitedInLongPoll(err error, duration, silence time.Duration) bool {
 	minWait := minLongPollWait
 	if HasCode(err, CodeUnavailable) {

@@ -35,7 +35,7 @@ type node struct {
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
 	isSilent     atomic.Bool
 	responseTime timestamp
-	// healthyResponseTime omits statuses from 500, which a gateway also sends for a dead node.
+	// healthyResponseTime counts only 2xx, because a gateway also sends other statuses for a dead node.
 	healthyResponseTime timestamp
 	// probeRequest is the latest one, or nil. Only the site's running probe uses the field.
 	probeRequest *probeRequest
@@ -43,7 +43,7 @@ type node struct {
 
 func (n *node) recordResponse(status int) {
 	n.responseTime.setToNow()
-	if status < http.StatusInternalServerError {
+	if status < http.StatusMultipleChoices {
 		n.healthyResponseTime.setToNow()
 	}
 }

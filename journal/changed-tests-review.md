@@ -73,3 +73,8 @@ No new test lacks an assertion that can fail. These depend on a fixed time:
 **Open.** With `-walks 60000` the recovery model's scenario "2 faults" violates invariant 6; the default 1,500 walks do not. Site a withdraws a create for the detached site b,
 loses two disks and is seeded. It then quarantines a disk from before the withdrawal, and merges the voided create. This was not tried on real processes. The actions are
 `{0 0 1} {0 1 1} {6 0 0} {2 1 0} {12 0 0} {2 0 0} {14 0 0} {7 0 5} {21 0 0} {7 0 9} {24 0 0} {22 0 0}`.
+
+## From `c215fab` to `52d2399`
+
+A model that wrote none of these changes read them, ran none, and restored nothing. `TestReplacedMachinesNeedTheOperator` (the old test required the cause of GR4), the RB2 test (52d2399 only adds asserted writes), `TestTwoFullNodesFailNoWriteAtTheOtherSite` and `TestUploadIsKeptWhenThePeerSiteIsGone` are stricter; the fixtures, simulations and two status texts follow the product, and drop no assertion.
+`TestDamagedAnchorsBlockNothing` is weaker: it now starts site b too, so it no longer shows that a lone site with damaged anchors serves by itself. That is a cost of fixing GR3, and the test's name now claims too much.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/clusterclient"
 	"serafin.example/store/internal/keyadmin"
+	"serafin.example/store/internal/keyring"
 	"serafin.example/store/internal/provision"
 )
 
@@ -79,6 +81,11 @@ func newKeysListCommand() (command *cobra.Command) {
 	return command
 }
 
+func hasEqualKeys(left, right *keyring.Summary) bool {
+	return slices.Equal(left.RevokedTokenIDs, right.RevokedTokenIDs) && slices.Equal(left.RetiredTokenKeyIDs, right.RetiredTokenKeyIDs) &&
+		left.NewestTokenKeyID == right.NewestTokenKeyID && left.CurrentSealKeyID == right.CurrentSealKeyID
+}
+
 func printKeys(output io.Writer, result *keyadmin.Result, currentTokenKeyID string) error {
 	table, newest := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), result.Newest
 	printRows := func(kind string, rowIDs []string, currentID, state string) {
@@ -98,6 +105,8 @@ func printKeys(output io.Writer, result *keyadmin.Result, currentTokenKeyID stri
 	for _, summary := range result.Summaries {
 		if summary.ChangeCount < newest.ChangeCount {
 			fmt.Fprintf(table, "Node %s has only %d of %d changes.\n", summary.Node, summary.ChangeCount, newest.ChangeCount)
+		} else if !hasEqualKeys(summary, newest) {
+			fmt.Fprintf(table, "Node %s has other keys or revocations than these; --json lists them.\n", summary.Node)
 		}
 	}
 	if len(result.MissingNodes) > 0 {

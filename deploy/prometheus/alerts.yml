@@ -10,6 +10,15 @@ groups:
           summary: "{{ $labels.instance }} is down, or refuses the token of Prometheus."
           runbook: runbook.md#machine
 
+      - alert: SerafinClusterDown
+        # Every other critical rule needs a sample of at least one node.
+        expr: count(up{job="serafin"}) unless count(serafin_shards_led)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reports its shards. All are down, starting or unresponsive, or refuse the token of Prometheus."
+          runbook: runbook.md#first-steps
+
       - alert: SerafinNodeUnresponsive
         expr: serafin_sample_succeeded == 0
         for: 2m
@@ -188,7 +197,7 @@ groups:
           runbook: runbook.md#first-steps
 
       - alert: SerafinKeysDiffer
-        expr: max(serafin_key_changes) != min(serafin_key_changes)
+        expr: max(serafin_key_changes) != min(serafin_key_changes) or max(serafin_key_changes_digest) != min(serafin_key_changes_digest)
         for: 5m
         labels: {severity: warning}
         annotations:

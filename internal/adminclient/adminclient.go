@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -103,10 +104,30 @@ func CallNode[T any](ctx context.Context, c *Client, baseURL, path string, body 
 	if json.NewDecoder(response.Body).Decode(&document) == nil && !document.IsRetryable && document.Detail != "" {
 		return nil, &refusalError{response.StatusCode, document.Detail}
 	}
+	err = &retryableResponseError{fmt.Sprintf("%s answered %s: %s", baseURL, response.Status, document.Detail)}
 	if document.Reason == problem.ReasonOutcomeUnknown {
-		return nil, fmt.Errorf("%w: %s answered %s: %s", ErrOutcomeUnknown, baseURL, response.Status, document.Detail)
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
-	return nil, fmt.Errorf("%s answered %s: %s", baseURL, response.Status, document.Detail)
+	return nil, err
+}
+
+type retryableResponseError struct{ message string }
+
+func (e *retryableResponseError) Error() string { return e.message }
+
+func isRetryableResponse(err error) bool {
+	_, isResponse := errors.AsType[*retryableResponseError](err)
+	return isResponse
+}
+
+// selectReportedError prefers a response to a network error, unless the latter may have interrupted a write.
+func selectReportedError(previous, next error, isWrite bool) error {
+	networkError, isNetworkError := errors.AsType[*net.OpError](next)
+	hasNoEffect := !isWrite || isNetworkError && networkError.Op == "dial"
+	if IsTokenRejected(previous) || errors.Is(previous, ErrOutcomeUnknown) || isRetryableResponse(previous) && hasNoEffect && !IsTokenRejected(next) {
+		return previous
+	}
+	return next
 }
 
 // GetFromAnyNode is CallAnyNode without a body.
@@ -139,14 +160,16 @@ func CallAnyNode[T any](ctx context.Context, c *Client, baseURLs []string, path 
 			if finished.err == nil || IsRefusal(finished.err) && !IsTokenRejected(finished.err) {
 				return finished.result, finished.err
 			}
-			if failedCount++; !IsTokenRejected(lastErr) {
-				lastErr = finished.err
-			}
+			failedCount++
+			lastErr = selectReportedError(lastErr, finished.err, body != nil)
 		case <-time.After(hedgeDelay):
 		}
 	}
 	if IsTokenRejected(lastErr) {
 		return nil, lastErr
+	}
+	if isRetryableResponse(lastErr) {
+		return nil, fmt.Errorf("none of %d nodes served the request: %w", len(baseURLs), lastErr)
 	}
 	return nil, fmt.Errorf("none of %d nodes answered: %w", len(baseURLs), lastErr)
 }

@@ -303,3 +303,42 @@ func TestPluralAndJoinedHeadersKeepTheirMeaning(t *testing.T) {
 		require.Equal(t, fieldAuthentication, newColumn(0, header, Options{}).Field, header)
 	}
 }
+
+func TestJoinedWordsSetTheRoleAndKeepThePartyID(t *testing.T) {
+	for expected, prefixes := range map[client.Role][]string{
+		client.RoleCC:       {"CCRecipient", "ccrecipient", "C.C.", "B.C.C. 2", "LegalCC", "LegalCCs", "HRCarbonCopy"},
+		client.RoleApprover: {"FinalApprover", "FINALAPPROVER", "Level2Approvers"},
+		client.RoleSigner:   {"CCO", "C.C.O.", "Accountant", "McCarthy", "Occupant"},
+	} {
+		for _, prefix := range prefixes {
+			rows := parseRows(t, "Email,"+prefix+"::Email\na@example.com,b@example.com", Options{})
+			require.Equal(t, newParty(formatKey(prefix), "", "b@example.com", expected, 1), rows[0].Parties[1], prefix)
+		}
+	}
+}
+
+func TestJoinedEmailHeaderIsNeverMetadata(t *testing.T) {
+	for _, header := range []string{"Signer2Email", "signer2email", "SIGNER2EMAILADDRESS", "Approvers::Emails"} {
+		require.Len(t, parseRows(t, "Email,"+header+"\na@example.com,b@example.com", Options{})[0].Parties, 2, header)
+	}
+	for _, header := range []string{"ManagerEmail", "CCEmail", "ccemail", "Email2"} {
+		_, err := Parse(strings.NewReader("Email,"+header+"\na@example.com,b@example.com"), Options{})
+		require.ErrorContains(t, err, "ambiguous", header)
+	}
+	const body = "\nAda,a@example.com"
+	require.Equal(t, parseRows(t, "Signer1 Name,Signer1 Email"+body, Options{}), parseRows(t, "Signer1Name,Signer1Email"+body, Options{}))
+}
+
+func TestJoinedSecretHeaderIsRefused(t *testing.T) {
+	for _, header := range []string{"EmployeePIN", "EMPLOYEEPIN", "TenantPIN", "SignersPIN", "RecipientAuthValue", "DoorPINs", "guestAccessCode", "PINForGuest"} {
+		_, err := Parse(strings.NewReader("Email,"+header+"\na@example.com,4711"), Options{})
+		require.ErrorContains(t, err, "does not authenticate", header)
+	}
+}
+
+func TestJoinedMetadataHeaderKeepsItsKey(t *testing.T) {
+	for _, header := range []string{"CostCenter", "CompanyName", "PurchaseOrder", "EmployeeID", "Voicemail", "Shipping", "Spin", "CompanySecretary"} {
+		rows := parseRows(t, "Email,"+header+"\na@example.com,x", Options{})
+		require.Equal(t, map[string]string{strings.ToLower(header): "x"}, rows[0].Metadata)
+	}
+}

@@ -39,7 +39,7 @@ const (
 // The keys of these maps are headers in lower case, without spaces and punctuation.
 var (
 	partyFields = map[string]Field{
-		"email": fieldEmail, "emailaddress": fieldEmail,
+		"email": fieldEmail, "emailaddress": fieldEmail, "emails": fieldEmail, "emailaddresses": fieldEmail,
 		"name": fieldName, "fullname": fieldName,
 		"firstname": fieldFirstName, "givenname": fieldFirstName,
 		"lastname": fieldLastName, "familyname": fieldLastName, "surname": fieldLastName,
@@ -75,11 +75,13 @@ type Column struct {
 	// isPartyCertain also excludes prefixes that can be plain data, as in "Emergency Contact 1 Email" and "Manager: Email".
 	isPartyCertain bool
 	partyIndex     int
+	// separatedKey is the key of the header after separateJoinedWords.
+	separatedKey string
 }
 
 // getImpliedRole returns the role that a header such as "CC::Email" or "approver_2_email" names, or "".
 func (c *Column) getImpliedRole() client.Role {
-	for word := range strings.SplitSeq(carbonCopyPattern.ReplaceAllString(c.prefix, "cc"), "_") {
+	for word := range strings.SplitSeq(carbonCopyPattern.ReplaceAllString(c.prefix+"_"+c.separatedKey, "cc"), "_") {
 		if role := impliedRoles[strings.TrimSuffix(strings.TrimRightFunc(word, unicode.IsDigit), "s")]; role != "" {
 			return role
 		}
@@ -136,7 +138,11 @@ func newColumn(index int, header string, options Options) Column {
 		column.Field = envelopeField
 	default:
 		column.Field, column.MetadataKey = fieldMetadata, formatKey(header)
-		if column.matchPartyField(header, words); column.Field == fieldMetadata && secretKeyPattern.MatchString(column.MetadataKey) {
+		column.separatedKey = formatKey(separateJoinedWords(header))
+		if column.matchPartyField(header, words); column.Field == fieldMetadata {
+			column.matchPartyField(header, splitWords(column.separatedKey))
+		}
+		if column.Field == fieldMetadata && (secretKeyPattern.MatchString(column.MetadataKey) || secretKeyPattern.MatchString(column.separatedKey)) {
 			column.Field = fieldAuthentication
 		}
 	}

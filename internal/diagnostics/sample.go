@@ -28,6 +28,7 @@ type NodeSample struct {
 	UnderReplicated      int
 	LostFiles            []ids.FileKey
 	IsLostFileReferenced bool
+	KeyChangeDigest      uint64
 
 	// The remaining fields are this node's view of its site.
 	Mode                           service.SiteMode
@@ -78,7 +79,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 		},
 		Conditions: conditions, FilesStored: stats.FilesStored, UnderReplicated: stats.UnderReplicatedGroups + options.SiteMap.CountUnderReplicated(ctx),
 		Mode: siteMap.GetSiteMode(), IsPeerSiteGone: options.Liveness.IsPeerSiteGone(), SiteNodeCount: len(siteMap.GetNodes()),
-		GCRoundsCompleted: siteMap.GetCleanupRoundCount(), Quarantine: options.Merge.GetInventory(),
+		GCRoundsCompleted: siteMap.GetCleanupRoundCount(), Quarantine: options.Merge.GetInventory(), KeyChangeDigest: options.GetKeyChangeDigest(),
 	}
 	sample.ProgramReport, sample.AwaitedDisks = s.sampleProgram(), options.SiteMap.ListAwaitedDisks()
 	sample.ExpiredCertificates = listExpiredCertificates(options.Certificates, options.GetAgreedTime())

@@ -70,6 +70,7 @@ type Options struct {
 	Certificates map[string]*x509.Certificate
 
 	GetKeyChangeCount     func() int
+	GetKeyChangeDigest    func() uint64
 	CountDivergedReplicas func() int64
 	GetAgreedTime         func() time.Time
 }

@@ -20,7 +20,7 @@ type Result struct {
 	// MissingNodes lists the members that have no summary, and Failure is the error of one of them.
 	MissingNodes []ids.NodeID `json:"missing_nodes"`
 	Failure      error        `json:"-"`
-	// Newest is a copy of the summary with the most changes, with the members of all summaries.
+	// Newest is a copy of the summary with the most changes, with the members and revoked tokens of all summaries.
 	Newest *keyring.Summary `json:"-"`
 
 	// byNodeIndex has the summary, or nil, of each node of the cluster file.
@@ -117,6 +117,11 @@ func (a *Administrator) callNodes(ctx context.Context, getBody func(nodeIndex in
 	}
 	result.Newest = new(*slices.MaxFunc(result.Summaries, func(a, b *keyring.Summary) int { return a.ChangeCount - b.ChangeCount }))
 	result.Newest.Members = slices.Compact(slices.Sorted(slices.Values(members)))
+	var revokedTokenIDs []string
+	for _, summary := range result.Summaries {
+		revokedTokenIDs = append(revokedTokenIDs, summary.RevokedTokenIDs...)
+	}
+	result.Newest.RevokedTokenIDs = slices.Compact(slices.Sorted(slices.Values(revokedTokenIDs)))
 	for _, member := range result.Newest.Members {
 		if !slices.ContainsFunc(result.Summaries, func(summary *keyring.Summary) bool { return summary.Node == member }) {
 			result.MissingNodes = append(result.MissingNodes, member)

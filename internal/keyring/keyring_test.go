@@ -245,3 +245,15 @@ func BenchmarkOpen(b *testing.B) {
 		})
 	}
 }
+
+func TestChangeDigestDistinguishesSetsOfEqualSize(t *testing.T) {
+	f := newFixture(t)
+	left, right := f.newRing(), f.newRing()
+	first, second := f.signChange(Change{Kind: RevokeToken, ID: rand.Text()}), f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})
+	require.NoError(t, left.applyChanges(first))
+	require.NoError(t, right.applyChanges(second))
+	require.NotEqual(t, left.GetChangeDigest(), right.GetChangeDigest())
+	require.NoError(t, left.applyChanges(second))
+	require.NoError(t, right.applyChanges(first))
+	require.Equal(t, left.GetChangeDigest(), right.GetChangeDigest())
+}

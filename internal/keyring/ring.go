@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -93,6 +94,12 @@ func (r *Ring) GetSealKeys() jose.JSONWebKeySet { return r.current.Load().sealKe
 
 // GetChangeCount returns the number of changes, which is equal on nodes that are up to date.
 func (r *Ring) GetChangeCount() int { return len(r.current.Load().changes) }
+
+// GetChangeDigest returns 48 bits of the digest of the set of changes, which a float64 represents exactly.
+func (r *Ring) GetChangeDigest() uint64 {
+	const discardedBitCount = 16
+	return binary.BigEndian.Uint64(r.current.Load().digest[:]) >> discardedBitCount
+}
 
 // applyChanges applies the valid lines of encoded, and returns the error of the last invalid one. It does not
 // store them, so a failed or hung disk cannot hold back a revocation.

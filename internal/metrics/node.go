@@ -30,6 +30,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(sample.DiskFreeBytes))
 	emitGauge("disk_size_bytes", "Size of the data directory's file system, without its reserved blocks.", float64(sample.DiskTotalBytes))
 	emitGauge("key_changes", "Key changes and revocations that this node has applied.", float64(sample.KeyChangeCount))
+	emitGauge("key_changes_digest", "Equal on nodes that have applied the same key changes and revocations.", float64(sample.KeyChangeDigest))
 
 	for _, mode := range []service.SiteMode{service.ModeActive, service.ModeDraining, service.ModeFenced} {
 		emitMetric(prometheus.GaugeValue, "site_mode", "1 for the site's current mode.", toFloat(sample.Mode == mode), prometheus.Labels{"mode": string(mode)})
@@ -37,7 +38,10 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("site_nodes", "Members of this site.", float64(sample.SiteNodeCount))
 	emitGauge("site_nodes_up", "Members of this site that this node considers up.", float64(sample.SiteNodeUpCount))
 	emitGauge("site_nodes_degraded", "Members of this site that are degraded.", float64(sample.SiteNodeDegradedCount))
-	emitGauge("peer_site_reachable", "0 while this site considers the other site gone.", toFloat(!sample.IsPeerSiteGone))
+	// The verdict needs a majority of the site, so its absence proves nothing on a node that reaches no majority.
+	if sample.IsPeerSiteGone || 2*sample.SiteNodeUpCount > sample.SiteNodeCount {
+		emitGauge("peer_site_reachable", "0 while this site considers the other site gone.", toFloat(!sample.IsPeerSiteGone))
+	}
 	emitGauge("witness_reachable", "1 if this node reaches the witness.", toFloat(sample.Witness != diagnostics.WitnessUnreachable))
 	emitGauge("witness_recovering", "1 while the witness has restarted and cannot grant yet.", toFloat(sample.Witness == diagnostics.WitnessRecovering))
 	emitGauge("shards_configured", "Shards of the cluster.", float64(c.options.ShardCount))

@@ -41,7 +41,8 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	diagnosis := diagnostics.New(diagnostics.Options{
 		ShardCount: n.process.ShardCount, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
-		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store, GetKeyChangeCount: n.keys.GetChangeCount,
+		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
+		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
 		GetAgreedTime:         n.clock.GuessTime,
 		Certificates:          n.process.GetCertificates(),

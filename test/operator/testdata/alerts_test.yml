@@ -66,3 +66,27 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="SerafinNodeDegraded",node="a1"}', value: 1}
+
+  - name: each site has a revocation that the other lacks
+    interval: 1m
+    input_series:
+      - {series: 'serafin_key_changes{site="a",node="a1"}', values: 1x10}
+      - {series: 'serafin_key_changes{site="b",node="b1"}', values: 1x10}
+      - {series: 'serafin_key_changes_digest{site="a",node="a1"}', values: 281474976710655x10}
+      - {series: 'serafin_key_changes_digest{site="b",node="b1"}', values: 281474976710654x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SerafinKeysDiffer"}', value: 1}
+
+  - name: no node answers the scrape
+    interval: 1m
+    input_series:
+      - {series: 'up{job="serafin"}', values: 1 1 0x8}
+      - {series: 'serafin_shards_led{site="a",node="a1"}', values: 4 4 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SerafinClusterDown"}', value: 1}
