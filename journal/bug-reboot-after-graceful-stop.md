@@ -1,6 +1,6 @@
-# GR1, GR2: rebooted sites waited for an operator needlessly
+# GR1, GR2, GR6: rebooted sites waited for an operator needlessly
 
-**Found by** an independent tester of grants, a model. Both came with [the check for restored machines](bug-restore-without-evidence.md), and neither was released.
+**Found by** an independent tester of grants, a model. All came with [the check for restored machines](bug-restore-without-evidence.md), and none was released.
 
 ## GR1: a graceful shutdown of the whole cluster
 
@@ -21,3 +21,19 @@
 **Fix.** A mirror that has reached a `Detach` of the present run shows no such grant.
 
 **Test.** `TestOnlyADetachOfThisRunExplainsAnOpenMirror` covers the rule. The tester's script showed the bug on processes.
+
+## GR6: a site loses its network, then its power
+
+**Symptom.** A site was cut off, got no request, was taken over, and lost power 4 s later. After its boot, shards stayed in doubt until `site recover`, which reported `steps_lost`.
+
+**Cause.** That of GR2, with a `Detach` from before the start: by shipping it, the unconfirmed group destroyed the evidence for its own confirmation.
+
+**Fix.** A group ships no record until its trust is committed, so the evidence also outlasts a change of leader and a second reboot. The recovery model has the same rule.
+The exception is a mirror that has stopped at an undecided create, because the peer decides only after it has ingested this log. That needs an unconfirmed `Takeover` of this site,
+or one key created at both sites and a peer that has not detached since. The second case can still need `site recover`.
+
+**Rejected on paper.** Excusing a `Detach` at the restart position too: a snapshot from just before the peer's grant looks the same.
+
+**Test.** `TestSiteThatDetachedBeforeAPowerLossResumes`.
+
+**Cost.** After a cold start, a site's backlog leaves only once it has ingested the other site's log up to that site's `Detach`.

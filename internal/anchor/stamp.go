@@ -34,13 +34,14 @@ type StampedFile struct {
 }
 
 // NewStampedFile must precede all writes to file. It reserves the record at stampIndex.
-func NewStampedFile(file *File, stampIndex int) *StampedFile {
+// isStampExpected means that the previous run wrote stamps, so that a stamp that reads as zeros is damaged or truncated.
+func NewStampedFile(file *File, stampIndex int, isStampExpected bool) *StampedFile {
 	f, status := &StampedFile{file: file, stampIndex: stampIndex}, unix.Stat_t{}
 	if bootID, err := os.ReadFile(bootIDPath); err == nil && unix.Fstat(int(file.file.Fd()), &status) == nil {
 		f.bootHash, f.inode = xxh3.Hash(bootID), status.Ino
 	}
 	stamp := file.ReadRecord(stampIndex)
-	isOfOlderRelease := stamp == Record{} && file.ReadRecord(0) != Record{}
+	isOfOlderRelease := !isStampExpected && stamp == Record{} && file.ReadRecord(0) != Record{}
 	isStampValid := f.bootHash != 0 && stamp[0] == f.bootHash && stamp[1] == f.inode && time.Duration(status.Ctim.Nano()-int64(stamp[2])).Abs() < maxStampAge
 	if f.mayBeRestored = !isStampValid && !isOfOlderRelease; f.mayBeRestored {
 		file.WriteRecord(stampIndex, invalidStamp)

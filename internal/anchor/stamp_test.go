@@ -16,7 +16,7 @@ import (
 func runProcess(path string, isChecked bool) bool {
 	file := Open(path, "owner")
 	defer file.Close()
-	stamped := NewStampedFile(file, 1)
+	stamped := NewStampedFile(file, 1, true)
 	if isChecked {
 		stamped.StartStamping()
 	}
@@ -34,6 +34,15 @@ func TestStampDetectsARestore(t *testing.T) {
 			time.Sleep(2 * maxStampAge)
 			return os.WriteFile(path, content, 0o600)
 		},
+		"damaged stamp": func(path string, content []byte) error {
+			content[slotSize] ^= 1
+			return os.WriteFile(path, content, 0o600)
+		},
+		"zeroed stamp": func(path string, content []byte) error {
+			clear(content[slotSize:])
+			return os.WriteFile(path, content, 0o600)
+		},
+		"truncated stamp": func(path string, _ []byte) error { return os.Truncate(path, slotSize) },
 		"other boot id": func(path string, _ []byte) error {
 			file := Open(path, "owner")
 			defer file.Close()
@@ -62,6 +71,7 @@ func TestAnchorOfAnOlderReleaseIsTrusted(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "anchor")
 	file := Open(path, "owner")
 	file.WriteRecord(0, Record{1, 2, 3})
+	require.False(t, NewStampedFile(file, 1, false).MayBeRestored())
 	file.Close()
 	require.False(t, runProcess(path, false))
 }

@@ -447,9 +447,11 @@ type History struct {
 	// because diverged replicas may reach the quarantine after the check.
 	IsOldCopy bool `protobuf:"varint,8,opt,name=is_old_copy,json=isOldCopy,proto3" json:"is_old_copy,omitempty"`
 	// The history of the last store id under which the disk had records before a reset.
-	Replaced      *History `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replaced *History `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// False if the release of this run wrote no stamp to the anchor file.
+	IsAnchorStamped bool `protobuf:"varint,10,opt,name=is_anchor_stamped,json=isAnchorStamped,proto3" json:"is_anchor_stamped,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -543,6 +545,13 @@ func (x *History) GetReplaced() *History {
 		return x.Replaced
 	}
 	return nil
+}
+
+func (x *History) GetIsAnchorStamped() bool {
+	if x != nil {
+		return x.IsAnchorStamped
+	}
+	return false
 }
 
 // RunEnd is the counter that the disk had at the start after a run. Run 0 is the time before the first History.
@@ -647,7 +656,7 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\x15replaced_observations\x18\x05 \x03(\v2 .serafin.evidence.v1.ObservationR\x14replacedObservations\x12C\n" +
 	"\fprevious_run\x18\x06 \x01(\v2 .serafin.evidence.v1.ObservationR\vpreviousRun\"Z\n" +
 	"\x12StoredObservations\x12D\n" +
-	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\"\xec\x02\n" +
+	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\"\x98\x03\n" +
 	"\aHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x129\n" +
@@ -657,7 +666,9 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\x13is_known_to_witness\x18\x06 \x01(\bR\x10isKnownToWitness\x12*\n" +
 	"\x11is_witness_silent\x18\a \x01(\bR\x0fisWitnessSilent\x12\x1e\n" +
 	"\vis_old_copy\x18\b \x01(\bR\tisOldCopy\x128\n" +
-	"\breplaced\x18\t \x01(\v2\x1c.serafin.evidence.v1.HistoryR\breplaced\"b\n" +
+	"\breplaced\x18\t \x01(\v2\x1c.serafin.evidence.v1.HistoryR\breplaced\x12*\n" +
+	"\x11is_anchor_stamped\x18\n" +
+	" \x01(\bR\x0fisAnchorStamped\"b\n" +
 	"\x06RunEnd\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12,\n" +

@@ -76,7 +76,7 @@ func Open(options Options) (*Tracker, error) {
 	t := &Tracker{
 		options: options, self: options.Transport.GetSelf(), processID: rand.Uint64(), observer: observer, history: history,
 		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
-		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount)},
+		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped)},
 	}
 	options.Transport.MarkRecoveryMethod(methodPublish)
 	options.Transport.SetEventObserver(t.handleEvent)
@@ -236,6 +236,7 @@ func (t *Tracker) isDiskReplacedLocked() bool {
 func (t *Tracker) startRunLocked() {
 	storeID, counter := t.disk.GetDiskCounter()
 	t.history = startRun(t.history, storeID, counter, uint64(max(time.Now().UnixMicro(), 0)))
+	t.history.IsAnchorStamped = true
 	for _, l := range t.links.listLinks() {
 		l.answer, l.isAwaited, l.retryTime = nil, true, 0
 	}

@@ -55,10 +55,16 @@ func (c *confirmer) needsComparison() bool {
 	return c.isRestarting || recovery != nil && recovery.UncomparedPosition != nil
 }
 
-// canExchange reports whether the group may send entries and confirmations to the peer, and accept them.
+// canExchange reports whether the group may send confirmations to the peer, and accept its entries and confirmations.
 func (c *confirmer) canExchange() bool {
 	protocol := c.leader.protocol
 	return !c.needsComparison() && !protocol.HasDefect() && (!protocol.IsUnconfirmed() || c.decided != nil)
+}
+
+// canShipRecords is false until the trust is committed: a shipped Detach opens the peer's mirror, which a later round, leader or run
+// would count as a grant of an earlier run. The exception is a mirror that cannot advance until the peer has ingested this log.
+func (c *confirmer) canShipRecords() bool {
+	return c.canExchange() && (!c.isUnconfirmed() || c.leader.receiver.undecidedCreate != nil)
 }
 
 func (c *confirmer) proposeChange(change *crosssite.RecoveryChange, done func()) {

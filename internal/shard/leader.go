@@ -192,7 +192,7 @@ func (l *leader) flushWork() {
 	l.operations.restartOperationsIfNeeded()
 	l.proposer.runCallbacks()
 	l.confirmer.flushWork()
-	l.sender.shipRecords(l.confirmer.canExchange())
+	l.sender.shipRecords(l.confirmer.canShipRecords())
 	l.receiver.answerShipments()
 	l.expiryScanner.expireEnvelopes()
 	l.operations.advanceOperations()

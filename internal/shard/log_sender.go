@@ -76,11 +76,11 @@ func (s *logSender) takeRecords(storage Reader, maxCount uint64, maxSize int) (r
 	return records, size
 }
 
-func (s *logSender) shipRecords(canExchange bool) {
+func (s *logSender) shipRecords(isAllowed bool) {
 	isWaitingForWindow := false
 	peerPosition := max(s.peer.confirmedPosition, s.peer.report.GetConfirmation().GetMirrorPosition())
 	switch {
-	case !canExchange || s.peer.isAbsent || peerPosition >= s.protocol.LogPosition || !s.isDue(s.retryTime):
+	case !isAllowed || s.peer.isAbsent || peerPosition >= s.protocol.LogPosition || !s.isDue(s.retryTime):
 	case !s.hasPosition && (s.hasFailed || s.callCount > 0 || s.peer.report == nil):
 		if s.callCount == 0 {
 			s.sendShipment(&Shipment{}, 0, false)

@@ -1,29 +1,33 @@
 package recovery
 
 import (
+	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
 	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
 )
 
-// snapshotMachines copies the data directories and the anchor files of site. restoreMachines kills the site and puts both back.
-func (f *fixture) snapshotMachines(site string) (restoreMachines func()) {
+// snapshotMachines copies the data directories and the anchor files of site a. restoreMachines kills the site and puts both back.
+func (f *fixture) snapshotMachines() (restoreMachines func()) {
 	anchors := map[string][]byte{}
-	f.damageAnchors(site, func(path string) (err error) {
+	f.damageAnchors("a", func(path string) (err error) {
 		anchors[path], err = os.ReadFile(path)
 		return err
 	})
-	f.InjectFaults("snapshot " + site)
+	f.InjectFaults("snapshot a")
 	return func() {
-		f.InjectFaults("kill "+site, "rollback "+site)
+		f.InjectFaults("kill a", "rollback a")
 		time.Sleep(historySaveTime)
-		f.damageAnchors(site, func(path string) error { return os.WriteFile(path, anchors[path], 0o600) })
+		f.damageAnchors("a", func(path string) error { return os.WriteFile(path, anchors[path], 0o600) })
 	}
 }
 
@@ -40,7 +44,7 @@ func TestLoneSiteRestoredWholeSealsNothingTwice(t *testing.T) {
 			f.signEnvelopes("a", envelopeIDs, signerIDs[0])
 			time.Sleep(historySaveTime)
 			f.InjectFaults("cut a witness")
-			restoreMachines := f.snapshotMachines("a")
+			restoreMachines := f.snapshotMachines()
 			f.signEnvelopes("a", envelopeIDs, signerIDs[1])
 			restoreMachines()
 			if f.InjectFaults("heal"); !isPeerDestroyed {
@@ -58,7 +62,7 @@ func TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice(t *testing.T) {
 	f := startFixture(t)
 	f.isolateSiteA()
 	envelopeIDs := f.createEnvelopes("a", restoredEnvelopeCount)
-	restoreMachines := f.snapshotMachines("a")
+	restoreMachines := f.snapshotMachines()
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	restoreMachines()
 	f.InjectFaults("heal", "start a")
@@ -85,16 +89,25 @@ func TestSiteThatWasInSyncResumesAfterAPowerLoss(t *testing.T) {
 }
 
 func TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice(t *testing.T) {
-	f := startFixture(t)
+	startFixture(t).probeRestoredLoneSite(os.Remove)
+}
+
+// Only the first record, which has the disk counter, remains.
+func TestLoneSiteRestoredWithTruncatedAnchorsSealsNothingTwice(t *testing.T) {
+	const anchorSlotSize = 32
+	startFixture(t).probeRestoredLoneSite(truncateTo(anchorSlotSize))
+}
+
+func (f *fixture) probeRestoredLoneSite(damageAnchor func(path string) error) {
 	envelopeIDs := f.createEnvelopesAtBothSites()
 	f.InjectFaults("kill b")
 	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
 	time.Sleep(historySaveTime)
-	f.InjectFaults("cut a witness", "snapshot a")
+	f.InjectFaults("cut a witness")
+	restoreMachines := f.snapshotMachines()
 	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
-	f.InjectFaults("kill a", "rollback a")
-	f.damageAnchors("a", os.Remove)
-	time.Sleep(historySaveTime)
+	restoreMachines()
+	f.damageAnchors("a", damageAnchor)
 	f.InjectFaults("heal", "start a")
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
 }
@@ -154,11 +167,41 @@ func TestMachinesRestoredToAGracefulStopSignNothingTwice(t *testing.T) {
 	f := startFixture(t)
 	envelopeIDs := f.createEnvelopesAtBothSites()
 	f.InjectFaults("cut b witness", "stop a", "stop b", "cut a witness")
-	restoreMachines := f.snapshotMachines("a")
+	restoreMachines := f.snapshotMachines()
 	f.InjectFaults("start a", "start b")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.InjectFaults("kill b")
 	restoreMachines()
 	f.InjectFaults("heal", "start a")
 	f.probeEnvelopes(2*witnessSettleTime, envelopeIDs, "a")
+}
+
+// Site b detaches before it loses power. The log of site a has creates whose files arrive late, so site b needs several rounds to ingest it.
+func TestSiteThatDetachedBeforeAPowerLossResumes(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) { options.ShardCount = 1 })
+	f.createEnvelopesAtBothSites()
+	f.WaitUntilHealthy()
+	f.InjectFaults("hold bulk")
+	create := f.NewCreate(history.NewFile(20_000))
+	require.Equal(t, http.StatusServiceUnavailable, f.SendOnce("a", create).Status)
+	f.InjectFaults("cut b witness", "cut a b")
+	f.WaitForStatus("a", "has taken over", func(status client.SiteStatus) bool { return status.ShardsTakenOver == status.ShardsTotal })
+	f.WaitUntil("site b has detached", func() error {
+		if !slices.ContainsFunc(allNodeNames[3:6], func(node string) bool { return f.checkLogContains(node, "MARKER_KIND_DETACH") == nil }) {
+			return errors.New("no node has logged a Detach")
+		}
+		return nil
+	})
+	f.InjectFaults("kill b")
+	time.Sleep(historySaveTime)
+	f.damageAnchors("b", func(path string) error { return os.Chmod(path, 0o600) })
+	f.InjectFaults("heal", "hold bulk", "start b")
+	f.WaitForState("a", client.StateCatchingUp)
+	// The duration of the fault exceeds the delay between two confirmation rounds.
+	time.Sleep(2 * time.Second)
+	f.InjectFaults("heal")
+	f.WaitUntilHealthy()
+	f.WaitForSuccess("b", create)
+	f.requireRecovery()
+	require.NotContains(t, f.requireCommand("status"), "steps_lost")
 }

@@ -186,7 +186,7 @@ func (w *world) listExchanges(s *site, addIf addFunc) {
 		return
 	}
 	next, _ := w.findNextEntry(s)
-	addIf(next != nil, actionIngest, 0)
+	addIf(next != nil && w.canShipRecords(peer), actionIngest, 0)
 	addIf(peer.protocol.MirrorPosition > p.ConfirmedPosition && p.CanAccept(peer.protocol.NewConfirmation()), actionConfirm, 0)
 	addIf(w.canIssueLease(s) && !peer.lease.isValid, actionIssueLease, 0)
 	for index := range w.envelopeIDs {

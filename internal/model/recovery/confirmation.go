@@ -47,6 +47,15 @@ func (w *world) admitsPeer(s *site) bool {
 		p.Recovery.PeerRunId == peer.Recovery.RunId && !p.IsObsolete(peer.NewConfirmation()) && peer.MirrorPosition <= p.LogPosition
 }
 
+// canShipRecords is true for an unconfirmed group only if its mirror has stopped before the end of the peer's log.
+func (w *world) canShipRecords(s *site) bool {
+	if !s.protocol.IsUnconfirmed() {
+		return true
+	}
+	next, _ := w.findNextEntry(s)
+	return next == nil && s.protocol.MirrorPosition < w.getPeer(s).protocol.LogPosition
+}
+
 // needsPeerHold reports whether s must hold envelopes before it accepts another message of its peer.
 func (w *world) needsPeerHold(s *site) bool {
 	return w.getPeer(s).protocol.IsMerging() && s.protocol.Recovery.PeerHold == crosssite.Hold_HOLD_NONE
