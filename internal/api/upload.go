@@ -20,16 +20,26 @@ func (c *call) putFile() error {
 
 // postFile refuses a form, an encoded body and a range, which would be stored as the file. In putFile the hash rules that out.
 func (c *call) postFile() error {
-	if contentType := strings.ToLower(string(c.exchange.GetHeader("Content-Type"))); isMultipart([]byte(contentType)) || strings.HasPrefix(contentType, "multipart/mixed") {
+	if contentType := strings.ToLower(string(c.exchange.GetHeader("Content-Type"))); hasMultipartFraming(contentType) {
 		return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %.80q; with curl, use --data-binary @FILE instead of -F", contentType)
 	}
-	if encoding := string(c.exchange.GetHeader("Content-Encoding")); encoding != "" && !strings.EqualFold(encoding, "identity") {
-		return problem.Errorf(problem.InvalidRequest, "header Content-Encoding %.80q is not supported; the body must be the file's bytes", encoding)
+	if c.exchange.CountHeaders("Content-Encoding") > 0 {
+		for _, encoding := range c.exchange.CopyHeaders().Values("Content-Encoding") {
+			if encoding != "" && !strings.EqualFold(encoding, "identity") {
+				return problem.Errorf(problem.InvalidRequest, "header Content-Encoding %.80q is not supported; the body must be the file's bytes", encoding)
+			}
+		}
 	}
-	if len(c.exchange.GetHeader("Content-Range")) > 0 {
+	if len(c.exchange.GetHeader("Content-Range")) > 0 || c.exchange.CountHeaders("Content-Range") > 1 {
 		return problem.Errorf(problem.InvalidRequest, "header Content-Range is not supported; the body must be the whole file")
 	}
 	return c.storeFile(service.FileContent{})
+}
+
+// hasMultipartFraming takes a lowercase contentType. Without a boundary, multipart/related is the media type of an MHTML file.
+func hasMultipartFraming(contentType string) bool {
+	return isMultipart([]byte(contentType)) || strings.HasPrefix(contentType, "multipart/mixed") ||
+		strings.HasPrefix(contentType, "multipart/") && strings.Contains(contentType, "boundary")
 }
 
 func (c *call) getPathHash() (ids.Hash, error) {
