@@ -49,6 +49,9 @@ type simulation struct {
 	isCut               func(route) bool
 	probeCount          int
 
+	// packetLossRate applies to each transmission between the sites. TCP retransmits, so a loss only delays the message.
+	packetLossRate float64
+
 	// dropsLargePackets and mtuCheckDelay apply to the padded probes between the sites.
 	dropsLargePackets bool
 	mtuCheckDelay     time.Duration
@@ -176,7 +179,12 @@ func (s *simulation) getDelay(r route) time.Duration {
 	if r.from.GetSite() == r.to.GetSite() {
 		return simulationStep
 	}
-	return s.oneWayDelay + s.drawDuration(s.jitter)
+	const minRetransmissionTimeout = 200 * ms
+	delay := s.oneWayDelay + s.drawDuration(s.jitter)
+	for timeout := 2*s.oneWayDelay + minRetransmissionTimeout; s.packetLossRate > 0 && s.random.Float64() < s.packetLossRate; timeout *= 2 {
+		delay += timeout
+	}
+	return delay
 }
 
 func (s *simulation) closeConnection(node *simulatedNode, to ids.NodeID, connection *simulatedConnection) {
