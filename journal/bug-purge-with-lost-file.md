@@ -8,6 +8,6 @@
 
 **Fix.** After that answer the command sends the purge, and the server checks the status.
 
-**Test.** `TestOnlyAnUnavailableFileLetsPurgeSkipItsRead` fails without the fix.
+**Test.** `TestOnlyAnUnavailableFileLetsPurgeSkipItsRead` fails without the fix. The tester's steps on a real cluster now purge the envelope.
 
 **Cost.** The read is first retried for `--retry-timeout`. For such an envelope, CL4 is reported as an unknown outcome instead of being prevented.
