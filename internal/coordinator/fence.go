@@ -93,7 +93,7 @@ func (c *Coordinator) runFenceAction(ctx context.Context, action fenceAction) {
 		return
 	}
 	cause := sitemap.CauseLostQuorums
-	if action == actionFenceForSpace {
+	if action != actionFenceForQuorums {
 		cause = sitemap.CauseNoSpace
 	}
 	slog.Error("fencing this site; `serafin site resume` ends this", "cause", cause, "error", c.options.SiteMap.FenceSelf(ctx, cause, c.requestFenceConsent))

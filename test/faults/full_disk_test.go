@@ -102,6 +102,10 @@ func TestTwoFullNodesFailNoWriteAtTheOtherSite(t *testing.T) {
 	c.FillDisk("a2", testcluster.SmallDiskReserveBytes-1<<20)
 	c.document = client.NewFile("document.pdf", []byte(rand.Text()))
 	require.NoError(t, c.createLargeEnvelopes(t, c.b, 1))
+	c.waitForMode(client.ModeFenced)
+	c.RemoveFiller("a1")
+	c.RemoveFiller("a2")
+	c.waitForMode(client.ModeActive)
 }
 
 func (c *smallDiskCluster) waitForMode(expected client.SiteMode) {
