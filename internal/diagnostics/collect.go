@@ -72,6 +72,9 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	report.ShardDoubt = describeFirstDoubt(conditions)
 	report.MergeReport = SumMergeReports(own.Nodes...)
 	report.Owed = Backlog{Records: status.RecordsOwed, Files: status.FilesOwed, Bytes: status.BytesOwed}
+	report.hasFileBacklog = slices.ContainsFunc(conditions, func(condition shard.Condition) bool {
+		return condition.Summary.GetHeader().GetOwed().GetRecordCount() > 0
+	})
 	report.FilesStored, report.FilesLost, report.UnderReplicated = status.FilesStored, status.FilesLost, status.UnderReplicated
 	report.UncoveredFileGroups = own.UncoveredFileGroups
 	report.MovingShards, report.MovingFileGroups, report.GCRoundsCompleted = own.MovingShards, own.MovingFileGroups, own.GCRoundsCompleted

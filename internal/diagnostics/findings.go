@@ -25,6 +25,9 @@ const (
 	actionRestoreSite   = "Restore the site or the link. Only if its disks are lost for good, run 'serafin site declare-destroyed %s'."
 )
 
+const actionAwaitedFiles = "Keep site %s running, and start those nodes. Only if a node's disk is lost for good, run 'serafin node decommission --confirm-data-loss NODE', " +
+	"which permanently loses the files that only that node has. Then follow \"Lost file\" in the runbook."
+
 type findingList []Finding
 
 func (l *findingList) addFinding(severity Severity, code, action, summaryFormat string, arguments ...any) {
@@ -135,6 +138,11 @@ func (l *findingList) addWitnessFindings(site *SiteReport) {
 	}
 }
 
+// isFileFetchStalled reports whether only files are owed, of which none counts as lost or is known to arrive.
+func (s *SiteReport) isFileFetchStalled() bool {
+	return s.State == service.CatchingUp && s.hasFileBacklog && s.Owed.Records == 0 && s.FilesLost == 0 && s.Rate == nil
+}
+
 func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	if site.Mode == service.ModeDraining {
 		l.addFinding(SeverityWarning, "site_draining", fmt.Sprintf("After the maintenance, run 'serafin site resume %s'.", site.Site), "Site %s is draining.", site.Site)
@@ -142,6 +150,10 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	if site.Owed.Files > 0 && site.State == service.Alone {
 		l.addFinding(SeverityCritical, "files_missing", describeSiteRecovery(peer, site),
 			"Site %s lacks up to %d files that only site %s has. They and their envelopes answer 503.", site.Site, site.Owed.Files, peer.Site)
+	} else if downNodes := peer.listNodes(NodeDown); len(downNodes) > 0 && site.isFileFetchStalled() {
+		l.addFinding(SeverityWarning, "catching_up", fmt.Sprintf(actionAwaitedFiles, peer.Site),
+			"Site %s waits for files. If this lasts and its count of stored files does not rise, their only copies may be on the nodes that are down at site %s: %s.",
+			site.Site, peer.Site, formatNodeNames(downNodes))
 	} else if site.Owed != (Backlog{}) {
 		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
 	}

@@ -3,9 +3,11 @@ package recovery
 import (
 	"context"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
@@ -43,6 +45,12 @@ func TestRebuildWithALostFileFinishesOnceTheDeadNodeIsGivenUp(t *testing.T) {
 	f.WaitForStatus("b", "lacks only the lost file", func(status client.SiteStatus) bool {
 		return status.ShardsUnavailable == 0 && status.FilesStored == 1 && status.State == client.StateCatchingUp
 	})
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output, _ := f.runCommand("status") // The assertions cover a failure of the command.
+		output = strings.Join(strings.Fields(output), " ")
+		assert.Regexp(collect, `Site b waits for files.* down at site a: a2\.`, output)
+		assert.Regexp(collect, "'serafin node decommission --confirm-data-loss NODE'.*permanently loses", output)
+	}, testcluster.Timeout, 200*time.Millisecond)
 
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
