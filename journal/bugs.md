@@ -1,31 +1,34 @@
 # Bugs
 
 One row per id, open ones first. A bug counts as open while any part of it is. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids
-gaps in the checks. Later finds are named by where they were found: AP in the API, CI by the test suite, CL in the clients, FE in the fences, FI in the fixes to files and
-declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are no bugs: a missing feature and a rate.
+gaps in the checks. CI ids were found by the test suite. Each other prefix stands for one [tester](independent-tests.md) or one piece of work,
+which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage` | [damaged-file-answers](bug-damaged-file-answers.md) |
-| K27 | open | `TestSiteStatusCountsNodeThatStallsBriefly` | [misleading-status](bug-misleading-status.md) |
-| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp` | [open-waits-during-catch-up](bug-open-waits-during-catch-up.md) |
-| K35 | open | `TestWitnessThatStartsDuringCutGrants`, `TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp` | [open-waits-during-catch-up](bug-open-waits-during-catch-up.md) |
-| K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite` | [records-ignore-reserve](bug-records-ignore-reserve.md) |
-| K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail` | [late-verdict](bug-late-verdict.md) |
-| K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous` | [stop-leaves-writes-ambiguous](bug-stop-leaves-writes-ambiguous.md) |
-| K43 | open | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
-| K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile` | [missed-delete](bug-missed-delete.md) |
-| N8 | open | `TestAbandonedFenceDoesNotApplyLater`, `TestExpiredCommandChangesNoMap`, `TestAbandonedFenceWithoutDeadlineDoesNotApplyLater` | [abandoned-command-applies](bug-abandoned-command-applies.md) |
-| N48 | open | `TestSimultaneousLargeUploadsDoNotTimeOut` | [upload-on-slow-link](bug-upload-on-slow-link.md) |
-| N52 | open | `TestOpenEnvelopeIsSignedDuringCatchUpWithoutWitness` | [open-waits-during-catch-up](bug-open-waits-during-catch-up.md) |
+| K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bug-damaged-file-answers.md) |
+| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp` | [purge-in-flight-at-outage](bug-purge-in-flight-at-outage.md), [purge-waits-for-backlog](bug-purge-waits-for-backlog.md) |
+| K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness` | [records-ignore-reserve](bug-records-ignore-reserve.md) |
+| K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestSchedulingDelayCountsTowardsRequestTimeout` | [late-verdict](bug-late-verdict.md) |
+| K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites` | [stop-leaves-writes-ambiguous](bug-stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bug-snapshots-block-writes.md) |
+| K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain`, `TestRevivedFileCountsAsDeletedAfterARestart` | [missed-delete](bug-missed-delete.md) |
 | T3 | open | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md), [wide-excuses](bug-wide-excuses.md) |
 | T4 | open | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard` | [faults-without-tests](bug-faults-without-tests.md) |
-| U3 | open | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
-| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
+| U3 | open | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
+| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
 | U5 | open | None | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
-| FE4 | open | `TestProposedCommandDoesNotCommitAfterItsDeadline` | [command-commits-after-deadline](bug-command-commits-after-deadline.md) |
-| FE5 | open | `TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence` | [pending-fence-ends-by-itself](bug-pending-fence-ends-by-itself.md) |
-| FE6 | open | `TestDrainReportsAWitnessThatHasJustFailed` | [drain-miscounts-witness-routes](bug-drain-miscounts-witness-routes.md) |
+| FN1 | open | None | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
+| RT1 | open | `TestOverloadedLinkWithPacketLossGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
+| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep` | [time-after-suspension](bug-time-after-suspension.md) |
+| K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
+| K27 | fixed | `TestSiteStatusCountsNodeThatStallsBriefly`, `TestUnresponsiveNodeIsUpButNotKnownToBeCurrent` | [misleading-status](bug-misleading-status.md) |
+| K35 | fixed | `TestWitnessThatStartsDuringCutGrants`, `TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp` | [witness-start-during-cut](bug-witness-start-during-cut.md), [cut-during-catch-up](bug-cut-during-catch-up.md) |
+| N8 | fixed | `TestAbandonedFenceDoesNotApplyLater`, `TestExpiredCommandChangesNoMap`, `TestAbandonedFenceWithoutDeadlineDoesNotApplyLater`, `TestCommandOfDisconnectedSenderIsNotApplied`, `TestCommandOnResetStreamIsNotApplied`, `TestCommandThatWaitedInSocketIsNotApplied` | [abandoned-command-applies](bug-abandoned-command-applies.md) |
+| N48 | fixed | `TestSimultaneousLargeUploadsDoNotTimeOut`, `TestLargeUploadCompletesOnSlowLink`, `TestRepeatedUploadUsesTheTransferOfAnEarlierAttempt` | [upload-on-slow-link](bug-upload-on-slow-link.md) |
+| N52 | fixed | `TestOpenEnvelopeIsSignedDuringCatchUpWithoutWitness` | [catch-up-without-witness](bug-catch-up-without-witness.md) |
+| FE4 | fixed | `TestProposedCommandDoesNotCommitAfterItsDeadline`, `TestDrainThatGot503DoesNotApplyWhenTheQuorumReturns`, `TestQuorumLossDuringCommandIsReportedAsUnknownOutcome` | [command-commits-after-deadline](bug-command-commits-after-deadline.md) |
+| FE5 | fixed | `TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence`, `TestResumeThatGot503DoesNotEndALaterFence`, `TestFenceAtNodeWithObsoleteMapOutlastsEarlierResume` | [pending-fence-ends-by-itself](bug-pending-fence-ends-by-itself.md) |
+| FE6 | fixed | `TestDrainReportsAWitnessThatHasJustFailed`, `TestSiteDrainDoesNotTrustItsFirstStatus` | [drain-miscounts-witness-routes](bug-drain-miscounts-witness-routes.md) |
 | K1 | fixed | `TestUnmountedDisksLoseNothing` | [start-on-empty-disks](bug-start-on-empty-disks.md) |
 | K2 | fixed | `TestLastReplicaSurvivesTwoWipedDisks` | [last-replica-deleted](bug-last-replica-deleted.md) |
 | K3 | fixed | `TestDamagedDiskDoesNotOutvoteIntactOne` | [damaged-log-votes](bug-damaged-log-votes.md) |
@@ -38,7 +41,7 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | K10 | fixed | `TestTransientReadErrorLosesNothing` | [read-error-deletes-copies](bug-read-error-deletes-copies.md) |
 | K11 | fixed | `TestPinCountsOnlyIntactCopies`, `TestScrubBypassesThePageCache` | [pin-trusts-index](bug-pin-trusts-index.md) |
 | K12 | fixed | `TestDecommissionWaitsForTheNodeWithTheOnlyCopies`, `TestMoveSkipsAFailedNodeOnlyIfNoOtherMemberHasLostCopies` | [move-skips-last-copy](bug-move-skips-last-copy.md) |
-| K13 | fixed | `TestReinstalledNodesOfAGrownSiteStartNoSecondSite` | [second-site](bug-second-site.md) |
+| K13 | fixed | `TestReinstalledNodesOfAGrownSiteStartNoSecondSite`, `TestReinstalledNodesOfASiteThatGrewInIsolationStartNoSecondSite` | [second-site](bug-second-site.md) |
 | K14 | fixed | `TestStallOfSiteThatWitnessHearsGivesNoVerdict` | [short-stall-gives-single-site](bug-short-stall-gives-single-site.md) |
 | K16 | fixed | `TestDetachedSiteAsksForAKeyDespiteItsLease`, `TestSeedsSatisfyAllChecks` | [simultaneous-creates](bug-simultaneous-creates.md) |
 | K17 | fixed | `TestSiteThatDiesAndRestartsInACutMakesNoDuplicates`, `TestBulkSendStopsWhenItsSiteLosesTheOther`, `TestRepeatedBulkSendRequestsOnlyRowsWithoutAResult`, `TestCreateReportsAnUnknownAttemptToTheOtherSite` | [bulk-failover-duplicates](bug-bulk-failover-duplicates.md) |
@@ -113,7 +116,7 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | N50 | fixed | `TestExpiryWaitsForNoFileThatThePeerOwes`, `TestExpiryOfEnvelopeWithOwedFileBlocksNoSigning` | [expiry-blocks-gate](bug-expiry-blocks-gate.md) |
 | N51 | fixed | `TestFileThatCannotCrossDelaysOnlyItsEnvelope` | [referenced-file-blocks-gate](bug-referenced-file-blocks-gate.md) |
 | N53 | fixed | `TestNodeFetchesAMapThatTheLeaderDoesNotDeliver` | [site-map-misses-node](bug-site-map-misses-node.md) |
-| N54 | fixed | `TestNodeWithHungDiskStops` | [hung-disk](bug-hung-disk.md) |
+| N54 | fixed | `TestNodeWithHungDiskStops`, `TestNodeWithSlowDiskStopsNoShard` | [hung-disk](bug-hung-disk.md) |
 | N55 | fixed | `TestSlowLookupServesLaterDials` | [slow-name-server](bug-slow-name-server.md) |
 | N56 | fixed | `TestNodeSurvivesBlockedLog` | [blocked-log](bug-blocked-log.md) |
 | N57 | fixed | `TestNodeThatReceivesOnlySmallFramesIsDown` | [port-drops-large-frames](bug-port-drops-large-frames.md) |
@@ -166,7 +169,7 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | FI1 | fixed | `TestDeclarationReportsOnlyWhatEveryShardHasDone` | [declaration-repeat-refused](bug-declaration-repeat-refused.md) |
 | FI2 | fixed | `TestRotationAtASiteThatMissedOneIsTheNewest` | [rotation-order](bug-rotation-order.md) |
 | FI3 | fixed | `TestQueriesOfANodeWithoutHeartbeatsSettleThePresence` | [declaration-without-heartbeats](bug-declaration-without-heartbeats.md) |
-| FI4 | fixed | `TestRebuiltPeerSiteDoesNotReplaceAFailedNode` | [decommission-trusts-rebuilt-peer](bug-decommission-trusts-rebuilt-peer.md) |
+| FI4 | fixed | `TestRebuiltPeerSiteDoesNotReplaceAFailedNode`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles`, `TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode` | [decommission-trusts-rebuilt-peer](bug-decommission-trusts-rebuilt-peer.md) |
 | HI1 | fixed | `TestRequestWhoseStepWasVoidedIsNotRejected` | [voided-step-rejected](bug-voided-step-rejected.md) |
 | HI2 | fixed | `TestCursorBeyondTheMirrorMayHaveAnOldTime` | [valid-cursor-refused](bug-valid-cursor-refused.md) |
 | HI3 | fixed | `TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt` | [doubtful-takeover-duplicates](bug-doubtful-takeover-duplicates.md) |
@@ -178,4 +181,55 @@ declarations, HI in recorded histories, and RE in the recovery. K22 and K41 are 
 | RE6 | fixed | `TestReturnedDiskFollowsARestoredSiteWithALowerMapVersion`, `TestRestoredMapQuarantinesTheReplicaOfAForgottenMove` | [abandoned-site-map](bug-abandoned-site-map.md) |
 | RE7 | fixed | `TestOldDiskDoesNotApplyItsUncommittedEntries` | [old-disk-applies-uncommitted-entries](bug-old-disk-applies-uncommitted-entries.md) |
 | RE8 | fixed | `TestCleanupKeepsTheFilesOfStepsThatMayStillReturn` | [cleanup-during-pending-loss](bug-cleanup-during-pending-loss.md) |
-| RE9 | fixed | `TestDeclarationBeforeAdmissionLastsOnlyWhileThePeerIsGone` | [declaration-outlives-rebuild](bug-declaration-outlives-rebuild.md) |
+| RE9 | fixed | `TestDeclarationLastsOnlyWhileNoNodeHasHeardThePeer` | [declaration-outlives-rebuild](bug-declaration-outlives-rebuild.md) |
+| CC5 | fixed | `TestJoinedWordsSetTheRoleAndKeepThePartyID`, `TestJoinedEmailHeaderIsNeverMetadata`, `TestJoinedSecretHeaderIsRefused` | [csv-words-without-separator](bug-csv-words-without-separator.md) |
+| CC4 | fixed | `TestAlertRulesFireAsSpecified`, `TestKeyChangeDigestIsExportedExactly`, `TestKeyListReportsDifferentRevocationsOfEqualCount` | [key-changes-compared-by-count](bug-key-changes-compared-by-count.md) |
+| CC3 | fixed | `TestGatewayRefusalOfProbeDoesNotRestartTheRetryTimeout`, `TestFollowContinuesIfGatewayTimesOutOnlyLongPolls` | [gateway-hides-readiness](bug-gateway-hides-readiness.md) |
+| CC6 | fixed | `TestAlertRulesFireAsSpecified`, `TestNetworkErrorDoesNotHideResponseOfStartingNode`, `TestNodeWithoutMajorityDoesNotReportPeerSiteAsReachable` | [total-outage-without-alert](bug-total-outage-without-alert.md) |
+| RS2 | fixed | `TestCopiedBootstrapMarkersGiveUpNoGrantedSteps`, `TestReinstalledNodesOfASiteThatGrewInIsolationStartNoSecondSite` | [copied-marker](bug-copied-marker.md), [second-site](bug-second-site.md) |
+| GR1 | fixed | `TestClusterResumesAfterAStaggeredShutdownAndAReboot`, `TestOnlyADetachOfThisRunExplainsAnOpenMirror` | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
+| GR3 | fixed | `TestMachinesRestoredToAGracefulStopSignNothingTwice`, `TestReplacedMachinesNeedTheOperator` | [restore-without-evidence](bug-restore-without-evidence.md) |
+| HS4 | fixed | `TestNodeThatLacksTwoRoutesNeitherFencesNorMisreportsItsSite`, `TestRelayUsesTheNodeThatReachesTheTarget` | [lost-routes-fence-site](bug-lost-routes-fence-site.md) |
+| RB2 | fixed | `TestSiteWithAnExhaustedAndADeadNodeFencesItselfUntilThereIsSpace`, `TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards` | [full-and-dead-node](bug-full-and-dead-node.md) |
+| RB5 | fixed | `TestDrainIsRefusedWhileTheOtherSiteDrains`, `TestDrainedSiteIsReadyOnlyWhileTheOtherSiteIsNot`, `TestDrainedSiteIsReadyInALinkCutOnlyWhileTheWitnessHasLostTheOtherSite`, `TestSiteDrainFailsOnAnObstacleBeforeTheHandoff` | [drain-leaves-no-ready-node](bug-drain-leaves-no-ready-node.md) |
+| SF1 | fixed | `TestRefusalAfterTheDeadlineRequestIsDefinite` | [refused-command-unknown-outcome](bug-refused-command-unknown-outcome.md) |
+| GR6 | fixed | `TestSiteThatDetachedBeforeAPowerLossResumes` | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
+| RO1 | fixed | `TestLoneSiteRestoredWithTruncatedAnchorsSealsNothingTwice`, `TestStampDetectsARestore` | [damaged-anchor-stamp](bug-damaged-anchor-stamp.md) |
+| FS1 | fixed | `TestFenceNamesTheNodesThatMayStillAcknowledge`, `TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome` | [fence-applies-after-no-quorum](bug-fence-applies-after-no-quorum.md) |
+| FS2 | fixed | `TestPeerTakesOverFromSiteWithSlowDiskAndDeadNode`, `TestSiteIsStalledOnlyAfterMostOfItHasBeenDownForTheDelay` | [slow-disk-and-dead-node](bug-slow-disk-and-dead-node.md) |
+| FS3 | fixed | `TestRelayedUploadCompletesOnSlowLink` | [relayed-upload-times-out](bug-relayed-upload-times-out.md) |
+| FS4 | fixed | `TestHandoffWithoutThePeerSiteKeepsTombstones` | [handoff-in-link-cut-revives-files](bug-handoff-in-link-cut-revives-files.md) |
+| FL1 | fixed | `TestTransferThatFindsOldCopiesRenewsTheUploadTime` | [upload-time-at-one-site](bug-upload-time-at-one-site.md) |
+| RB1 | fixed | `TestRosterOfARestoredMapUndoesNoChange`, `TestRestoredSiteKeepsLaterMemberChanges`, `TestRestoredSiteMergesTheDisksOfNodesAddedLater` | [restore-reverts-members](bug-restore-reverts-members.md) |
+| MB1 | fixed | `TestRosterOfARestoredMapUndoesNoChange`, `TestRestoredSiteKeepsLaterMemberChanges`, `TestRestoredSiteMergesTheDisksOfNodesAddedLater` | [restore-reverts-members](bug-restore-reverts-members.md) |
+| RB3 | fixed | `TestDestroyedSiteIsRebuiltWithThreeOfFiveMachines` | [rebuild-with-a-majority](bug-rebuild-with-a-majority.md) |
+| RB4 | fixed | `TestUpgradeFinishesWithADeadNodeAtEachSite` | [upgrade-with-a-dead-node](bug-upgrade-with-a-dead-node.md) |
+| RB6 | fixed | `TestQuarantineNeedsNoSpaceForASecondCopy` | [quarantine-fills-the-disk](bug-quarantine-fills-the-disk.md) |
+| MB2 | fixed | `TestQuarantineNeedsNoSpaceForASecondCopy` | [quarantine-fills-the-disk](bug-quarantine-fills-the-disk.md) |
+| RB8 | fixed | `TestRecoveryOfAFencedSiteAsksForAResume`, `TestRecoverySucceedsWithOneExhaustedDisk` | [recover-reports-wrong-waits](bug-recover-reports-wrong-waits.md) |
+| RB9 | fixed | `TestRecoveryOfAFencedSiteAsksForAResume`, `TestRecoverySucceedsWithOneExhaustedDisk` | [recover-reports-wrong-waits](bug-recover-reports-wrong-waits.md) |
+| RB10 | fixed | `TestRebuildWithALostFileFinishesOnceTheDeadNodeIsGivenUp`, `TestCatchUpFindingNamesDecommissionOnlyIfFilesMayAwaitADownNode` | [lost-file-with-a-dead-node](bug-lost-file-with-a-dead-node.md) |
+| CU2 | fixed | `TestLargeRecordsSucceedOrGet429AndFailNoOtherTenant`, `TestStalledLargeRecordCausesNoRefusalOnIdleLink`, `TestFailedLargeRecordCountsWhileLinkIsSaturated` | [large-records-overload-link](bug-large-records-overload-link.md) |
+| CU4 | fixed | `TestDownloadOfMissingLargeFileSendsNoByteBeforeItsFetchEnds`, `TestReadersOfOwedRecordShareItsPages`, `TestComparisonWaitsWhileLargeOwedFileAdvances` | [downloads-starve-fetch](bug-downloads-starve-fetch.md) |
+| CU5 | fixed | `TestCreateThatSpansThePeersReturnSendsItsFilesFirst`, `TestFileThatCannotCrossDelaysOnlyItsEnvelope` | [upload-spans-return](bug-upload-spans-return.md) |
+| CU6 | fixed | `TestPushesOfOwedFilesFailNoUploadOfAnotherTenant` | [pushes-block-uploads](bug-pushes-block-uploads.md) |
+| HS1 | fixed | `TestNodeThatReceivesNoLargeRepliesIsIsolated`, `TestIsolatedLeaderTransfersToRespondingVoter` | [node-receives-no-large-frames](bug-node-receives-no-large-frames.md) |
+| HS6 | fixed | `TestNodeThatReachesHalfOfItsSiteSharesTheVerdict` | [half-connected-node-has-no-verdict](bug-half-connected-node-has-no-verdict.md) |
+| HS2 | fixed | `TestStalledDataConnectionRevealsMTUBlackHole`, `TestStalledDataConnectionGivesNoVerdictWhileLargeFramesArrive` | [link-drops-large-packets](bug-link-drops-large-packets.md) |
+| HS5 | fixed | `TestEmptySiteIsBootstrappedByTheOnlyNodeWithRoutes` | [rebuild-waits-for-cut-node](bug-rebuild-waits-for-cut-node.md) |
+| CC7 | fixed | `TestPostFileRefusesFramedOrEncodedBody` | [framed-upload-stored-raw](bug-framed-upload-stored-raw.md) |
+| LE1 | fixed | `TestCreateRepeatedAtAResumedSiteMakesOneEnvelope`, `TestSuspendedSiteWithdrawsACreateThatItsPeerHasAcknowledged` | [create-after-suspension](bug-create-after-suspension.md) |
+| CM1 | fixed | `TestAutomaticFenceCountsStoppedMembersOfThePeer` | [drain-miscounts-witness-routes](bug-drain-miscounts-witness-routes.md) |
+| HS3 | fixed | `TestFeedDoesNotEndBeforeTwoSiteSteps` | [feed-ends-behind-tentative-step](bug-feed-ends-behind-tentative-step.md) |
+| CU1 | fixed | `TestPurgeOfEnvelopeWithOwedFileBlocksNoSigning` | [purge-blocks-gate](bug-purge-blocks-gate.md) |
+| CU3 | fixed | `TestRecordBeyondItsReservationIsSpacedByItsSize` | [large-records-paced-as-small](bug-large-records-paced-as-small.md) |
+| RB7 | fixed | `TestRetirementCoversKeysThatNoReachableNodeKnows` | [retired-key-returns](bug-retired-key-returns.md) |
+| CI15 | fixed | `TestDuplicateOfAForwardedCreateCountsAsOneOfBothSites` | [forwarded-create-miscounted](bug-forwarded-create-miscounted.md) |
+| CC2 | fixed | `TestOnlyAnUnavailableFileLetsPurgeSkipItsRead` | [purge-with-lost-file](bug-purge-with-lost-file.md) |
+| CC1 | fixed | `TestRefusalAfterTheDeadlineRequestIsDefinite` | [refused-command-unknown-outcome](bug-refused-command-unknown-outcome.md) |
+| GR5 | fixed | None | [power-loss-without-witness](bug-power-loss-without-witness.md) |
+| MS1 | fixed | `TestTwoFullNodesFailNoWriteAtTheOtherSite` | [space-fence-never-ends](bug-space-fence-never-ends.md) |
+| RS1 | fixed | `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice` | [restore-without-evidence](bug-restore-without-evidence.md) |
+| GR2 | fixed | `TestOnlyADetachOfThisRunExplainsAnOpenMirror`, `TestSiteThatDetachedBeforeAPowerLossResumes` | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
+| GR4 | fixed | `TestReplacedMachinesNeedTheOperator` | [restore-without-evidence](bug-restore-without-evidence.md) |
+| MS2 | fixed | `TestDrainedSiteThatHasTakenOverIsReadyWhileThePeerIsCutOff` | [drained-home-is-unready](bug-drained-home-is-unready.md) |

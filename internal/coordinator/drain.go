@@ -3,10 +3,12 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/shard"
 	"serafin.example/store/internal/witness"
 )
 
@@ -34,10 +36,17 @@ func (c *Coordinator) isPeerUnready(ctx context.Context) bool {
 	if c.options.Liveness.IsPeerSiteGone() {
 		// Only the witness can tell a lost peer from a link cut, in which the peer serves all homes.
 		if presence, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceUnchanged); err == nil && presence.IsSettled {
-			return 2*len(presence.HeardNodes) < len(c.options.GetPeerNodes())
+			return 2*len(presence.HeardNodes) < len(c.options.GetPeerNodes()) || c.hasTakenOver()
 		}
 	}
 	return c.isDrainOverridden.Load()
+}
+
+// hasTakenOver reports whether this site is the home of envelopes of the peer, which cannot get them back during a link cut.
+func (c *Coordinator) hasTakenOver() bool {
+	return slices.ContainsFunc(c.collectSiteSummary(false).Shards, func(summary *shard.Summary) bool {
+		return summary.GetHeader().GetProtocol().GetPeerWatermark() != 0
+	})
 }
 
 // checkPeerNotDraining passes if the peer does not answer. Two concurrent drains can both pass: each then reports a takeover obstacle.

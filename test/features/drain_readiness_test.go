@@ -65,9 +65,26 @@ func TestDrainedSiteIsReadyOnlyWhileTheOtherSiteIsNot(t *testing.T) {
 
 func TestDrainedSiteIsReadyInALinkCutOnlyWhileTheWitnessHasLostTheOtherSite(t *testing.T) {
 	cluster := startDrainedCluster(t)
-	cluster.ApplyFaults("cut a b", "pause b")
+	api := cluster.NewSiteClient("b")
+	id := createEnvelope(t, api, newRequest(1))
+	cluster.ApplyFaults("cut a b")
+	applyAction(t, api, id, newSign("p1")) // Site b now has a grant, so site a cannot take over.
+	cluster.ApplyFaults("pause b")
 	waitForReadiness(cluster, "a", http.StatusOK)
 	cluster.ApplyFaults("resume b")
 	waitForReadiness(cluster, "a", http.StatusServiceUnavailable)
 	waitForReadiness(cluster, "b", http.StatusOK)
+}
+
+func TestDrainedSiteThatHasTakenOverIsReadyWhileThePeerIsCutOff(t *testing.T) {
+	cluster := startDrainedCluster(t)
+	cluster.ApplyFaults("kill b")
+	cluster.WaitForStatus("a", "has taken over", func(status client.SiteStatus) bool { return status.ShardsTakenOver == 1 })
+	cluster.ApplyFaults("cut a b", "start b")
+	cluster.WaitForStatus("b", "reaches the witness", func(status client.SiteStatus) bool { return status.WitnessReachable })
+	// A restarted node has no earlier result to repeat.
+	cluster.ApplyFaults("stop a1", "start a1")
+	waitForReadiness(cluster, "a", http.StatusOK)
+	cluster.ApplyFaults("heal")
+	waitForReadiness(cluster, "a", http.StatusServiceUnavailable)
 }
