@@ -20,6 +20,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | FN1 | open | None | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | RT1 | open | `TestOverloadedLinkWithPacketLossGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
 | LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep` | [time-after-suspension](bug-time-after-suspension.md) |
+| CI17 | open | None | [decommission-without-roles-waits](bug-decommission-without-roles-waits.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
 | K27 | fixed | `TestSiteStatusCountsNodeThatStallsBriefly`, `TestUnresponsiveNodeIsUpButNotKnownToBeCurrent` | [misleading-status](bug-misleading-status.md) |
 | K35 | fixed | `TestWitnessThatStartsDuringCutGrants`, `TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp` | [witness-start-during-cut](bug-witness-start-during-cut.md), [cut-during-catch-up](bug-cut-during-catch-up.md) |
@@ -233,3 +234,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | GR2 | fixed | `TestOnlyADetachOfThisRunExplainsAnOpenMirror`, `TestSiteThatDetachedBeforeAPowerLossResumes` | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
 | GR4 | fixed | `TestReplacedMachinesNeedTheOperator` | [restore-without-evidence](bug-restore-without-evidence.md) |
 | MS2 | fixed | `TestDrainedSiteThatHasTakenOverIsReadyWhileThePeerIsCutOff` | [drained-home-is-unready](bug-drained-home-is-unready.md) |
+| LT1 | fixed | `TestWindowGrowsOnAnIdleLinkWithALongRoundTrip` | [window-ignores-round-trip](bug-window-ignores-round-trip.md) |
+| LT2 | fixed | `TestWindowGrowsOnAnIdleLinkWithALongRoundTrip` | [window-ignores-round-trip](bug-window-ignores-round-trip.md) |
+| CI16 | fixed | `TestManifestOfAnInterruptedFirstStartIsNoLoss` | [interrupted-first-start](bug-interrupted-first-start.md) |

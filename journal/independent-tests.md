@@ -30,16 +30,21 @@ The load average was 15 to 540. Reboots were emulated with new boot ids.
 | Fixes to files and commands, 339ac38 | FS1 to FS4 | About 4,000 uploads and 25,000 downloads under faults; the feed's end over 2,046 receipts. |
 | Clients and monitoring, c215fab | CC1 to CC7 | Under Prometheus 2.42, 17 of 24 alert expressions became true under their fault; the others were not triggered. |
 | Fixes to members, fences and routes, 52d2399 | MS1, MS2 | Four recoveries with 1,376 envelopes, and four faults of large packets, one run each. |
+| Fixes to transfers and reboots, and histories, ff7caa7 | LT1, LT2 | `ordinary`, `mixed`, `members` and `rollback`, with 96,814 operations and 130 faults, had no violation. Two runs of `two-disks` had the documented repeats of feed events, and one had uncollected files until `acknowledge-loss`. |
 
-GR1, GR2, GR6 and MS1 were caused by fixes that had passed their own tests.
+`serafin check` ran 15 seeds from 3960484066 on ff7caa7, with 2,748,787 operations and 1,094 faults. Three of them shared the machine with a cluster of 2 x 40 nodes,
+and two of them failed: CI16, CI17 and 41 `single_site` answers without an outage. That large run proves nothing: its proxy exhausted the limit of 20,000 descriptors, and most requests got 503.
+
+GR1, GR2, GR6, MS1, LT1 and LT2 were caused by fixes that had passed their own tests.
 
 ### Leads
 
-- Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, K27, RB4, RB6 to RB9, MB1, MB2, HS4 to HS6, FS1, FS3, FS4, CC2, CC4, CC6, CC7, MS1 and MS2.
+- Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, K27, RB4, RB6 to RB9, MB1, MB2, HS4 to HS6, FS1, FS3, FS4, CC2, CC4, CC6, CC7, FS2, RO1, CC3, MS1, MS2, LT1, LT2 and CI16.
 - Two of five files that were accepted as lost were readable after a restart. Either `files_lost` can count an intact file, or the script missed copies.
 - Snapshots that predate the replacement of all machines may be unusable since RB1, and a removed node's disk cannot be merged.
 - `declare-destroyed` and `site recover` carry no deadline between nodes.
 - An exhausted and a dead node may block under a tenth of a large site's shards without end.
 - A site that restarts while the file channel is held answered `starting` for 120 s, and a large upload then gets its 503 after 5.8 s.
+- Since CC5, `NonApprover::Email` makes an approver, and `Item1Name` is refused.
 - A catch-up without progress for 60 s counts a file twice in `files_owed`.
 - `TestStepsOfThePeerStopNoNodeOfAFullSite` failed once with 0 free bytes. At a load average of 540, 18 tests of `blob`, `sitemap`, the contract and the membership failed, mostly by timeouts. None of these was traced.

@@ -12,17 +12,19 @@ import (
 )
 
 const (
-	// windowDuration is the time in which the link delivers one window at the recent rate.
-	windowDuration  = 250 * time.Millisecond
-	minRecordWindow = 1 << 20
-	minPushWindow   = 256 << 10
+	// At the recent rate, the link delivers one window in windowRoundTripCount round trips, or in minWindowDuration if that is longer.
+	windowRoundTripCount = 4
+	minWindowDuration    = 250 * time.Millisecond
+	minRecordWindow      = 1 << 20
+	minPushWindow        = 256 << 10
 	// maxSmallRecordBytes is the length of JSON up to which only Processing limits a write.
 	maxSmallRecordBytes = 8 << 10
 	// maxRetentionDuration bounds the time for which the record of a failed write counts as in flight.
 	maxRetentionDuration = 10 * time.Second
 )
 
-func computeWindow(usage intervalUsage, minWindow int64) int64 {
+func (c *Controller) computeWindowLocked(usage intervalUsage, minWindow int64) int64 {
+	windowDuration := max(minWindowDuration, windowRoundTripCount*c.roundTrips.base.getValue())
 	return max(minWindow, int64(usage.costPerSecond*windowDuration.Seconds()))
 }
 
@@ -47,11 +49,11 @@ func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 	link := c.Link.getState()
 	hasPushes := c.pushes.endInterval(func(usage intervalUsage) int64 {
 		if link.Queued > 0 {
-			return min(computeWindow(usage, minPushWindow), max(link.Limit, minPushWindow))
+			return min(c.computeWindowLocked(usage, minPushWindow), max(link.Limit, minPushWindow))
 		}
-		return computeWindow(usage, minPushWindow)
+		return c.computeWindowLocked(usage, minPushWindow)
 	})
-	return c.records.endInterval(func(usage intervalUsage) int64 { return computeWindow(usage, minRecordWindow) }) || hasPushes
+	return c.records.endInterval(func(usage intervalUsage) int64 { return c.computeWindowLocked(usage, minRecordWindow) }) || hasPushes
 }
 
 // WaitForPushPermit precedes byteCount bytes of a stored file that are sent to the peer site. Its error is that of ctx.

@@ -1,11 +1,15 @@
 package admission
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 )
 
@@ -45,5 +49,26 @@ func TestFailedLargeRecordCountsWhileLinkIsSaturated(t *testing.T) {
 		ticket.ReleasePermits()
 		require.NoError(s.t, err)
 		require.Less(s.t, time.Since(idleTime), maxBurstWait)
+	})
+}
+
+func TestWindowGrowsOnAnIdleLinkWithALongRoundTrip(t *testing.T) {
+	runSimulation(t, 0, 100*linkCapacity, true, func(s *simulation) {
+		s.machineDelay = minWindowDuration
+		node := NewController(MaxMemoryBudget)
+		go node.RunProbes(s.t.Context(), s.startProbe)
+		var pushes sync.WaitGroup
+		var maxLimit atomic.Int64
+		for range 200 {
+			pushes.Go(func() {
+				permit, err := node.WaitForPushPermit(s.t.Context(), ids.NewTenant("tenant"), minPushWindow/2)
+				assert.NoError(s.t, err)
+				time.Sleep(s.occupyResource(minPushWindow / 2))
+				maxLimit.Store(max(maxLimit.Load(), node.pushes.getState().Limit))
+				permit.Release()
+			})
+		}
+		pushes.Wait()
+		require.Greater(s.t, maxLimit.Load(), int64(16*minPushWindow))
 	})
 }

@@ -57,6 +57,12 @@ func (t *trackingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if !t.isTracked(path) {
 		return create()
 	}
+	// Pebble creates its first manifest again after a crash that preceded the marker.
+	if existing, _ := t.inventory.findEntry(t.PathBase(path)); existing != nil {
+		if err := t.Remove(path); err != nil {
+			return nil, err
+		}
+	}
 	return t.createFile(path, create)
 }
 
