@@ -157,12 +157,13 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 				}
 				return err
 			}
+			printProgress := f.newProgressPrinter(command)
 			if isDataLossConfirmed {
-				if err := client.GiveUpFiles(command.Context(), node, isRackLossAllowed); err != nil {
+				if err := client.GiveUpFiles(command.Context(), node, isRackLossAllowed, printProgress); err != nil {
 					return err
 				}
 			}
-			if err := client.DecommissionNode(command.Context(), node, isRackLossAllowed, f.newProgressPrinter(command)); err != nil {
+			if err := client.DecommissionNode(command.Context(), node, isRackLossAllowed, printProgress); err != nil {
 				return err
 			}
 			reportUnconfirmedRemoval(command, client, node)

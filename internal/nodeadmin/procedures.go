@@ -106,10 +106,25 @@ func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLo
 }
 
 // GiveUpFiles starts the decommission of node, and lets it complete without the files that only node holds.
-// It gives up nothing if node is up or has been removed.
-func (c *Client) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLossAllowed bool) error {
-	_, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
-	return err
+// It gives up nothing if node is up or has been removed. Otherwise it calls report, because the removal can precede the next poll.
+func (c *Client) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(Progress)) error {
+	before, err := c.ListNodes(ctx, node.GetSite())
+	if err != nil {
+		return err
+	}
+	after, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
+	if err != nil {
+		return err
+	}
+	progress := after.getProgress(node)
+	if earlier := before.getProgress(node); progress.IsRemoved && slices.Contains(earlier.DownNodes, node) {
+		progress = earlier
+		progress.AreFilesGivenUp = true
+	}
+	if progress.AreFilesGivenUp {
+		report(progress)
+	}
+	return nil
 }
 
 // WaitUntilJoined returns once node is a member of its site and up.
