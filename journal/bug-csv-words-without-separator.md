@@ -7,4 +7,5 @@
 - **Tests** (failed without the fix, pass with it): `TestJoinedWordsSetTheRoleAndKeepThePartyID`, `TestJoinedEmailHeaderIsNeverMetadata`, `TestJoinedSecretHeaderIsRefused`. `TestJoinedMetadataHeaderKeepsItsKey` guards against false matches.
 - **Rerun:** All ten cases of the tester's script give the expected record or refusal.
 - **Cost:** `ManagerEmail` beside `Email` now needs a flag, as `Manager Email` does. Finish an interrupted send with the program that began it.
+- **What failed:** The first fix made `NonApprover::Email` an approver. A negated role word now needs an explicit role (`TestNegatedRoleWordNeedsAnExplicitRole`).
 - **Remains:** Unknown words joined in one letter case, such as `DOORPIN`, stay metadata. Nothing distinguishes them from words such as `SPIN`.

@@ -6,8 +6,8 @@
 
 **Cause.** The checks of [K21](bug-input-silently-altered.md) and [CL13](bug-encoded-upload-stored-raw.md) listed two multipart subtypes, and read only the first value of a header.
 
-**Fix.** Every `multipart/` type with a `boundary` gets 400. Every `Content-Encoding` header is checked, and a repeated `Content-Range` is refused.
-`multipart/related` without a boundary is still accepted, because it is the media type of an MHTML file. Of several `Content-Type` headers, only one is checked.
+**Fix.** Every `multipart/` type with a `boundary` gets 400. Every `Content-Type` and `Content-Encoding` header is checked, and a repeated `Content-Range` is refused.
+`multipart/related` without a boundary is still accepted, because it is the media type of an MHTML file.
 
 **Test.** `TestPostFileRefusesFramedOrEncodedBody`, over HTTP/1.1 and HTTP/2. Without the fix, each body that it expects to be refused was stored. The tester had no script.
 

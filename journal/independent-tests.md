@@ -45,6 +45,5 @@ GR1, GR2, GR6, MS1, LT1 and LT2 were caused by fixes that had passed their own t
 - `declare-destroyed` and `site recover` carry no deadline between nodes.
 - An exhausted and a dead node may block under a tenth of a large site's shards without end.
 - A site that restarts while the file channel is held answered `starting` for 120 s, and a large upload then gets its 503 after 5.8 s.
-- Since CC5, `NonApprover::Email` makes an approver, and `Item1Name` is refused.
 - A catch-up without progress for 60 s counts a file twice in `files_owed`.
 - `TestStepsOfThePeerStopNoNodeOfAFullSite` failed once with 0 free bytes. At a load average of 540, 18 tests of `blob`, `sitemap`, the contract and the membership failed, mostly by timeouts. None of these was traced.

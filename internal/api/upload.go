@@ -20,14 +20,15 @@ func (c *call) putFile() error {
 
 // postFile refuses a form, an encoded body and a range, which would be stored as the file. In putFile the hash rules that out.
 func (c *call) postFile() error {
-	if contentType := strings.ToLower(string(c.exchange.GetHeader("Content-Type"))); hasMultipartFraming(contentType) {
-		return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %.80q; with curl, use --data-binary @FILE instead of -F", contentType)
+	headers := c.exchange.CopyHeaders()
+	for _, contentType := range headers.Values("Content-Type") {
+		if contentType = strings.ToLower(contentType); hasMultipartFraming(contentType) {
+			return problem.Errorf(problem.InvalidRequest, "the body must be the file's bytes, not %.80q; with curl, use --data-binary @FILE instead of -F", contentType)
+		}
 	}
-	if c.exchange.CountHeaders("Content-Encoding") > 0 {
-		for _, encoding := range c.exchange.CopyHeaders().Values("Content-Encoding") {
-			if encoding != "" && !strings.EqualFold(encoding, "identity") {
-				return problem.Errorf(problem.InvalidRequest, "header Content-Encoding %.80q is not supported; the body must be the file's bytes", encoding)
-			}
+	for _, encoding := range headers.Values("Content-Encoding") {
+		if encoding != "" && !strings.EqualFold(encoding, "identity") {
+			return problem.Errorf(problem.InvalidRequest, "header Content-Encoding %.80q is not supported; the body must be the file's bytes", encoding)
 		}
 	}
 	if len(c.exchange.GetHeader("Content-Range")) > 0 || c.exchange.CountHeaders("Content-Range") > 1 {

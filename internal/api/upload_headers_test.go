@@ -16,6 +16,8 @@ func TestPostFileRefusesFramedOrEncodedBody(t *testing.T) {
 		}{
 			"related":             {http.Header{"Content-Type": {`multipart/related; type="application/json"; boundary=x`}}, true},
 			"byte ranges":         {http.Header{"Content-Type": {"Multipart/Byteranges; Boundary=x"}}, true},
+			"second type":         {http.Header{"Content-Type": {"application/pdf", "multipart/form-data; boundary=x"}}, true},
+			"first of two types":  {http.Header{"Content-Type": {"multipart/form-data; boundary=x", "application/pdf"}}, true},
 			"second encoding":     {http.Header{"Content-Encoding": {"identity", "gzip"}}, true},
 			"empty encoding":      {http.Header{"Content-Encoding": {"", "gzip"}}, true},
 			"second range":        {http.Header{"Content-Range": {"", "bytes 0-3/99"}}, true},

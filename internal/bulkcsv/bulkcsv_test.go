@@ -342,3 +342,15 @@ func TestJoinedMetadataHeaderKeepsItsKey(t *testing.T) {
 		require.Equal(t, map[string]string{strings.ToLower(header): "x"}, rows[0].Metadata)
 	}
 }
+
+func TestNegatedRoleWordNeedsAnExplicitRole(t *testing.T) {
+	for _, prefix := range []string{"NonApprover", "Non-Approver", "nonapprover", "Not CC", "NoCarbonCopy"} {
+		header := "Email," + prefix + "::Email," + prefix + "::Role\n"
+		_, err := Parse(strings.NewReader(header+"a@example.com,b@example.com,"), Options{})
+		require.ErrorContains(t, err, "is ambiguous, because its header negates a role", prefix)
+		rows := parseRows(t, header+"a@example.com,b@example.com,signer", Options{})
+		require.Equal(t, client.RoleSigner, rows[0].Parties[1].Role, prefix)
+	}
+	rows := parseRows(t, "Email,Non-EU Approver::Email\na@example.com,b@example.com", Options{})
+	require.Equal(t, client.RoleApprover, rows[0].Parties[1].Role)
+}

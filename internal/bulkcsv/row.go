@@ -205,6 +205,9 @@ func (p *rowParser) addParties(row *Row, parties []partyCells) {
 		case omittedName != "":
 			p.addCellError(row.Number, p.layout.findNameColumn(party.ID), fmt.Errorf("the name %.80q lacks %.80q, which the row also gives for this party; "+
 				"pass --column COLUMN=first_name or COLUMN=last_name for a part of the name, or --ignore-column COLUMN", party.Name, omittedName))
+		case party.hasEmailCell && parties[index].Role == "" && negatedRolePattern.MatchString(column.separatedKey):
+			p.addCellError(row.Number, column, fmt.Errorf("the role of party %q is ambiguous, because its header negates a role; "+
+				"give it in a column %[1]s::role, or pass --column %s=PARTY::email", party.ID, column.Letter))
 		case party.hasEmailCell:
 			row.Parties = append(row.Parties, party.Party)
 		case party.Name != "" || len(parties) == 1:
