@@ -172,6 +172,9 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 		runTrial, siteSizes = trial.RunStorageCase, storageSiteSizes
 	}
 	options.NodesPerSite = cmp.Or(flags.nodesPerSite, siteSizes[flags.trial.Workload.Seed%uint64(len(siteSizes))])
+	ctx, abortRun := context.WithCancelCause(ctx)
+	defer abortRun(nil)
+	options.OnProxyFailure = abortRun
 	startContext, cancel := context.WithTimeout(ctx, flags.trial.RecoveryTimeout)
 	defer cancel()
 	cluster, err := devcluster.Start(startContext, options)
@@ -179,6 +182,9 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 		return nil, err
 	}
 	recorded, err := runTrial(ctx, directory, flags.trial)
+	if ctx.Err() != nil {
+		recorded, err = nil, context.Cause(ctx)
+	}
 	return recorded, errors.Join(err, cluster.Stop())
 }
 

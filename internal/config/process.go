@@ -31,6 +31,8 @@ type Settings struct {
 	// GatewayAddress, if set, is dialed instead of every process outside this site. The gateway routes
 	// each connection by the server name in its TLS ClientHello, and does not terminate TLS.
 	GatewayAddress string `json:"gateway_address,omitempty"`
+	// UsesGatewayInsideSite extends GatewayAddress to the nodes of this site. `serafin check` sets it to partition a site.
+	UsesGatewayInsideSite bool `json:"gateway_inside_site,omitempty"`
 	// Backlog selects how this node paces the files that its site is owed.
 	Backlog pacing.Settings `json:"backlog,omitzero"`
 	// DisablesLeaderLease has no effect, since leaders hold no lease. Released configurations may contain it.
@@ -199,7 +201,7 @@ type NodeFinder func(ids.NodeID) (Node, bool)
 // GetDialAddress returns the address at which this process dials another, or "" for an unknown node.
 func (p *Process) GetDialAddress(id ids.NodeID, findNode NodeFinder) string {
 	switch {
-	case p.GatewayAddress != "" && id.GetSite() != p.Self.GetSite():
+	case p.GatewayAddress != "" && (p.UsesGatewayInsideSite || id.GetSite() != p.Self.GetSite()):
 		return p.GatewayAddress
 	case id == ids.Witness:
 		return p.Witness.Address

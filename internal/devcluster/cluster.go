@@ -17,6 +17,7 @@ import (
 
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/connlimit"
 	"serafin.example/store/internal/devcluster/linkproxy"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/provision"
@@ -32,7 +33,7 @@ type Cluster struct {
 	options Options
 	lock    *os.File
 	ports   portReservations
-	proxy   *linkproxy.Proxy
+	proxy   *linkproxy.Pool
 	// members holds the nodes of site a, those of site b, and the witness. mutex guards it and topology.
 	members []*member
 	// topology also keeps the nodes that were decommissioned during this run.
@@ -96,12 +97,13 @@ func (c *Cluster) configureMembers(context.Context) error {
 	for _, settings := range layout.Processes {
 		targets[settings.Self] = netip.MustParseAddrPort(settings.PeerListenAddress)
 	}
-	c.proxy, err = linkproxy.Start(linkproxy.Options{RTT: c.options.RTT, BandwidthMbit: c.options.WANBandwidthMbit, Targets: targets})
+	proxyOptions := linkproxy.Options{RTT: c.options.RTT, BandwidthMbit: c.options.WANBandwidthMbit, Targets: targets, ForwardsInsideSites: c.options.ProxiesInsideSites}
+	c.proxy, err = linkproxy.StartPool(proxyOptions, connlimit.ReadDescriptorLimit(), c.reportProxyFailure)
 	if err != nil {
 		return err
 	}
 	for _, settings := range layout.Processes {
-		settings.GatewayAddress = c.proxy.GetGatewayAddress(settings.Self)
+		settings.GatewayAddress, settings.UsesGatewayInsideSite = c.proxy.GetGatewayAddress(settings.Self), c.options.ProxiesInsideSites
 		added := newMember(&c.options, settings)
 		if err := config.WriteProcess(added.configDirectory, &layout.Cluster, settings); err != nil {
 			return err
@@ -110,6 +112,14 @@ func (c *Cluster) configureMembers(context.Context) error {
 	}
 	c.topology = layout.Cluster
 	return c.saveTopology()
+}
+
+func (c *Cluster) reportProxyFailure(err error) {
+	slog.Error("the simulated network drops connections", "error", err)
+	c.failStartup(err)
+	if c.options.OnProxyFailure != nil {
+		c.options.OnProxyFailure(err)
+	}
 }
 
 func (c *Cluster) launchMembers(context.Context) error {

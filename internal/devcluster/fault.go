@@ -91,7 +91,7 @@ func (c *Cluster) cutTraffic(fromName, toName string, isOneWay bool) error {
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}
-	if from.Site == to.Site {
+	if from.Site == to.Site && (!c.options.ProxiesInsideSites || from.Site == ids.SiteWitness) {
 		return fmt.Errorf("cut needs two different sites out of a, b and witness, or nodes of them, but %q and %q are both in %s", fromName, toName, from.Site)
 	}
 	c.proxy.Cut(from, to, isOneWay)

@@ -105,7 +105,7 @@ func (c *Cluster) launchNode(operator *provision.Operator, plan *provision.NodeP
 	if err := c.proxy.AddTarget(plan.Node.ID, netip.MustParseAddrPort(plan.Settings.PeerListenAddress)); err != nil {
 		return nil, err
 	}
-	plan.Settings.GatewayAddress = c.proxy.GetGatewayAddress(plan.Node.ID)
+	plan.Settings.GatewayAddress, plan.Settings.UsesGatewayInsideSite = c.proxy.GetGatewayAddress(plan.Node.ID), c.options.ProxiesInsideSites
 	added := newMember(&c.options, plan.Settings)
 	if err := operator.IssueNode(added.configDirectory, plan); err != nil {
 		return nil, err

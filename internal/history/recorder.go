@@ -24,9 +24,11 @@ const (
 	IDLength           = 16
 	clockProbeInterval = 20 * time.Millisecond
 	// minStallDuration is well below the second of silence after which a site counts as gone.
-	minStallDuration      = 250 * time.Millisecond
-	maxIdleConnections    = 128
-	requestIDMetadataName = "request"
+	minStallDuration   = 250 * time.Millisecond
+	maxIdleConnections = 128
+	// maxTotalIdleConnections keeps the descriptors of a large cluster's recorder bounded.
+	maxTotalIdleConnections = 4096
+	requestIDMetadataName   = "request"
 )
 
 // Recorder sends single HTTP requests, never retries, and records each. It is safe for concurrent use.
@@ -72,7 +74,7 @@ func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod
 	r := &Recorder{
 		runID: rand.Uint32(), startTime: time.Now(), sentRequestIDs: map[string]bool{}, sentFiles: map[TenantFile]bool{},
 		createAttempts: map[createAttempt]int{},
-		transport:      &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
+		transport:      &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections, MaxIdleConns: maxTotalIdleConnections},
 	}
 	r.history = History{StartTime: r.startTime, Steps: map[client.Hash]Step{}, FileGracePeriod: fileGracePeriod}
 	if err := r.SetCluster(cluster); err != nil {

@@ -42,6 +42,9 @@ const (
 // WriteLaneCount is the number of connections among which a write to a node can choose.
 const WriteLaneCount = 3
 
+// MaxConnectionsPerNode is the number of connections that one process can dial to another.
+const MaxConnectionsPerNode = int(channelCount)
+
 // isPolled is true for the channels on the path of an action, whose small messages the event loop handles.
 func (c Channel) isPolled() bool { return ChannelRaft <= c && c <= ChannelBulk }
 

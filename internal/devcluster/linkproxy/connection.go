@@ -69,7 +69,7 @@ func (c *connection) newStream(from, to *socket) stream {
 func (c *connection) applyFaults() {
 	for _, s := range []*stream{&c.forward, &c.backward} {
 		s.isStalled = c.loop.faults.isStalled(s.from.process, s.to.process, c.route.isBulk)
-		s.from.isDead = s.from.isDead || c.loop.faults.isDown[s.from.process]
+		s.from.isDead = s.from.isDead || s.isSenderSilent()
 		if s.from.isDead && s.isStalled {
 			// A dead machine does not retransmit after the cut has ended.
 			s.dropBytes()
@@ -101,6 +101,11 @@ func (c *connection) closeSockets() {
 	c.dialer.closeDescriptor(c.target.isDead)
 	c.target.closeDescriptor(c.dialer.isDead)
 	delete(c.loop.connections, c)
+}
+
+// isSenderSilent is false inside a site, where the sockets of a killed process close as they do without the proxy.
+func (s *stream) isSenderSilent() bool {
+	return s.connection.loop.faults.isDown[s.from.process] && s.from.process.GetSite() != s.to.process.GetSite()
 }
 
 // canRead applies back-pressure: it is false while the receiver does not accept bytes or the buffers are full.
@@ -170,6 +175,7 @@ func (s *stream) writeBytes() {
 	if s.arrivedByteCount > 0 && s.to.descriptor == noDescriptor {
 		if err := s.to.startConnect(s.connection.route.targetAddress); err != nil {
 			slog.Warn("proxy cannot connect", "target", s.to.process, "error", err)
+			s.connection.loop.failures.reportExhaustion(err)
 			s.to.hasHungUp = true
 			s.connection.backward.sendEnd()
 		}
@@ -190,7 +196,7 @@ func (s *stream) writeBytes() {
 
 // forwardEnd closes the connection once the sender's end has reached the receiver. A process that is down sends none.
 func (s *stream) forwardEnd() {
-	if !s.from.isGone() || s.connection.loop.faults.isDown[s.from.process] {
+	if !s.from.isGone() || s.isSenderSilent() {
 		return
 	}
 	if s.from.isDead {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"serafin.example/store/internal/connlimit"
 	"serafin.example/store/internal/ids"
 )
 
@@ -25,6 +26,19 @@ const (
 )
 
 var errHelloParsed = errors.New("ClientHello was parsed")
+
+// failureQueue keeps the first error.
+type failureQueue chan error
+
+// reportExhaustion queues err if its cause is a lack of file descriptors.
+func (q failureQueue) reportExhaustion(err error) {
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
+		select {
+		case q <- fmt.Errorf("%w; the limit is %d file descriptors per process: raise `ulimit -Hn`, lower --nodes-per-site, or do not cap the link", err, connlimit.ReadDescriptorLimit()):
+		default:
+		}
+	}
+}
 
 // route describes an accepted connection.
 type route struct {
@@ -43,6 +57,7 @@ func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listen
 		}
 		if err != nil {
 			slog.Warn("proxy cannot accept a connection", "source", source, "error", err)
+			p.failures.reportExhaustion(err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
@@ -51,6 +66,7 @@ func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listen
 			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
 			if err := p.routeConnection(source, accepted.(*net.TCPConn)); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
 				slog.Warn("proxy cannot route a connection", "source", source, "error", err)
+				p.failures.reportExhaustion(err)
 			}
 		})
 	}

@@ -14,6 +14,8 @@ const (
 	quantumTime    = time.Millisecond
 	minQuantumSize = 1500
 	noDeadline     = time.Duration(math.MaxInt64)
+	// siteLinkIndex selects the link for traffic inside a site, which has no delay and no cap.
+	siteLinkIndex = 2
 )
 
 // segment is a run of a stream's bytes in transit. A size of 0 is the end of the stream.
@@ -50,6 +52,9 @@ func newLink(options Options) *link {
 // getLinkIndex returns 0 for traffic that leaves site a or enters site b, and 1 for the reverse.
 // Traffic of the witness thus shares the cap of the storage site at its other end.
 func getLinkIndex(from, to ids.Site) int {
+	if from == to {
+		return siteLinkIndex
+	}
 	if from == ids.SiteA || to == ids.SiteB {
 		return 0
 	}

@@ -43,7 +43,8 @@ type eventLoop struct {
 	timerDeadline time.Duration
 	// wakeTime is when the last wait that ignored the sockets ended.
 	wakeTime     time.Duration
-	links        [2]*link
+	links        [3]*link
+	failures     failureQueue
 	reader       timestampReader
 	isCapped     bool
 	faults       faults
@@ -62,10 +63,11 @@ type eventLoop struct {
 	tasks     []func()
 }
 
-func startEventLoop(options Options) (*eventLoop, error) {
+func startEventLoop(options Options, failures failureQueue) (*eventLoop, error) {
 	l := &eventLoop{
 		startTime:      time.Now(),
-		links:          [2]*link{newLink(options), newLink(options)},
+		links:          [3]*link{newLink(options), newLink(options), siteLinkIndex: newLink(Options{})},
+		failures:       failures,
 		isCapped:       options.BandwidthMbit > 0,
 		faults:         newFaults(map[ids.NodeID]bool{}),
 		processorCount: runtime.GOMAXPROCS(0),
@@ -192,7 +194,7 @@ func (l *eventLoop) deliverSegments() time.Duration {
 
 // waitForEvents blocks until the next deadline. If that is more than maxPollInterval away, an event also ends the wait.
 func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
-	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline()), l.getTime()
+	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline(), l.links[siteLinkIndex].getDeadline()), l.getTime()
 	if deadline <= now {
 		return waitForEpoll(l.epollDescriptor, events, noWait, true)
 	}

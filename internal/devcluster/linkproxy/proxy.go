@@ -35,6 +35,10 @@ type Options struct {
 	BandwidthMbit int
 	// Targets holds the IPv4 address on which each process listens.
 	Targets map[ids.NodeID]netip.AddrPort
+	// ExpectedGatewayCount is the number of calls of AddTarget for which the event loops are sized.
+	ExpectedGatewayCount int
+	// ForwardsInsideSites means that the nodes also dial their own site through their gateways.
+	ForwardsInsideSites bool
 }
 
 // Proxy forwards connections between processes. Its methods are safe for concurrent use, and those that
@@ -50,19 +54,22 @@ type Proxy struct {
 	lifetime                context.Context
 	stopAccepting           context.CancelFunc
 	acceptors               sync.WaitGroup
+	// failures receives an error when the descriptors are exhausted.
+	failures failureQueue
 	// mutex orders fault changes, AddTarget and Close.
 	mutex sync.Mutex
 }
 
 type target struct {
 	address netip.AddrPort
+	// gateway is nil if another proxy of the Pool has it.
 	gateway net.Listener
 }
 
 // Start opens a gateway on a free loopback port for each of options.Targets.
 func Start(options Options) (*Proxy, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Proxy{options: options, lifetime: ctx, stopAccepting: cancel}
+	p := &Proxy{options: options, lifetime: ctx, stopAccepting: cancel, failures: make(failureQueue, 1)}
 	if err := p.startLoops(); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("start proxy event loop: %w", err)
@@ -92,14 +99,14 @@ func (p *Proxy) AddTarget(id ids.NodeID, address netip.AddrPort) error {
 func (p *Proxy) startLoops() error {
 	bulkLoopCount := min(1+runtime.GOMAXPROCS(0)/coresPerLoop, maxLoopsPerClass)
 	// Messages that share a loop share wake-ups, so they get further loops only in a large cluster.
-	messageLoopCount := min(1+len(p.options.Targets)/targetsPerMessageLoop, bulkLoopCount)
+	messageLoopCount := min(1+(len(p.options.Targets)+p.options.ExpectedGatewayCount)/targetsPerMessageLoop, bulkLoopCount)
 	loopCount := messageLoopCount + bulkLoopCount
 	if p.options.BandwidthMbit > 0 {
 		// All connections share the router queues, which belong to one loop.
 		messageLoopCount, bulkLoopCount, loopCount = 1, 1, 1
 	}
 	for range loopCount {
-		loop, err := startEventLoop(p.options)
+		loop, err := startEventLoop(p.options, p.failures)
 		if err != nil {
 			return err
 		}
@@ -121,7 +128,7 @@ func (p *Proxy) findTarget(id ids.NodeID) *target {
 	return known
 }
 
-// SetDown makes processes silent, like machines without power, or ends that state. When it ends, the
+// SetDown makes processes silent outside their site, like machines without power, or ends that state. When it ends, the
 // connections that the processes had are reset.
 func (p *Proxy) SetDown(isDown bool, processes ...ids.NodeID) {
 	p.changeFaults(func(state *faults) {
@@ -141,7 +148,7 @@ func (e Endpoint) includesProcess(id ids.NodeID) bool {
 	return e.Site == id.GetSite() && (e.Node == 0 || e.Node == id)
 }
 
-// Cut stalls all bytes that from sends to an endpoint in another site, and unless isOneWay, those in the other direction.
+// Cut stalls all bytes that from sends to another endpoint, and unless isOneWay, those in the other direction.
 func (p *Proxy) Cut(from, to Endpoint, isOneWay bool) {
 	p.changeFaults(func(state *faults) {
 		state.cuts[cut{from, to}] = struct{}{}
@@ -182,7 +189,9 @@ func (p *Proxy) Close() {
 	defer p.mutex.Unlock()
 	p.stopAccepting()
 	for _, found := range p.targets.Range {
-		_ = found.(*target).gateway.Close()
+		if gateway := found.(*target).gateway; gateway != nil {
+			_ = gateway.Close()
+		}
 	}
 	p.acceptors.Wait()
 	for _, loop := range p.loops {
