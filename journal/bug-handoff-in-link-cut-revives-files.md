@@ -6,8 +6,11 @@
 
 **Cause.** A handoff kept the [tombstones](bug-missed-delete.md) only if the other site confirmed the delete. Without an answer it used ordinary writes and renewals, which end them.
 
-**Fix.** Without an answer the node copies the file to the replicas as repair does, renews nothing and keeps its own copy. It decides once the other site answers.
+**Fix.** Without an answer the node copies the file to the replicas as repair does, renews nothing, and deletes its own copy once all of them have it.
+A later upload at the other site is still safe, because downloads and cleanup ask that site themselves.
+
+A first version kept the surplus copy until the other site answered. That [blocked the removal](bug-decommission-without-roles-waits.md) of a node without a route to it.
 
 **Test.** `TestHandoffWithoutThePeerSiteKeepsTombstones`. In the tester's script the downloads answer 503 during the cut and 404 after it.
 
-**Cost.** Those surplus copies stay until the other site answers, which can delay the removal of the returned node.
+**Cost.** If only the other site has a later upload of the file and no envelope lists it, its downloads here answer 503 during a cut until a catch-up has renewed it.

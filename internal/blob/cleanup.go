@@ -4,7 +4,6 @@ package blob
 
 import (
 	"context"
-	"slices"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
@@ -71,12 +70,21 @@ func (d *Downloader) openCollected(ctx context.Context, first *chunkRead) chunkS
 
 func (d *Downloader) wasCollected(ctx context.Context, key ids.FileKey) bool {
 	order := d.selector.orderNodes(d.getFileNodes(key.GetGroup()))
+	return d.wasCollectedOn(ctx, order.nodes[:min(order.healthyCount, replicaCount)], 1, key)
+}
+
+// wasCollectedOn reports whether requiredCount of nodes confirm methodWasCollected for key.
+func (d *Downloader) wasCollectedOn(ctx context.Context, nodes []ids.NodeID, requiredCount int, key ids.FileKey) bool {
 	var calls []*transfer.Call
-	for _, node := range order.nodes[:min(order.healthyCount, replicaCount)] {
+	for _, node := range nodes {
 		calls = append(calls, d.links.BeginCall(transfer.Message{Node: node, Channel: transport.ChannelBulk, Method: methodWasCollected, Timeout: queryTimeout}, key[:]))
 	}
-	return slices.ContainsFunc(calls, func(call *transfer.Call) bool {
-		reply, err := call.WaitForReply(ctx)
-		return err == nil && len(reply) > 0
-	})
+	for _, call := range calls {
+		if reply, err := call.WaitForReply(ctx); err == nil && len(reply) > 0 {
+			if requiredCount--; requiredCount == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -77,14 +77,11 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 		return err
 	}
 	// The pins come second, because a replica ignores the upload time of a file that it has just deleted.
-	evictable, _, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
+	evictable, vanished, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
 	if err != nil {
 		return err
 	}
-	for _, file := range evictable {
-		if deletions[file.Key] == deletionUnconfirmed {
-			continue // The replicas lack the upload time, which they need if the peer site holds the file.
-		}
+	for _, file := range slices.Concat(evictable, r.selectCollectedStrays(ctx, state.replicas, vanished)) {
 		if deletions[file.Key] == deletionSuperseded {
 			continue // A running query may have seen the tombstones that the renewal has just ended.
 		}
@@ -119,7 +116,22 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 			return nil
 		})
 	}
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	// With a short grace period, cleanup can delete the new copies before the next round.
+	if _, missing, err = r.pinOnReplicas(ctx, state.replicas, missing, sent); err == nil && len(missing) == 0 {
+		state.files, state.confirmationTime = files, time.Now()
+	}
 	return err
+}
+
+// selectCollectedStrays takes files that were seen on all replicas, and returns those that cleanup has since deleted on all of
+// them. A further handoff would only be deleted again. A member keeps its copies, which count for a pin and which cleanup deletes itself.
+func (r *Repairer) selectCollectedStrays(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) []ids.FileInfo {
+	return slices.DeleteFunc(files, func(file ids.FileInfo) bool {
+		return !r.downloader.wasCollectedOn(ctx, replicas, len(replicas), file.Key) || isMember(&r.options.GetPlacement().Groups[file.Key.GetGroup()], r.self)
+	})
 }
 
 func (r *Repairer) pullFromSelf(ctx context.Context, reads []*chunkRead) error {

@@ -109,7 +109,7 @@ func TestHandoffWithoutThePeerSiteKeepsTombstones(t *testing.T) {
 	}
 	c.startNode(formerMember)
 	c.waitUntil(func(t *assert.CollectT) {
-		require.ElementsMatch(t, append([]ids.NodeID{formerMember}, replicas...), c.getHolders(ids.SiteA, file))
+		require.ElementsMatch(t, replicas, c.getHolders(ids.SiteA, file))
 		locations, err := c.nodes[replicas[0]].Quorum.findTombstones(c.ctx, []ids.FileKey{file.Key})
 		require.NoError(t, err)
 		require.Equal(t, answerDeleted, locations[0].getDeletionAnswer())

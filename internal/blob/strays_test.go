@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
@@ -137,4 +138,48 @@ func TestUnknownFileIsNotFoundWhileANodeJoins(t *testing.T) {
 	failureCount.Store(math.MaxInt32)
 	_, err = c.downloadFile(reader, key)
 	requireCode(t, problem.Unavailable, err)
+}
+
+func TestHandoffEndsIfCleanupDeletesEachNewCopy(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteB, file)
+	holder := c.getOtherNode(ids.SiteB, list...)
+	c.putCopies(file, holder.self)
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, replica := range list[:replicaCount] {
+			node := c.nodes[replica]
+			condition := pack.DeleteCondition{Epoch: math.MaxUint64, UploadedBefore: node.packs.GetTime().Add(-evictionDelay / 5)}
+			if canDelete, _ := node.packs.CanDelete(file.Key, condition); !canDelete { // The error is pack.ErrNotFound.
+				require.False(t, holder.Coverage.HasUncopiedStrays())
+				return
+			}
+		}
+		for _, replica := range list[:replicaCount] {
+			node := c.nodes[replica]
+			_, err := node.Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64, UploadedBefore: node.packs.GetTime()})
+			require.NoError(t, err)
+		}
+		require.False(t, holder.Coverage.HasUncopiedStrays())
+	})
+}
+
+func TestOnlyAStrayFileThatAllReplicasHaveCollectedIsEvictable(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 6)
+	c.waitForAuthority()
+	file := c.newFile(smallSize)
+	list := c.getList(ids.SiteB, file)
+	replicas, holder := list[:replicaCount], c.getOtherNode(ids.SiteB, list...)
+	for _, replica := range replicas {
+		require.Empty(t, holder.Repairer.selectCollectedStrays(c.ctx, replicas, getInfos(file)), "replica %s may have lost its copy", replica)
+		_, err := c.nodes[replica].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
+		require.NoError(t, err)
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Len(t, holder.Repairer.selectCollectedStrays(c.ctx, replicas, getInfos(file)), 1)
+	})
+	require.Empty(t, c.nodes[list[replicaCount]].Repairer.selectCollectedStrays(c.ctx, replicas, getInfos(file)), "the node is a substitute")
 }

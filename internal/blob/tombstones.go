@@ -83,9 +83,9 @@ type deletionState uint8
 const (
 	// deletionSuperseded means that a site may hold a later upload.
 	deletionSuperseded deletionState = iota + 1
-	// deletionUnconfirmed means that the file is deleted at this site, and the peer site does not answer.
-	deletionUnconfirmed
-	deletionConfirmed
+	// deletionEffective means that the file is deleted at this site, and the peer site agrees or does not answer. A later
+	// upload at a silent peer site needs no renewal here, because downloads and cleanup ask that site themselves.
+	deletionEffective
 )
 
 // findRevivedFiles has an entry for each of files that has a tombstone at this site.
@@ -102,18 +102,12 @@ func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (
 	if len(keys) > 0 {
 		answers, peerErr := r.peer.fetchDeletionAnswers(ctx, keys)
 		for index, key := range keys {
-			if peerErr != nil {
-				states[key] = deletionUnconfirmed
-			} else if isDeletedAtBothSites(answerDeleted, answers[index]) {
-				states[key] = deletionConfirmed
+			if peerErr != nil || isDeletedAtBothSites(answerDeleted, answers[index]) {
+				states[key] = deletionEffective
 			}
 		}
 	}
 	return states, nil
-}
-
-func (s deletionState) keepsTombstones() bool {
-	return s == deletionUnconfirmed || s == deletionConfirmed
 }
 
 // handOffDeletedFiles copies the deleted ones of files to replicas without ending their tombstones, and returns the others.
@@ -121,7 +115,7 @@ func (r *Repairer) handOffDeletedFiles(ctx context.Context, replicas []ids.NodeI
 	states, err := r.findRevivedFiles(ctx, files)
 	for _, file := range files {
 		header := writeHeader{file.Key, stamp{epoch: r.options.GetEpoch(), placementVersion: repairPlacementVersion}}
-		for index := 0; index < len(replicas) && states[file.Key].keepsTombstones() && err == nil; index++ {
+		for index := 0; index < len(replicas) && states[file.Key] == deletionEffective && err == nil; index++ {
 			err = r.downloader.copyLargeFile(ctx, file, batchSource(r.pullFromSelf).readChunk, func() transfer.Sink {
 				return r.links.OpenStream(replicas[index], transport.ChannelBulkBacklog, header.encodeHeader())
 			})
@@ -131,5 +125,5 @@ func (r *Repairer) handOffDeletedFiles(ctx context.Context, replicas []ids.NodeI
 }
 
 func removeDeletedFiles(files []ids.FileInfo, states map[ids.FileKey]deletionState) []ids.FileInfo {
-	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return states[file.Key].keepsTombstones() })
+	return slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return states[file.Key] == deletionEffective })
 }

@@ -1,6 +1,10 @@
 package sitemap
 
-import "context"
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // recoveryEpochGap skips the epochs of map versions that were lost with the site map's majority. Shards
 // and pins may still carry them.
@@ -31,4 +35,19 @@ func (m *Manager) commitCleanupChange(ctx context.Context, change func(successor
 	successor := m.cache.getRecord().newSuccessor()
 	change(successor)
 	return m.proposeMap(ctx, encodeMessage(successor))
+}
+
+// adoptCleanupChanges returns newest if commitCleanupChange has made every version since r, and otherwise r.
+// No repair depends on those changes, and they can be more frequent than the queries that precede a repair.
+func (r *MapRecord) adoptCleanupChanges(newest *MapRecord) *MapRecord {
+	changeCount := newest.Epoch - r.Epoch + newest.CleanupRoundCount - r.CleanupRoundCount
+	if changeCount == 0 {
+		return r
+	}
+	expected := r.newSuccessor()
+	expected.Version, expected.Epoch, expected.CleanupRoundCount = r.Version+changeCount, newest.Epoch, newest.CleanupRoundCount
+	if proto.Equal(expected, newest) {
+		return newest
+	}
+	return r
 }

@@ -57,10 +57,13 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, input.upNodes, false)
 	vacatedNodes := input.current.listVacatedNodes()
+	// The nodes answer only for their version of the map, and only the newest version can have a successor.
+	input.current = input.current.adoptCleanupChanges(r.cache.getRecord())
 	input.removableNodes = r.selectRemovableNodes(ctx, input, vacatedNodes)
 	r.confirmLosses(&input)
 	r.postponeUncoveredLosses(ctx, &input)
 	input.hasPendingFence = r.cache.getMap().pendingFence != nil
+	input.current = input.current.adoptCleanupChanges(r.cache.getRecord())
 	successor := planRepair(input)
 	if successor != nil {
 		if err := r.commitMap(ctx, successor); err != nil {

@@ -43,6 +43,8 @@ type testSite struct {
 	nodes        map[ids.NodeID]*testNode
 	// acknowledged lists the values that every shard has committed.
 	acknowledged []string
+
+	collectFileEvidence func(*Manager) placement.FileEvidence
 }
 
 type testNode struct {
@@ -66,6 +68,7 @@ func newAdditionalSite(t *testing.T, nodeCount int) *testSite {
 	site := &testSite{
 		t: t, network: transporttest.NewNetwork(t), racks: newTestRacks(nodeCount), shardCount: testShardCount,
 		disks: map[ids.NodeID]*vfs.MemFS{}, nodes: map[ids.NodeID]*testNode{}, recoveries: map[ids.NodeID]*fakeRecovery{},
+		collectFileEvidence: func(*Manager) placement.FileEvidence { return placement.FileEvidence{} },
 	}
 	for node := range site.racks {
 		site.disks[node] = vfs.NewCrashableMem()
@@ -127,7 +130,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
 			Recovery: s.getRecovery(id), IsShardConfirmed: func(ids.Shard) bool { return true },
 			GetFileProgress:     func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
-			CollectFileEvidence: func() placement.FileEvidence { return placement.FileEvidence{} },
+			CollectFileEvidence: func() placement.FileEvidence { return s.collectFileEvidence(node.manager) },
 			ClusterID:           "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
 		})
 		require.NoError(s.t, err)
