@@ -24,7 +24,12 @@ func (d *disk) readSpace() diskSpace {
 	if err != nil {
 		return diskSpace{math.MaxInt64, maxReserveBytes}
 	}
-	return diskSpace{int64(min(usage.AvailBytes, math.MaxInt64)), int64(min(maxReserveBytes, usage.TotalBytes/reserveDivisor))}
+	return diskSpace{int64(min(usage.AvailBytes, math.MaxInt64)), int64(GetReserveBytes(usage.TotalBytes))}
+}
+
+// GetReserveBytes returns the reserve of a file system of totalBytes.
+func GetReserveBytes(totalBytes uint64) uint64 {
+	return min(maxReserveBytes, totalBytes/reserveDivisor)
 }
 
 // checkFreeSpace returns ErrDiskFull if the free space is within the reserve after a write of byteCount bytes.
