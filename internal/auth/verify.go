@@ -38,7 +38,7 @@ type verifiedToken struct {
 // Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
 type Verifier struct {
 	policy        atomic.Pointer[policy]
-	getTime       func() time.Time
+	hasPassed     func(deadline time.Time) bool
 	authorityKeys []crypto.PublicKey
 }
 
@@ -52,13 +52,13 @@ type policy struct {
 
 // NewVerifier returns a Verifier that accepts tokens signed by any of keys, and those of IssueAuthorityToken by any of authorityKeys.
 func NewVerifier(keys jose.JSONWebKeySet, authorityKeys ...crypto.PublicKey) *Verifier {
-	v := &Verifier{getTime: time.Now, authorityKeys: authorityKeys}
+	v := &Verifier{hasPassed: func(deadline time.Time) bool { return !time.Now().Before(deadline) }, authorityKeys: authorityKeys}
 	v.SetPolicy(keys, nil)
 	return v
 }
 
 // SetClock replaces the clock by which tokens expire. It must precede the first call of VerifyToken.
-func (v *Verifier) SetClock(getTime func() time.Time) { v.getTime = getTime }
+func (v *Verifier) SetClock(hasPassed func(deadline time.Time) bool) { v.hasPassed = hasPassed }
 
 // SetPolicy replaces the accepted keys and the ids of revoked tokens. The caller must not modify either afterwards.
 func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revokedIDs map[string]bool) {
@@ -78,7 +78,7 @@ func (v *Verifier) VerifyToken(token string) (Identity, error) {
 		}
 		current.cache.Add(strings.Clone(token), verified)
 	}
-	if !v.getTime().Before(verified.expiresAt) {
+	if v.hasPassed(verified.expiresAt) {
 		return Identity{}, fmt.Errorf("token expired at %s", verified.expiresAt.UTC().Format(time.RFC3339))
 	}
 	return verified.identity, nil

@@ -5,11 +5,13 @@
 package clustertime
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,17 +22,20 @@ import (
 	"serafin.example/store/internal/wakeup"
 )
 
-// methodReadClock returns the wall clock, and then the agreed time if there is one, in Unix nanoseconds.
+// methodReadClock returns a clockReport.
 const methodReadClock = transport.MethodBaseClusterTime
 
 const (
 	clocksPerSite = 3
 	roundTimeout  = 400 * time.Millisecond
-	roundInterval = 5 * time.Second
+	roundInterval = time.Second
 	// retryInterval applies while there is no agreed time, and skewedInterval while the wall clock differs from it.
 	retryInterval  = 50 * time.Millisecond
 	skewedInterval = 500 * time.Millisecond
-	timeSize       = 8
+	// isolationTimeout is how long after the last reply from outside the site a comparison waits for another one.
+	isolationTimeout = 3 * time.Second
+	// comparisonHorizon is the longest suspension that cannot hide a deadline, even before the next periodic round.
+	comparisonHorizon = time.Hour
 )
 
 // Options configures a Clock.
@@ -50,20 +55,42 @@ type Clock struct {
 	doubtCount, settledDoubtCount atomic.Uint64
 	// firstRoundEnded is closed after the first round, whatever its result.
 	firstRoundEnded chan struct{}
+	// stopped is closed when RunRounds returns.
+	stopped chan struct{}
+
+	processID    uint64
+	processStart monotime.Reading
+	// Only RunRounds uses these fields. outsideReplyTime is a monotonic time.
+	outsideReplyTime   time.Duration
+	runningComparisons []chan struct{}
+
+	mutex       sync.Mutex
+	suspensions suspensionDetector
+	// nextComparison is nil if none has been requested since the start of the latest round.
+	nextComparison chan struct{}
 }
 
 // New returns a Clock that has no agreed time until RunRounds has found one.
 func New(options Options) *Clock {
-	c := &Clock{options: options, wakeSignal: make(chan struct{}, 1), firstRoundEnded: make(chan struct{})}
+	c := &Clock{
+		options: options, wakeSignal: make(chan struct{}, 1), firstRoundEnded: make(chan struct{}), stopped: make(chan struct{}),
+		processID: rand.Uint64() | 1, processStart: monotime.ReadClocks(),
+	}
 	options.Transport.Handle(methodReadClock, transport.ScopeCluster, func(request *transport.Request) {
-		now := monotime.ReadClocks()
-		reply := binary.BigEndian.AppendUint64(nil, uint64(now.Wall))
-		if latest := c.latest.Load(); latest != nil {
-			reply = binary.BigEndian.AppendUint64(reply, uint64(latest.getTime(now)))
-		}
-		request.Reply(reply)
+		request.Reply(c.getOwnReport(c.latest.Load(), monotime.ReadClocks()).encodeReply(len(request.Payload) > 0))
 	})
 	return c
+}
+
+// getOwnReport accepts a nil latest.
+func (c *Clock) getOwnReport(latest *estimate, now monotime.Reading) *clockReport {
+	report := &clockReport{
+		node: c.options.Transport.GetSelf(), processID: c.processID, wall: newExactSample(now.Wall), uptime: newExactSample(now.GetSteadyElapsed(c.processStart)),
+	}
+	if latest != nil {
+		report.agreed, report.isAfterSuspension = new(newExactSample(latest.getTime(now))), latest.isAfterSuspension
+	}
+	return report
 }
 
 // ServeWallClock lets the nodes read the clock of a process that needs no agreed time itself.
@@ -80,7 +107,7 @@ func (c *Clock) ReadTime() (agreed time.Time, isCertain bool) {
 	if latest.isWallClockRight() && latest.getWallStep(now).Abs() > tolerance {
 		c.RequestRound()
 	}
-	return time.Unix(0, int64(latest.getTime(now))), !isDoubted && !latest.mayBeBehind(now)
+	return time.Unix(0, int64(latest.getTime(now))), !isDoubted && latest.disputedLead == 0 && !latest.mayBeBehind(now)
 }
 
 // GuessTime is ReadTime for a caller that cannot wait.
@@ -98,6 +125,35 @@ func (c *Clock) DoubtTime() {
 	c.RequestRound()
 }
 
+// RequestComparison returns nil if deadline is not within comparisonHorizon. Otherwise all clocks of this machine may have stopped
+// while deadline passed, and the result is closed once a round that starts after this call has compared them with the others.
+func (c *Clock) RequestComparison(deadline time.Time) <-chan struct{} {
+	if remaining := deadline.Sub(c.GuessTime()); remaining <= 0 || remaining > comparisonHorizon {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nextComparison == nil {
+		c.nextComparison = make(chan struct{})
+		c.RequestRound()
+	}
+	return c.nextComparison
+}
+
+// HasDeadlinePassed waits for RequestComparison, and then compares deadline with the latest time that any process has evidence of.
+func (c *Clock) HasDeadlinePassed(deadline time.Time) bool {
+	if compared := c.RequestComparison(deadline); compared != nil {
+		select {
+		case <-compared:
+		case <-c.stopped:
+		}
+	}
+	if latest := c.latest.Load(); latest != nil {
+		deadline = deadline.Add(-latest.disputedLead)
+	}
+	return !c.GuessTime().Before(deadline)
+}
+
 // SetStepObserver registers a function that is called when a round has set the agreed time forward or back.
 func (c *Clock) SetStepObserver(onStep func()) { c.onStep.Store(&onStep) }
 
@@ -106,6 +162,7 @@ func (c *Clock) WaitForFirstRound() { <-c.firstRoundEnded }
 
 // RunRounds keeps the agreed time current until ctx ends. It may be called once.
 func (c *Clock) RunRounds(ctx context.Context) {
+	defer close(c.stopped)
 	interval := c.runRound()
 	close(c.firstRoundEnded)
 	for ; ; interval = c.runRound() {
@@ -119,20 +176,35 @@ func (c *Clock) RunRounds(ctx context.Context) {
 }
 
 // runRound returns the time until the next round.
-func (c *Clock) runRound() time.Duration {
+func (c *Clock) runRound() (interval time.Duration) {
+	c.startComparison()
 	doubtCount, previous, start := c.doubtCount.Load(), c.latest.Load(), monotime.ReadClocks()
-	agreed, isDecided := c.readClocks(start, previous).chooseTime()
+	reports, lateReports := c.readClocks(start, previous)
+	defer func() {
+		if c.endComparisons(reports); len(c.runningComparisons) > 0 {
+			interval = retryInterval
+		}
+	}()
+	agreed, isDecided := newRound(reports).chooseTime()
 	if !isDecided {
 		if c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
 			return retryInterval
 		}
 		agreed = start.Wall // The other programs may be too old to answer.
 	}
-	latest := &estimate{start, agreed}
+	latest := c.correctEstimate(&estimate{start: start, agreed: agreed}, previous, reports)
+	agreed = latest.agreed
+	go c.recordBaselines(lateReports, agreed)
 	c.latest.Store(latest)
 	c.settledDoubtCount.Store(doubtCount)
 	if onStep := c.onStep.Load(); onStep != nil && previous != nil && (previous.getTime(start)-agreed).Abs() > tolerance {
 		(*onStep)()
+	}
+	if latest.disputedLead > 0 {
+		if previous == nil || previous.disputedLead == 0 {
+			slog.Warn("only one process has measured a suspension of the other clocks, so this node appends no step until those are set", "suspension", latest.disputedLead)
+		}
+		return skewedInterval
 	}
 	if latest.isWallClockRight() {
 		return roundInterval
@@ -143,37 +215,76 @@ func (c *Clock) runRound() time.Duration {
 	return skewedInterval
 }
 
+func (c *Clock) startComparison() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nextComparison != nil {
+		c.runningComparisons, c.nextComparison = append(c.runningComparisons, c.nextComparison), nil
+	}
+}
+
+// endComparisons does nothing after a round without a reply from outside the site, unless the site is isolated.
+// A resumed site may first have to reconnect.
+func (c *Clock) endComparisons(reports []clockReport) {
+	now := monotime.ReadClock()
+	if slices.ContainsFunc(reports, func(report clockReport) bool { return report.node.GetSite() != reports[0].node.GetSite() }) {
+		c.outsideReplyTime = now
+	} else if now-c.outsideReplyTime < isolationTimeout {
+		return
+	}
+	for _, compared := range c.runningComparisons {
+		close(compared)
+	}
+	c.runningComparisons = nil
+}
+
+// correctEstimate adds the suspensions that the clocks behind chosen have missed. previous may be nil.
+func (c *Clock) correctEstimate(chosen, previous *estimate, reports []clockReport) *estimate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	corrected := &estimate{start: chosen.start}
+	corrected.agreed, corrected.disputedLead = c.suspensions.correctTime(reports, chosen.agreed, cmp.Or(previous, chosen).getTime(chosen.start))
+	corrected.isAfterSuspension = len(c.suspensions.leads) > 1 && corrected.agreed > chosen.start.Wall+tolerance
+	return corrected
+}
+
+func (c *Clock) recordBaselines(reports iter.Seq[clockReport], agreed time.Duration) {
+	for report := range reports {
+		c.mutex.Lock()
+		c.suspensions.recordBaseline(report, agreed)
+		c.mutex.Unlock()
+	}
+}
+
 // readClocks returns once all sources have answered or timed out, or a majority agrees with this process's clock.
-func (c *Clock) readClocks(start monotime.Reading, previous *estimate) *round {
-	result := &round{clocks: []sample{newExactSample(start.Wall)}}
-	if previous != nil {
-		result.estimates = []sample{newExactSample(previous.getTime(start))}
+// reports begins with this process's own. lateReports waits for the remaining sources.
+func (c *Clock) readClocks(start monotime.Reading, previous *estimate) (reports []clockReport, lateReports iter.Seq[clockReport]) {
+	var payload []byte
+	if c.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
+		payload = allFieldsRequest
 	}
 	sources := c.selectSources()
-	replies := make(chan []sample, len(sources))
+	replies, pendingCount := make(chan *clockReport, len(sources)), len(sources)
 	for _, source := range sources {
 		c.options.Transport.StartCall(source, transport.ChannelControl, methodReadClock, roundTimeout, func(reply []byte, _ error) {
-			replies <- decodeSamples(reply, monotime.ReadClocks().GetSteadyElapsed(start))
-		})
+			replies <- decodeReply(source, reply, monotime.ReadClocks().GetSteadyElapsed(start))
+		}, payload)
 	}
-	for range sources {
-		if samples := <-replies; len(samples) > 0 {
-			result.clocks, result.estimates = append(result.clocks, samples[0]), append(result.estimates, samples[1:]...)
+	receiveReports := func(yield func(clockReport) bool) {
+		for pendingCount > 0 {
+			pendingCount--
+			if report := <-replies; report != nil && !yield(*report) {
+				return
+			}
 		}
-		if len(result.clocks) > 2 && countAgreeing(result.clocks, start.Wall) > (len(sources)+1)/2 {
+	}
+	reports = []clockReport{*c.getOwnReport(previous, start)}
+	for report := range receiveReports {
+		if reports = append(reports, report); countAgreeing(newRound(reports).clocks, start.Wall) > (len(sources)+1)/2 {
 			break
 		}
 	}
-	return result
-}
-
-// decodeSamples takes a reply that has arrived elapsed after the start of the round. A failed call has an empty one.
-func decodeSamples(reply []byte, elapsed time.Duration) (samples []sample) {
-	for ; len(reply) >= timeSize; reply = reply[timeSize:] {
-		value := max(time.Duration(binary.BigEndian.Uint64(reply)), 0)
-		samples = append(samples, sample{value - elapsed, value})
-	}
-	return samples
+	return reports, receiveReports
 }
 
 // selectSources gives both sites the same weight, so that the witness outvotes a site whose time server is wrong.
@@ -182,7 +293,14 @@ func (c *Clock) selectSources() []ids.NodeID {
 	upNodes, downNodes := c.shuffleOtherNodes(self.GetSite())
 	// A node that is starting counts as down, but answers.
 	siteNodes := slices.Concat(upNodes, downNodes)
-	peerNodes, _ := c.shuffleOtherNodes(self.GetSite().GetPeer())
+	peerNodes, downPeerNodes := c.shuffleOtherNodes(self.GetSite().GetPeer())
+	// A suspension shows only against a baseline, so all but one of the peer's clocks are those that have answered last.
+	c.mutex.Lock()
+	slices.SortStableFunc(peerNodes[min(len(peerNodes), 1):], func(a, b ids.NodeID) int {
+		return cmp.Compare(c.suspensions.baselines[b].time, c.suspensions.baselines[a].time)
+	})
+	c.mutex.Unlock()
+	peerNodes = append(peerNodes, downPeerNodes...)
 	return slices.Concat(siteNodes[:min(len(siteNodes), clocksPerSite-1)], peerNodes[:min(len(peerNodes), clocksPerSite)], []ids.NodeID{ids.Witness})
 }
 

@@ -16,12 +16,26 @@ type sample struct{ earliest, latest time.Duration }
 
 func newExactSample(value time.Duration) sample { return sample{value, value} }
 
+func (s sample) agreesWith(value time.Duration) bool {
+	return s.earliest-tolerance <= value && value <= s.latest+tolerance
+}
+
 // round holds the clocks that were read at about one moment.
 type round struct {
 	// clocks holds the wall clocks, and this process's first.
 	clocks []sample
 	// estimates holds the results of earlier rounds, and this process's first if it has one.
 	estimates []sample
+}
+
+func newRound(reports []clockReport) *round {
+	result := &round{}
+	for _, report := range reports {
+		if result.clocks = append(result.clocks, report.wall); report.agreed != nil {
+			result.estimates = append(result.estimates, *report.agreed)
+		}
+	}
+	return result
 }
 
 // findMedian bounds the median clock. For an even count, the result spans both clocks in the middle.
@@ -37,7 +51,7 @@ func findMedian(samples []sample) sample {
 
 func countAgreeing(samples []sample, value time.Duration) (count int) {
 	for _, s := range samples {
-		if s.earliest-tolerance <= value && value <= s.latest+tolerance {
+		if s.agreesWith(value) {
 			count++
 		}
 	}
@@ -72,6 +86,10 @@ type estimate struct {
 	start monotime.Reading
 	// agreed is the time at start.
 	agreed time.Duration
+	// disputedLead is the length of a suspension that only one process has measured. agreed does not include it.
+	disputedLead time.Duration
+	// isAfterSuspension is the field of clockReport.
+	isAfterSuspension bool
 }
 
 func (e *estimate) getTime(now monotime.Reading) time.Duration {

@@ -59,7 +59,7 @@ func TestMajorityOfClocksDecides(t *testing.T) {
 }
 
 func TestEstimateIgnoresWallClockButNotSuspension(t *testing.T) {
-	latest := &estimate{monotime.Reading{Wall: right}, right}
+	latest := &estimate{start: monotime.Reading{Wall: right}, agreed: right}
 	for _, wall := range []time.Duration{ahead, behind} {
 		now := monotime.Reading{Monotonic: time.Second, Wall: wall}
 		require.Equal(t, right+time.Second, latest.getTime(now))
@@ -75,8 +75,8 @@ func FuzzReply(f *testing.F) {
 	f.Add([]byte("0123456789abcdef"))
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		r := &round{clocks: newSamples(right, right)}
-		if samples := decodeSamples(reply, time.Millisecond); len(samples) > 0 {
-			r.clocks, r.estimates = append(r.clocks, samples[0]), samples[1:]
+		if report := decodeReply(0, reply, time.Millisecond); report != nil {
+			r.clocks, r.estimates = append(r.clocks, report.wall), newRound([]clockReport{*report}).estimates
 		}
 		agreed, isDecided := r.chooseTime()
 		require.True(t, isDecided)

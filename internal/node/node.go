@@ -335,7 +335,7 @@ func getReplicaOptions(process *config.Process, siteNodeCount int, sealer shard.
 	replicasPerNode := max(process.ShardCount*placement.ReplicaCount/siteNodeCount, 1)
 	options := shard.Options{Site: site, ClusterID: process.ID, Sealer: sealer, Throttle: throttle, CacheSize: envelopeCacheSize / replicasPerNode}
 	options.GetClusterVersion = process.ClusterVersion.GetActive
-	options.Clocks = shard.Clocks{ReadAll: monotime.ReadClocks, ReadAgreedTime: clock.ReadTime, RequestRound: clock.RequestRound, DoubtTime: clock.DoubtTime, MayAllStop: process.DisablesPeerLease}
+	options.Clocks = shard.Clocks{ReadAll: monotime.ReadClocks, ReadAgreedTime: clock.ReadTime, RequestRound: clock.RequestRound, DoubtTime: clock.DoubtTime, RequestComparison: clock.RequestComparison, MayAllStop: process.DisablesPeerLease}
 	hasManyShards := process.ShardCount > maxFewShardsCount
 	options.ShipmentPacer = pacing.NewSharedPacer(time.Now(), hasManyShards)
 	options.LeadersPerNode = max(process.ShardCount/siteNodeCount, 1)

@@ -31,7 +31,7 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 		Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
 		Stopping: stopping, OnFatal: stopProcess,
 	})
-	ring.GetVerifier().SetClock(n.clock.GuessTime)
+	ring.GetVerifier().SetClock(n.clock.HasDeadlinePassed)
 	n.liveness.Subscribe(n.keys.NotifyLivenessChanged)
 	n.cleanups = append(n.cleanups, n.keys.Close)
 	return nil

@@ -17,6 +17,8 @@ type Clocks struct {
 	ReadAgreedTime func() (agreed time.Time, isCertain bool)
 	// RequestRound and DoubtTime are the methods of clustertime.Clock.
 	RequestRound, DoubtTime func()
+	// RequestComparison is the method of clustertime.Clock.
+	RequestComparison func(deadline time.Time) <-chan struct{}
 	// MayAllStop makes a create, like a read, use only a lease that was requested after its arrival.
 	MayAllStop bool
 }
@@ -28,13 +30,14 @@ func (c *Clocks) readAll() monotime.Reading {
 	return c.ReadAll()
 }
 
-// doubtTimeAfterTakeover covers a site that was taken over because it was suspended with all its clocks.
+// doubtTimeAfterTakeover covers a site that the peer has taken over, or detached from, because it was suspended with all its clocks.
 func (l *leader) doubtTimeAfterTakeover() {
 	isTakenOver := l.protocol.IsDetached && l.protocol.IsMirrorOpen
-	if doubtTime := l.machine.options.Clocks.DoubtTime; isTakenOver && !l.wasTakenOver && doubtTime != nil {
+	isNewOutage := isTakenOver && !l.wasTakenOver || l.protocol.IsMirrorOpen && !l.wasMirrorOpen
+	if doubtTime := l.machine.options.Clocks.DoubtTime; isNewOutage && doubtTime != nil {
 		doubtTime()
 	}
-	l.wasTakenOver = isTakenOver
+	l.wasTakenOver, l.wasMirrorOpen = isTakenOver, l.protocol.IsMirrorOpen
 }
 
 // readStepTime returns the agreed time in Unix microseconds. If that is uncertain, it arranges another Flush.
@@ -48,4 +51,22 @@ func (e *operationEvaluator) readStepTime() (timeUnixMicro int64, isCertain bool
 		e.isDue(e.now.Add(timeRetryDelay))
 	}
 	return agreed.UnixMicro(), isCertain
+}
+
+// awaitClockComparison parks o while target may have expired during a suspension of all clocks.
+func (e *operationEvaluator) awaitClockComparison(o *operation, target *history) (isParked bool) {
+	request, expiryTime := e.machine.options.Clocks.RequestComparison, target.state.GetExpiryTime()
+	if o.clockComparison == nil && request != nil && expiryTime != 0 && !o.isExpiry() {
+		o.clockComparison = request(time.UnixMicro(expiryTime))
+	}
+	if o.clockComparison == nil {
+		return false
+	}
+	select {
+	case <-o.clockComparison:
+		return false
+	default:
+		e.operations.parkOperation(o)
+		return true
+	}
 }

@@ -26,6 +26,8 @@ type leader struct {
 	lastTrimTime time.Time
 	// wasTakenOver is whether both sites were detached at the last flush, as they are after the peer's Takeover.
 	wasTakenOver bool
+	// wasMirrorOpen is whether the peer was detached at the last flush.
+	wasMirrorOpen bool
 	// nextCommand has no parts yet. Most flushes leave it so.
 	nextCommand *Command
 

@@ -59,6 +59,8 @@ type operation struct {
 	hasPushedFiles   bool
 	checkedVersion   uint32
 	isMirrorWatching bool
+	// clockComparison is the result of Clocks.RequestComparison, or nil.
+	clockComparison <-chan struct{}
 }
 
 // recordVoidedStep is for an operation that has no step in its envelope. If it had one, a Takeover has

@@ -62,6 +62,7 @@ func (e *operationEvaluator) evaluateNewStep(o *operation, target *history) {
 		e.answerLookup(o)
 	case target == nil && !e.ensureKeyIsFreeAtPeer(o):
 	case target != nil && e.operations.awaitCreate(o, target):
+	case target != nil && e.awaitClockComparison(o, target):
 	case o.MissingFileHash == nil:
 		e.appendRequest(o, target)
 	case target != nil:

@@ -4,8 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,12 +59,13 @@ func buildWithClockOffsets(t *testing.T) string {
 	}...)
 }
 
-func startClockFixture(t *testing.T) *clockFixture {
+// startClockFixture runs that build on otherNodes too.
+func startClockFixture(t *testing.T, otherNodes ...string) *clockFixture {
 	f := &clockFixture{programDirectory: t.TempDir(), offsets: map[string]clockOffsets{}}
 	f.fixture = startFixture(t, func(options *testcluster.Options) {
 		executable := buildWithClockOffsets(t)
 		launcher := testcluster.NewLauncher(t, executable)
-		for _, node := range siteANodes {
+		for _, node := range slices.Concat(siteANodes, otherNodes) {
 			path := filepath.Join(f.programDirectory, node)
 			require.NoError(t, os.Link(executable, path))
 			require.NoError(t, os.WriteFile(path+".clocks", make([]byte, binary.Size(clockOffsets{})), 0o600))
@@ -264,5 +269,53 @@ func (f *clockFixture) requireRightTimesAfterSuspension(runDuringPause func()) {
 		record, err := siteClient.GetEnvelope(t.Context(), id)
 		require.NoError(t, err)
 		require.WithinRange(t, record.Steps[0].Time, resumeTime.Add(-tolerance), time.Now().Add(tolerance))
+	}
+}
+
+// The requests wait in the sockets, so they precede every periodic round of the resumed nodes.
+func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
+	// The clocks miss more time than the test waits, so no stall can make anything expire early.
+	const lifetime, missedTime = 10 * time.Minute, 20 * time.Minute
+	f := startClockFixture(t, allNodeNames[3:6]...)
+	envelopeIDs := f.createExpiringEnvelopes(12, lifetime)
+	token, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "token", "--dir", f.Directory, "--tenant", testcluster.Tenant, "--lifetime", lifetime.String()).Output()
+	require.NoError(t, err)
+	siteClient := f.NewSiteClient("a")
+	getStatusCode := func(node string) int {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, f.GetNode(node).URL+"/v1/status", nil)
+		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+		response, err := http.DefaultClient.Do(request)
+		if !assert.NoError(t, err) {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	f.InjectFaults("kill witness")
+	for _, node := range siteANodes {
+		require.NotEqual(t, http.StatusUnauthorized, getStatusCode(node))
+	}
+	// Site b is paused too, so that its three clocks advance at one moment.
+	f.InjectFaults("pause a", "pause b")
+	f.shiftClocks(clockOffsets{missedTime, missedTime, missedTime}, allNodeNames[3:6]...)
+	f.InjectFaults("resume b")
+	f.WaitForState("b", client.StateAlone)
+	var senders sync.WaitGroup
+	for _, node := range siteANodes {
+		senders.Go(func() { assert.Equal(t, http.StatusUnauthorized, getStatusCode(node), "node %s", node) })
+	}
+	for _, id := range envelopeIDs {
+		senders.Go(func() {
+			_, err := siteClient.ApplyAction(t.Context(), id, client.ActionRequest{Type: client.StepSign, PartyID: signerIDs[0]})
+			assert.ErrorContains(t, err, "invalid_transition", "envelope %s", id)
+		})
+	}
+	time.Sleep(deliveryDelay)
+	f.InjectFaults("resume a")
+	senders.Wait()
+	for _, id := range f.createExpiringEnvelopes(12, year) {
+		record, err := siteClient.GetEnvelope(t.Context(), id)
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(missedTime), record.Steps[0].Time, lifetime)
 	}
 }
