@@ -1,12 +1,28 @@
 # FN1: an old replica restores a withdrawn create after its site is lost (model only)
 
-**Found by** a long search of the recovery model. It has not been shown on processes. The model of `fa3a08f` has the same counterexample.
+**Found by** two long searches of the recovery model. It has not been shown on processes. The model of `fa3a08f` has the second counterexample too.
 
 **How it showed.** Invariant 6 fails in the scenario `2 faults`.
 
-1. Both sites append a create with one key. Site b copies a disk, and then withdraws its create.
-2. Before site a has mirrored that, b detaches, gets a grant, quarantines the old copy, and loses all three current disks.
-3. Site b is seeded, with a report of possible loss. The merge restores the withdrawn create as a second envelope.
+1. Both sites append a create with one key. One of them copies a disk, and then withdraws its create.
+2. Before the peer has mirrored that, this site detaches, gets a grant, quarantines the old copy, and loses two or three current disks.
+3. It is seeded, with a report of possible loss. The merge restores the withdrawn create as a second envelope.
 
-**Cause.** Only the lost disks recorded the withdrawal. The remaining copies look the same if b had detached first and acknowledged its create, which must then be restored.
-So the merge appears to be right, and the invariant too strict. Neither was changed, and the default walks do not reach this trace.
+## One current disk remains: fixed
+
+**Cause.** That disk had the withdrawal only in its Raft log. The merge ignored it, because logged commands may be uncommitted.
+
+**Fix.** A grant that follows the withdrawal in that log proves it committed, since a leader asks for a grant only after its `Detach` has applied. It costs nothing.
+
+**Tests.** `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk` replays the trace, and `TestLoggedGrantProvesAnEarlierWithdrawalCommitted` covers the real replica. Both fail without the fix.
+
+## No disk proves the withdrawal: not fixable
+
+Leave the withdrawal out of the trace. The `Detach` then keeps the create, and the client gets a receipt. After the loss, the peer, the witness and the old disk hold the same state in both histories.
+So a rule that drops the withdrawn create also deletes the last copy of an acknowledged envelope. Answering 503 would only pass the choice to an operator, who has no more evidence.
+The same holds if the remaining disk has the withdrawal but not the grant: another leader may have discarded that command.
+
+The merge keeps the envelope and reports possible loss. Nothing is lost, and the result equals that of one key accepted at both sites during a cut.
+
+**Tests.** `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` runs both histories and requires equal states. `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` is expected to fail.
+Invariant 6 is unchanged, so a long search can still report this trace.

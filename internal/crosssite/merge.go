@@ -42,6 +42,12 @@ func (s *State) HasWithdrawn(create StepLocation) bool {
 	return create.Site == s.getSelf() && slices.Contains(s.WithdrawnPositions, create.Position)
 }
 
+// IsWithdrawalCommitted reports whether this state proves the withdrawal of the create at position, even if its last
+// commands were never committed. Only a committed Detach gets a grant, and no create before a Detach is withdrawn after it.
+func (s *State) IsWithdrawalCommitted(position uint64) bool {
+	return s.GetHasSoloGrant() && position < s.DetachPosition && slices.Contains(s.WithdrawnPositions, position)
+}
+
 // IsMirroredOrVoided reports whether a confirmation or a Takeover has decided on this site's create, which this state
 // then shows as final in both cases.
 func (s *State) IsMirroredOrVoided(create StepLocation) bool {

@@ -35,13 +35,14 @@ func (m *machine) recordVoidedCreate(key ids.EnvelopeKey, encoded []byte) {
 	}
 }
 
-// ScanVoidedCreates leaves out a decision that only logged commands hold and the peer has not confirmed. If those
+// ScanVoidedCreates leaves out a decision that only logged commands hold and that no confirmation or grant has followed. If those
 // were never committed, the group may have kept and acknowledged the create.
 func (s *ReplicaCopy) ScanVoidedCreates(yield func(VoidedCreate) bool) {
 	for row := range s.scanRows(prefixVoidedCreate, len(VoidedCreate{}.makeRowKey()), nil) {
 		create := VoidedCreate{ids.EnvelopeKey(row.Key[1:]), int64(binary.BigEndian.Uint64(row.Key[1+ids.EnvelopeKeyLength:]))}
 		position, _ := binary.Uvarint(row.Value)
-		isCommitted := create.Key.GetOrigin() != s.machine.options.Site || position <= s.logged.Protocol.GetConfirmedPosition() || create.isRecorded(&s.base)
+		isCommitted := create.Key.GetOrigin() != s.machine.options.Site || position <= s.logged.Protocol.GetConfirmedPosition() ||
+			s.logged.Protocol.IsWithdrawalCommitted(position) || create.isRecorded(&s.base)
 		if isCommitted && !yield(create) {
 			return
 		}

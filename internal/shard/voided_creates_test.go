@@ -140,6 +140,18 @@ func TestMergeRestoresOnlyCommittedWithdrawals(t *testing.T) {
 	require.True(t, live.a.reportsVoided(source.loser) && live.b.reportsVoided(source.loser))
 }
 
+func TestLoggedGrantProvesAnEarlierWithdrawalCommitted(t *testing.T) {
+	source := newCreateRace()
+	source.b.loggedCommands = [][]byte{
+		mustEncode(&Command{Ingest: &Ingest{IsGated: true, Records: [][]byte{source.a.rows.Get(makeLogKey(1))}}}),
+		mustEncode(&Command{Transition: &Transition{MarkerKind: crosssite.MarkerKind_MARKER_KIND_DETACH}}),
+	}
+	require.Empty(t, source.b.listVoidedCreates())
+	detachNumber := OpenReplicaCopy(source.b, source.b.options, nil).GetHeader().Protocol.DetachNumber
+	source.b.loggedCommands = append(source.b.loggedCommands, mustEncode(&Command{Transition: &Transition{GrantDetachNumber: detachNumber}}))
+	require.Equal(t, []VoidedCreate{source.loser}, source.b.listVoidedCreates())
+}
+
 func TestCreateIsUnservedOnlyIfOldDisksAppendedTheDetach(t *testing.T) {
 	detach := &Command{Transition: &Transition{MarkerKind: crosssite.MarkerKind_MARKER_KIND_DETACH}}
 	restart := &Command{Recover: &Recover{Change: &crosssite.RecoveryChange{RunId: 1}}}

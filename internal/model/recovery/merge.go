@@ -209,7 +209,7 @@ func (w *world) canRelease(s *site) bool {
 func (g *group) getCommittedVoidedCreates() stepSet {
 	records := g.voidedCreates
 	for _, logged := range g.log {
-		if logged.position > g.protocol.ConfirmedPosition {
+		if logged.position > g.protocol.ConfirmedPosition && !g.protocol.IsWithdrawalCommitted(logged.position) {
 			records &^= logged.ancestry &^ g.flushedVoidedCreates
 		}
 	}
