@@ -61,6 +61,8 @@ type Ticket struct {
 	slowBodyTimer *time.Timer
 	// recordWait is the total wait of the request for its record permit.
 	recordWait time.Duration
+	// arrivalCount is the saturatedIntervalCount of controller at the arrival of the request.
+	arrivalCount int64
 
 	// mutex guards the fields below against slowBodyTimer.
 	mutex         sync.Mutex
@@ -71,7 +73,7 @@ type Ticket struct {
 // AdmitRequest precedes the first read of the body. It returns an error with code Overloaded, or that of ctx.
 func (t *Ticket) AdmitRequest(ctx context.Context, controller *Controller, demand Demand) error {
 	t.controller, t.demand = controller, demand
-	t.recordWait = 0
+	t.recordWait, t.arrivalCount = 0, controller.saturatedIntervalCount.Load()
 	if err := t.acquireRecordPermit(ctx, demand.RecordBytes); err != nil {
 		return err
 	}
@@ -111,7 +113,9 @@ func (t *Ticket) acquireRecordPermit(ctx context.Context, recordBytes int64) err
 		return nil
 	}
 	startTime := time.Now()
-	permit, err := t.controller.acquireRecordPermit(ctx, t.demand.Tenant, recordBytes, maxBurstWait-t.recordWait)
+	// The record needs the rest of the request's timeout to cross the link, so the waits in other queues count too.
+	timeout := maxBurstWait - max(t.recordWait, progress.GetUsedTime(ctx))
+	permit, err := t.controller.acquireRecordPermit(ctx, t.demand.Tenant, recordBytes, t.arrivalCount, timeout)
 	t.recordWait += time.Since(startTime)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

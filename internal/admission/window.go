@@ -62,19 +62,27 @@ func (c *Controller) WaitForPushPermit(ctx context.Context, tenant ids.Tenant, b
 }
 
 // acquireRecordPermit refuses only after timeout, and not if a few stalled writes, as in a failover, have caused the wait.
-func (c *Controller) acquireRecordPermit(ctx context.Context, tenant ids.Tenant, byteCount int64, timeout time.Duration) (Permit, error) {
-	account, arrivalState, arrivalCount := Account{tenant, ClassUpload}, c.records.getState(), c.saturatedIntervalCount.Load()
+func (c *Controller) acquireRecordPermit(ctx context.Context, tenant ids.Tenant, byteCount, arrivalCount int64, timeout time.Duration) (Permit, error) {
+	if timeout <= 0 && c.wasLinkSaturated(arrivalCount) {
+		return Permit{}, c.records.newRefusal()
+	}
+	account, arrivalState := Account{tenant, ClassUpload}, c.records.getState()
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	permit, err := c.records.WaitForPermit(waitCtx, account, byteCount)
 	switch {
 	case err == nil || ctx.Err() != nil:
 		return permit, err
-	case c.isLinkSaturated.Load(), c.saturatedIntervalCount.Load()-arrivalCount >= engageSampleCount, arrivalState.Used+arrivalState.Queued >= minProcessingLimit:
+	case c.wasLinkSaturated(arrivalCount), arrivalState.Used+arrivalState.Queued >= minProcessingLimit:
 		return Permit{}, c.records.newRefusal()
 	default:
 		return c.records.takePermit(account, byteCount), nil
 	}
+}
+
+// wasLinkSaturated covers the time since saturatedIntervalCount was arrivalCount.
+func (c *Controller) wasLinkSaturated(arrivalCount int64) bool {
+	return c.isLinkSaturated.Load() || c.saturatedIntervalCount.Load()-arrivalCount >= engageSampleCount
 }
 
 func (c *Controller) retainPermit(permit Permit) {

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/progress"
 )
 
 func (s *simulation) admitLargeRecord() (*Ticket, error) {
@@ -50,6 +51,25 @@ func TestFailedLargeRecordCountsWhileLinkIsSaturated(t *testing.T) {
 		require.NoError(s.t, err)
 		require.Less(s.t, time.Since(idleTime), maxBurstWait)
 	})
+}
+
+func TestLargeRecordIsRefusedAfterAnotherWaitOnSaturatedLink(t *testing.T) {
+	for _, isSaturated := range []bool{false, true} {
+		runSimulation(t, 1, linkCapacity, true, func(s *simulation) {
+			if isSaturated {
+				s.occupyResource(5 * linkCapacity)
+			}
+			ctx, cancel := progress.WithTimeout(s.t.Context(), 2*maxBurstWait)
+			defer cancel()
+			ticket := new(Ticket)
+			defer ticket.ReleasePermits()
+			require.NoError(s.t, ticket.AdmitRequest(ctx, s.nodes[0], Demand{}))
+			time.Sleep(waitTimeout)
+			err := ticket.AdmitRecord(ctx, MaxPermitBytes)
+			require.Equal(s.t, isSaturated, err != nil, "the error is %v", err)
+			require.Equal(s.t, isSaturated, problem.HasCode(err, problem.Overloaded), "the error is %v", err)
+		})
+	}
 }
 
 func TestWindowGrowsOnAnIdleLinkWithALongRoundTrip(t *testing.T) {

@@ -125,6 +125,14 @@ func Report(ctx context.Context) {
 	}
 }
 
+// GetUsedTime returns the elapsed part of the timeout of the nearest enclosing operation, or 0 if there is none.
+func GetUsedTime(ctx context.Context) time.Duration {
+	if found, ok := ctx.Value(contextKey{}).(*operation); ok {
+		return found.timeout - found.getRemainingTime()
+	}
+	return 0
+}
+
 // AddQueueTime backdates the reports within the first timeout by the time for which the operation was queued.
 // Otherwise reading input that arrived meanwhile would add a whole timeout to that time.
 func AddQueueTime(ctx context.Context, queueTime time.Duration) {
