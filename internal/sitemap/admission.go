@@ -176,6 +176,9 @@ func (a *admission) restoreMembership(ctx context.Context, newest *MapRecord, re
 
 // replaceAbandonedMap needs a ballot, because the version of a node's map never decreases.
 func (a *admission) replaceAbandonedMap(ctx context.Context, replies survey) error {
+	if !replies.allowsBallot(a.IsRecoveryRequested()) {
+		return fmt.Errorf("a new site map %s", a.describeMissingReplies(replies))
+	}
 	holder, _ := replies.findNewestMap()
 	newest, err := a.fetchMap(ctx, holder)
 	if err == nil && !a.isDiskNew && !newest.isRegistered(a.self, a.host.GetDiskState().StoreID) {

@@ -43,8 +43,9 @@ func (s survey) getHighestBallot() (ballot uint32) {
 	return ballot
 }
 
-// hasAbandonedMap reports whether most of the site has gone on from an older map than that of node, without passing
-// its version. Within one history no map has both a higher placement version than another and no higher version.
+// hasAbandonedMap reports whether most of the site may have gone on from an older map than that of node, without passing
+// its version. Once one node shows that, the silent ones count too.
+// Within one history no map has both a higher placement version than another and no higher version.
 func (s survey) hasAbandonedMap(node ids.NodeID) bool {
 	own, laterCount := s.states[node], 0
 	for _, state := range s.states {
@@ -52,7 +53,7 @@ func (s survey) hasAbandonedMap(node ids.NodeID) bool {
 			laterCount++
 		}
 	}
-	return own.GetPlacementVersion() != 0 && isMajority(laterCount, s.nodeCount)
+	return own.GetPlacementVersion() != 0 && laterCount > 0 && isMajority(laterCount+s.nodeCount-len(s.states), s.nodeCount)
 }
 
 // findNewestMap returns the node with the highest version of a map that is not abandoned, or 0 if no node has a map.

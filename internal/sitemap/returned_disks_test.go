@@ -61,7 +61,8 @@ func TestSiteMapCommitsAfterMostOfItsReplicasHaveStopped(t *testing.T) {
 	site.requireValues()
 }
 
-func TestReturnedDiskFollowsARestoredSiteWithALowerMapVersion(t *testing.T) {
+// startRestoredSite returns a draining site, and a disk of node 1 from the history that the restore abandoned.
+func startRestoredSite(t *testing.T) (*testSite, *vfs.MemFS) {
 	site := startHealthySite(t, 3)
 	copies := site.copyDisks()
 	site.restartSite(nil)
@@ -72,7 +73,40 @@ func TestReturnedDiskFollowsARestoredSiteWithALowerMapVersion(t *testing.T) {
 	site.restartSite(copies)
 	require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), service.ModeDraining))
 	require.Less(t, site.getRecord().Version, abandoned.Version)
+	site.waitUntilHealthy()
+	return site, returnedDisk
+}
 
+func TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	for name, endWait := range map[string]func(*testSite){
+		"node returns": func(site *testSite) { site.startNodes(3) },
+		"site recover": func(site *testSite) {
+			site.waitUntil(func() error {
+				if site.nodes[1].manager.RequestRecovery(site.t.Context()); !site.nodes[1].isAdmitted() {
+					return errNotAdmitted
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, returnedDisk := startRestoredSite(t)
+			site.crashNodes(3)
+			site.restartOnDisk(1, returnedDisk)
+			time.Sleep(2 * fullSurveyTimeout)
+			require.False(t, site.nodes[1].isAdmitted())
+			endWait(site)
+			site.waitUntilAdmitted(1)
+			for _, node := range []ids.NodeID{1, 2} {
+				require.Equal(t, service.ModeDraining, site.nodes[node].manager.GetMap().GetSiteMode())
+			}
+		})
+	}
+}
+
+func TestReturnedDiskFollowsARestoredSiteWithALowerMapVersion(t *testing.T) {
+	site, returnedDisk := startRestoredSite(t)
 	site.restartOnDisk(1, returnedDisk)
 	site.waitUntilAdmitted(1)
 	require.Equal(t, service.ModeDraining, site.nodes[1].manager.GetMap().GetSiteMode())
