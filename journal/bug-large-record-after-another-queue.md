@@ -12,4 +12,5 @@ saturated since its arrival, even if a permit is free.
 
 **Cost.** Some of those requests would have succeeded in the remaining time.
 
-**Tests.** `TestLargeRecordIsRefusedAfterAnotherWaitOnSaturatedLink`. The process test is unchanged.
+**Tests.** `TestLargeRecordIsRefusedAfterAnotherWaitOnSaturatedLink`. The process test is unchanged, and passed 14 of 16 runs on those cores.
+The other two failed at the same time, at a load average of over 500. The logs of one show stalled disks and an unreachable witness.

@@ -25,11 +25,12 @@ func (s lateReadingStore) StageFile(ctx context.Context, tenant ids.Tenant, targ
 }
 
 func TestLateReadOfSmallBodyDoesNotRestartTimeout(t *testing.T) {
-	f := newTimeoutFixture(t)
-	f.options.Store = lateReadingStore{f.store}
-	f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
-	content := strings.Repeat("x", 100<<10)
-	body := encodeMultipart(testPart{"request", newCreateJSON(computeHash(content))}, testPart{content: content})
-	failure := f.startServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders).requireProblem(503, problem.Unavailable)
-	require.Equal(t, problem.ReasonTimeout, failure.Reason)
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		f.options.Store = lateReadingStore{f.store}
+		f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
+		content := strings.Repeat("x", 100<<10)
+		body := encodeMultipart(testPart{"request", newCreateJSON(computeHash(content))}, testPart{content: content})
+		failure := f.startPipeServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders).requireProblem(503, problem.Unavailable)
+		require.Equal(t, problem.ReasonTimeout, failure.Reason)
+	})
 }

@@ -54,6 +54,8 @@ func newBulkJSON(row string, rowCount int) string {
 	return `{"documents":[{"sha256":"` + documentHash + `"}],"rows":[` + strings.Repeat(row+",", rowCount-1) + row + `]}`
 }
 
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
 // fixture is a server on a fakeStore that holds the document for the tenant "demo".
 type fixture struct {
 	t                                      testing.TB
@@ -62,6 +64,7 @@ type fixture struct {
 	limits                                 limits
 	server                                 *server
 	client                                 *http.Client
+	dial                                   dialFunc
 	address, baseURL                       string
 	tenantToken, otherToken, operatorToken string
 }
@@ -83,15 +86,19 @@ func newFixture(t testing.TB) *fixture {
 	keys := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key}}
 	return &fixture{
 		t: t, store: store, limits: defaultLimits, options: Options{Store: store, Verifier: auth.NewVerifier(keys), GetSealKeys: func() jose.JSONWebKeySet { return keys }},
-		tenantToken: issueToken("demo"), otherToken: issueToken("other"), operatorToken: issueToken(""),
+		tenantToken: issueToken("demo"), otherToken: issueToken("other"), operatorToken: issueToken(""), dial: new(net.Dialer).DialContext,
 	}
 }
 
 func (f *fixture) startServer() *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
+	return f.startServerOn(listener)
+}
+
+func (f *fixture) startServerOn(listener net.Listener) *fixture {
 	f.server, f.address, f.baseURL = newServer(f.options, f.limits), listener.Addr().String(), "http://"+listener.Addr().String()
-	f.client = &http.Client{Transport: &http.Transport{}}
+	f.client = &http.Client{Transport: &http.Transport{DialContext: f.dial}}
 	go func() { _ = f.server.http.Serve(listener) }() // It ends with the cleanup.
 	f.t.Cleanup(func() { f.server.http.Close() })
 	return f
@@ -211,7 +218,7 @@ type rawConnection struct {
 }
 
 func (f *fixture) openConnection() *rawConnection {
-	connection, err := net.Dial("tcp", f.address)
+	connection, err := f.dial(f.t.Context(), "tcp", f.address)
 	require.NoError(f.t, err)
 	require.NoError(f.t, connection.SetDeadline(time.Now().Add(testDeadline)))
 	f.t.Cleanup(func() { connection.Close() })

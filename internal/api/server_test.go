@@ -85,11 +85,12 @@ func TestStalledStoreTimesOut(t *testing.T) {
 }
 
 func TestSmallFileAndItsStepShareOneTimeout(t *testing.T) {
-	f := newTimeoutFixture(t)
-	f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
-	body := encodeMultipart(testPart{"request", newCreateJSON(computeHash("new"))}, testPart{content: "new"})
-	response := f.startServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders)
-	require.Equal(t, problem.ReasonTimeout, response.requireProblem(503, problem.Unavailable).Reason)
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
+		body := encodeMultipart(testPart{"request", newCreateJSON(computeHash("new"))}, testPart{content: "new"})
+		response := f.startPipeServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders)
+		require.Equal(t, problem.ReasonTimeout, response.requireProblem(503, problem.Unavailable).Reason)
+	})
 }
 
 func TestStalledBodyTimesOut(t *testing.T) {
@@ -127,32 +128,34 @@ func TestHTTP2(t *testing.T) {
 }
 
 func TestSlowUploadContinues(t *testing.T) {
-	f := newTimeoutFixture(t)
-	f.store.intercept = context.Context.Err
-	connection := f.startServer().openConnection()
-	connection.sendHeader("POST", "/v1/files", pauseCount)
-	for range pauseCount {
-		time.Sleep(shortPause)
-		connection.sendText("x")
-	}
-	connection.receiveResponse().requireStatus(201)
+	runWithFakeClock(t, func(_ *testing.T, f *fixture) {
+		f.store.intercept = context.Context.Err
+		connection := f.startPipeServer().openConnection()
+		connection.sendHeader("POST", "/v1/files", pauseCount)
+		for range pauseCount {
+			time.Sleep(shortPause)
+			connection.sendText("x")
+		}
+		connection.receiveResponse().requireStatus(201)
+	})
 }
 
 func TestSlowBulkSendContinuesUntilItStalls(t *testing.T) {
-	f := newTimeoutFixture(t)
-	f.options.Store = scriptedBulkStore{f.store, func(ctx context.Context, emit func([]service.RowResult) error) error {
-		for rowIndex := range pauseCount {
-			time.Sleep(shortPause)
-			if err := errors.Join(ctx.Err(), emit([]service.RowResult{{RowIndex: rowIndex}})); err != nil {
-				return err
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		f.options.Store = scriptedBulkStore{f.store, func(ctx context.Context, emit func([]service.RowResult) error) error {
+			for rowIndex := range pauseCount {
+				time.Sleep(shortPause)
+				if err := errors.Join(ctx.Err(), emit([]service.RowResult{{RowIndex: rowIndex}})); err != nil {
+					return err
+				}
 			}
-		}
-		return waitForCancellation(ctx)
-	}}
-	lines := f.startServer().sendRequest("POST", "/v1/bulk-sends", newBulkJSON(`{"parties":[{"id":"p1"}]}`, pauseCount+1), nil).decodeLines()
-	require.Len(t, lines, pauseCount+1)
-	require.Nil(t, lines[pauseCount-1].Error)
-	require.Equal(t, problem.ReasonTimeout, lines[pauseCount].Error.Reason)
+			return waitForCancellation(ctx)
+		}}
+		lines := f.startPipeServer().sendRequest("POST", "/v1/bulk-sends", newBulkJSON(`{"parties":[{"id":"p1"}]}`, pauseCount+1), nil).decodeLines()
+		require.Len(t, lines, pauseCount+1)
+		require.Nil(t, lines[pauseCount-1].Error)
+		require.Equal(t, problem.ReasonTimeout, lines[pauseCount].Error.Reason)
+	})
 }
 
 // downloadAfterPause stops reading for twice shortTimeout, with more data pending than socket buffers hold.

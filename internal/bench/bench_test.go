@@ -38,17 +38,31 @@ func formatText(t *testing.T, result *Result) string {
 }
 
 func TestMixAgainstCorrectStore(t *testing.T) {
+	// A stall of the process can end a run before an envelope has reached its later steps.
+	for duration := newTestMix().Duration; ; duration *= 2 {
+		missingClasses := requireCorrectMix(t, duration)
+		if len(missingClasses) == 0 {
+			return
+		}
+		require.Less(t, duration, 8*time.Second, "classes without an operation: %q", missingClasses)
+	}
+}
+
+func requireCorrectMix(t *testing.T, duration time.Duration) (missingClasses []string) {
 	store, mix := &fakeStore{}, newTestMix()
-	mix.Audit = true
-	result, err := RunMix(t.Context(), store.start(t), mix)
+	options := store.start(t)
+	mix.Audit, mix.Duration, options.SeriesInterval = true, duration, 2*duration
+	result, err := RunMix(t.Context(), options, mix)
 	require.NoError(t, err)
 	require.NoError(t, result.CheckVerdict(), formatText(t, result))
 
 	for _, class := range []string{classCreate, classView, classSign, classHotView, classUploadThenAction, classRead, classDownload} {
 		for _, site := range []string{"a", "b"} {
-			operation := findOperation(result.Operations, class, site)
-			require.NotNil(t, operation, "%s at %s", class, site)
-			require.Empty(t, operation.ErrorCounts)
+			if operation := findOperation(result.Operations, class, site); operation == nil {
+				missingClasses = append(missingClasses, class+" at "+site)
+			} else {
+				require.Empty(t, operation.ErrorCounts)
+			}
 		}
 	}
 	envelopeCount := 0
@@ -58,6 +72,7 @@ func TestMixAgainstCorrectStore(t *testing.T) {
 	}
 	require.EqualValues(t, 2*envelopeCount, result.Audit.RecordCount)
 	require.Equal(t, getTotal(t, result, totalAllActions).Count, result.Series[0].Actions.Count)
+	return missingClasses
 }
 
 func TestEachPlantedWrongAnswerIsDetected(t *testing.T) {

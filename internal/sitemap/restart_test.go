@@ -119,7 +119,15 @@ func TestLeadershipIsHandedOverAndReturns(t *testing.T) {
 	defer cancel()
 	require.NoError(t, site.nodes[1].manager.HandOverLeadership(ctx))
 	for id := range site.getRecord().iterateGroups() {
-		require.Contains(t, []ids.NodeID{2, 3}, site.nodes[1].host.GetGroup(id).GetLeader())
+		// A stall of the new leader causes another election.
+		site.waitUntil(func() error {
+			leader := site.nodes[1].host.GetGroup(id).GetLeader()
+			if leader == 0 {
+				return fmt.Errorf("group %d has no leader", id)
+			}
+			require.Contains(t, []ids.NodeID{2, 3}, leader)
+			return nil
+		})
 	}
 	site.crashNodes(1)
 	site.writeValue()

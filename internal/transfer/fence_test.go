@@ -14,6 +14,7 @@ func TestWritesThatFencedSiteDroppedEndWithTheFence(t *testing.T) {
 	fenced := pair.network.StartTransport(fencedID)
 	fenced.Handle(methodProbe, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
 	fenced.MarkRecoveryMethod(methodProbe)
+	pair.connectClient(t, fencedID)
 	fenced.SetIsolated(true)
 
 	write := testWrite

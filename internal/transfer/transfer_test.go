@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -36,7 +37,21 @@ func newTestPair(t *testing.T) testPair {
 	startLinks := func(node ids.NodeID) *Links {
 		return NewLinks(Options{Transport: network.StartTransport(node), IsUp: func(ids.NodeID) bool { return true }, ReportFailure: func(ids.NodeID) {}})
 	}
-	return testPair{network, startLinks(clientID), startLinks(serverID)}
+	pair := testPair{network, startLinks(clientID), startLinks(serverID)}
+	pair.connectClient(t, serverID)
+	return pair
+}
+
+// connectClient completes the handshakes with node, which a stall of the process can make time out.
+func (p testPair) connectClient(t *testing.T, node ids.NodeID) {
+	for channel := range transport.ChannelBulkWrite + transport.WriteLaneCount {
+		waitUntil(t, func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			_, err := p.client.options.Transport.Call(ctx, node, channel, 0) // No package handles method 0.
+			return errors.Is(err, transport.ErrNoHandler)
+		})
+	}
 }
 
 func waitUntil(t *testing.T, condition func() bool) {

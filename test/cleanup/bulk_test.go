@@ -191,11 +191,18 @@ func TestBulkSendRepeatedAfterSiteDeathMakesOneEnvelopePerRow(t *testing.T) {
 	}))
 	// The id of a duplicate depends on its origin's id epoch, so only a list finds it.
 	for _, site := range testcluster.Sites {
-		listedCount := 0
-		for _, err := range f.clients[site].IterateEnvelopes(t.Context(), client.ListQuery{Limit: 1000}) {
-			require.NoError(t, err)
-			listedCount++
-		}
+		var listedCount int
+		f.WaitUntil("the list is complete", func() error {
+			listedCount = 0
+			for _, err := range f.clients[site].IterateEnvelopes(t.Context(), client.ListQuery{Limit: 1000}) {
+				if errors.Is(err, client.ErrIncompleteList) {
+					return err
+				}
+				require.NoError(t, err)
+				listedCount++
+			}
+			return nil
+		})
 		require.Equal(t, len(request.Rows), listedCount, "envelopes listed at site %s", site)
 	}
 }

@@ -1,6 +1,8 @@
 package cleanup
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"testing"
 	"time"
@@ -8,15 +10,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (f *fixture) flipFirstByte(node string, file testFile) {
+// damageCopies searches again if a compaction has removed a pack since the search.
+func (f *fixture) damageCopies(node string, file testFile, damage func(path string, offset int64) error) {
 	f.t.Helper()
 	for path, offset := range f.findOnDisk(node, file) {
-		pack, err := os.OpenFile(path, os.O_WRONLY, 0)
+		err := damage(path, int64(offset))
+		if errors.Is(err, fs.ErrNotExist) {
+			f.damageCopies(node, file, damage)
+			return
+		}
 		require.NoError(f.t, err)
-		_, err = pack.WriteAt([]byte{^file.data[0]}, int64(offset))
-		require.NoError(f.t, err)
-		require.NoError(f.t, pack.Close())
 	}
+}
+
+func (f *fixture) flipFirstByte(node string, file testFile) {
+	f.t.Helper()
+	f.damageCopies(node, file, func(path string, offset int64) error {
+		pack, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		_, err = pack.WriteAt([]byte{^file.data[0]}, offset)
+		return errors.Join(err, pack.Close())
+	})
 }
 
 // TestScrubRepairsDamage sends no request for the damaged files, so only the scrub can find them.
@@ -36,12 +52,8 @@ func TestScrubRepairsDamage(t *testing.T) {
 	f.waitForCopies(true, files...)
 	t.Logf("bit rot was repaired after %s", time.Since(startTime))
 
-	for path := range f.findOnDisk("b1", onOneNode) {
-		require.NoError(t, os.Remove(path))
-	}
-	for path, offset := range f.findOnDisk("b2", onOneNode) {
-		require.NoError(t, os.Truncate(path, int64(offset)))
-	}
+	f.damageCopies("b1", onOneNode, func(path string, _ int64) error { return os.Remove(path) })
+	f.damageCopies("b2", onOneNode, os.Truncate)
 	startTime = time.Now()
 	f.waitForCopies(true, files...)
 	t.Logf("a missing and a truncated pack were repaired after %s", time.Since(startTime))

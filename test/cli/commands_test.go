@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -228,11 +229,23 @@ func testInvalidInput(t *testing.T, w *workspace) {
 	}
 }
 
+// waitForCompletion repeats a completion, which is empty if its read takes over 2 s.
+func (w *workspace) waitForCompletion(expected string, arguments ...string) {
+	w.t.Helper()
+	for deadline := time.Now().Add(testcluster.Timeout); ; {
+		output := w.runText(append([]string{"__complete"}, arguments...)...)
+		if strings.Contains(output, expected) {
+			return
+		}
+		require.True(w.t, time.Now().Before(deadline), "completion %q lacks %q", output, expected)
+	}
+}
+
 func testCompletion(t *testing.T, w *workspace) {
 	id := w.sendEnvelope("--seal-mode", "manual", "--title", "Completed title")
-	require.Contains(t, w.runText("__complete", "sign", id, ""), "p1\tada@example.com, pending\n")
+	w.waitForCompletion("p1\tada@example.com, pending\n", "sign", id, "")
 	w.runText("sign", id, "p1")
-	require.Contains(t, w.runText("__complete", "seal", ""), id+"\tCompleted title\n")
+	w.waitForCompletion(id+"\tCompleted title\n", "seal", "")
 	require.Contains(t, w.runText("__complete", "get", "--tenant", ""), "demo\nother\n")
 	require.Contains(t, w.runText("__complete", "list", "--status", ""), "awaiting_seal\n")
 	for _, shell := range []string{"bash", "zsh", "fish", "powershell"} {

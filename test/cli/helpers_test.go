@@ -11,10 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/test/testcluster"
 )
@@ -69,12 +71,18 @@ func (w *workspace) newCommand(arguments ...string) *exec.Cmd {
 // runCommand returns the standard output and the standard error of a command that must end with expectedStatus.
 func (w *workspace) runCommand(expectedStatus int, arguments ...string) (output, notes string) {
 	w.t.Helper()
-	var outputBuffer, notesBuffer strings.Builder
-	command := w.newCommand(arguments...)
-	command.Stdout, command.Stderr = &outputBuffer, &notesBuffer
-	err := command.Run()
-	require.Equal(w.t, expectedStatus, command.ProcessState.ExitCode(), "%q: %v\n%s", arguments, err, &notesBuffer)
-	return outputBuffer.String(), notesBuffer.String()
+	for deadline := time.Now().Add(testcluster.Timeout); ; {
+		var outputBuffer, notesBuffer strings.Builder
+		command := w.newCommand(arguments...)
+		command.Stdout, command.Stderr = &outputBuffer, &notesBuffer
+		err := command.Run()
+		// A list is incomplete while a home moves, or while a stall delays a lease.
+		if expectedStatus == 0 && arguments[0] == "list" && strings.Contains(notesBuffer.String(), client.ErrIncompleteList.Error()) && time.Now().Before(deadline) {
+			continue
+		}
+		require.Equal(w.t, expectedStatus, command.ProcessState.ExitCode(), "%q: %v\n%s", arguments, err, &notesBuffer)
+		return outputBuffer.String(), notesBuffer.String()
+	}
 }
 
 func (w *workspace) runText(arguments ...string) string {

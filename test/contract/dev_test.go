@@ -2,18 +2,22 @@ package contract_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/test/testcluster"
 )
 
 // findBasePort returns a port after which count ports are free. They lie below 16384, where some ephemeral ranges start.
 func findBasePort(t *testing.T, count int) int {
-	for basePort := 11000; basePort < 16000; basePort += 100 {
-		freeCount := 0
+	// The random order keeps concurrent runs apart, since the ports are free again during a restart.
+	for _, index := range rand.Perm(250) {
+		basePort, freeCount := 11000+20*index, 0
 		for offset := 1; offset <= count; offset++ {
 			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+offset)); err == nil {
 				require.NoError(t, listener.Close())
@@ -32,6 +36,7 @@ func findBasePort(t *testing.T, count int) int {
 func TestDev(t *testing.T) {
 	t.Parallel()
 	const nodesPerSite, roundTripTime, bandwidthMbit = 4, 100 * time.Millisecond, 16
+	testcluster.ReserveSlots(t, 1) // Another process could take the ports during this wait.
 	directory, basePort := t.TempDir(), findBasePort(t, 2*nodesPerSite)
 	flags := []string{"--nodes-per-site", strconv.Itoa(nodesPerSite), "--base-port", strconv.Itoa(basePort)}
 	c := startCluster(t, directory, append(flags, "--rtt", roundTripTime.String(), "--wan-bandwidth-mbit", strconv.Itoa(bandwidthMbit))...)

@@ -158,12 +158,16 @@ func TestFeedConsumerSeesEveryStepThroughSiteDeathAndReturn(t *testing.T) {
 	feed.followLoad(t, load, 60, f.a, f.b)
 	f.ApplyFaults("kill a")
 	feed.followLoad(t, load, 120, f.b)
+	// The envelopes of site b alone can reach a count of steps.
+	view := client.ActionRequest{Type: client.StepView, PartyID: "p1"}
+	applyAction(t, f.b, load.ids[0], view)
 	f.ApplyFaults("start a")
 	// The cursor is ahead of the returning site, which still has tentative steps to void.
 	feed.followLoad(t, load, 60, f.a, f.b)
 	f.WaitUntilHealthy()
 	f.WaitForStatus("b", "has given the homes back", func(status client.SiteStatus) bool { return status.ShardsTakenOver == 0 })
 	feed.followLoad(t, load, 60, f.b, f.a)
+	applyAction(t, f.a, load.ids[0], view)
 	load.stopLoad()
 	f.requireAllSteps(t, feed, load.ids)
 

@@ -35,6 +35,7 @@ type browser struct {
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(requireTool(t, "chromium", "chromium-browser", "google-chrome")), chromedp.DisableGPU,
+		chromedp.WSURLReadTimeout(testcluster.Timeout),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		// Chromium's sandbox does not work for root.

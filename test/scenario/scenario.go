@@ -55,7 +55,6 @@ func Start(t *testing.T, adjustments ...func(*testcluster.Options)) *Scenario {
 		adjust(&options)
 	}
 	s := &Scenario{Cluster: testcluster.Start(t, options), t: t, StopLoad: func() {}}
-	s.WaitUntilWitnessGrants()
 	var err error
 	s.Recorder, err = history.NewRecorder(t.Context(), s.File, options.FileGracePeriod)
 	require.NoError(t, err)

@@ -46,7 +46,8 @@ type Cluster struct {
 	operator *client.Client
 }
 
-// Start waits for a free slot and returns a cluster that is in sync. It is stopped and deleted when the test ends.
+// Start waits for a free slot and returns a cluster that is in sync and can hand a site off.
+// It is stopped and deleted when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	if options.Executable == "" {
@@ -67,6 +68,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.File, err = clusterfile.Read(running.GetFilePath())
 	require.NoError(t, err)
 	c.operator = c.NewClient().WithToken(c.File.OperatorToken)
+	c.WaitUntilWitnessGrants()
 	return c
 }
 
