@@ -4,6 +4,7 @@ package blob
 
 import (
 	"context"
+	"time"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
@@ -41,7 +42,7 @@ func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCond
 		r.quorum.sitePins.removeFile(key)
 		if err == nil && isDeleted[index] {
 			r.cleanup.collected.addKey(key)
-			r.addTombstone(key)
+			r.addTombstone(key, time.Time{})
 			continue
 		}
 		// The other replicas may have deleted a file that is in use again.

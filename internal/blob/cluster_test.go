@@ -95,6 +95,8 @@ type testCluster struct {
 	isPeerGone atomic.Bool
 	epoch      atomic.Uint64
 	lastSeed   atomic.Uint64
+	// storeID is the Options.StoreID of the nodes that start from now on.
+	storeID uint64
 }
 
 // clusterSlots bounds the clusters that run at once. Most tests wait for timers, so it exceeds the
@@ -171,7 +173,8 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
-		LossPath:     filepath.Join(c.getDirectory(node), "lost-files"),
+		LossPath:      filepath.Join(c.getDirectory(node), "lost-files"),
+		TombstonePath: filepath.Join(c.getDirectory(node), "deleted-files"), StoreID: c.storeID,
 		GetPeerNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite().GetPeer()] },
 		GetSiteNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite()] },
 		GetPlacement: func() *placement.Files {

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/placement"
+	"serafin.example/store/internal/problem"
 	"serafin.example/store/test/knownbug"
 )
 
@@ -48,9 +50,9 @@ func TestStartingNodeKeepsAFileThatTheOthersHaveCollected(t *testing.T) {
 func (c *testCluster) requireDeleted(file testFile, isExpected bool) {
 	c.waitUntil(func(t *assert.CollectT) {
 		for _, node := range c.nodes {
-			isDeleted, err := node.Downloader.MayBeDeleted(c.ctx, file.Key)
+			deletedKeys, err := node.Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
 			require.NoError(t, err)
-			require.Equal(t, isExpected, isDeleted, "node %s", node.self)
+			require.Equal(t, isExpected, len(deletedKeys) > 0, "node %s", node.self)
 		}
 	})
 }
@@ -117,14 +119,144 @@ func TestHandoffWithoutThePeerSiteKeepsTombstones(t *testing.T) {
 }
 
 func TestRevivedFileCountsAsDeletedAfterARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "K45")
+	t.Parallel()
 	c := newTestCluster(t, 3)
 	file, nodes := c.newFile(smallSize), c.siteNodes[ids.SiteA]
 	c.reviveDeletedFile(file, nodes[0])
-	c.stopNode(nodes[1])
+	for _, node := range nodes {
+		c.waitForAuthority()
+		c.stopNode(node)
+		c.startNode(node)
+	}
+	c.requireDeleted(file, true)
+}
+
+// waitForAdoption repeats the announcement, which repair makes only once and which fails if a node stalls.
+func (c *testCluster) waitForAdoption(file testFile, sender, holder ids.NodeID) {
+	c.waitUntil(func(t *assert.CollectT) {
+		if !c.nodes[holder].Local.tombstones.hasKey(file.Key) {
+			_, err := c.nodes[sender].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64, UploadedBefore: c.nodes[sender].packs.GetTime()})
+			require.NoError(t, err)
+			_, err = c.nodes[sender].Repairer.pullGroup(c.ctx, holder, file.Key.GetGroup())
+			require.NoError(t, err)
+		}
+		require.True(t, c.nodes[holder].Local.tombstones.hasKey(file.Key))
+	})
+}
+
+func TestRevivedFileCountsAsDeletedWithoutOneNodeThatDeletedIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	file, nodes := c.newFile(smallSize), c.siteNodes[ids.SiteA]
+	c.reviveDeletedFile(file, nodes[0])
+	c.waitForAdoption(file, nodes[1], nodes[0])
+	c.killNode(nodes[1])
+	c.requireDeleted(file, true)
+
+	c.uploadToOneSite(c.nodes[nodes[0]], file)
 	c.startNode(nodes[1])
 	c.waitForAuthority()
-	isDeleted, err := c.nodes[nodes[0]].Downloader.MayBeDeleted(c.ctx, file.Key)
+	c.requireDeleted(file, false)
+}
+
+func TestHolderOfALaterUploadAdoptsNoTombstone(t *testing.T) {
+	t.Parallel()
+	c, file, holder := startAfterDelete(t)
+	nodes := c.siteNodes[ids.SiteA]
+	requireNoAdoption := func(reason string) {
+		_, err := c.nodes[holder].Local.serveTombstoneAdoption(c.ctx, nodes[1], file.Key[:])
+		require.NoError(t, err)
+		require.False(t, c.nodes[holder].Local.tombstones.hasKey(file.Key), reason)
+	}
+	c.putAgedCopies(file, 0, holder)
+	requireNoAdoption("the upload may be about to reach a second node")
+
+	c.killNode(nodes[2])
+	c.uploadToOneSite(c.nodes[holder], file)
+	c.stopNode(holder)
+	c.startNode(holder)
+	c.startNode(nodes[2])
+	requireNoAdoption("a second node has the upload")
+	c.killNode(nodes[1])
+	requireNoAdoption("the second node with the upload is down")
+}
+
+func TestStartDropsAnObsoleteTombstone(t *testing.T) {
+	for name, endTombstone := range map[string]func(c *testCluster, node *testNode, file testFile, table []byte){
+		"upload": func(c *testCluster, node *testNode, file testFile, _ []byte) {
+			results := make(chan error, 1)
+			sent, _ := node.getStamp()
+			node.Local.putLocal(file.Key, file.data, sent, func(_ bool, err error) { results <- err })
+			require.NoError(c.tb, <-results)
+		},
+		"renewal with an earlier time": func(c *testCluster, node *testNode, file testFile, _ []byte) {
+			require.NoError(c.tb, node.Local.renewFiles([]*ListedFile{{Key: file.Key[:], AgeMilliseconds: oldUploadAge.Milliseconds()}}))
+		},
+		"rolled-back disk": func(c *testCluster, _ *testNode, _ testFile, _ []byte) { c.storeID++ },
+		"flipped bit":      func(_ *testCluster, _ *testNode, _ testFile, table []byte) { table[len(table)-1] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 3)
+			file, node := c.newFile(smallSize), c.siteNodes[ids.SiteA][1]
+			c.reviveDeletedFile(file, c.siteNodes[ids.SiteA][0])
+			c.waitForAuthority()
+			path := c.nodes[node].options.TombstonePath
+			c.stopNode(node)
+			table, err := os.ReadFile(path)
+			require.NoError(t, err)
+			c.startNode(node)
+			require.True(t, c.nodes[node].Local.tombstones.hasKey(file.Key))
+
+			endTombstone(c, c.nodes[node], file, table)
+			c.stopNode(node)
+			require.NoError(t, os.WriteFile(path, table, 0o600)) // as after a crash before the save
+			c.startNode(node)
+			require.False(t, c.nodes[node].Local.tombstones.hasKey(file.Key))
+		})
+	}
+}
+
+func TestRevivedFileIsUnavailableIfItsHolderReturnsWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
+	c, file, holder := startAfterDelete(t)
+	c.killWithCopy(holder, file)
+	c.killNode(c.siteNodes[ids.SiteA][1])
+	c.startNode(holder)
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, node := range c.nodes {
+			deletedKeys, err := node.Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
+			require.NotEmpty(t, deletedKeys, "node %s", node.self)
+			require.True(t, problem.HasCode(err, problem.Unavailable), "node %s has error %v", node.self, err)
+		}
+	})
+
+	c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
+	c.requireDeleted(file, false)
+}
+
+func TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "K45")
+	c, file, holder := startAfterDelete(t)
+	c.killWithCopy(holder, file)
+	c.wipeNode(c.siteNodes[ids.SiteA][1])
+	c.putCopies(file, c.siteNodes[ids.SiteA][1]) // as if its repair were the first
+	c.startNode(holder)
+	c.waitForReplicas(ids.SiteA, file)
+	deletedKeys, err := c.nodes[holder].Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
 	require.NoError(t, err)
-	require.True(t, isDeleted)
+	require.NotEmpty(t, deletedKeys)
+}
+
+func TestMoveKeepsTheTombstonesOfARevivedFile(t *testing.T) {
+	c, oldNodes, newNodes := startSmallSite(t)
+	c.isPeerGone.Store(false)
+	file := c.newFile(smallSize)
+	c.reviveDeletedFile(file, oldNodes[1])
+	c.waitForAdoption(file, oldNodes[2], oldNodes[1])
+	c.announceMove([]ids.NodeID{oldNodes[1], oldNodes[2], newNodes[0]})
+	c.advanceMove()
+	c.advanceMove()
+	c.waitForReplicas(ids.SiteA, file)
+	c.requireDeleted(file, true)
 }

@@ -35,6 +35,8 @@ const (
 	answerOtherPlacement answer = -4
 	// answerDeleted is answerAbsent from a node with a tombstone, which may still hold a copy. Only modeUndeleted gets it.
 	answerDeleted answer = -5
+	// answerMaybeDeleted is from a site with a tombstone, where only nodes without an answer could complete a write quorum.
+	answerMaybeDeleted answer = -6
 )
 
 func (a answer) isHeld() bool { return a >= 0 }

@@ -24,7 +24,9 @@ type LocalReplica struct {
 	arrivals arrivalTable
 	// localPins holds the files that were recently confirmed as durable and pinned on this node.
 	localPins  recentTable
-	tombstones collectedSet
+	tombstones *tombstoneTable
+	// startTime is the clock of the pack store when the Service was created.
+	startTime time.Time
 }
 
 // putLocal stores and pins a small file. It does not block, and done must not block.
@@ -47,6 +49,8 @@ func (r *LocalReplica) recordArrival(key ids.FileKey, sent stamp) error {
 	r.localPins.addFile(ids.FileInfo{Key: key, Size: info.Size}, sent.epoch)
 	if sent.placementVersion != repairPlacementVersion {
 		r.tombstones.removeKey(key)
+	} else {
+		r.tombstones.updateKey(key, info.UploadTime)
 	}
 	r.cleanup.collected.removeKey(key)
 	r.arrivals.notifyWaiters(key)

@@ -47,6 +47,10 @@ type Options struct {
 	SpoolDirectory string
 	// LossPath is the file that lists the files of which neither site has a copy.
 	LossPath string
+	// TombstonePath is the file that lists the recently deleted files.
+	TombstonePath string
+	// StoreID changes when the disk is found to be empty or rolled back.
+	StoreID uint64
 	// GetPeerNodes returns the members of the peer site in ascending order.
 	GetPeerNodes func() []ids.NodeID
 	// GetSiteNodes returns the members of this site, whether or not a file group lists them.
@@ -100,7 +104,7 @@ func connectComponents(shared *environment) *Service {
 		Backlog: new(BacklogFetcher), Repairer: new(Repairer), Uploader: new(Uploader), Downloader: new(Downloader),
 		Resolver: new(Resolver), Losses: new(LossTracker), server: new(requestServer),
 	}
-	*s.Local = LocalReplica{environment: shared, quorum: s.Quorum}
+	*s.Local = LocalReplica{environment: shared, quorum: s.Quorum, tombstones: newTombstoneTable(), startTime: shared.options.Packs.GetTime()}
 	*s.selector = NodeSelector{environment: shared}
 	*s.Quorum = QuorumClient{environment: shared, local: s.Local, selector: s.selector, downloader: s.Downloader}
 	*s.Peer = PeerReplicator{
@@ -144,6 +148,7 @@ func New(options Options) (*Service, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.cleanup.lostFiles.added = make(chan struct{}, 1)
 	s.cleanup.losses.loadLosses(options.LossPath)
+	s.Local.loadTombstones()
 	s.Coverage, s.Doubts = newCoverage(s), &Doubts{service: s}
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
 	options.Packs.SetPutGuard(s.Local.readGuarded)
@@ -159,9 +164,11 @@ func New(options Options) (*Service, error) {
 	s.handleInTask(methodExchangeLosses, transport.ScopeCluster, s.Doubts.serveExchange)
 	s.handleInTask(methodRelayPush, transport.ScopeSite, pushRelay{s.Peer}.servePush)
 	s.handleInTask(methodRenew, transport.ScopeSite, s.Local.serveRenewal)
+	s.handleInTask(methodAdoptTombstones, transport.ScopeSite, s.Local.serveTombstoneAdoption)
 	s.Repairer.registerRepairHandlers()
 	s.Coverage.registerRelayHandlers()
-	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves), s.startTask(s.Doubts.runPulls))
+	return s, errors.Join(s.startCleanup(), s.startTask(s.runProbes), s.startTask(s.Repairer.runRepair), s.startTask(s.Repairer.runMoves),
+		s.startTask(s.Doubts.runPulls), s.startTask(s.Local.runTombstoneSaves))
 }
 
 // Close stops all background work and waits for it. The pack store may be closed afterwards.

@@ -1,7 +1,7 @@
 package blob
 
 // A node that has missed a delete brings its copy back, and repair spreads it. Such copies stay until cleanup finds
-// them, because a merge may need them, but downloads ignore them. A node keeps a tombstone in memory for each recent
+// them, because a merge may need them, but requests ignore them. A node keeps a tombstone for each recent
 // delete, until a write that counts for a quorum or a renewal shows that the file is in use again.
 
 import (
@@ -18,18 +18,12 @@ import (
 // repairPlacementVersion stamps a copy that counts for no quorum, and so is valid under any placement.
 const repairPlacementVersion = math.MaxUint64
 
-// addTombstone follows a delete, and yields to an upload that has arrived since.
-func (r *LocalReplica) addTombstone(key ids.FileKey) {
-	r.tombstones.addKey(key)
-	if _, err := r.options.Packs.Stat(key); err == nil {
-		r.tombstones.removeKey(key)
-	}
-}
-
-// getDeletionAnswer takes the answers to modeUndeleted. It is answerUnknown if a write quorum may hold a later upload.
+// getDeletionAnswer takes the answers to modeUndeleted. It is answerDeleted or answerAbsent only if no write quorum can hold a later upload.
 func (c *answerCounts) getDeletionAnswer() answer {
-	switch {
-	case c.listLength == 0, !c.isAbsent() && c.listLength-c.absentCount >= getWriteQuorum(c.listLength):
+	switch mayHoldUpload := !c.isAbsent() && c.listLength-c.absentCount >= getWriteQuorum(c.listLength); {
+	case mayHoldUpload && c.deletedCount > 0 && !c.isDurable():
+		return answerMaybeDeleted
+	case mayHoldUpload, c.listLength == 0:
 		return answerUnknown
 	case c.deletedCount > 0:
 		return answerDeleted
@@ -59,22 +53,33 @@ func (p *PeerReplicator) fetchDeletionAnswers(ctx context.Context, keys []ids.Fi
 	return answers, err
 }
 
-// MayBeDeleted reports whether cleanup has deleted the file and neither site has stored it since, other than by repair.
-// With an error, it is true if only the peer site's answer is missing for that.
-func (d *Downloader) MayBeDeleted(ctx context.Context, key ids.FileKey) (bool, error) {
-	locations, err := d.quorum.findTombstones(ctx, []ids.FileKey{key})
-	if err != nil {
-		return false, err
+// FindDeletedFiles returns those of keys that cleanup has deleted and neither site has stored since, other than by repair.
+// With an error, it includes those for which the answer of the peer site or of a node is missing.
+func (d *Downloader) FindDeletedFiles(ctx context.Context, keys []ids.FileKey) (deletedKeys []ids.FileKey, err error) {
+	locations, err := d.quorum.findTombstones(ctx, keys)
+	var candidateKeys []ids.FileKey
+	var ownAnswers []answer
+	for index := range locations {
+		if own := locations[index].getDeletionAnswer(); own != answerUnknown {
+			candidateKeys, ownAnswers = append(candidateKeys, keys[index]), append(ownAnswers, own)
+		}
 	}
-	own := locations[0].getDeletionAnswer()
-	if own == answerUnknown {
-		return false, nil
+	if len(candidateKeys) == 0 {
+		return nil, err
 	}
-	answers, err := d.peer.fetchDeletionAnswers(ctx, []ids.FileKey{key})
-	if err != nil {
-		return own == answerDeleted, err
+	peerAnswers, peerErr := d.peer.fetchDeletionAnswers(ctx, candidateKeys)
+	for index, own := range ownAnswers {
+		switch {
+		case peerErr != nil && own == answerDeleted:
+			err = peerErr
+		case peerErr != nil, peerAnswers[index] == answerUnknown, own == answerAbsent && peerAnswers[index] == answerAbsent:
+			continue
+		case !isDeletedAtBothSites(own, peerAnswers[index]):
+			err = newNoAnswerError(candidateKeys[index])
+		}
+		deletedKeys = append(deletedKeys, candidateKeys[index])
 	}
-	return isDeletedAtBothSites(own, answers[0]), nil
+	return deletedKeys, err
 }
 
 // deletionState classifies a surplus copy. It is 0 if this site has no tombstone of the file.
@@ -102,7 +107,7 @@ func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (
 	if len(keys) > 0 {
 		answers, peerErr := r.peer.fetchDeletionAnswers(ctx, keys)
 		for index, key := range keys {
-			if peerErr != nil || isDeletedAtBothSites(answerDeleted, answers[index]) {
+			if peerErr != nil || answers[index] != answerUnknown {
 				states[key] = deletionEffective
 			}
 		}

@@ -23,7 +23,9 @@ func (r *LocalReplica) renewFiles(files []*ListedFile) error {
 			return fmt.Errorf("key %d of a renewal has %d bytes, expected %d", index, len(file.Key), ids.FileKeyLength)
 		}
 		copies[index] = pack.Copy{Key: ids.FileKey(file.Key), Info: pack.Info{UploadTime: now.Add(-max(file.getAge(), 0))}}
-		r.tombstones.removeKey(copies[index].Key)
+		if r.tombstones.removeKey(copies[index].Key) {
+			copies[index].UploadTime = now // Only a change of the time invalidates the stored tombstone.
+		}
 	}
 	return r.options.Packs.RenewFiles(copies)
 }
@@ -80,10 +82,25 @@ func (r *Repairer) pullUploadTimes(ctx context.Context, pass copyPass, source id
 			return err
 		}
 		files := differences[0].Files
-		if err := r.local.renewFiles(files); err != nil {
+		if err := r.renewUndeletedFiles(ctx, files); err != nil {
 			return err
 		}
 		hasMore = len(files) == comparisonPageSize && keys.skipThrough(ids.FileKey(files[len(files)-1].Key))
 	}
 	return nil
+}
+
+// renewUndeletedFiles is renewFiles, but keeps the tombstones that no later upload has superseded.
+func (r *Repairer) renewUndeletedFiles(ctx context.Context, files []*ListedFile) error {
+	var deleted []ids.FileInfo
+	for _, key := range getListedKeys(files) {
+		if r.local.tombstones.hasKey(key) {
+			deleted = append(deleted, ids.FileInfo{Key: key})
+		}
+	}
+	states, err := r.findRevivedFiles(ctx, deleted)
+	if err != nil {
+		return err
+	}
+	return r.local.renewFiles(slices.DeleteFunc(slices.Clone(files), func(file *ListedFile) bool { return states[ids.FileKey(file.Key)] == deletionEffective }))
 }

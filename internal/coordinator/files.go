@@ -144,11 +144,8 @@ func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.Fi
 		return nil, 0, err
 	}
 	ctx, lookups := c.prepareReferenceLookups(ctx)
-	if mayBeDeleted, peerErr := c.options.Files.Downloader.MayBeDeleted(ctx, key); mayBeDeleted {
-		// A merge may have restored a step that lists the file.
-		if isReferenced, err := lookups.startLookup(key).waitForResult(ctx); !isReferenced {
-			return nil, 0, cmp.Or(err, peerErr, blob.NewNotFoundError(key))
-		}
+	if index, err := c.findDeletedFile(ctx, lookups, []ids.FileKey{key}); index >= 0 {
+		return nil, 0, cmp.Or(err, blob.NewNotFoundError(key))
 	}
 	reader, size, err := c.options.Files.Downloader.Open(ctx, key)
 	if !problem.HasCode(err, problem.NotFound) {
@@ -161,6 +158,19 @@ func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.Fi
 		err = &service.LostFilesError{Files: []ids.FileInfo{{Key: key}}}
 	}
 	return reader, size, err
+}
+
+// findDeletedFile returns the index of a file that cleanup has deleted, even if a node has brought a copy back, or -1.
+// With an error, the deletion of that file cannot be confirmed.
+func (c *Coordinator) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
+	deletedKeys, peerErr := c.options.Files.Downloader.FindDeletedFiles(ctx, keys)
+	for _, key := range deletedKeys {
+		// A merge may have restored a step that lists the file.
+		if isReferenced, err := lookups.startLookup(key).waitForResult(ctx); !isReferenced {
+			return slices.Index(keys, key), cmp.Or(err, peerErr)
+		}
+	}
+	return -1, nil
 }
 
 // prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
@@ -192,6 +202,11 @@ func (c *Coordinator) checkAbsentFile(ctx context.Context, lookups *referenceLoo
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
 func (c *Coordinator) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	ctx, lookups := c.prepareReferenceLookups(ctx)
+	if index, err := c.findDeletedFile(ctx, lookups, keys); index >= 0 {
+		sizes := make([]int64, len(keys))
+		sizes[index] = blob.UnknownSize
+		return sizes, err
+	}
 	for {
 		sizes, err := c.options.Files.Resolver.Resolve(ctx, keys)
 		index := slices.Index(sizes, blob.UnknownSize)

@@ -279,7 +279,7 @@ func (n *node) startServices() (err error) {
 	n.files, err = blob.New(blob.Options{
 		Transport: n.transport, Packs: n.packs, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetPeerNodes: n.getPeerNodes,
 		GetSiteNodes: func() []ids.NodeID { return n.siteMap.GetMap().GetNodes() },
-		LossPath:     filepath.Join(n.dataDirectory, "lost-files"),
+		LossPath:     filepath.Join(n.dataDirectory, "lost-files"), TombstonePath: filepath.Join(n.dataDirectory, "deleted-files"), StoreID: n.raft.GetDiskState().StoreID,
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
 		GetStrayGroups: func(node ids.NodeID) []byte { return n.siteMap.GetMap().GetStrayGroups(node) }, RecordStrayGroups: n.siteMap.RecordStrayGroups,
 		HasUncopiedFiles: func() bool { return n.siteMap.GetMap().HasUncopiedFiles() },

@@ -76,3 +76,32 @@ func TestNodeThatMissedADeleteDoesNotServeTheFile(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(node, f.NewDownload(document)).Status, node)
 	}
 }
+
+func TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = 5*time.Second, time.Second
+	})
+	document := history.NewFile(1<<20 + 1) // A delete removes its bytes at once.
+	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	f.signEnvelopes("a", []string{id}, signerIDs...)
+	for _, node := range allNodeNames {
+		f.WaitForCopy(node, document, func() {})
+	}
+	f.InjectFaults("kill a2")
+	f.WaitForSuccess("a", f.NewPurge(id))
+	f.WaitUntil("only a2 has a copy", func() error {
+		for _, node := range allNodeNames {
+			if node != "a2" && len(f.FindCopies(node, document)) > 0 {
+				return fmt.Errorf("node %s has a copy", node)
+			}
+		}
+		return nil
+	})
+
+	f.InjectFaults("stop a1", "stop a3", "start a")
+	f.WaitUntilHealthy()
+	for _, node := range allNodeNames {
+		require.Equal(t, http.StatusUnprocessableEntity, f.WaitForAnswer(node, f.newCreateByHash(document)).Status, node)
+		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(node, f.NewDownload(document)).Status, node)
+	}
+}
