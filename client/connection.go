@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// minBusySegmentCount exceeds the segments that probes alone cause between two checks of a watchdog.
+const minBusySegmentCount = 8
+
 // connectionObserver follows the connection of one attempt.
 type connectionObserver struct {
 	isRequested atomic.Bool
@@ -24,6 +27,8 @@ type tcpSample struct {
 	segmentCount uint32
 	// idleDuration is the time since the last packet from the other end.
 	idleDuration, roundTripTime time.Duration
+	// isShared is true for HTTP/2, whose segments may belong to other requests.
+	isShared bool
 }
 
 func (o *connectionObserver) newTrace() *httptrace.ClientTrace {
@@ -44,7 +49,8 @@ func (o *connectionObserver) mayHaveSentRequest() bool {
 	return !o.isRequested.Load() || o.connection.Load() != nil
 }
 
-// readProgress reports whether data has arrived at either end since its last call. It is not safe for concurrent use.
+// readProgress reports whether data has arrived at either end since its last call, on a shared connection more than that of probes.
+// It is not safe for concurrent use.
 func (o *connectionObserver) readProgress() (sample tcpSample, hasMoved bool) {
 	stored := o.connection.Load()
 	if stored == nil {
@@ -57,6 +63,7 @@ func (o *connectionObserver) readProgress() (sample tcpSample, hasMoved bool) {
 	if tcp, ok := connection.(*net.TCPConn); ok {
 		sample = readTCPSample(tcp)
 	}
-	hasMoved, o.segmentCount = !isShared && sample.segmentCount > o.segmentCount, sample.segmentCount
+	hasMoved = sample.segmentCount > o.segmentCount && (!isShared || sample.segmentCount-o.segmentCount >= minBusySegmentCount)
+	sample.isShared, o.segmentCount = isShared, sample.segmentCount
 	return sample, hasMoved
 }

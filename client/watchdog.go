@@ -41,6 +41,8 @@ type watchdog struct {
 	cancel                context.CancelCauseFunc
 	progressTime          timestamp
 	connection            connectionObserver
+	// sharedProgressTime is when the connection last moved bytes of any request. A probe waits behind those.
+	sharedProgressTime timestamp
 
 	mutex sync.Mutex
 	timer *time.Timer // nil once stopped
@@ -49,6 +51,7 @@ type watchdog struct {
 func startWatchdog(target *node, minStall, idleTimeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
 	w := &watchdog{node: target, minStall: minStall, idleTimeout: idleTimeout, cancel: cancel}
 	w.progressTime.setToNow()
+	w.sharedProgressTime.setToNow()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(stallInterval, w.checkProgress)
@@ -59,8 +62,12 @@ func startWatchdog(target *node, minStall, idleTimeout time.Duration, cancel con
 // It returns the connection's round-trip time, or 0.
 func (w *watchdog) observeConnection() time.Duration {
 	sample, hasMoved := w.connection.readProgress()
-	if hasMoved && sample.idleDuration < w.progressTime.getAge() {
-		w.progressTime.setAge(sample.idleDuration)
+	progressTime := &w.progressTime
+	if sample.isShared {
+		progressTime = &w.sharedProgressTime
+	}
+	if hasMoved && sample.idleDuration < progressTime.getAge() {
+		progressTime.setAge(sample.idleDuration)
 	}
 	return sample.roundTripTime
 }
@@ -73,7 +80,7 @@ func (w *watchdog) checkProgress() {
 	}
 	minStall := max(w.minStall, probeLatencyFactor*w.observeConnection())
 	stall := w.progressTime.getAge()
-	silence := min(stall, w.node.responseTime.getAge())
+	silence := min(stall, w.node.responseTime.getAge(), w.sharedProgressTime.getAge())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
