@@ -354,3 +354,19 @@ func TestNegatedRoleWordNeedsAnExplicitRole(t *testing.T) {
 	rows := parseRows(t, "Email,Non-EU Approver::Email\na@example.com,b@example.com", Options{})
 	require.Equal(t, client.RoleApprover, rows[0].Parties[1].Role)
 }
+
+func TestAddressThatMayBeAPartysIsNotSilentlyMetadata(t *testing.T) {
+	const row = "\nada@example.com,other@example.com"
+	for _, header := range []string{
+		"Email ID,Manager Email", "Mail,ManagerEmail", "Email (Work),Emergency Contact Email", "Courriel,Contact 1 Email",
+		"Landlord::Courriel,Tenant::Email", "Signer 2 Email (optional),Signer 1 Email", "CC Mail,Email",
+	} {
+		_, err := Parse(strings.NewReader(header+row), Options{})
+		require.ErrorContains(t, err, "may be the address of a party", header)
+		rows := parseRows(t, header+row, Options{RenamedColumns: map[string]string{"A": "metadata:address"}})
+		require.Equal(t, map[string]string{"address": "ada@example.com"}, rows[0].Metadata, header)
+	}
+	for _, text := range []string{"Manager,Email" + row, "Manager,Recipient Email" + row, "Manager,Tenant::Email" + row, "Login,Work Email\nAda@example.com,ada@example.com"} {
+		require.Len(t, parseRows(t, text, Options{})[0].Metadata, 1, text)
+	}
+}

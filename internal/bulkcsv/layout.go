@@ -74,6 +74,19 @@ func (l *layout) nameParties() {
 	}
 }
 
+// mayHoldPartyAddress is true for a column that is metadata by default, if its header names a party, or if the
+// only email column may be a third person's, as "Manager Email" is.
+func (l *layout) mayHoldPartyAddress(column *Column) bool {
+	if column.Field != fieldMetadata || column.separatedKey == "" {
+		return false
+	}
+	firstWord, _, _ := strings.Cut(column.separatedKey, "_")
+	return strings.Contains(column.Header, "::") || partyPrefixPattern.MatchString(firstWord) || slices.ContainsFunc(l.emailIndexes, func(index int) bool {
+		email := &l.columns[index]
+		return email.prefix != "" && !email.isPartyCertain && !partyPrefixPattern.MatchString(email.prefix)
+	})
+}
+
 // sortNumberedParties puts recipient_1 before recipient_2, wherever their columns are. Other parties keep their order.
 func (l *layout) sortNumberedParties() {
 	numbers, stems, indexesByStem := map[int]int{}, map[int]string{}, map[string][]int{}

@@ -93,12 +93,28 @@ func (p *rowParser) parseRow(record record) Row {
 		}
 	}
 	p.addParties(&row, parties)
+	p.checkMetadataAddresses(&row, record.cells)
 	if len(p.errors) == previousErrorCount {
 		if err := p.completeRow(&row); err != nil {
 			p.addRowError(row.Number, err)
 		}
 	}
 	return row
+}
+
+// checkMetadataAddresses refuses an address that no party has, in a column that may have been meant as a party's.
+func (p *rowParser) checkMetadataAddresses(row *Row, cells []string) {
+	for index, cell := range cells {
+		column := &p.layout.columns[index]
+		if !strings.Contains(cell, "@") || !p.layout.mayHoldPartyAddress(column) {
+			continue
+		}
+		_, address, err := inputfield.ParseAddress(cell)
+		if err == nil && !slices.ContainsFunc(row.Parties, func(party client.Party) bool { return strings.EqualFold(party.Email, address) }) {
+			p.addCellError(row.Number, column, fmt.Errorf("%.80q may be the address of a party; pass --column %[2]s=email or %[2]s=PARTY::email for a party, "+
+				"--column %[2]s=metadata:%[3]s for plain data, or --ignore-column %[2]s", cell, column.Letter, column.MetadataKey))
+		}
+	}
 }
 
 func newEnclosedRowError(cell string) error {
