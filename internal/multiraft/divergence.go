@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -25,8 +26,28 @@ func (g *Group) admitLeaderMessage(from uint64, message *WireMessage) bool {
 		g.verification.comparedTerm = message.Term
 		return true
 	}
-	g.sendQuery(from, g.log.hardState.Commit, g.log.lastIndex)
+	g.sendQuery(from, g.log.hardState.Commit, g.findComparedPosition().index)
 	return false
+}
+
+// findComparedPosition returns the end of the log without the uncommitted empty entries of new leaders, which hold nothing to merge.
+func (g *Group) findComparedPosition() logPosition {
+	index := g.log.lastIndex
+	for ; index > g.log.hardState.Commit; index-- {
+		entries, err := g.log.Entries(index, index+1, math.MaxUint64)
+		if err != nil || len(entries[0].GetData()) > 0 {
+			break
+		}
+	}
+	return g.getLogPosition(index)
+}
+
+func (g *Group) getLogPosition(index uint64) logPosition {
+	term, err := g.log.Term(index)
+	if err != nil {
+		g.fail(fmt.Errorf("read the term of entry %d: %w", index, err))
+	}
+	return logPosition{term, index}
 }
 
 // needsComparison goes by the applied entries, because a replica that led only briefly has an uncommitted one of the new epoch.
@@ -39,18 +60,14 @@ func (g *Group) compareWithLeader(answer *ReplicaAnswer) {
 	if !answer.IsLeader || !g.needsComparison(answer.Term) {
 		return
 	}
-	committedIndex := g.log.hardState.Commit
-	committedTerm, err := g.log.Term(committedIndex)
-	if err != nil {
-		g.fail(fmt.Errorf("read the term of the commit index %d: %w", committedIndex, err))
-	}
-	switch comparePrefix(logPosition{committedTerm, committedIndex}, logPosition{g.log.lastTerm, g.log.lastIndex}, answer) {
+	committed, last := g.getLogPosition(g.log.hardState.Commit), g.findComparedPosition()
+	switch comparePrefix(committed, last, answer) {
 	case prefixRefuted:
-		g.stopForQuarantine(fmt.Sprintf("the leader of term %d lacks the committed entry %d", answer.Term, committedIndex))
+		g.stopForQuarantine(fmt.Sprintf("the leader of term %d lacks the committed entry %d", answer.Term, committed.index))
 		return
 	case prefixUnproven:
 		g.commitWrites()
-		reason := fmt.Sprintf("the leader of term %d may lack entry %d", answer.Term, g.log.lastIndex)
+		reason := fmt.Sprintf("the leader of term %d may lack entry %d", answer.Term, last.index)
 		if err := errors.Join(g.host.writer.waitForWrites(), g.host.options.CopyToQuarantine(g.id, reason)); err != nil {
 			g.fail(err)
 		}

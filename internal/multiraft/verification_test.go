@@ -245,3 +245,38 @@ func TestOldDiskDoesNotApplyItsUncommittedEntries(t *testing.T) {
 	waitUntil(t, "the replica is verified", c.getGroup(node1, 0).IsVerified)
 	c.waitForReplicas(0, threeNodes...)
 }
+
+// Each replica draws its own restart epoch, so the first leader after a cold start is often deposed at once.
+func TestEmptyEntryOfADeposedLeaderIsNotQuarantined(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForReplicas(0, threeNodes...)
+	c.setFilter(func(_, _ ids.NodeID, message *WireMessage) bool { return message.getRaftType() != raftpb.MsgApp })
+	disks := map[ids.NodeID]*vfs.MemFS{}
+	stopAllNodes := func() {
+		for _, node := range threeNodes {
+			require.NoError(t, c.getProcess(node).host.writer.waitForWrites())
+			disks[node] = c.stopNode(node)
+		}
+	}
+	stopAllNodes()
+	for _, node := range threeNodes {
+		c.startNode(node, disks[node])
+	}
+	var deposed ids.NodeID
+	waitUntil(t, "a replica is elected", func() bool {
+		deposed = c.getGroup(node1, 0).GetLeader()
+		return deposed != 0
+	})
+	stopAllNodes()
+
+	c.setFilter(nil)
+	others := slices.DeleteFunc(slices.Clone(threeNodes), func(node ids.NodeID) bool { return node == deposed })
+	for _, node := range others {
+		c.startNode(node, disks[node])
+	}
+	c.waiveMissingVoters(others...)
+	c.commitCommands(0, 1)
+	c.startNode(deposed, disks[deposed])
+	c.waitForReplicas(0, threeNodes...)
+	require.Zero(t, c.getProcess(deposed).quarantinedCopyCount.Load())
+}
