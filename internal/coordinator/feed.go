@@ -93,8 +93,9 @@ func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (
 	}
 	if endFanOut(); err == nil && !hasEvents && key.isLongPoll {
 		shared.emptyPage = read.buildPage(key.limit)
+		shared.hasMore.Store(shared.emptyPage.HasMore)
 		close(shared.waiting)
-		err = read.waitForEvents(ctx)
+		err = read.waitForEvents(ctx, &shared.hasMore)
 	}
 	if err != nil {
 		return service.FeedPage{}, err
@@ -202,9 +203,12 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 }
 
 // waitForEvents returns when a shard has events. It fails once a shard has failed its reads for about operationTimeout.
-func (r *feedRead) waitForEvents(ctx context.Context) error {
+// Meanwhile it keeps hasMore at the value for an empty page.
+func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) error {
 	defer r.feedWatches.removeReader(r)
-	for id := range r.pages {
+	hasMoreByShard := make([]bool, len(r.pages))
+	for id, page := range r.pages {
+		hasMoreByShard[id] = mayOmitEvents(page)
 		r.feedWatches.addReader(ctx, r, ids.Shard(id))
 	}
 	ticker := time.NewTicker(progressInterval)
@@ -215,6 +219,10 @@ func (r *feedRead) waitForEvents(ctx context.Context) error {
 		select {
 		case result := <-r.results:
 			r.pages[result.shard] = result.page
+			if !result.callTime.IsZero() {
+				hasMoreByShard[result.shard] = mayOmitEvents(result.page)
+				hasMore.Store(slices.Contains(hasMoreByShard, true))
+			}
 			failureTime := &failureTimes[result.shard]
 			if *failureTime = cmp.Or(*failureTime, result.callTime); result.page != nil {
 				*failureTime = time.Time{}
@@ -242,14 +250,16 @@ func (r *feedRead) waitForEvents(ctx context.Context) error {
 	}
 }
 
+// mayOmitEvents takes nil for a shard that has not answered in time.
+func mayOmitEvents(page *shard.FeedPage) bool { return page == nil || page.HasMore || page.IsBlocked }
+
 // mergeFeedPages takes up to limit events and advances cursor over them. It keeps each shard's order
 // and otherwise takes the oldest event first, so that no shard starves.
 func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) service.FeedPage {
 	merged := service.FeedPage{Events: []service.Event{}}
 	remaining := make([][]*shard.FeedEvent, len(pages))
 	for id, page := range pages {
-		// A shard without a page has not answered in time.
-		remaining[id], merged.HasMore = page.GetEvents(), merged.HasMore || page == nil || page.HasMore || page.IsBlocked
+		remaining[id], merged.HasMore = page.GetEvents(), merged.HasMore || mayOmitEvents(page)
 		cursor.startPage(id, page)
 	}
 	for size := 0; ; {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/ids"
@@ -26,6 +27,8 @@ type sharedFeedRead struct {
 	// waiting is closed, with emptyPage set, when a long poll has found no event at any shard.
 	waiting   chan struct{}
 	emptyPage service.FeedPage
+	// hasMore is the present value for emptyPage.
+	hasMore atomic.Bool
 	// done is closed with page and err set.
 	done chan struct{}
 	page service.FeedPage
@@ -111,12 +114,18 @@ func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, qu
 		case <-r.done:
 			return r.page, r.err
 		case <-query.StopWaiting:
-			return r.emptyPage, nil
+			return r.getEmptyPage(), nil
 		case <-query.Disconnected:
-			return r.emptyPage, nil
+			return r.getEmptyPage(), nil
 		case <-ctx.Done():
 			return service.FeedPage{}, ctx.Err()
 		}
 	}
-	return r.emptyPage, nil
+	return r.getEmptyPage(), nil
+}
+
+func (r *sharedFeedRead) getEmptyPage() service.FeedPage {
+	page := r.emptyPage
+	page.HasMore = r.hasMore.Load()
+	return page
 }

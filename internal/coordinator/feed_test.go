@@ -20,6 +20,21 @@ func TestPageWithoutAShardHasMore(t *testing.T) {
 	require.True(t, mergeFeedPages([]*shard.FeedPage{answered, nil}, newFeedCursor(2), 10).HasMore)
 }
 
+func TestReaderJoinsNoWatchThatBeganAtALaterCursor(t *testing.T) {
+	var watches feedWatches
+	needsCall := func(positions [2]uint64) bool {
+		reader := &feedRead{feedCursor: newFeedCursor(1), results: make(chan feedResult, 1)}
+		reader.positions[0] = positions
+		return watches.registerReader(feedWatchKey{}, reader)
+	}
+	require.True(t, needsCall([2]uint64{5, 5}))
+	require.False(t, needsCall([2]uint64{5, 6}))
+	require.True(t, needsCall([2]uint64{5, 4}))
+	require.False(t, needsCall([2]uint64{5, 4}))
+	watches.endWatch(feedWatchKey{})
+	require.True(t, needsCall([2]uint64{9, 9}))
+}
+
 func TestLongPollTakesNoEventsThatWereReadBeforeItArrived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads sharedFeedReads

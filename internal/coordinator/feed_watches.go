@@ -23,22 +23,34 @@ type feedWatches struct {
 	mutex sync.Mutex
 	// readers has an entry for each watch in progress.
 	readers map[feedWatchKey]map[*feedRead]struct{}
+	// positions holds, for each of those, the cursor after which its latest call has looked for events.
+	positions map[feedWatchKey][2]uint64
+}
+
+// registerReader returns false only if a watch in progress covers every event after the cursor of reader. One that
+// began at a later cursor does not end for an event that the shard already had.
+func (w *feedWatches) registerReader(key feedWatchKey, reader *feedRead) (needsCall bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.readers == nil {
+		w.readers, w.positions = map[feedWatchKey]map[*feedRead]struct{}{}, map[feedWatchKey][2]uint64{}
+	}
+	watched, isWatched := w.positions[key]
+	if !isWatched {
+		w.readers[key] = map[*feedRead]struct{}{}
+	}
+	w.readers[key][reader] = struct{}{}
+	own := reader.positions[key.shard]
+	if needsCall = !isWatched || own[ids.SiteA] < watched[ids.SiteA] || own[ids.SiteB] < watched[ids.SiteB]; needsCall {
+		w.positions[key] = own
+	}
+	return needsCall
 }
 
 // addReader sends reader a result without a page when the shard may have events for it.
 func (w *feedWatches) addReader(ctx context.Context, reader *feedRead, id ids.Shard) {
 	key := feedWatchKey{reader.tenant, id}
-	w.mutex.Lock()
-	if w.readers == nil {
-		w.readers = map[feedWatchKey]map[*feedRead]struct{}{}
-	}
-	isWatched := w.readers[key] != nil
-	if !isWatched {
-		w.readers[key] = map[*feedRead]struct{}{}
-	}
-	w.readers[key][reader] = struct{}{}
-	w.mutex.Unlock()
-	if isWatched {
+	if needsCall := w.registerReader(key, reader); !needsCall {
 		return
 	}
 	// The call's turn ends by its timeout, because the reply may take seconds.
@@ -63,6 +75,7 @@ func (w *feedWatches) endWatch(key feedWatchKey) {
 		reader.results <- feedResult{shard: key.shard}
 	}
 	delete(w.readers, key)
+	delete(w.positions, key)
 }
 
 func (w *feedWatches) removeReader(reader *feedRead) {

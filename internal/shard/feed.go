@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -34,8 +35,14 @@ type feedServer struct {
 	replies    map[ids.Tenant][]func(*Reply)
 	replyCount int
 	// awaited holds, for some of those tenants, the step whose finality ends their watches.
-	awaited map[ids.Tenant]writtenStep
+	awaited map[ids.Tenant]awaitedStep
 	// All watches end at deadline, which is the zero time if they must end at once.
+	deadline time.Time
+}
+
+// awaitedStep also ends its watches at deadline, so that their readers find out whether it holds back final steps.
+type awaitedStep struct {
+	writtenStep
 	deadline time.Time
 }
 
@@ -198,7 +205,7 @@ func (f *feedServer) startFeedWatch(request *FeedRequest, reply func(*Reply)) {
 		return
 	}
 	if f.replyCount == 0 {
-		f.replies, f.awaited = map[ids.Tenant][]func(*Reply){}, map[ids.Tenant]writtenStep{}
+		f.replies, f.awaited = map[ids.Tenant][]func(*Reply){}, map[ids.Tenant]awaitedStep{}
 		f.deadline = f.now.Add(FeedWatchTimeout)
 	}
 	f.replies[tenant], f.replyCount = append(f.replies[tenant], reply), f.replyCount+1
@@ -211,7 +218,7 @@ func (f *feedServer) startFeedWatch(request *FeedRequest, reply func(*Reply)) {
 func (f *feedServer) awaitStep(step writtenStep) {
 	known, isKnown := f.awaited[step.tenant]
 	if !isKnown || known.location.Site == step.location.Site && step.location.Position < known.location.Position {
-		f.awaited[step.tenant] = step
+		f.awaited[step.tenant] = awaitedStep{step, cmp.Or(known.deadline, f.environment.GetTime().Add(maxFeedLag/2))}
 	}
 }
 
@@ -241,7 +248,7 @@ func (f *feedServer) advanceFeedWatches() {
 		f.isDue(f.lease.issuedExpiry)
 	}
 	for tenant, step := range f.awaited {
-		if f.protocol.IsFinal(step.birth, step.location, f.peer.getEvidence()) {
+		if f.protocol.IsFinal(step.birth, step.location, f.peer.getEvidence()) || f.isDue(step.deadline) {
 			f.endWatches(tenant)
 		}
 	}

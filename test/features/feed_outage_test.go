@@ -1,7 +1,9 @@
 package features_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -108,6 +110,42 @@ func TestFeedDoesNotEndBeforeTwoSiteSteps(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Overlapping polls keep one read of node a1 waiting from before the events are held back.
+func TestWaitingLongPollLearnsThatEventsAreHeldBack(t *testing.T) {
+	f := startSingleShardFixture(t)
+	blockingID, signedID := createEnvelope(t, f.a, newRequest(1)), createEnvelope(t, f.b, newRequest(1))
+	f.WaitUntilHealthy()
+	node, err := client.New(client.Options{Token: f.File.Tokens[testcluster.Tenant], Sites: []client.Site{{Name: "a", URLs: []string{f.GetNode("a1").URL}}}})
+	require.NoError(t, err)
+	end, err := node.ReadEvents(t.Context(), client.EventQuery{Cursor: client.CursorNow})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, wait := range []time.Duration{47 * time.Second, 59 * time.Second} {
+		go func() {
+			for ctx.Err() == nil {
+				_, _ = node.ReadEvents(ctx, client.EventQuery{Cursor: end.Cursor, Wait: wait})
+			}
+		}()
+	}
+	query := client.EventQuery{Cursor: end.Cursor, Wait: time.Second}
+	page, err := node.ReadEvents(t.Context(), query)
+	require.NoError(t, err)
+	require.Empty(t, page.Events)
+
+	f.ApplyFaults("hold bulk")
+	view := client.ActionRequest{Type: client.StepView, PartyID: "p1", Files: []client.File{newFile()}}
+	requireRejection(t, f.newSingleAttemptClient(t, "a", nil), blockingID, view, client.CodeUnavailable)
+	applyAction(t, f.b, signedID, newSign("p1"))
+	f.WaitUntil("a long poll has has_more", func() error {
+		page, err := node.ReadEvents(t.Context(), query)
+		if err == nil && !page.HasMore {
+			return errors.New("has_more is false")
+		}
+		return err
+	})
 }
 
 func TestCursorNowWorksOnceTheOtherSiteIsDeclaredDestroyed(t *testing.T) {
