@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
@@ -44,7 +45,10 @@ type instantGroup struct {
 	isPeerGone, isFenced bool
 }
 
-func newSitePair(t testing.TB) *sitePair {
+func newSitePair(t testing.TB) *sitePair { return newSitePairAtVersion(t, clusterversion.Current) }
+
+func newSitePairAtVersion(t testing.TB, version clusterversion.Version) *sitePair {
+	getVersion := func() clusterversion.Version { return version }
 	sealer, err := envelope.NewSealer(newSealKey("key"))
 	require.NoError(t, err)
 	pair := &sitePair{}
@@ -52,7 +56,7 @@ func newSitePair(t testing.TB) *sitePair {
 		group := &instantGroup{pair: pair, site: site, log: map[string][]byte{}}
 		group.header = mustEncode(&Header{FormatVersion: formatVersion, Protocol: &crosssite.State{Site: uint32(site)}})
 		for index := range group.replicas {
-			group.replicas[index], err = NewReplica(Options{Site: site, Sealer: sealer, CacheSize: 8 << 20}, group)
+			group.replicas[index], err = NewReplica(Options{Site: site, Sealer: sealer, CacheSize: 8 << 20, GetClusterVersion: getVersion}, group)
 			require.NoError(t, err)
 		}
 		group.replicas[0].SetLeader(true)

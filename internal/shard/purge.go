@@ -122,7 +122,7 @@ func (e *operationEvaluator) evaluatePurge(o *operation) {
 func (e *operationEvaluator) answerPurged(o *operation, target *history) {
 	failure := problem.Permanentf(problem.Purged, "envelope %s was purged", target.key.GetID())
 	if isCreate(o.Request) && target.steps[0].fingerprint != newRequestDigest(o.Request.Fingerprint) {
-		failure = newKeyReusedError(o)
+		failure = e.newKeyReusedError(o)
 	}
 	if target.isPurged {
 		e.operations.failOperation(o, failure)

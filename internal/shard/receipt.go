@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
@@ -30,15 +31,16 @@ func (e *operationEvaluator) answerFromStep(o *operation, target *history, versi
 		}
 		// A deposed leader may not know that the envelope has been purged.
 		if e.ensureLeadership(o) {
-			e.operations.failOperation(o, newKeyReusedError(o))
+			e.operations.failOperation(o, e.newKeyReusedError(o))
 		}
 	})
 }
 
-// newKeyReusedError is not permanent for a row of a bulk send, which an earlier attempt may create at the other site.
-func newKeyReusedError(o *operation) *problem.Error {
+// newKeyReusedError is not permanent for a row of a bulk send, or at the initial cluster version for any create,
+// which an earlier attempt may append at the other site.
+func (e *operationEvaluator) newKeyReusedError(o *operation) *problem.Error {
 	err := problem.Errorf(problem.IdempotencyKeyReused, "Idempotency-Key %q was already used for a different request", o.Request.IdempotencyKey)
-	err.IsPermanent = !o.Request.IsBulk
+	err.IsPermanent = !o.Request.IsBulk && (!isCreate(o.Request) || e.machine.isVersionActive(clusterversion.Recovery))
 	return err
 }
 
