@@ -21,6 +21,8 @@ type cleanupState struct {
 	collected collectedSet
 	lostFiles lostFileSet
 	losses    lossTable
+
+	peerCandidates peerCandidateSet
 }
 
 func (s *Service) startCleanup() error {

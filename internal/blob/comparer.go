@@ -169,7 +169,9 @@ func (c *comparer) sampleSummaries(ctx context.Context, comparisons []*groupComp
 				}
 				if differing = append(differing, batch[index]); hasBuckets {
 					batch[index].buckets = difference.Buckets
-					batch[index].excludeKeys(slices.DeleteFunc(ids.SplitFileKeySet(difference.CollectedKeys), c.lacksFile))
+					collectedKeys := slices.DeleteFunc(ids.SplitFileKeySet(difference.CollectedKeys), c.lacksFile)
+					batch[index].excludeKeys(collectedKeys)
+					c.cleanup.peerCandidates.addKeys(collectedKeys, c.options.Packs.GetTime().Add(-c.gracePeriod))
 				}
 			}
 		}

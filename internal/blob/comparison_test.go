@@ -196,3 +196,30 @@ func FuzzDecodeComparisonRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestFileThatThePeerSiteHasCollectedIsACandidateOfTheNextRound(t *testing.T) {
+	t.Parallel()
+	const gracePeriod = time.Hour
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	expired, recent, node := c.newFile(smallSize), c.newFile(smallSize), c.getNode(ids.SiteB, 1)
+	for _, peer := range c.siteNodes[ids.SiteA] {
+		_, err := c.nodes[peer].Local.DeleteFiles([]ids.FileKey{expired.Key, recent.Key}, pack.DeleteCondition{Epoch: math.MaxUint64})
+		require.NoError(t, err)
+	}
+	listCandidates := func(queuedBefore time.Time) []ids.FileKey {
+		page, err := node.Local.ListCandidates(queuedBefore, maxBatchFiles)
+		require.NoError(t, err)
+		require.NoError(t, node.packs.AdvanceCandidates(page.Cursor))
+		return page.Keys
+	}
+	c.putAgedCopies(expired, oldUploadAge, node.self)
+	c.putAgedCopies(recent, 0, node.self)
+	firstCutoff := node.packs.GetTime().Add(-gracePeriod)
+	require.Equal(t, []ids.FileKey{expired.Key}, listCandidates(firstCutoff), "the pack log names the file once")
+
+	c.startComparisons(&testRecords{}, gracePeriod)
+	c.waitForCertificates()
+	require.Empty(t, listCandidates(firstCutoff), "the round began before the comparison")
+	require.Equal(t, []ids.FileKey{expired.Key}, listCandidates(node.packs.GetTime().Add(-gracePeriod)))
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"serafin.example/store/internal/blob"
 	"serafin.example/store/internal/gc"
@@ -10,7 +11,7 @@ import (
 	"serafin.example/store/internal/pack"
 )
 
-// cleanupStore is the pack store, with deletes that also reach the caches and the repair of files.
+// cleanupStore is the pack store, with deletes that also reach the caches and the repair of files, and with the candidates of the comparison.
 type cleanupStore struct {
 	*pack.Store
 	files *blob.Service
@@ -18,6 +19,10 @@ type cleanupStore struct {
 
 func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) ([]bool, error) {
 	return s.files.Local.DeleteFiles(keys, condition)
+}
+
+func (s cleanupStore) ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error) {
+	return s.files.Local.ListCandidates(queuedBefore, limit)
 }
 
 // startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.

@@ -105,3 +105,40 @@ func TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(node, f.NewDownload(document)).Status, node)
 	}
 }
+
+func TestRestoredSiteCollectsTheFilesOfEnvelopesPurgedSince(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
+	})
+	waitUntilCollected := func(file history.File) {
+		f.WaitUntil("no node has a copy", func() error {
+			for _, node := range allNodeNames {
+				if len(f.FindCopies(node, file)) > 0 {
+					return fmt.Errorf("node %s has a copy", node)
+				}
+			}
+			return nil
+		})
+	}
+	// A delete removes the bytes of a file over 1 MiB at once.
+	document, laterUpload := history.NewFile(1<<20+1), history.NewFile(1<<20+1)
+	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	f.signEnvelopes("a", []string{id}, signerIDs...)
+	f.WaitForSuccess("a", f.NewUpload(laterUpload))
+	waitUntilCollected(laterUpload) // The cleanup cursors are then past document.
+	siteNodes := allNodeNames[3:]
+	f.InjectFaults("stop b")
+	f.injectFaultOnEach("snapshot", siteNodes)
+	f.InjectFaults("start b")
+	f.WaitForSuccess("a", f.NewPurge(id))
+	waitUntilCollected(document)
+	f.WaitUntilHealthy()
+
+	f.InjectFaults("stop b")
+	f.injectFaultOnEach("rollback", siteNodes)
+	f.InjectFaults("start b")
+	waitUntilCollected(document)
+	for _, site := range history.Sites {
+		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(site, f.NewDownload(document)).Status, site)
+	}
+}
