@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/history/injector"
 	"serafin.example/store/internal/history/trial"
 	"serafin.example/store/internal/version"
 )
@@ -66,6 +67,10 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 to 12, by the seed)")
 	set.BoolVar(&flags.sweepsStorage, "storage", false, "run one case of storage faults per seed instead of random faults")
 	set.BoolVar(&flags.trial.DegradesNodes, "degrade-nodes", true, "include random faults that cut single nodes from the other site or the witness")
+	set.BoolVar(&flags.trial.PartitionsSites, "partition-sites", true, "include random partitions inside a site; with --server, only if given")
+	set.BoolVar(&flags.trial.LosesPower, "power-loss", true, "include random power losses of a node, the witness, a site or the cluster")
+	set.BoolVar(&flags.trial.DestroysSites, "destroy-sites", true, "include the random destruction and rebuild of a site that is ahead of the other")
+	set.BoolVar(&flags.trial.Workload.ReusesBulkKeys, "reuse-bulk-keys", true, "include bulk sends that reuse a key for other rows")
 	set.IntVar(&flags.trial.OverloadedLinkMbit, "overload-link-mbit", 0, "cap the link at this many Mbit/s, and include random episodes in which one tenant offers twice that")
 	set.StringVar(&flags.trial.Executable, "server", "", "serafin program that runs the temporary cluster (default this program)")
 	set.BoolVar(&flags.enforcesTiming, "enforce-timing", false, "count a missed time limit as a violation; needs a machine with idle cores")
@@ -83,7 +88,9 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	}
 	command.MarkFlagsMutuallyExclusive("storage", "duration")
 	command.MarkFlagsMutuallyExclusive("overload-link-mbit", "storage", "cluster", "history")
-	command.MarkFlagsMutuallyExclusive("degrade-nodes", "storage", "cluster", "history")
+	for _, name := range []string{"degrade-nodes", "partition-sites", "power-loss", "destroy-sites", "reuse-bulk-keys"} {
+		command.MarkFlagsMutuallyExclusive(name, "storage", "cluster", "history")
+	}
 	for _, name := range []string{"storage", "server"} {
 		command.MarkFlagsMutuallyExclusive(name, "cluster", "history")
 	}
@@ -108,6 +115,12 @@ func runCheck(command *cobra.Command, flags checkFlags) error {
 	}
 	if flags.trial.FencesForAudit && flags.clusterPath == "" {
 		return errors.New("--fence-for-audit needs --cluster")
+	}
+	if flags.sweepsStorage || flags.clusterPath != "" {
+		flags.trial.OptionalFaults, flags.trial.Workload.ReusesBulkKeys = injector.OptionalFaults{}, false
+	}
+	if flags.trial.Executable != "" && !command.Flags().Changed("partition-sites") {
+		flags.trial.PartitionsSites = false // An earlier release cannot route its own site's traffic through the proxy.
 	}
 	if !command.Flags().Changed("seed") {
 		flags.trial.Workload.Seed = uint64(rand.Uint32())
@@ -167,6 +180,7 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 	options := trial.NewClusterOptions()
 	options.Directory, options.Executable, options.FileGracePeriod = directory, flags.trial.Executable, flags.trial.FileGracePeriod
 	options.WANBandwidthMbit = flags.trial.OverloadedLinkMbit
+	options.ProxiesInsideSites = flags.trial.PartitionsSites
 	runTrial, siteSizes := trial.RunLocal, randomSiteSizes
 	if flags.sweepsStorage {
 		runTrial, siteSizes = trial.RunStorageCase, storageSiteSizes

@@ -41,6 +41,10 @@ const (
 	Stop    FaultKind = "stop"
 	Unmount FaultKind = "unmount"
 	Remount FaultKind = "remount"
+	// PowerOff is a Kill after which the processes cannot prove that their disks have their last writes, as after a reboot.
+	PowerOff FaultKind = "power-off"
+	// Partition is a Cut inside a site. Target is the node that loses routes, or the site if all its nodes lose all.
+	Partition FaultKind = "partition"
 	// Terminate is a graceful shutdown of a node. It lasts until the node is killed, if it has not exited by then.
 	Terminate FaultKind = "terminate"
 	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
@@ -70,7 +74,7 @@ const (
 )
 
 // StoppingKinds holds the faults that end their target's processes, and last until those are started.
-var StoppingKinds = []FaultKind{Kill, Stop, Wipe, Rollback, Unmount, Remount}
+var StoppingKinds = []FaultKind{Kill, Stop, Wipe, Rollback, Unmount, Remount, PowerOff}
 
 // Witness is the Target of a fault of the witness.
 const Witness = "witness"

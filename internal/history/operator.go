@@ -50,7 +50,7 @@ func (h *History) mayHaveBeenAlone(site string, syncTime time.Duration) bool {
 		return operation.Site == site && operation.Durability == client.SingleSite && operation.End > syncTime
 	}
 	return slices.ContainsFunc(h.Operations, isSingleSite) || slices.ContainsFunc(h.Faults, func(fault Fault) bool {
-		isPeerSilent := fault.Target == GetPeerSite(site) && (fault.EndsProcess() || fault.Kind == Pause || fault.Kind == Fence)
+		isPeerSilent := fault.Target == GetPeerSite(site) && (fault.EndsProcess() || fault.Kind == Pause || fault.Kind == Fence || fault.Kind == Partition)
 		return fault.End > syncTime && (isPeerSilent || fault.IsCutBetween(Sites[0], Sites[1]))
 	})
 }

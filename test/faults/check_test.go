@@ -32,7 +32,9 @@ func TestRandomFaults(t *testing.T) {
 }
 
 // TestCheckCommandRepeatsSeeds is the short form of the long run, with the extended workload.
-func TestCheckCommandRepeatsSeeds(t *testing.T) { requireSeedPair(t, 3, "--duration=25s") }
+func TestCheckCommandRepeatsSeeds(t *testing.T) {
+	requireSeedPair(t, 3, "--duration=25s", "--partition-sites=false", "--power-loss=false", "--destroy-sites=false", "--reuse-bulk-keys=false")
+}
 
 // TestStorageSweep is the short form of the sweep.
 func TestStorageSweep(t *testing.T) {
@@ -45,11 +47,12 @@ func TestStorageSweep(t *testing.T) {
 	}
 }
 
-// requireSeedPair runs `serafin check` with modeFlag on two consecutive seeds at once.
-func requireSeedPair(t *testing.T, firstSeed int, modeFlag string) {
+// requireSeedPair runs `serafin check` with modeFlags on two consecutive seeds at once.
+func requireSeedPair(t *testing.T, firstSeed int, modeFlags ...string) {
 	testcluster.ReserveSlots(t, 2)
-	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "check", fmt.Sprint("--seed=", firstSeed), "--parallel=2", modeFlag,
-		fmt.Sprint("--rate=", scenario.GetWorkloadOptions().Rate/2), fmt.Sprint("--enforce-timing=", scenario.EnforcesTiming), "--evidence-dir", t.TempDir()).CombinedOutput()
+	arguments := []string{"check", fmt.Sprint("--seed=", firstSeed), "--parallel=2",
+		fmt.Sprint("--rate=", scenario.GetWorkloadOptions().Rate/2), fmt.Sprint("--enforce-timing=", scenario.EnforcesTiming), "--evidence-dir", t.TempDir()}
+	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), append(arguments, modeFlags...)...).CombinedOutput()
 	t.Log(string(output))
 	require.NoError(t, err)
 	require.Contains(t, string(output), fmt.Sprintf("seeds: 2 (%d to %d)", firstSeed, firstSeed+1))

@@ -163,7 +163,13 @@ func (x *index) checkCreateKey(creates []*operation, envelopeIDs []string, repor
 		isConflicting := func(other *operation) bool {
 			return other.Request.ID != o.Request.ID && other.MayHaveApplied() && other.Start <= min(o.End, replicationTime)
 		}
-		if o.Code == client.CodeIdempotencyKeyReused && !slices.ContainsFunc(creates, isConflicting) {
+		// The first row of a bulk send holds the key for all its rows.
+		firstRows := x.createGroups[createKey{o.Tenant, o.Request.Key, min(o.Request.RowNumber, 1)}]
+		hasOtherBody := func(first *operation) bool {
+			return first.Request.ID != firstRows[0].Request.ID && first.Start <= o.End
+		}
+		isJudgedByFirstRow := o.Request.RowNumber > 1 && slices.ContainsFunc(firstRows, hasOtherBody)
+		if o.Code == client.CodeIdempotencyKeyReused && !isJudgedByFirstRow && !slices.ContainsFunc(creates, isConflicting) {
 			report("%s, but no other request can have used the key", o)
 		}
 	}

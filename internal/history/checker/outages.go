@@ -20,10 +20,10 @@ const (
 	settleTime = 3 * time.Second
 )
 
-// stopsProcess reports a fault that makes its target silent.
+// stopsProcess reports a fault that makes its target silent, for a partition to some nodes of its site.
 func stopsProcess(fault history.Fault) bool {
 	return slices.Contains(history.StoppingKinds, fault.Kind) ||
-		slices.Contains([]history.FaultKind{history.Pause, history.Fence, history.Destroy, history.Crash, history.Terminate}, fault.Kind)
+		slices.Contains([]history.FaultKind{history.Pause, history.Fence, history.Destroy, history.Crash, history.Terminate, history.Partition}, fault.Kind)
 }
 
 // getDowntime returns the fault's interval, extended until the target can store data again.

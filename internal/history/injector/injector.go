@@ -20,6 +20,14 @@ import (
 // exitKinds holds the faults during which a process may be absent.
 var exitKinds = append([]history.FaultKind{history.Terminate}, history.StoppingKinds...)
 
+// OptionalFaults selects further faults of InjectRandomFaults. Those that are off draw no random numbers.
+type OptionalFaults struct {
+	// PartitionsSites needs devcluster.Options.ProxiesInsideSites.
+	PartitionsSites bool
+	// LosesPower cuts the power of a node, the witness, a site or the cluster. DestroysSites destroys a site that is ahead.
+	LosesPower, DestroysSites bool
+}
+
 // Injector is safe for concurrent use.
 type Injector struct {
 	// Executable runs the operator's commands. The default is the running program.
@@ -27,6 +35,7 @@ type Injector struct {
 	// DegradesNodes makes InjectRandomFaults also cut the routes of single nodes, as `serafin check` does
 	// by default. The other series of a seed draw the same faults either way.
 	DegradesNodes bool
+	OptionalFaults
 	// OverloadedLinkMbit, if positive, is the cap of the link, which InjectRandomFaults then also overloads.
 	OverloadedLinkMbit int
 
@@ -47,6 +56,7 @@ func New(directory string, recorder *history.Recorder) *Injector {
 //	rollback TARGET  kills the target and replaces its disks with copies of the snapshots
 //	unmount TARGET   kills the target, moves its disks aside and leaves empty directories
 //	remount TARGET   kills the target and puts back the disks that unmount moved
+//	power-off TARGET kills the target and makes its next start look like one after a reboot
 //	terminate NODE   sends SIGTERM; `kill NODE` must follow
 //
 // A command on a node that has been decommissioned has no effect.
@@ -70,6 +80,8 @@ func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
 		return i.saveSnapshots(ctx, words[1])
 	case len(words) == 2 && diskChanges[history.FaultKind(words[0])] != nil:
 		err = i.changeDisks(ctx, words[1], diskChanges[history.FaultKind(words[0])])
+	case len(words) == 2 && words[0] == string(history.PowerOff):
+		err = i.changeDisks(ctx, words[1], i.invalidateAnchor)
 	case len(words) == 2 && words[0] == string(history.Terminate):
 		err = i.terminateNode(words[1])
 	default:
@@ -90,7 +102,7 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	}
 	switch words[0] {
 	case "heal":
-		endFaults(history.Cut, history.HoldBulk)
+		endFaults(history.Cut, history.Partition, history.HoldBulk)
 	case "start":
 		endFaults(append([]history.FaultKind{history.Crash}, history.StoppingKinds...)...)
 	case "resume":
@@ -103,6 +115,7 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 		switch {
 		case fault.Kind == history.Cut:
 			fault.Peer = words[2]
+			fault = classifyCut(fault)
 		case slices.Contains(history.StoppingKinds, fault.Kind):
 			endFaults(history.Pause, history.Terminate)
 		}

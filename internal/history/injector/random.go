@@ -56,7 +56,7 @@ type track struct {
 // recoveryTimeout after ctx is recorded as a recovery error.
 //
 // The faults stay within the promises: a site loses one disk at a time, and the next only after its
-// repair, or all its disks are wiped, unmounted or rolled back while it is in sync.
+// repair, or all its disks are wiped, unmounted or rolled back while it is in sync. Only DestroysSites loses acknowledged writes.
 func (i *Injector) InjectRandomFaults(ctx context.Context, seed uint64, recoveryTimeout time.Duration) error {
 	group, ctx := errgroup.WithContext(ctx)
 	procedureContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -90,6 +90,9 @@ func (s *schedule) listTracks(meanGap time.Duration) []track {
 	}
 	if s.OverloadedLinkMbit > 0 {
 		tracks = append(tracks, track{s.overloadRandomSite, minMeanGap})
+	}
+	if s.PartitionsSites {
+		tracks = append(tracks, track{s.partitionSite, meanGap})
 	}
 	return tracks
 }
@@ -189,7 +192,7 @@ func (s *schedule) failWitness(random *rand.Rand) error {
 // applyEpisodeOrDamage applies phases, or else damages a file of target while it runs or is down, and restarts it.
 func (s *schedule) applyEpisodeOrDamage(random *rand.Rand, target string, phases episode) error {
 	if random.IntN(episodesPerDamage) != 0 {
-		return s.applyEpisode(random, phases)
+		return s.applyEpisode(random, s.drawPowerLossOr(random, target, phases))
 	}
 	damage := drawFileDamage(random, target)
 	damage.ForeignDirectory = pickUniform(random, s.recorder.GetCluster().Nodes...).DataDirectory
@@ -209,6 +212,12 @@ func (s *schedule) applyEpisodeOrDamage(random *rand.Rand, target string, phases
 
 func (s *schedule) failSite(random *rand.Rand) error {
 	site := pickUniform(random, history.Sites...)
+	if s.LosesPower && random.IntN(siteEpisodesPerIsolated) == 0 {
+		return s.runUntilRecovered(func() error { return s.powerOffSite(random, site) })
+	}
+	if s.DestroysSites && random.IntN(siteEpisodesPerIsolated) == 0 {
+		return s.runUntilRecovered(func() error { return s.destroySiteThatIsAhead(random, site) })
+	}
 	if random.IntN(siteEpisodesPerIsolated) != 0 {
 		return s.runShared(func() error {
 			s.siteMutex.Lock()
@@ -240,6 +249,21 @@ func (s *schedule) applyIsolated(site string, phases episode) error {
 		}
 	}
 	return s.ApplyCommands(ctx, phases[len(phases)-1]...)
+}
+
+// runUntilRecovered calls run while the sites are in sync, and admits no other fault until they are in sync again.
+// Together with another fault, a site's power loss can need the operator.
+func (s *schedule) runUntilRecovered(run func() error) error {
+	s.exclusion.Lock()
+	defer s.exclusion.Unlock()
+	if !s.waitForBothSites(isReadyForHandoff) {
+		return nil
+	}
+	if err := run(); err != nil {
+		return err
+	}
+	s.waitForBothSites(history.IsRecovered)
+	return nil
 }
 
 // isReadyForHandoff also requires the witness, because a site that has not yet reconnected to a restarted one reports in_sync.

@@ -22,9 +22,14 @@ const (
 	OperatorDelay = 8 * time.Second
 )
 
-// runCommand runs `serafin site recover` for kind history.Recover, and `serafin witness confirm-disk` for history.ConfirmDisk.
+// runCommand runs `serafin site recover` for kind history.Recover, `serafin witness confirm-disk` for history.ConfirmDisk,
+// and `serafin site declare-destroyed` for history.Destroy.
 func (i *Injector) runCommand(ctx context.Context, kind history.FaultKind, target string) error {
-	arguments := map[history.FaultKind][]string{history.Recover: {"site", "recover", target}, history.ConfirmDisk: {"witness", "confirm-disk"}}[kind]
+	arguments := map[history.FaultKind][]string{
+		history.Recover:     {"site", "recover", target},
+		history.ConfirmDisk: {"witness", "confirm-disk"},
+		history.Destroy:     {"site", "declare-destroyed", target, "--confirm-data-loss"},
+	}[kind]
 	command := exec.CommandContext(ctx, cmp.Or(i.Executable, ownExecutable), append(arguments, "--cluster", filepath.Join(i.directory, clusterfile.Name))...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if output, err := command.CombinedOutput(); err != nil {

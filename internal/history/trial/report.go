@@ -138,7 +138,7 @@ func describeFaultType(fault history.Fault) string {
 		fault.Kind = history.FaultKind(damageKind + " file of")
 	}
 	switch {
-	case fault.Kind == history.Cut || fault.Kind == history.HoldBulk:
+	case fault.Kind == history.Cut || fault.Kind == history.Partition || fault.Kind == history.HoldBulk:
 		return string(fault.Kind)
 	case fault.IsSiteTarget() && fault.Kind != history.AddNode:
 		return string(fault.Kind) + " site"

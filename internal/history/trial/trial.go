@@ -34,6 +34,7 @@ type Options struct {
 	DegradesNodes bool
 	// OverloadedLinkMbit sets injector.Injector.OverloadedLinkMbit.
 	OverloadedLinkMbit int
+	injector.OptionalFaults
 }
 
 // RunExternal records the workload and the audit on a cluster whose faults, if any, come from outside.
@@ -93,6 +94,7 @@ func recordLocal(ctx context.Context, directory string, options Options, run fun
 	defer recorder.Close()
 	faults := injector.New(directory, recorder)
 	faults.Executable, faults.DegradesNodes, faults.OverloadedLinkMbit = options.Executable, options.DegradesNodes, options.OverloadedLinkMbit
+	faults.OptionalFaults = options.OptionalFaults
 	watchContext, stopWatch := context.WithCancel(ctx)
 	var watcher errgroup.Group
 	watcher.Go(func() error { return faults.WatchProcesses(watchContext) })

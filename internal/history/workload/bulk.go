@@ -21,6 +21,20 @@ func (t *task) sendBulk() {
 	}
 }
 
+// reuseBulkKey sends two bulk sends with one key and different rows, whatever the outcome of the first.
+func (t *task) reuseBulkKey() {
+	file, isFound := pickSkewed(t.pool, t.random, &t.pool.files)
+	if !isFound {
+		return
+	}
+	original := t.sendRows(file, 1+t.random.IntN(maxBulkRows), t.drawParties())
+	rows := t.recorder.NewBulkRows(len(original), t.drawParties(), []history.File{file.File})
+	for _, row := range rows {
+		row.Key = original[0].Request.Key
+	}
+	t.recorder.SendBulk(t.ctx, t.recorder.PickTarget(file.tenant, t.pickSite()), rows)
+}
+
 // sendLargeBulks runs until the workload ends. Other tasks act on only a few of the rows.
 func (t *task) sendLargeBulks() {
 	for history.Sleep(t.retryContext, time.Duration(t.random.Int64N(int64(maxLargeBulkGap)))) {

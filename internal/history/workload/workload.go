@@ -28,6 +28,8 @@ type Options struct {
 	// IsExtended adds bursts, large bulk sends, medium files, expiry, manual seals, reassignments and lists, and
 	// follows the change feed and the status.
 	IsExtended bool
+	// ReusesBulkKeys follows some bulk sends with one that has the same key and other rows.
+	ReusesBulkKeys bool
 }
 
 // task is one user's activity. Only one goroutine uses it at a time.
@@ -84,6 +86,9 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	if options.IsExtended {
 		weightedTasks = append(weightedTasks, expandWeights(extendedTaskMix)...)
 		startBackgroundTasks(&tasks, recorder, newTask)
+	}
+	if options.ReusesBulkKeys {
+		weightedTasks = append(weightedTasks, (*task).reuseBulkKey)
 	}
 	startTime := time.Now()
 	for arrival := startTime; history.Sleep(ctx, time.Until(arrival)); {
