@@ -151,7 +151,7 @@ func checkSeed(command *cobra.Command, output io.Writer, flags checkFlags) error
 	if recorded != nil {
 		verdict := trial.CheckHistory(recorded, flags.enforcesTiming)
 		keepsDisks = keepsDisks || verdict.NeedsDisks()
-		if err = errors.Join(err, reportVerdict(command, output, verdict, flags)); err == nil && (len(verdict.Warnings) == 0 || flags.sweepsStorage) {
+		if err = errors.Join(err, reportVerdict(command, output, verdict, flags)); err == nil && (len(verdict.Warnings)+len(verdict.SlowRequests) == 0 || flags.sweepsStorage) {
 			return os.RemoveAll(directory)
 		}
 		err = errors.Join(err, recorded.Save(filepath.Join(directory, "history.json.gz")), os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.String()), 0o600))

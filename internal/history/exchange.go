@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,13 +10,17 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/client"
 )
 
 const (
+	// SlowRequestDuration is the silence above which a request is reported unless a fault explains it.
+	SlowRequestDuration = time.Second
 	// silenceTimeout abandons a request. It exceeds the 4 s within which a running node must answer.
 	silenceTimeout = 6 * time.Second
 	// A request over maxTimedBodySize may make progress on the link between the sites that no client sees.
@@ -60,11 +65,19 @@ func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, reque
 	defer body.timeout.Stop()
 	operation.Start = r.GetTime()
 	operation.End = operation.Start
-	response, err := r.sendRequest(ctx, operation.Target, request)
+	var connectionTime atomic.Int64
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionTime.Store(int64(r.GetTime())) }}
+	response, err := r.sendRequest(httptrace.WithClientTrace(ctx, trace), operation.Target, request)
 	body.recordProgress()
 	operation.Silence = max(operation.Silence-request.pollTime, 0)
 	if len(request.body) > maxTimedBodySize {
 		operation.Silence = 0
+	}
+	if operation.Silence > SlowRequestDuration {
+		operation.ConnectDuration = cmp.Or(time.Duration(connectionTime.Load()), operation.End) - operation.Start
+		if err == nil {
+			operation.AnswerID = response.Header.Get("X-Request-Id")
+		}
 	}
 	if err == nil {
 		defer response.Body.Close()

@@ -72,6 +72,10 @@ type Operation struct {
 	Interval
 	// Silence is the longest time in which no part of the answer arrived.
 	Silence time.Duration
+	// ConnectDuration is the wait for a connection, and AnswerID is the X-Request-Id under which the node logs the request.
+	// They are set only if the answer began after SlowRequestDuration.
+	ConnectDuration time.Duration `json:",omitzero"`
+	AnswerID        string        `json:",omitzero"`
 
 	// EnvelopeID of a Create is taken from its receipt.
 	EnvelopeID string      `json:",omitzero"`

@@ -100,7 +100,7 @@ func (r *Recorder) fetchFindings(ctx context.Context) (lines []string) {
 // IsRecoveryAdvised reports whether `serafin status` says that a shard in doubt at site waits for `serafin site recover`.
 func (r *Recorder) IsRecoveryAdvised(ctx context.Context, site string) bool {
 	return slices.ContainsFunc(r.fetchFindings(ctx), func(line string) bool {
-		return strings.HasPrefix(line, "shard_in_doubt: ") && strings.Contains(line, "shards at site "+site) && strings.Contains(line, "`serafin site recover`")
+		return strings.HasPrefix(line, "shard_in_doubt: ") && strings.Contains(line, "shards at site "+site) && strings.Contains(line, "`serafin site recover")
 	})
 }
 

@@ -158,7 +158,7 @@ func (p *Proxy) Cut(from, to Endpoint, isOneWay bool) {
 	})
 }
 
-// HoldBulk stalls both directions of the connections that carry files.
+// HoldBulk stalls both directions of the connections that carry files between sites.
 func (p *Proxy) HoldBulk() {
 	p.changeFaults(func(state *faults) { state.isBulkHeld = true })
 }
@@ -219,5 +219,5 @@ func (f *faults) isStalled(from, to ids.NodeID, isBulk bool) bool {
 			return true
 		}
 	}
-	return isBulk && f.isBulkHeld
+	return isBulk && f.isBulkHeld && from.GetSite() != to.GetSite()
 }

@@ -254,3 +254,18 @@ func TestReadLagIsBounded(t *testing.T) {
 	require.Equal(t, time.Millisecond, computeReadLag(now.Add(-time.Millisecond), now))
 	require.Equal(t, maxReadLag, computeReadLag(now.Add(-time.Hour), now))
 }
+
+func TestOnlyCutsAffectTrafficInsideSite(t *testing.T) {
+	f := startFixture(t, Options{RTT: time.Hour})
+	f.HoldBulk()
+	dialer, acceptor := f.openConnection(a1, a2, bulkProtocolPrefix)
+	f.Cut(Endpoint{Site: ids.SiteA, Node: a1}, Endpoint{Site: ids.SiteA}, true)
+	writeText(t, dialer, "stalled")
+	requireSilence(t, acceptor)
+	requireDelivery(t, acceptor, dialer)
+	f.Heal()
+	requireText(t, acceptor, "stalled")
+	f.SetDown(true, a2)
+	require.NoError(t, acceptor.Close())
+	requireReadError(t, dialer, io.EOF)
+}

@@ -12,7 +12,6 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
-	"serafin.example/store/test/knownbug"
 )
 
 // Each case begins with envelope testID, which the operation create has made at site a.
@@ -96,7 +95,6 @@ func TestUnrecordedFaultsExcuseOnlyChecksThatNeedFaults(t *testing.T) {
 }
 
 func TestShortStallExcusesNoLateSingleSiteAnswer(t *testing.T) {
-	knownbug.ExpectFailure(t, "T3")
 	violations := findViolations(t, historyCase{build: func(b *builder, _ *operation) {
 		b.Faults = append(b.Faults, history.Fault{Kind: history.Stall, Interval: history.Interval{Start: b.now, End: b.now + 250*time.Millisecond}})
 		b.now += 25 * time.Second

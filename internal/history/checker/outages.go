@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"serafin.example/store/client"
 	"serafin.example/store/internal/history"
 )
 
@@ -69,25 +68,6 @@ func (x *index) listCuts(first, second string) (cuts []history.Interval) {
 func overlapsAny(interval history.Interval, outages []history.Interval, allowance time.Duration) bool {
 	interval.Start -= allowance
 	return slices.ContainsFunc(outages, interval.Overlaps)
-}
-
-func checkSingleSiteNeedsOutage(x *index, report reportFunc) {
-	checkSingleSiteAnswers(x, recoveryAllowance, report)
-}
-
-func checkSingleSiteEnds(x *index, report reportFunc) {
-	checkSingleSiteAnswers(x, singleSiteLimit, report)
-}
-
-func checkSingleSiteAnswers(x *index, allowance time.Duration, report reportFunc) {
-	outages := x.listSeparations()
-	for _, o := range x.Operations {
-		// A row of a bulk send can be answered long after the request began.
-		decision := history.Interval{Start: max(o.Start, o.End-hangLimit), End: o.End}
-		if o.Durability == client.SingleSite && !overlapsAny(decision, outages, allowance) {
-			report("%s, although both sites and the link were up for the last %s", o, allowance)
-		}
-	}
 }
 
 // isSettled reports that target was running, and that no fault came or went during interval or shortly before.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/history/checker"
@@ -21,11 +22,13 @@ type Verdict struct {
 	History *history.History
 	// Violations fail the run. Warnings are the violations of time limits, unless those are enforced.
 	Violations, Warnings []checker.Violation
+	// SlowRequests is the result of checker.ListSlowRequests.
+	SlowRequests []*history.Operation
 }
 
 // CheckHistory runs all checks.
 func CheckHistory(recorded *history.History, enforcesTiming bool) Verdict {
-	verdict := Verdict{History: recorded}
+	verdict := Verdict{History: recorded, SlowRequests: checker.ListSlowRequests(recorded)}
 	for _, violation := range checker.FindViolations(recorded) {
 		if violation.IsTiming && !enforcesTiming {
 			verdict.Warnings = append(verdict.Warnings, violation)
@@ -49,10 +52,12 @@ type Totals struct {
 	Cases      map[string]int `json:"cases,omitempty"`
 	Violations map[string]int `json:"violations"`
 	Warnings   map[string]int `json:"warnings"`
+	// SlowRequests counts by the kind of operation.
+	SlowRequests map[string]int `json:"slow_requests,omitempty"`
 }
 
 func newTotals() Totals {
-	return Totals{map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}}
+	return Totals{map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}}
 }
 
 // CountTotals counts the history and the findings.
@@ -75,6 +80,9 @@ func (v Verdict) CountTotals() Totals {
 	for _, warning := range v.Warnings {
 		totals.Warnings[warning.Check]++
 	}
+	for _, operation := range v.SlowRequests {
+		totals.SlowRequests[string(operation.Kind)]++
+	}
 	return totals
 }
 
@@ -84,6 +92,7 @@ func (t Totals) addTotals(other Totals) {
 	addCounts(t.Cases, other.Cases)
 	addCounts(t.Violations, other.Violations)
 	addCounts(t.Warnings, other.Warnings)
+	addCounts(t.SlowRequests, other.SlowRequests)
 }
 
 func (t Totals) printCounts(output io.Writer) {
@@ -91,6 +100,12 @@ func (t Totals) printCounts(output io.Writer) {
 		fmt.Fprintf(output, "cases: %s\n", formatCounts(t.Cases))
 	}
 	fmt.Fprintf(output, "operations: %s\nfaults: %s\nviolations: %s\n", formatCounts(t.Operations), formatCounts(t.Faults), formatCounts(t.Violations))
+}
+
+func (t Totals) printSlowRequestCounts(output io.Writer) {
+	if len(t.SlowRequests) > 0 {
+		fmt.Fprintf(output, "slow requests without a fault: %s\n", formatCounts(t.SlowRequests))
+	}
 }
 
 // PrintReport prints the counts, and if anything is wrong, examples and all faults.
@@ -102,7 +117,12 @@ func (v Verdict) PrintReport(output io.Writer) {
 		fmt.Fprintf(output, "%s: %s\n", warningsLabel, formatCounts(totals.Warnings))
 		printLines(output, checker.SummarizeViolations(v.Warnings, exampleCount))
 	}
-	if len(v.Violations)+len(v.Warnings) > 0 {
+	totals.printSlowRequestCounts(output)
+	for _, slow := range v.SlowRequests[:min(len(v.SlowRequests), exampleCount)] {
+		fmt.Fprintf(output, "  %s was silent for %s; connecting took %s; X-Request-Id %q\n",
+			slow, slow.Silence.Round(time.Millisecond), slow.ConnectDuration.Round(time.Millisecond), slow.AnswerID)
+	}
+	if len(v.Violations)+len(v.Warnings)+len(v.SlowRequests) > 0 {
 		fmt.Fprintf(output, "faults, in seconds from %s:\n", v.History.StartTime.Format("15:04:05.000"))
 		printLines(output, v.History.Faults)
 		for _, step := range v.History.ClockSteps {

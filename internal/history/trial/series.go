@@ -50,6 +50,7 @@ func (s *Series) RunTrials(ctx context.Context) error {
 	fmt.Fprintf(s.Output, "seeds: %d (%d to %d) in %s\n", s.seedCount, s.FirstSeed, s.FirstSeed+s.seedCount-1, time.Since(startTime).Round(time.Second))
 	s.totals.printCounts(s.Output)
 	fmt.Fprintf(s.Output, "%s: %s\n", warningsLabel, formatCounts(s.totals.Warnings))
+	s.totals.printSlowRequestCounts(s.Output)
 	if len(s.failedSeeds) > 0 {
 		return fmt.Errorf("the seeds %v failed", slices.Sorted(slices.Values(s.failedSeeds)))
 	}
