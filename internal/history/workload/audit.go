@@ -2,6 +2,9 @@ package workload
 
 import (
 	"context"
+	"maps"
+	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,6 +101,7 @@ func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duratio
 	operations, isAudited := recorded.Operations, map[string]bool{}
 	if len(sites) == 1 {
 		isAudited = findUndecidedPurges(operations)
+		maps.Copy(isAudited, findDestroyedEnvelopes(recorded, sites[0]))
 	}
 	for _, operation := range operations {
 		for _, id := range a.listNamedEnvelopes(operation) {
@@ -145,6 +149,21 @@ func (a *auditor) listNamedEnvelopes(operation *history.Operation) (ids []string
 		}
 	}
 	return ids
+}
+
+// findDestroyedEnvelopes returns the envelopes for which site has answered 404 in an audit after the other site's destruction.
+// The checks judge that answer. The site cannot repeat it alone, because the id is the other site's.
+func findDestroyedEnvelopes(recorded *history.History, site string) map[string]bool {
+	isDestroyed := map[string]bool{}
+	if !slices.ContainsFunc(recorded.Faults, func(fault history.Fault) bool { return fault.Kind == history.Destroy && fault.Target != site }) {
+		return isDestroyed
+	}
+	for _, operation := range recorded.Operations {
+		if operation.Kind == history.Read && operation.IsAudit && operation.Site == site && operation.Status == http.StatusNotFound {
+			isDestroyed[operation.EnvelopeID] = true
+		}
+	}
+	return isDestroyed
 }
 
 // findUndecidedPurges returns the envelopes for which a purge may be waiting for the other site. One
