@@ -69,6 +69,9 @@ func TestDestroySiteLosesOnlySingleSiteWrites(t *testing.T) {
 	s.ViewEnvelope("a", id)
 	s.FinishScenario()
 	require.Equal(t, 1, checker.CountExcusedWrites(s.Recorder.GetHistory()))
+	s.WaitForRecovery()
+	s.InjectFaults("kill a")
+	s.AuditSite("b")
 }
 
 func TestWorkloadReusesBulkKeys(t *testing.T) {
