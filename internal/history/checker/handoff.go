@@ -51,7 +51,7 @@ func (e *envelope) getFirstSeenTime(version int) time.Duration {
 // listHandoffWindows returns the times in which the other site may take over site: from when the witness
 // may have lost site, or site was drained, until the other site has had time to act on that.
 func (x *index) listHandoffWindows(site string) []history.Interval {
-	windows := slices.Concat(x.siteOutages[site], x.listCuts(site, history.Witness))
+	windows := slices.Concat(x.siteOutages[site], x.listWitnessCuts(site))
 	for _, fault := range x.Faults {
 		if fault.Kind == history.Drain && fault.Target == site {
 			windows = append(windows, fault.Interval)

@@ -80,7 +80,7 @@ func (x *index) mustWaitForPeer(site string, creates []*operation) bool {
 func (x *index) mayFollowTakeover(o *operation) bool {
 	peer := history.GetPeerSite(o.Site)
 	isInSync := func(status client.SiteStatus) bool { return status.State == client.StateInSync }
-	return slices.ContainsFunc(slices.Concat(x.siteOutages[peer], x.listCuts(peer, history.Witness)), func(cause history.Interval) bool {
+	return slices.ContainsFunc(slices.Concat(x.siteOutages[peer], x.listWitnessCuts(peer)), func(cause history.Interval) bool {
 		return cause.Start <= o.End+hangLimit && o.Start <= max(cause.End+recoveryAllowance, x.findStatusTime(o.Site, cause.End+singleSiteLimit, isInSync))
 	})
 }

@@ -11,15 +11,20 @@ import (
 // listLinkOutages returns the times in which the link was cut, or a node's cut left most of a site unreachable.
 func (x *index) listLinkOutages() []history.Interval {
 	a, b := history.Sites[0], history.Sites[1]
-	return slices.Concat(x.listCuts(a, b), x.listMajorityCuts(a), x.listMajorityCuts(b))
+	return slices.Concat(x.listCuts(a, b), x.listMajorityCuts(a, b), x.listMajorityCuts(b, a))
 }
 
-// listMajorityCuts returns the times in which site had three nodes, of which one was cut from the other site and another
-// was stopped. These are no outages of site: it keeps its quorum, and the witness still reaches it.
-func (x *index) listMajorityCuts(site string) (cuts []history.Interval) {
+// listWitnessCuts returns the times in which a cut left most of site silent towards the witness.
+func (x *index) listWitnessCuts(site string) []history.Interval {
+	return append(x.listCuts(site, history.Witness), x.listMajorityCuts(site, history.Witness)...)
+}
+
+// listMajorityCuts returns the times in which site had three nodes, of which one was cut from remote and another
+// was stopped. These are no outages of site: it keeps its quorum.
+func (x *index) listMajorityCuts(site, remote string) (cuts []history.Interval) {
 	for _, cut := range x.Faults {
 		for _, node := range []string{cut.Target, cut.Peer} {
-			if node == site || !strings.HasPrefix(node, site) || !cut.IsCutBetween(node, history.GetPeerSite(site)) {
+			if node == site || !strings.HasPrefix(node, site) || !cut.IsCutBetween(node, remote) {
 				continue
 			}
 			isOtherNode := func(target string) bool { return target != node && target != site && strings.HasPrefix(target, site) }

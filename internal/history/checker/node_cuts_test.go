@@ -48,3 +48,26 @@ func TestNodeCutSeparatesSitesOnlyIfMostNodesAreUnreachable(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoffIsAuthorizedIfMostNodesAreSilentTowardsTheWitness(t *testing.T) {
+	for name, current := range map[string]struct {
+		cutNode, cutPeer string
+		nodeCount        int
+		isAuthorized     bool
+	}{
+		"two of three":          {"a2", history.Witness, 3, true},
+		"two of five":           {"a2", history.Witness, 5, false},
+		"one node":              {"a3", history.Witness, 3, false},
+		"witness still reached": {"a2", "b", 3, false},
+	} {
+		violations := findViolations(t, historyCase{build: func(b *builder, _ *operation) {
+			status := b.readStatus("a", client.StateInSync)
+			status.NodesUp, status.NodesTotal = current.nodeCount, current.nodeCount
+			b.runDuringFault(history.Fault{Kind: history.Kill, Target: "a3"}, func() {
+				b.runDuringFault(history.Fault{Kind: history.Cut, Target: current.cutNode, Peer: current.cutPeer}, func() { b.viewEnvelope("b") })
+			})
+			b.readEnvelope("b")
+		}})
+		require.Equal(t, current.isAuthorized, len(violations) == 0, "%s: %v", name, violations)
+	}
+}
