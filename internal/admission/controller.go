@@ -172,6 +172,7 @@ func (c *Controller) updateLimits(now time.Time) (isActive bool) {
 }
 
 func (c *Controller) computeLinkLimitLocked(now time.Time, usage intervalUsage) int64 {
+	c.roundTrips.expireMedian(now)
 	target := c.roundTrips.base.getValue() + c.siteRoundTrip.getValue() + linkQueueTarget
 	acknowledgementDelay := target + c.roundTrips.returnQueue.getValue()
 	// The delay stays high until an old queue has drained. Meanwhile the limit must not fall below what fills the link.

@@ -41,6 +41,7 @@ type simulation struct {
 	routerQueue time.Duration
 	// returnQueue delays every reply of the peer site.
 	returnQueue time.Duration
+	isLinkCut   bool
 }
 
 type outcome struct {
@@ -78,6 +79,9 @@ func runSimulation(t *testing.T, nodeCount int, capacity float64, isLink bool, r
 func (s *simulation) startProbe(crossesLink bool, done func(ProbeResult)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if crossesLink && s.isLinkCut {
+		return
+	}
 	roundTrip := time.Millisecond + s.machineDelay
 	if crossesLink {
 		roundTrip += baseRoundTrip

@@ -14,6 +14,8 @@ const (
 	calibrationPeriod   = 10 * time.Second
 	calibrationDuration = 2 * updateInterval
 	recentPeriod        = time.Second
+	// medianLifetime without an answered probe means that the link is cut, so its former queue delays nothing.
+	medianLifetime = 2 * time.Second
 )
 
 func isCalibrating(now time.Time) bool {
@@ -66,6 +68,7 @@ type roundTripFilter struct {
 	// intervalMinimum and median exclude the queue of the other direction. intervalMinimum is 0 without a sample.
 	intervalMinimum time.Duration
 	median          slidingMedian
+	lastSampleTime  time.Time
 }
 
 func (f *roundTripFilter) addSample(now time.Time, result ProbeResult) {
@@ -75,7 +78,14 @@ func (f *roundTripFilter) addSample(now time.Time, result ProbeResult) {
 	roundTrip := result.RoundTrip - returnQueue
 	f.returnQueue.addSample(returnQueue)
 	f.median.addSample(roundTrip)
+	f.lastSampleTime = now
 	f.intervalMinimum = min(cmp.Or(f.intervalMinimum, roundTrip), roundTrip)
+}
+
+func (f *roundTripFilter) expireMedian(now time.Time) {
+	if now.Sub(f.lastSampleTime) >= medianLifetime {
+		f.median = slidingMedian{}
+	}
 }
 
 func (f *roundTripFilter) measureReturnQueue(now time.Time, result ProbeResult) time.Duration {

@@ -53,6 +53,26 @@ func TestFailedLargeRecordCountsWhileLinkIsSaturated(t *testing.T) {
 	})
 }
 
+func TestSaturationEndsWhenLinkIsCut(t *testing.T) {
+	runSimulation(t, 1, linkCapacity, true, func(s *simulation) {
+		failed, err := s.admitLargeRecord()
+		require.NoError(s.t, err)
+		s.occupyResource(5 * linkCapacity)
+		time.Sleep(2 * time.Second)
+		require.True(s.t, s.nodes[0].isLinkSaturated.Load())
+		s.mutex.Lock()
+		s.isLinkCut = true
+		s.mutex.Unlock()
+		time.Sleep(3 * time.Second)
+		failed.RetainRecordPermit()
+		failed.ReleasePermits()
+
+		ticket, err := s.admitLargeRecord()
+		ticket.ReleasePermits()
+		require.NoError(s.t, err)
+	})
+}
+
 func TestLargeRecordIsRefusedAfterAnotherWaitOnSaturatedLink(t *testing.T) {
 	for _, isSaturated := range []bool{false, true} {
 		runSimulation(t, 1, linkCapacity, true, func(s *simulation) {
