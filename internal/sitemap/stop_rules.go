@@ -90,5 +90,12 @@ func findFileHazard(id ids.FileGroup, group *placement.FileGroup, node ids.NodeI
 	if currentCount < minRemainingCopies {
 		return fmt.Sprintf("would have fewer than %d current copies", minRemainingCopies)
 	}
+	// A full node may stop in any case, so that its disk can be enlarged.
+	writable := slices.DeleteFunc(slices.Clone(group.Nodes), func(other ids.NodeID) bool {
+		return collected.isFull[other] || !slices.Contains(collected.repliedNodes, other)
+	})
+	if slices.Contains(writable, node) && len(writable) <= fileWriteQuorum {
+		return fmt.Sprintf("would have fewer than %d nodes with disk space; free space on the full nodes first", fileWriteQuorum)
+	}
 	return ""
 }
