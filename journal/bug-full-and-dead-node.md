@@ -10,6 +10,8 @@ An exhausted replica breaks a quorum while its node is up.
 **Fix.** The fence for space no longer needs leaders. It also applies if exhausted replicas leave over a tenth of the shards without a quorum. That count comes from the site map,
 because such a shard may keep its leader. Without it, a larger site would resume once its file groups had moved, with those shards still blocked.
 
+[DL2](bug-one-exhausted-shard-blocks-writes.md) later lowered the tenth to one shard.
+
 **Not chosen.** Counting an exhausted node as down in the fence for quorums. That fence takes 30 s, never ends by itself, and misses the shards that keep a leader.
 
 **Tests.** `TestSiteWithAnExhaustedAndADeadNodeFencesItselfUntilThereIsSpace` fails without the fix, and passed ten times. `TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards` covers the count.

@@ -78,7 +78,7 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 }
 
 func (c *Coordinator) lacksSpace(siteMap *sitemap.Map, local *Summary) bool {
-	return isOutOfSpace(siteMap.GetFilePlacement(), local) || hasExhaustedShards(siteMap.GetShardNodes, local, c.options.ShardCount)
+	return isOutOfSpace(siteMap.GetFilePlacement(), local) || hasExhaustedShards(siteMap.GetShardNodesBeforeMove, local, c.options.ShardCount)
 }
 
 func (c *Coordinator) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {

@@ -96,17 +96,15 @@ func isOutOfSpace(files *placement.Files, site *Summary) bool {
 	})
 }
 
-// hasExhaustedShards reports whether exhausted disks leave more than one shard in fenceShardDivisor without a quorum. Such
+// hasExhaustedShards reports whether exhausted disks leave a shard without a quorum, which blocks its writes at both sites. Such
 // a shard may still have a leader, and unlike a file group it cannot move to other nodes.
-func hasExhaustedShards(getShardNodes func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
-	blockedCount := 0
+func hasExhaustedShards(getVoters func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
 	for index := range shardCount {
-		// A moving shard also lists replicas that do not vote yet, so it too tolerates only one failure.
-		if nodes := getShardNodes(ids.Shard(index)); lacksWriteQuorum(nodes, len(nodes)-1, site.LiveNodes, site.ExhaustedNodes) {
-			blockedCount++
+		if voters := getVoters(ids.Shard(index)); lacksWriteQuorum(voters, len(voters)/2+1, site.LiveNodes, site.ExhaustedNodes) {
+			return true
 		}
 	}
-	return blockedCount*fenceShardDivisor > shardCount
+	return false
 }
 
 // lacksWriteQuorum is false if no node of group is in fullNodes.

@@ -73,7 +73,7 @@ func TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards(t *testing.T) {
 	require.False(t, hasExhaustedShards(getShardNodes, site, 9), "node 3 still stores records")
 	site.ExhaustedNodes = site.FullNodes
 	require.True(t, hasExhaustedShards(getShardNodes, site, 9))
-	require.False(t, hasExhaustedShards(getShardNodes, site, 10), "only a tenth of the shards")
+	require.True(t, hasExhaustedShards(getShardNodes, site, 256), "one shard suffices")
 	site.LiveNodes = append(site.LiveNodes, 1)
 	require.False(t, hasExhaustedShards(getShardNodes, site, 9))
 }

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -45,6 +46,14 @@ func newMap(record *MapRecord) *Map {
 // GetShardNodes returns the nodes with a replica of shard, in order of preference for leadership.
 // While a replica moves, both its old and its new node are included.
 func (m *Map) GetShardNodes(shard ids.Shard) []ids.NodeID { return m.shardNodes[shard] }
+
+// GetShardNodesBeforeMove is GetShardNodes without the replicas that a move is adding, in no particular order.
+func (m *Map) GetShardNodesBeforeMove(shard ids.Shard) []ids.NodeID {
+	group := m.record.Shards[shard]
+	members := group.getListedMembers()
+	slices.SortFunc(members, func(a, b multiraft.Member) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	return getMemberNodes(members[:len(group.Replicas)])
+}
 
 // IsShardMoving reports whether a replica of shard is moving to another node.
 func (m *Map) IsShardMoving(shard ids.Shard) bool { return len(m.record.Shards[shard].Departing) > 0 }
