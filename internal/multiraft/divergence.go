@@ -12,6 +12,10 @@ import (
 // the other replicas, or take two different logs for equal. So a replica compares its log with that of
 // each such leader before it follows.
 
+// ReasonOverwrittenTail is the quarantine reason of the copy of a replica that stays in its group, and whose last
+// entries its leader may lack. The replica does not know them to be committed.
+const ReasonOverwrittenTail = "the leader may lack the last entries of this replica"
+
 // admitLeaderMessage reports false for a message of a leader whose log must be compared first.
 func (g *Group) admitLeaderMessage(from uint64, message *WireMessage) bool {
 	switch message.getRaftType() {
@@ -67,8 +71,8 @@ func (g *Group) compareWithLeader(answer *ReplicaAnswer) {
 		return
 	case prefixUnproven:
 		g.commitWrites()
-		reason := fmt.Sprintf("the leader of term %d may lack entry %d", answer.Term, last.index)
-		if err := errors.Join(g.host.writer.waitForWrites(), g.host.options.CopyToQuarantine(g.id, reason)); err != nil {
+		g.logger.Info("keeping a copy of a replica before its last entries are overwritten", "leader_term", answer.Term, "index", last.index)
+		if err := errors.Join(g.host.writer.waitForWrites(), g.host.options.CopyToQuarantine(g.id, ReasonOverwrittenTail)); err != nil {
 			g.fail(err)
 		}
 	case prefixProven:

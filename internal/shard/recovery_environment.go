@@ -25,12 +25,16 @@ type Source struct {
 	Incarnation uint32
 	// IsDiskCompared means that the disk counters show no write that the replica lacks.
 	IsDiskCompared bool
+	// IsTailCopy means that the replica stayed in its group, and was copied only because a leader overwrote its last entries.
+	IsTailCopy bool
 }
 
 // GroupInspection describes the disks of a shard at this site.
 type GroupInspection struct {
 	Voters  crosssite.VoterCounts
 	Sources *crosssite.Sources
+	// Replicas holds the sources that Sources summarizes.
+	Replicas []Source
 	// DownNodes holds the nodes of the site whose quarantines Sources omits.
 	DownNodes []ids.NodeID
 	// LostDetachNumber is the highest result of Replica.GetBacklogDetachNumber on a disk that its node no longer has.
