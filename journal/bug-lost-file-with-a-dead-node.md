@@ -12,6 +12,6 @@
 **Fix.** If a site is owed only files, none is known to arrive, and a node of the other site is down, the finding `catching_up` names that node and the command, with a warning of permanent loss.
 A first attempt depended on the count of owed files, and failed: the status shows 0 here, although the backlog has entries. The finding now depends on those entries.
 
-**Cost.** The finding can also appear during an ordinary catch-up with a node down, until a rate is measured, so its text is conditional. The row "Owed to this site" still says "nothing" in this case.
+**Cost.** The finding can also appear during an ordinary catch-up with a node down, until a rate is measured, so its text is conditional. The row "Owed to this site" of `serafin status` says "files, count unknown" in this case (`TestUncountedFileBacklogIsShownAsOwed`). That of the status page still says "nothing".
 
 **Test.** `TestRebuildWithALostFileFinishesOnceTheDeadNodeIsGivenUp` runs that procedure and checks the output of `serafin status`. `TestCatchUpFindingNamesDecommissionOnlyIfFilesMayAwaitADownNode` covers the cases in which the command must not be suggested.

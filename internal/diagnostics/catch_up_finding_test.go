@@ -36,3 +36,8 @@ func TestCatchUpFindingNamesDecommissionOnlyIfFilesMayAwaitADownNode(t *testing.
 		require.NotContains(t, getFinding(change).Action, "decommission", name)
 	}
 }
+
+func TestUncountedFileBacklogIsShownAsOwed(t *testing.T) {
+	require.Equal(t, "files, count unknown", formatBacklog(&SiteReport{hasFileBacklog: true}))
+	require.Equal(t, "nothing", formatBacklog(&SiteReport{}))
+}

@@ -77,6 +77,9 @@ func writeFindings(output io.Writer, findings []Finding, textIfNone string) {
 }
 
 func formatBacklog(site *SiteReport) string {
+	if site.Owed == (Backlog{}) && site.hasFileBacklog {
+		return "files, count unknown"
+	}
 	if site.Owed == (Backlog{}) {
 		return "nothing"
 	}

@@ -97,6 +97,10 @@ func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (
 func (m *fileMover) clearMemberMarks() (hasChanged bool) {
 	for _, member := range m.record.Members {
 		isUp := slices.Contains(m.upNodes, ids.NodeID(member.Node))
+		if member.HasUncopiedFiles && len(member.PeerTokens) == 0 && len(m.evidence.PeerTokens) > 0 {
+			// A mark of cluster version 2 has only PeerGeneration for the time before this evidence.
+			member.PeerTokens, hasChanged = m.evidence.PeerTokens, true
+		}
 		switch {
 		case !member.HasUncopiedFiles || !m.evidence.IsSiteComplete:
 		case member.PeerGeneration == m.evidence.PeerGeneration && !m.evidence.PeerTokens.CombineTokens(member.PeerTokens).MayHaveLostFiles():

@@ -326,6 +326,32 @@ func TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode(t *testing.T) {
 	}
 }
 
+func TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens(t *testing.T) {
+	firstTokens := placement.FileTokens{1: 1, 2: 2, 3: 3}
+	for name, test := range map[string]struct {
+		tokens     placement.FileTokens
+		generation uint64
+		isRemoved  bool
+	}{
+		"no change":    {firstTokens, 0, true},
+		"two restarts": {placement.FileTokens{1: 4, 2: 5, 3: 3}, 0, false},
+		"seeded shard": {firstTokens, 1, false},
+	} {
+		input := newCopiedMove(switchedGroup, 4, 5)
+		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true}
+		input.current.findMember(4).IsDecommissioning = true
+		require.True(t, tryEndingPhase(input), name)
+
+		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, PeerTokens: firstTokens, PeerGeneration: test.generation}
+		tryEndingPhase(input)
+		require.False(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence), name)
+
+		input.fileEvidence.IsSiteComplete, input.fileEvidence.PeerTokens = true, test.tokens
+		tryEndingPhase(input)
+		require.Equal(t, test.isRemoved, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence), name)
+	}
+}
+
 func TestDecommissionKeepsRackSpread(t *testing.T) {
 	record := newInitialMap(newTestRoster(map[ids.NodeID]string{1: "r1", 2: "r2", 3: "r3", 4: "r1", 5: "r1"}), 1, nil, testBootstrapID, 1)
 	require.ErrorContains(t, record.startDecommission(2, false), `last active node in rack "r2"`)
