@@ -11,5 +11,7 @@ its replica has forgotten nothing. With one verified voter it resumes without a 
 [Waiting longer](needless-fork.md#a-cold-start-for-a-slow-voter) only moves the threshold.
 
 **What remains.** After a power loss, and in a site of under five nodes, that proof is missing. The shard has then lost two of its three machines, and checks itself as before.
+`TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` shows that, and is expected to fail. Trusting the anchor alone was rejected on paper. If its file system was rolled back without a reboot,
+the stalled node can hold the only copy of a commit, and the one running node has not seen it. That would buy availability with safety.
 
 **Test.** `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` also counts the cold starts, because the `single_site` answers depend on timing.

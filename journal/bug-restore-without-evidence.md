@@ -51,12 +51,42 @@ The first fix exempted an observed stop. An independent tester of grants, a mode
 
 **Tests.** `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestReplacedMachinesNeedTheOperator`.
 
+## Both sites are restored, and the witness starts late (DR1)
+
+**Found by** a model that checked the arguments below. Both sites were stopped gracefully, copied, run, and restored. They started before the witness, and sealed envelopes twice: 7,325 violations.
+
+**Cause.** Each restored site held the other's final counters, so they confirmed each other. Only the path for a power loss waited for the witness, which had seen the later run.
+
+**Fix.** Machines whose anchors may be copies accept no unconfirmed or empty peer as proof until the witness has compared their counters. The rule only withholds trust, and the recovery model does not have it.
+
+**Cost.** A cluster that reboots whole needs the witness or `site recover`.
+
+**Tests.** `TestBothSitesRestoredToAGracefulStopWaitForTheWitness`, which fails without the fix, and `TestRebootedSitesConfirmEachOtherOnlyAfterTheWitnessHasAnswered`.
+
+## A running node is restored with its memory (DR2)
+
+**Found by** the same model, by reading. A checked node ignored its observers' answers, even one with a higher counter of its own run.
+
+**Fix.** Such an answer, or one with a later run, marks the disk as an old copy and stops the node. Its next start follows the rules for old disks. The check costs no message.
+
+**Test.** `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind` lowers the counter under a real tracker. No process was restored with its memory.
+
+**What remains.** The node answers until its next publication, and escapes if its counter has passed the observed one by then. Only a call to the witness before each answer under a grant
+would close that, and a lone site would then stop with the witness.
+
 ## What no rule can fix
 
-- **`site recover` while the newest disks are unmounted** lets envelopes be sealed twice: `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, expected to fail.
-  An unmounted disk and a destroyed one leave the same bytes on every running machine, and nothing there tells which envelopes went on. A rule that refuses in the first case
-  refuses for ever in the second. The store knows which nodes lack their disks and that steps may be lost. It names the nodes before the command, reports the loss after it, and keeps
-  both seals as a fork when a disk returns: `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`.
-- **A site that is restored whole to a time when it was in sync,** after it has created envelopes in isolation, equals one that lost power at that time. That one must resume unaided.
-- **Both sites restored whole** to one moment since which the witness has heard nothing equal both after a power loss. They still confirm each other, because refusing would end unaided restarts of the whole cluster.
-- **A snapshot with the machine's memory,** or a rollback of the anchor's file system without a reboot, restores the stamp too.
+Each case has a harmless twin that leaves the same state in every reachable process. A rule sees only that state, so it answers both alike.
+
+| Case | Twin | Why no process can hold evidence | What 503 would mean for the twin |
+| --- | --- | --- | --- |
+| `site recover` while the newest disks are unmounted | Those disks are destroyed | The store does know that steps are missing, and answers 503 until the command. Nothing that runs can know whether a disk still exists. | The shard never serves again. A second confirmation would only repeat the first. |
+| Both sites are restored whole, and the witness has heard nothing later, has lost its disk or is restored too | All stopped at the time of the copy | Every process that received a message after that time has forgotten it. | No cluster restarts unaided, and the operator has no evidence either. |
+| A site creates envelopes while cut from both others, and is restored whole to before the cut | It lost power at the time of the copy | No message left the site, and promise A2 forbids waiting for one. The others saw the same silence. | Each power loss of a site needs an operator, against B7 and A7. |
+| A lone site is cut from the witness, and then restored with its memory, or its anchors' file system is rolled back without a reboot | It was paused, or killed, at the time of the copy | No message left the site, and the copy includes the stamp. A jump of the wall clock occurs in both. | A grant ends whenever the witness is out of reach, or the lone site restarts. |
+
+In the first case the witness could list the envelopes that went on, so that only those stay at 503. That list is complete only if each step under a grant waits for the witness, which has the cost of the last row.
+The store names the nodes before the command, reports the loss after it, and keeps both seals as a fork when a disk returns: `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`.
+`TestRecoveryWithoutUnmountedDisksSealsNothingTwice` is expected to fail. Such a list in the anchor files would narrow the case to machines that lose those too. It was not tried: it needs a write per step, and a new replicated state that both sites obey.
+
+An anchor of `fa3a08f` has no stamp, so the restore of a snapshot from before the upgrade is trusted unless an observer that was not restored objects.

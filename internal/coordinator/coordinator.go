@@ -87,6 +87,7 @@ func New(options Options) *Coordinator {
 	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
 	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
 	c.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, c.relaySiteSummary)
+	options.Transport.MarkOperatorMethod(methodDeclareDestroyed)
 	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
 	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
 	c.startFileRecords()

@@ -54,6 +54,18 @@ func TestMachinesThatMayBeRestoredNeedThePeerToCoverThem(t *testing.T) {
 	}
 }
 
+func TestRebootedSitesConfirmEachOtherOnlyAfterTheWitnessHasAnswered(t *testing.T) {
+	state := newRestartedState(ids.SiteA, false)
+	findings := Findings{Peer: PeerUnconfirmed, Grant: GrantClosedOnDisk, Voters: VoterCounts{Total: 3, Compared: 3, Current: 3, MayBeRestored: 3, AwaitsWitness: 1}}
+	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED}, state.DecideTrust(findings))
+	findings.Voters.AwaitsWitness = 2
+	require.Equal(t, Decision{Trust: Trust_TRUST_UNCONFIRMED}, state.DecideTrust(findings))
+	findings.IsRecoveryRequested = true
+	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: true}, state.DecideTrust(findings))
+	findings.Peer, findings.IsRecoveryRequested = PeerConfirmed, false
+	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED}, state.DecideTrust(findings))
+}
+
 func TestDisksWithTheirLastWritesNeedNoFullHold(t *testing.T) {
 	findings := Findings{Peer: PeerReplaceable, Grant: GrantClosed, Voters: VoterCounts{Total: 3, Stale: 3, HasLastWrites: 1}}
 	require.True(t, findings.MayPeerBeNewer())

@@ -42,6 +42,8 @@ type VoterCounts struct {
 	MayLackLastWrites, HasLastWrites int
 	// MayBeRestored counts the voters whose anchor files may be copies. Even a final counter does not exclude a later, unobserved run.
 	MayBeRestored int
+	// AwaitsWitness counts those of them whose counters the witness has not compared.
+	AwaitsWitness int
 	// Missing voters neither replicate nor have their replica in quarantine. Down counts those of them whose node is down.
 	Missing, Down int
 	// ComparedInQuarantine counts the voters whose quarantined replica comes from a disk with the verdict Compared.
@@ -117,7 +119,7 @@ func (s *State) judgeUnconfirmedState(f Findings) Decision {
 	isKnownOld := f.isKnownOld()
 	switch {
 	case f.Peer == PeerAwaited || s.HasDefect() && f.Peer != PeerReplaceable:
-	case f.isProvenByCounters() && !s.mayHaveUnobservedSteps(f) && !s.MayLackLastSteps(f):
+	case f.isProvenByCounters() && !s.mayHaveUnobservedSteps(f) && !f.MayBothSitesBeRestored() && !s.MayLackLastSteps(f):
 		return Decision{Trust: Trust_TRUST_CONFIRMED}
 	case voters.Unknown > 0:
 	case isKnownOld && f.Peer >= PeerUnconfirmed:
@@ -181,6 +183,12 @@ func (s *State) mayHaveUnobservedSteps(f Findings) bool {
 	return f.Peer == PeerSilent || f.Peer == PeerReplaceable && !v.intersectsQuorums(v.Compared-v.ComparedByWitness)
 }
 
+// MayBothSitesBeRestored reports whether only the witness could show that both sites have run after this state, and it has not answered.
+func (f Findings) MayBothSitesBeRestored() bool {
+	v := f.Voters
+	return (f.Peer == PeerUnconfirmed || f.Peer == PeerReplaceable) && v.AwaitsWitness > 0 && !v.intersectsQuorums(v.Compared-v.AwaitsWitness) && !v.IsProvenBySite
+}
+
 // MayLackLastSteps reports whether the machines may be restored copies that lack acknowledged steps of known
 // envelopes, and the peer's log does not exclude that.
 func (s *State) MayLackLastSteps(f Findings) bool {
@@ -224,7 +232,7 @@ func (f Findings) areRemainingDisksCompared() bool {
 // anchor shows a private one.
 func (f Findings) isCoveredByPeer() bool {
 	v := f.Voters
-	if f.MayLackBacklog || f.Peer != PeerConfirmed && (f.Peer != PeerUnconfirmed || !v.intersectsQuorums(v.Compared)) {
+	if f.MayLackBacklog || f.MayBothSitesBeRestored() || f.Peer != PeerConfirmed && (f.Peer != PeerUnconfirmed || !v.intersectsQuorums(v.Compared)) {
 		return false
 	}
 	// A restarted witness is confirmed only by confirmed groups, so its unconfirmed answer must suffice.

@@ -141,6 +141,8 @@ type Announcement struct {
 	MayLackLastWrites bool `protobuf:"varint,5,opt,name=may_lack_last_writes,json=mayLackLastWrites,proto3" json:"may_lack_last_writes,omitempty"`
 	// True if the anchor file may be a restored copy, so a whole run may have followed the last one that was observed.
 	MayBeRestored bool `protobuf:"varint,6,opt,name=may_be_restored,json=mayBeRestored,proto3" json:"may_be_restored,omitempty"`
+	// True while may_be_restored is, until the witness has answered. The other observers may be restored copies too.
+	AwaitsWitness bool `protobuf:"varint,7,opt,name=awaits_witness,json=awaitsWitness,proto3" json:"awaits_witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Announcement) GetMayLackLastWrites() bool {
 func (x *Announcement) GetMayBeRestored() bool {
 	if x != nil {
 		return x.MayBeRestored
+	}
+	return false
+}
+
+func (x *Announcement) GetAwaitsWitness() bool {
+	if x != nil {
+		return x.AwaitsWitness
 	}
 	return false
 }
@@ -630,7 +639,7 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"checkedRun\x12\"\n" +
 	"\ris_first_hand\x18\x06 \x01(\bR\visFirstHand\x12\x1b\n" +
 	"\thas_ended\x18\a \x01(\bR\bhasEnded\x12\x19\n" +
-	"\bis_final\x18\b \x01(\bR\aisFinal\"\xea\x02\n" +
+	"\bis_final\x18\b \x01(\bR\aisFinal\"\x91\x03\n" +
 	"\fAnnouncement\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x18\n" +
@@ -638,7 +647,8 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\averdict\x18\x03 \x01(\rR\averdict\x12h\n" +
 	"\x13lost_detach_numbers\x18\x04 \x03(\v28.serafin.evidence.v1.Announcement.LostDetachNumbersEntryR\x11lostDetachNumbers\x12/\n" +
 	"\x14may_lack_last_writes\x18\x05 \x01(\bR\x11mayLackLastWrites\x12&\n" +
-	"\x0fmay_be_restored\x18\x06 \x01(\bR\rmayBeRestored\x1aD\n" +
+	"\x0fmay_be_restored\x18\x06 \x01(\bR\rmayBeRestored\x12%\n" +
+	"\x0eawaits_witness\x18\a \x01(\bR\rawaitsWitness\x1aD\n" +
 	"\x16LostDetachNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +

@@ -49,6 +49,11 @@ func (h *History) lacksWrites(seen *Observation) bool {
 	return !h.isChecked() && seen.Run >= h.getCheckedRun() && seen.Run != h.Run && !slices.ContainsFunc(h.Ancestors, isIncluded)
 }
 
+// isFollowedBy reports whether seen describes a later write of this run than counter, or a run that follows this checked one.
+func (h *History) isFollowedBy(seen *Observation, counter uint64) bool {
+	return seen.Run == h.Run && seen.Counter > counter || h.isChecked() && seen.Run > h.Run
+}
+
 // wasReplaced reports whether otherDiskRun followed the last checked run, or the first run of a disk that has none.
 func (h *History) wasReplaced(otherDiskRun uint64) bool {
 	return slices.ContainsFunc(h.Ancestors, func(end *RunEnd) bool { return end.Counter > 0 && end.Run < otherDiskRun })

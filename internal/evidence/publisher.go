@@ -3,6 +3,7 @@ package evidence
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// finalCallTimeout is how long a silent observer delays a graceful stop.
 	finalCallTimeout = 300 * time.Millisecond
 )
+
+var errMemoryRestored = errors.New("another process has seen later writes of this node, so its machine was restored with its memory; start the node again")
 
 // runPublisher publishes until ctx ends. It uses no timer while every link has the current state.
 func (t *Tracker) runPublisher(ctx context.Context) {
@@ -119,7 +122,12 @@ func (t *Tracker) handleReply(node ids.NodeID, published *Observation, reply []b
 func (t *Tracker) recordAnswerLocked(l *link, published *Observation, answer *Answer) {
 	l.recordAnswer(answer)
 	t.anchor.hasPreviousRun = t.anchor.hasPreviousRun || answer.PreviousRun != nil
+	storeID, counter := t.disk.GetDiskCounter()
+	isFollowed := storeID == t.history.StoreId && slices.ContainsFunc(answer.Observations, func(seen *Observation) bool { return t.history.isFollowedBy(seen, counter) })
 	hasChanged := t.history.compareAnswer(answer)
+	if isFollowed && !t.isMemoryRestored {
+		t.isMemoryRestored, t.history.IsBehind, t.history.IsOldCopy, hasChanged = true, true, true, true
+	}
 	if site := l.node.GetSite(); site != t.self.GetSite() && published.CheckedRun == published.Run && len(answer.Observations) > 0 {
 		hasChanged = t.history.markKnown(site) || hasChanged
 	}
@@ -138,6 +146,7 @@ func (t *Tracker) saveHistory() error {
 	t.mutex.Lock()
 	encoded, run, isUnsaved := encodeMessage(t.history), t.history.newObservation(t.self, 0), t.isHistoryUnsaved
 	t.isHistoryUnsaved = false
+	isMemoryRestored := t.isMemoryRestored
 	t.mutex.Unlock()
 	if !isUnsaved {
 		return nil
@@ -146,6 +155,9 @@ func (t *Tracker) saveHistory() error {
 		return err
 	}
 	t.anchor.savedRun.Store(run)
+	if isMemoryRestored {
+		return errMemoryRestored
+	}
 	return nil
 }
 

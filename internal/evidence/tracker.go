@@ -31,7 +31,7 @@ type Options struct {
 	// Anchor must stay open until the last write to the Disk.
 	Anchor     *anchor.File
 	ShardCount int
-	// OnFatal receives a failed write to DB.
+	// OnFatal receives a failed write to DB, and errMemoryRestored.
 	OnFatal func(error)
 }
 
@@ -56,8 +56,10 @@ type Tracker struct {
 	links            linkTable
 	verdict          Verdict
 	isProvenBySite   bool
-	// mayLackLastWrites is the field of that name in this node's Announcement.
-	mayLackLastWrites bool
+	// mayLackLastWrites and awaitsWitness are the fields of those names in this node's Announcement.
+	mayLackLastWrites, awaitsWitness bool
+	// isMemoryRestored means that an observer has seen writes that follow the state of this running process.
+	isMemoryRestored bool
 	// version rises with each change, other than of the counter, that all links must receive.
 	version     uint64
 	subscribers []func()
@@ -149,6 +151,22 @@ func (t *Tracker) MayBeRestored(node ids.NodeID) bool {
 	return found == nil || found.announcement == nil || found.announcement.MayBeRestored
 }
 
+// AwaitsWitness gives Announcement.AwaitsWitness of a node of this site.
+func (t *Tracker) AwaitsWitness(node ids.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node == t.self {
+		return t.awaitsWitness
+	}
+	found := t.links.findLink(node)
+	return found == nil || found.announcement == nil || found.announcement.AwaitsWitness
+}
+
+func (t *Tracker) hasWitnessAnsweredLocked() bool {
+	witness := t.links.findLink(ids.Witness)
+	return witness != nil && witness.answer != nil
+}
+
 func (t *Tracker) mayBeRestoredLocked() bool {
 	return !t.history.isChecked() && t.anchor.file.MayBeRestored()
 }
@@ -173,8 +191,7 @@ func (t *Tracker) IsProvenBySite() bool {
 func (t *Tracker) FindPreviousRun() (isFound, hasWitnessAnswered bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	witness := t.links.findLink(ids.Witness)
-	return t.anchor.hasPreviousRun, witness != nil && witness.answer != nil
+	return t.anchor.hasPreviousRun, t.hasWitnessAnsweredLocked()
 }
 
 // IsOldCopy reports whether this run has been Behind another copy of its own disk. A disk that was only unmounted is not.
@@ -270,7 +287,8 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 		verdict = Behind
 	}
 	mayLackLastWrites := t.mayBeRestoredLocked() && !hasFinalCounters(t.history, t.links.iterateTestimonies)
-	if verdict == t.verdict && isProvenBySite == t.isProvenBySite && mayLackLastWrites == t.mayLackLastWrites {
+	awaitsWitness := t.mayBeRestoredLocked() && !t.hasWitnessAnsweredLocked()
+	if verdict == t.verdict && awaitsWitness == t.awaitsWitness && isProvenBySite == t.isProvenBySite && mayLackLastWrites == t.mayLackLastWrites {
 		return false
 	}
 	level := slog.LevelInfo
@@ -279,7 +297,7 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	}
 	slog.Log(context.Background(), level, "verdict on this node's disk changed",
 		"verdict", verdict.String(), "is_proven_by_site", isProvenBySite, "is_checked", t.history.isChecked(), "may_lack_last_writes", mayLackLastWrites)
-	t.verdict, t.isProvenBySite, t.mayLackLastWrites = verdict, isProvenBySite, mayLackLastWrites
+	t.verdict, t.isProvenBySite, t.mayLackLastWrites, t.awaitsWitness = verdict, isProvenBySite, mayLackLastWrites, awaitsWitness
 	t.version++
 	wakeup.Notify(t.wakePublisher)
 	return true
@@ -303,7 +321,7 @@ func (t *Tracker) updateLink(node ids.NodeID, applyEvent func(*link)) {
 func (t *Tracker) getAnnouncementLocked() *Announcement {
 	return &Announcement{
 		ProcessId: t.processID, Version: t.version, Verdict: uint32(t.verdict), LostDetachNumbers: t.anchor.lostDetachNumbers, MayLackLastWrites: t.mayLackLastWrites,
-		MayBeRestored: t.mayBeRestoredLocked(),
+		MayBeRestored: t.mayBeRestoredLocked(), AwaitsWitness: t.awaitsWitness,
 	}
 }
 

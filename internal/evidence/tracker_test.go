@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/anchor"
@@ -25,6 +26,8 @@ type testNode struct {
 	counter  atomic.Uint64
 	changes  chan struct{}
 	stopNode func()
+	// isMemoryRestored is whether the Tracker has reported errMemoryRestored.
+	isMemoryRestored atomic.Bool
 }
 
 func (n *testNode) GetDiskCounter() (storeID, counter uint64) { return realStoreID, n.counter.Load() }
@@ -38,7 +41,9 @@ func (n *testNode) startNode(t *testing.T, network *transporttest.Network, id id
 	// Each start has a new anchor file, so that only the observers can convict.
 	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), id.String())
 	t.Cleanup(anchorFile.Close)
-	n.Tracker, err = Open(Options{Anchor: anchorFile, Transport: endpoint, DB: n.db, OnFatal: func(err error) { t.Error(err) }})
+	n.Tracker, err = Open(Options{Anchor: anchorFile, Transport: endpoint, DB: n.db, OnFatal: func(err error) {
+		n.isMemoryRestored.Store(assert.ErrorIs(t, err, errMemoryRestored))
+	}})
 	require.NoError(t, err)
 	n.SetNodes(listNodes(id.GetSite(), 3), listNodes(id.GetSite().GetPeer(), 3))
 	require.NoError(t, n.Start(n))
@@ -94,4 +99,34 @@ func TestCountersAndVerdictsTravel(t *testing.T) {
 	subject.counter.Store(7)
 	subject.startNode(t, network, self)
 	waitUntil(t, func() bool { return neighbor.GetVerdict(self) == Behind })
+	for id, node := range nodes {
+		require.False(t, node.isMemoryRestored.Load(), "node %s", id)
+	}
+}
+
+func TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind(t *testing.T) {
+	network := transporttest.NewNetwork(t)
+	for _, id := range slices.Concat(siteNodes[:3], peerNodes) {
+		require.NoError(t, network.StartTransport(id).Close())
+	}
+	witness, err := NewObserver(nil)
+	require.NoError(t, err)
+	witness.ServeAsWitness(network.StartTransport(ids.Witness), func() bool { return true })
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	node := &testNode{db: db, changes: make(chan struct{}, 1)}
+	node.counter.Store(9)
+	node.startNode(t, network, self)
+	node.MarkChecked()
+	waitUntil(t, func() bool { return hasCounter(witness, 9) })
+
+	node.counter.Store(5)
+	wakeup.Notify(node.changes)
+	waitUntil(t, node.isMemoryRestored.Load)
+	// Writes before the stop carry the counter past the evidence.
+	node.counter.Store(10)
+	node.stopNode()
+	node.startNode(t, network, self)
+	require.Equal(t, Behind, node.GetVerdict(self))
 }

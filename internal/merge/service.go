@@ -81,6 +81,7 @@ func New(options Options) *Service {
 	handleMethod(s, methodGetInventory, func() (Inventory, error) { return s.GetInventory(), nil })
 	handleMethod(s, methodListSources, func() (sourcesByShard, error) { return s.listLocalSources(), nil })
 	handleMethod(s, methodCountUnderReplicated, s.countUnderReplicated)
+	s.options.Transport.MarkOperatorMethod(methodReleaseDamaged)
 	handleMethod(s, methodReleaseDamaged, s.releaseDamagedSources)
 	return s
 }

@@ -66,6 +66,8 @@ func (c *confirmer) describeDoubt() string {
 		return fmt.Sprintf("may have restarted on old disks, and waits for site %s or %s", peerSite, c.describeAlternativeToPeer())
 	case protocol.NeedsStartDisks() && protocol.MayLackLastSteps(findings):
 		return "has lost power or was restored from a copy, may lack its last single_site steps, and waits for " + c.describeProofOfLastSteps()
+	case protocol.IsUnconfirmed() && findings.MayBothSitesBeRestored():
+		return "has rebooted or was restored from a copy together with the other site, and waits for the witness or `serafin site recover`"
 	case protocol.IsUnconfirmed():
 		return "may have restarted on old disks that lack single_site steps, and waits for the newest disks, the witness or `serafin site recover`"
 	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE && len(c.rounds.downSources.nodes) > 0:

@@ -43,6 +43,7 @@ type PeerDeclaration struct {
 // NewPeerDeclaration accepts the declarations of the site's other nodes from then on.
 func NewPeerDeclaration(network *transport.Transport) *PeerDeclaration {
 	d := &PeerDeclaration{transport: network, wakeValidator: make(chan struct{}, 1)}
+	network.MarkOperatorMethod(methodRecordDeclaration)
 	network.Handle(methodRecordDeclaration, transport.ScopeSite, func(request *transport.Request) {
 		now := monotime.ReadClock()
 		d.record.Store(&declarationRecord{recordTime: now, validationTime: now})

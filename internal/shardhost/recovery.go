@@ -129,6 +129,9 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	for _, voter := range status.Voters {
 		if slices.Contains(status.Current, voter) && recovery.Evidence.MayBeRestored(voter.Node) {
 			voters.MayBeRestored++
+			if recovery.Evidence.AwaitsWitness(voter.Node) {
+				voters.AwaitsWitness++
+			}
 		}
 	}
 	hasPreviousRun, _ := recovery.Evidence.FindPreviousRun()

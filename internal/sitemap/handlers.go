@@ -39,6 +39,7 @@ func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 }
 
 func (m *Manager) registerHandlers() {
+	m.options.Transport.MarkOperatorMethod(methodRequestRecovery)
 	m.options.Transport.Handle(methodListVersionExemptNodes, transport.ScopeCluster, m.handleListVersionExemptNodes)
 	for method, handle := range map[transport.Method]func(context.Context, *transport.Request) ([]byte, error){
 		methodGetNodeState:      m.handleGetNodeState,

@@ -53,12 +53,15 @@ type Transport struct {
 	isolationEndTime atomic.Pointer[time.Time]
 	isIsolated       atomic.Bool
 	isRecovery       [256]atomic.Bool
+	isOperatorMethod [256]atomic.Bool
 	onEvent          atomic.Pointer[func(ids.NodeID, Event)]
 	onFailure        atomic.Pointer[func(ids.NodeID, bool)]
 	removedNodes     atomic.Pointer[[]ids.NodeID]
 	// outdatedNodes has a key for each node whose program was refused.
 	outdatedNodes sync.Map
 	largeFrames   LargeFrameCounts
+	// commandDeadlineID tells the deadlines of this process from those of an earlier one.
+	commandDeadlineID uint64
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection
@@ -72,6 +75,7 @@ type Transport struct {
 func New(options Options) *Transport {
 	t := &Transport{options: options, outbound: map[route]*connection{}, inbound: map[*connection]struct{}{}}
 	t.startVersionExchange()
+	t.serveCommandDeadlines()
 	go t.acceptConnections()
 	return t
 }
@@ -81,6 +85,9 @@ func (t *Transport) GetSelf() ids.NodeID { return t.options.Self }
 
 // Handle registers the handler of method. It panics if method already has one.
 func (t *Transport) Handle(method Method, scope Scope, handler Handler) {
+	if t.isOperatorMethod[method].Load() {
+		handler = t.enforceCommandDeadline(handler)
+	}
 	if !t.handlers[method].CompareAndSwap(nil, &registration{scope, handler}) {
 		panic(fmt.Sprintf("transport: method %#x is already registered", method))
 	}
@@ -135,6 +142,10 @@ func (t *Transport) Send(to ids.NodeID, channel Channel, method Method, parts ..
 
 // StartCall queues a call. done is called exactly once, possibly before StartCall returns, and must not block.
 func (t *Transport) StartCall(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts ...[]byte) {
+	if t.isOperatorMethod[method].Load() {
+		go t.callWithTimeout(to, channel, method, timeout, done)
+		return
+	}
 	t.StartBodyCall(to, channel, method, timeout, done, parts, iobuffer.Shared{})
 }
 
@@ -143,6 +154,13 @@ func (t *Transport) Call(ctx context.Context, to ids.NodeID, channel Channel, me
 	type outcome struct {
 		payload []byte
 		err     error
+	}
+	if t.isOperatorMethod[method].Load() {
+		deadline, err := t.fetchCommandDeadline(ctx, to, channel)
+		if err != nil {
+			return nil, err
+		}
+		parts = [][]byte{deadline}
 	}
 	outcomes := make(chan outcome, 1)
 	call, err := t.startRequest(to, channel, method, 0, func(payload []byte, err error) { outcomes <- outcome{payload, err} }, parts, Body{})

@@ -74,14 +74,23 @@ func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
 
 // The paused witness would delay the confirmation of a cold start.
 func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
-	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = 5 })
+	restartBesideStalledNode(t, 5)
+}
+
+func TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer(t *testing.T) {
+	knownbug.ExpectFailure(t, "U4")
+	restartBesideStalledNode(t, 3)
+}
+
+func restartBesideStalledNode(t *testing.T, nodeCount int) {
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = nodeCount })
 	f.InjectFaults("pause witness", "kill a1", "pause a2", "start a1")
 	for deadline := time.Now().Add(witnessSettleTime); time.Now().Before(deadline); {
 		for _, create := range f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) }) {
 			require.Equal(t, client.TwoSite, create.Durability)
 		}
 	}
-	for _, node := range []string{"a1", "a3", "a4", "a5"} {
+	for _, node := range []string{"a1", "a3", "a4", "a5"}[:nodeCount-1] {
 		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
 		require.NoError(t, err)
 		require.Zero(t, strings.Count(string(log), "confirmed the shard after a cold start"), "cold starts on node %s", node)

@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +52,34 @@ func TestResumeThatGot503DoesNotEndALaterFence(t *testing.T) {
 	f.requireCommand("site", "fence", "a", "--url", f.GetNode("a1").URL)
 	f.InjectFaults("resume a2", "resume a3")
 	f.requireStableMode(t, client.ModeFenced)
+}
+
+// Node a2 alone is no majority, and its call waits in the socket of a1 until the authority of the request has ended.
+func TestEndedRecoveryDoesNotApplyAtAResumedNode(t *testing.T) {
+	// pauseDuration exceeds the lifetime of a request for recovery.
+	const pauseDuration = 3500 * time.Millisecond
+	f := startFixture(t)
+	envelopeIDs := f.signWhileAlone()
+	f.InjectFaults("kill a", "unmount a", "start a1", "start a2", "start b")
+	requestRecovery := func() error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.GetNode("a2").URL+"/v1/admin/site/recover?site=a", nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+f.File.OperatorToken)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return errors.New(response.Status)
+		}
+		return nil
+	}
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a2")
+	f.InjectFaults("pause a1")
+	f.WaitUntil("a2 takes the request", requestRecovery)
+	time.Sleep(pauseDuration)
+	f.InjectFaults("resume a1", "start a3")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
+	f.waitForStatusText("nodes [a1 a2 a3] have no usable disk")
 }

@@ -17,17 +17,19 @@ import (
 )
 
 // snapshotMachines copies the data directories and the anchor files of site a. restoreMachines kills the site and puts both back.
-func (f *fixture) snapshotMachines() (restoreMachines func()) {
+func (f *fixture) snapshotMachines() (restoreMachines func()) { return f.snapshotSiteMachines("a") }
+
+func (f *fixture) snapshotSiteMachines(site string) (restoreMachines func()) {
 	anchors := map[string][]byte{}
-	f.damageAnchors("a", func(path string) (err error) {
+	f.damageAnchors(site, func(path string) (err error) {
 		anchors[path], err = os.ReadFile(path)
 		return err
 	})
-	f.InjectFaults("snapshot a")
+	f.InjectFaults("snapshot " + site)
 	return func() {
-		f.InjectFaults("kill a", "rollback a")
+		f.InjectFaults("kill "+site, "rollback "+site)
 		time.Sleep(historySaveTime)
-		f.damageAnchors("a", func(path string) error { return os.WriteFile(path, anchors[path], 0o600) })
+		f.damageAnchors(site, func(path string) error { return os.WriteFile(path, anchors[path], 0o600) })
 	}
 }
 
@@ -174,6 +176,25 @@ func TestMachinesRestoredToAGracefulStopSignNothingTwice(t *testing.T) {
 	restoreMachines()
 	f.InjectFaults("heal", "start a")
 	f.probeEnvelopes(2*witnessSettleTime, envelopeIDs, "a")
+}
+
+// Each restored site has the other's final counters, and only the witness has seen the later run.
+func TestBothSitesRestoredToAGracefulStopWaitForTheWitness(t *testing.T) {
+	f := startFixture(t)
+	envelopeIDs := f.createEnvelopesAtBothSites()
+	f.WaitUntilHealthy()
+	f.InjectFaults("stop witness", "stop a", "stop b")
+	restoreSiteA, restoreSiteB := f.snapshotSiteMachines("a"), f.snapshotSiteMachines("b")
+	f.InjectFaults("start witness", "start a", "start b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.WaitUntilHealthy()
+	f.InjectFaults("stop a", "stop b", "stop witness")
+	restoreSiteA()
+	restoreSiteB()
+	f.InjectFaults("start a", "start b")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
+	f.InjectFaults("start witness")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
 }
 
 // Site b detaches before it loses power. The log of site a has creates whose files arrive late, so site b needs several rounds to ingest it.
