@@ -23,3 +23,6 @@ The last one requires every file on the two intact disks, and every envelope who
 
 **Cost.** The snapshot of a node that was decommissioned afterwards cannot be used, so take new snapshots after a decommission. If such a node is started while no process that knows of its removal
 can be reached, it serves (K43), and is cut off without a handover when the removal becomes known. A cluster in which `fa3a08f` has already undone a change is not repaired, because no process has the lost roster.
+
+**Snapshots from before the replacement of all machines** were tried by hand, with every other disk destroyed. The witness knew of the removals, so the restored nodes stopped.
+With the old configuration directories and an empty witness the site recovered, and served its envelope once the other site was rebuilt. The runbook has that procedure. No test covers it, and a removed node's disk still cannot be merged into a running site.

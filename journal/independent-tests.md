@@ -41,8 +41,8 @@ GR1, GR2, GR6, MS1, LT1 and LT2 were caused by fixes that had passed their own t
 
 - Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, K27, RB4, RB6 to RB9, MB1, MB2, HS4 to HS6, FS1, FS3, FS4, CC2, CC4, CC6, CC7, FS2, RO1, CC3, MS1, MS2, LT1, LT2 and CI16.
 - Two of five files that were accepted as lost were readable after a restart. Either `files_lost` can count an intact file, or the script missed copies.
-- Snapshots that predate the replacement of all machines may be unusable since RB1, and a removed node's disk cannot be merged.
-- `declare-destroyed` and `site recover` carry no deadline between nodes.
+- Snapshots that predate the replacement of all machines may be unusable since RB1, and a removed node's disk cannot be merged. [A procedure](bug-restore-reverts-members.md) restores them.
+- `declare-destroyed` and `site recover` carried no deadline between nodes: [DR3](bug-late-recovery-at-paused-node.md).
 - An exhausted and a dead node may block under a tenth of a large site's shards without end.
 - A site that restarts while the file channel is held answered `starting` for 120 s, and a large upload then gets its 503 after 5.8 s.
 - A catch-up without progress for 60 s counts a file twice in `files_owed`.
