@@ -123,6 +123,8 @@ type route struct {
 	siteAttemptCount int
 	previousNode     *node
 	isRepeatingNode  bool
+	// needsOtherSite means that the site of previousNode cannot answer without the other.
+	needsOtherSite bool
 }
 
 // selectNode returns the node for the next attempt: a healthy node of the current site, then of the
@@ -132,7 +134,12 @@ func (r *route) selectNode(sites []*sitePool) *node {
 		r.advanceSite(len(sites))
 	}
 	for range sites {
-		if selected := sites[r.siteIndex].selectHealthyNode(r.previousNode); selected != nil {
+		site := sites[r.siteIndex]
+		selected := site.selectHealthyNode(r.previousNode)
+		if selected == nil && r.needsOtherSite && site != r.previousNode.site {
+			selected = site.selectUnreadyNode()
+		}
+		if selected != nil {
 			r.siteAttemptCount++
 			r.previousNode = selected
 			return selected
@@ -149,13 +156,22 @@ func (r *route) selectNode(sites []*sitePool) *node {
 
 // observeFailure skips the site's other nodes if they would give the same answer.
 func (r *route) observeFailure(err error) {
-	if problem, ok := errors.AsType[*Problem](err); ok && (problem.Reason == reasonHomeUnreachable || problem.Reason == reasonKeyInDoubt) {
+	problem, ok := errors.AsType[*Problem](err)
+	if r.needsOtherSite = ok && (problem.Reason == reasonHomeUnreachable || problem.Reason == reasonKeyInDoubt); r.needsOtherSite {
 		r.siteAttemptCount = attemptsPerSite
 	}
 }
 
 func (r *route) advanceSite(siteCount int) {
 	r.siteIndex, r.siteAttemptCount = (r.siteIndex+1)%siteCount, 0
+}
+
+// selectUnreadyNode returns nil unless the site is not fenced and a node has answered its last probe, as at a drained site.
+func (p *sitePool) selectUnreadyNode() *node {
+	if selected := selectLastResortNode([]*sitePool{p}, false); !selected.isSilent.Load() && !p.isFenced.Load() {
+		return selected
+	}
+	return nil
 }
 
 // selectLastResortNode returns a random node, preferably one that answered its last probe: a

@@ -209,3 +209,22 @@ func TestMovingDownloadOutlastsUnansweredProbes(t *testing.T) {
 	_, err := api.DownloadFile(t.Context(), NewFile("", content).SHA256, io.Discard)
 	require.NoError(t, err)
 }
+
+func TestCallTriesAnUnreadySiteIfOnlyThatCanAnswer(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []string{reasonKeyInDoubt, reasonHomeUnreachable} {
+		drained := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/readyz" {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			serveReceipt(0, writer, request)
+		}))
+		t.Cleanup(drained.Close)
+		refuse := newUnavailableHandler(reason, true)
+		api := newTestClient(t, Options{}, []string{drained.URL}, []string{startNode(t, refuse).URL, startNode(t, refuse).URL})
+		<-api.sites[0].startProbe()
+		_, err := api.ApplyAction(t.Context(), "e1", viewRequest)
+		require.NoError(t, err, reason)
+	}
+}
