@@ -84,13 +84,14 @@ func TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer(t *testing.T) {
 
 func restartBesideStalledNode(t *testing.T, nodeCount int) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = nodeCount })
-	f.InjectFaults("pause witness", "kill a1", "pause a2", "start a1")
+	// Node a2 keeps running, because it receives the heartbeats of a1, and so observes its exit.
+	f.InjectFaults("pause witness", "kill a1", "pause a3", "start a1")
 	for deadline := time.Now().Add(witnessSettleTime); time.Now().Before(deadline); {
 		for _, create := range f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) }) {
 			require.Equal(t, client.TwoSite, create.Durability)
 		}
 	}
-	for _, node := range []string{"a1", "a3", "a4", "a5"}[:nodeCount-1] {
+	for _, node := range []string{"a1", "a2", "a4", "a5"}[:nodeCount-1] {
 		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
 		require.NoError(t, err)
 		require.Zero(t, strings.Count(string(log), "confirmed the shard after a cold start"), "cold starts on node %s", node)
