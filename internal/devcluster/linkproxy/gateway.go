@@ -23,6 +23,9 @@ import (
 const (
 	bulkProtocolPrefix = "serafin/1/bulk"
 	acceptRetryDelay   = 100 * time.Millisecond
+	// maxPendingConnections bounds those of one gateway that no event loop has taken yet. A starved proxy would
+	// otherwise hold a descriptor for every redial.
+	maxPendingConnections = 32
 )
 
 var errHelloParsed = errors.New("ClientHello was parsed")
@@ -50,6 +53,7 @@ type route struct {
 }
 
 func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listener net.Listener) {
+	slots := make(chan struct{}, maxPendingConnections)
 	for {
 		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -61,7 +65,9 @@ func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listen
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		slots <- struct{}{}
 		p.acceptors.Go(func() {
+			defer func() { <-slots }()
 			defer accepted.Close()
 			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
 			if err := p.routeConnection(source, accepted.(*net.TCPConn)); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
@@ -72,7 +78,7 @@ func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listen
 	}
 }
 
-// routeConnection passes a duplicate of the socket to an event loop.
+// routeConnection passes a duplicate of the socket to an event loop, and waits until that has taken it.
 func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error {
 	hello, helloBytes, err := readClientHello(accepted)
 	if err != nil {
@@ -93,7 +99,13 @@ func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error 
 		loops = p.bulkLoops
 	}
 	loop := loops[p.connectionCount.Add(1)%uint32(len(loops))]
-	loop.postTask(func() { loop.addConnection(descriptor, route{source, target, destination.address, isBulk, helloBytes}) })
+	added := make(chan struct{})
+	loop.postTask(func() {
+		loop.addConnection(descriptor, route{source, target, destination.address, isBulk, helloBytes})
+		close(added)
+	})
+	_ = accepted.Close()
+	<-added
 	return nil
 }
 

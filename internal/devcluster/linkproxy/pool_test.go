@@ -1,6 +1,7 @@
 package linkproxy
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -142,4 +143,27 @@ func TestPoolReportsExitOfWorker(t *testing.T) {
 	f := startPoolFixture(t)
 	require.NoError(t, unix.Kill(f.workerPIDs[0], unix.SIGKILL))
 	require.ErrorContains(t, f.waitForFailure(), "the proxy of the local cluster has failed")
+}
+
+func TestStarvedLoopHasBoundedPendingConnections(t *testing.T) {
+	f := startFixture(t, Options{})
+	loop, blocked := f.messageLoops[0], make(chan struct{})
+	ctx, unblockLoop := context.WithCancel(t.Context())
+	defer unblockLoop()
+	loop.postTask(func() { close(blocked); <-ctx.Done() })
+	<-blocked
+	hello := newClientHello(t, b1.GetCertificateName(), recordProtocol)
+	for range 2 * maxPendingConnections {
+		f.dialGateway(a1, hello)
+	}
+	countTasks := func() int {
+		loop.taskMutex.Lock()
+		defer loop.taskMutex.Unlock()
+		return len(loop.tasks)
+	}
+	require.Eventually(t, func() bool { return countTasks() >= maxPendingConnections }, testTimeout, time.Millisecond)
+	time.Sleep(silenceDuration)
+	require.Equal(t, maxPendingConnections, countTasks())
+	unblockLoop()
+	f.waitForConnectionCount(2 * maxPendingConnections)
 }
