@@ -19,6 +19,9 @@ move leaders and partners. At 40 nodes per site one mesh takes 6,400 descriptors
 A limit that is too low for one node's connections fails the start. A proxy that still runs out, as the single process of a capped link can, or that
 loses a process, ends `serafin check` with that error. The recorder keeps at most 4,096 idle connections.
 
+A first run with 40 nodes per site, at nice 19 on a saturated machine, never became ready, and one worker grew to 16,543 descriptors before it fell
+to 2,260. Redials probably arrived faster than its loops took them. A gateway now has at most 32 such connections (`TestStarvedLoopHasBoundedPendingConnections`).
+
 **Not chosen.** Fewer channels or idle timeouts in the nodes would change the product to suit the test.
 
 **Tests.** `TestWorkersHaveDescriptorsForEveryConnection`, `TestPoolForwardsAndCutsAllChannelsWithinTheDescriptorLimit`, `TestPoolReportsExhaustedDescriptors`, `TestPoolReportsExitOfWorker`.
