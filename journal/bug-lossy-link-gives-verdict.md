@@ -3,11 +3,31 @@
 **Found by** a developer, a model, in the control runs for [HS2](bug-link-drops-large-packets.md).
 
 **How it showed.** Under uploads and creates at both sites, a token bucket filter suddenly capped the link at 1.5 Mbit/s, below that load, with a queue of 400 ms and an MTU of 9,000.
-The clients' requests shared that queue. In 7 of 8 runs of the program without the fix of HS2, a site found the other gone within 3 s, and gave `single_site` answers. At 4 Mbit/s it did not.
+In 7 of 8 runs a site found the other gone within 3 s. A later run in network namespaces, with the clients and the witness on another network, gave 515 `single_site` answers in 20 s. The filter dropped 12% of the packets.
 
-**Cause.** Not traced. The full queue probably drops a heartbeat and its retransmissions, and only replies to heartbeats prevent a vote. A silence of 1 to 2 s is a documented outage.
+**Cause.** Only a node's reply to a heartbeat kept it out of a vote. Each node has one connection for those, and TCP's backoff silences it for seconds after a few losses, while other connections deliver.
+The detector then reset that connection, and a new handshake, with its timeout of 2 s, often failed for 20 s.
 
-**Open.** No fix was tried. No process test shows it, because the link of `serafin dev` delays bytes and drops none.
+**Fix.** Silent nodes do not count towards a vote while their site still answers any call, unless a node that answers promptly shows that the link is not the cause.
+After late replies, the site's own requests count too, for up to 5 s since the last reply. The silence counts as before if:
 
-**Test.** `TestOverloadedLinkWithPacketLossGivesNoVerdict` is expected to fail. In the detector's simulation it adds 400 ms to the round trip and drops 30% of the transmissions, which are repeated with exponential backoff.
-The verdict comes after 5.7 s. The control, `TestOverloadedLinkWithoutPacketLossGivesNoVerdict`, passes. The loss rate is assumed, not measured. The simulation has no witness and no requests, so it shows the verdict and not the `single_site` answers.
+- the traffic is of a kind that a fenced site sends;
+- any node of that site fails heartbeats, as one does that has lost its majority;
+- the node has failed an MTU check, or has been silent for 20 s.
+
+The detector also keeps a silent connection, unless all traffic has paused for 1 s since it fell silent. This only delays votes and resets, and changes no message, so it needs no cluster version.
+
+**Tried first.** With replies as the only evidence, 1 of 4 runs at 1.5 Mbit/s still had verdicts. A node went without any reply for up to 1.9 s, but never without any frame for 1.5 s.
+That version also honored a refusal only for the refusing node, so the survivor of a lost majority delayed the verdict by 20 s. `TestRepliesOfIsolatedSurvivorDoNotDelayVerdict` shows that.
+Without keeping the connections, one configuration was free of verdicts in ten short runs, but three others had verdicts in 7 of 10 runs of 30 s. In some, a node saw no late reply at all, because only new connections delivered any.
+
+**Result.** Seven runs of 30 or 60 s at 1.5 Mbit/s, with BBR and CUBIC and MTUs of 1,500 and 9,000, had no vote and no `single_site` answer. A cut at the end of two of them gave verdicts after 3.2 to 4.3 s.
+
+**Tests.** `TestOverloadedLinkWithPacketLossGivesNoVerdict` and `TestRepliesOnDataConnectionPreventVerdictUnlessFencedSiteWouldSendThem` fail without the fix.
+`TestLossOfSiteBehindOverloadedLinkGivesVerdict` and `TestLossOfMostOfSiteBehindOverloadedLinkGivesVerdict` bound the delay. `TestSilentConnectionsAreResetOnlyWithoutOtherTraffic` covers the reset. No process test covers it, because the link of `serafin dev` drops no packets.
+
+**Cost.** On such a link most writes now get 503 or 429 instead of `single_site`: 78% to 95% in these runs. If the routes to most nodes of a site fail while the others answer late, the verdict takes up to 20 s instead of about 2 s.
+A reply is late if it takes 150 ms more than the shortest round trip, whose estimate rises by only 50 ms per minute.
+
+**Left.** At 0.5 Mbit/s with an MTU of 9,000, which is seven full packets per second, both sites still had a verdict within 15 s. With an earlier version, nodes received no frame at all there for up to 15 s.
+An [MTU precheck](bug-link-drops-large-packets.md) failed in two of the seven runs, without a vote.

@@ -92,6 +92,7 @@ func newDetector(self ids.NodeID, siteNodes, peerNodes []ids.NodeID, firstVersio
 	d := &detector{self: self, isClaimed: map[ids.NodeID]bool{}, remainingGraceTicks: startGraceTicks}
 	d.site = &prober{output: &d.output, starvation: &d.starvation}
 	d.peer = &prober{output: &d.output, starvation: &d.starvation, roundTripTicks: maxRoundTripTicks}
+	d.peer.congestion.baseRoundTripTicks = maxRoundTripTicks
 	d.setNodes(siteNodes, peerNodes)
 	selfIndex := d.indexes[self]
 	d.peer.tickCount = selfIndex * d.peer.config.heartbeatTicks // Spreads the retries of the site's nodes over the retry interval.

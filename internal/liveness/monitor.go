@@ -199,6 +199,7 @@ func (m *Monitor) advanceTick() {
 		}
 		m.scheduledTick = 0
 		m.copyOwnVerdicts(d)
+		d.peer.recordTraffic(m.options.Transport.TakePeerTraffic())
 		d.advanceTick(clockTick)
 	})
 }
@@ -275,7 +276,9 @@ func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []b
 		if !d.isMember(sent.node) {
 			return
 		}
-		if _, isRefused := errors.AsType[*transport.RemoteError](err); err == nil || isRefused {
+		_, isRefused := errors.AsType[*transport.RemoteError](err)
+		d.getProber(sent.node).byNode[sent.node].hasRefused = isRefused
+		if err == nil || isRefused {
 			d.recordResponse(sent.node)
 		}
 		if err != nil {

@@ -49,6 +49,8 @@ type target struct {
 	awaitedTicks  int
 	isConnected   bool
 	isUnreachable bool
+	// hasRefused is true if the last probe that ended was failed by the node itself.
+	hasRefused bool
 	// isSuspected is true if a probe other than a regular heartbeat is unanswered.
 	isSuspected bool
 	// probeTick is the prober's tickCount at the last probe.
@@ -80,6 +82,7 @@ type prober struct {
 	starvation *starvation
 	// isHeardByWitness is true while the witness reports that the targets' site runs.
 	isHeardByWitness bool
+	congestion       congestion
 }
 
 // setTargets orders nodes as a ring that starts at firstIndex. A node that was a target keeps its state.
@@ -165,6 +168,7 @@ func (p *prober) causesSweep(t, partner *target) bool {
 func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 	p.tickCount += elapsedTicks
 	p.slack.advanceTicks(elapsedTicks)
+	p.congestion.detectOutage(p.tickCount)
 	p.isInTick = true
 	partner, needsSweep := p.getPartner(), false
 	for _, t := range p.targets {
@@ -257,7 +261,7 @@ func (p *prober) retryTarget(t *target) {
 		return
 	case t.pendingCount == 0:
 		p.sendProbe(t)
-	case !t.mtu.isRunning && (p.isStale(t) || p.isProbeDropped(t)):
+	case !t.mtu.isRunning && (p.isStale(t) || p.isProbeDropped(t)) && !p.shouldKeepConnection(t):
 		t.isConnected, t.probeTick = false, p.tickCount
 		p.output.staleControlNodes = append(p.output.staleControlNodes, t.node)
 		return // The next tick dials again.
@@ -296,6 +300,10 @@ func (p *prober) recordHintForAll() {
 func (p *prober) recordReply(sent probe, delayTicks int) {
 	t := p.byNode[sent.node]
 	hasReturned := t.isUnreachable
+	p.congestion.lastReplyTick = p.tickCount
+	if sent.isTimed {
+		p.congestion.recordRoundTrip(delayTicks, p.tickCount)
+	}
 	switch hadOutage := t.awaitedTicks > p.getSilenceTicks()+p.roundTripTicks; {
 	case !p.config.isRemote:
 		p.recordDelay(t, delayTicks)

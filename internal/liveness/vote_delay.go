@@ -22,5 +22,6 @@ func (p *prober) countsForVote(t *target) bool {
 	if p.isHeardByWitness {
 		delayTicks = heardVoteDelayTicks
 	}
-	return p.getOverdueTicks(t) >= p.config.silenceTicks+min(delayTicks+p.starvation.getExtensionTicks(), maxExtensionTicks)
+	requiredTicks := p.config.silenceTicks + min(delayTicks+p.starvation.getExtensionTicks(), maxExtensionTicks)
+	return p.getOverdueTicks(t) >= requiredTicks && !p.isSilenceFromCongestion(t, requiredTicks)
 }

@@ -26,6 +26,7 @@ type pendingCall struct {
 	timer      atomic.Pointer[time.Timer]
 	connection *connection
 	id         uint32
+	method     Method
 	// isLarge is true if the request has at least LargePayloadSize bytes.
 	isLarge bool
 	// startTime is a reading of monotime, or 0 for a call without a timeout.

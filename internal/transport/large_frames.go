@@ -20,7 +20,7 @@ func (t *Transport) GetLargeFrameCounts() *LargeFrameCounts { return &t.largeFra
 
 // countLargeFrames takes a frame from peer, and the call that it answers or nil.
 func (t *Transport) countLargeFrames(peer ids.NodeID, received frame, answered *pendingCall) {
-	if peer == ids.Witness || peer.GetSite() == t.options.Self.GetSite() {
+	if !t.isInPeerSite(peer) {
 		return
 	}
 	if len(received.payload) >= LargePayloadSize {

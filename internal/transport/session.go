@@ -87,6 +87,7 @@ func (t *Transport) deliverReply(outbound *connection, received frame) {
 	outbound.progress.answeredStartTime.Store(int64(call.startTime))
 	switch {
 	case received.kind == frameReply:
+		t.recordPeerTraffic(&t.peerTraffic.hasReply, outbound.peer, call.method)
 		call.finish(received.payload, nil)
 	case received.kind == frameRefusal && strings.Contains(string(received.payload), ErrNoHandler.Error()):
 		call.finish(nil, fmt.Errorf("%w: node %s has %w", ErrNotSent, outbound.peer, ErrNoHandler))
@@ -159,6 +160,7 @@ func (t *Transport) dispatchRequest(inbound *connection, received frame) {
 		}
 		return
 	}
+	t.recordPeerTraffic(&t.peerTraffic.hasRequest, inbound.peer, received.method)
 	handler, err := t.findHandler(inbound.peer, received.method)
 	switch {
 	case err == nil:

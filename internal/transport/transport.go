@@ -62,6 +62,7 @@ type Transport struct {
 	largeFrames   LargeFrameCounts
 	// commandDeadlineID tells the deadlines of this process from those of an earlier one.
 	commandDeadlineID uint64
+	peerTraffic       peerTrafficFlags
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection
@@ -184,7 +185,7 @@ func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, 
 	}
 	var call *pendingCall
 	if done != nil {
-		call = &pendingCall{done: done, isLarge: length >= LargePayloadSize}
+		call = &pendingCall{done: done, method: method, isLarge: length >= LargePayloadSize}
 	}
 	if to == t.options.Self {
 		handler, err := t.findHandler(to, method)
