@@ -116,7 +116,8 @@ func (s *server) serveExchange(exchange httpserver.Exchange) {
 	c := s.calls.Get().(*call)
 	c.exchange, c.request, c.startTime, c.body.call = exchange, exchange.GetRequest(), time.Now(), c
 	c.route, c.pathValue = matchRoute(s.routes, c.request.Path)
-	c.ctx = c.watchdog.StartOperation(c.baseContext, s.limits.progressTimeout)
+	socketWait := c.startTime.Sub(exchange.GetClientState().GetLastArrivalTime())
+	c.ctx = c.watchdog.StartQueuedOperation(c.baseContext, s.limits.progressTimeout, computeChargedWait(socketWait, s.limits.progressTimeout))
 	defer c.finishRequest()
 	// A handler returns an error only if it has written nothing.
 	if err := c.dispatchRequest(); err != nil {

@@ -63,12 +63,18 @@ type Watchdog struct {
 // StartOperation returns a context that is canceled when timeout elapses without a call of Report.
 // The previous operation must have ended.
 func (w *Watchdog) StartOperation(parent context.Context, timeout time.Duration) context.Context {
-	started := &operation{timeout: timeout, startTime: time.Now()}
+	return w.StartQueuedOperation(parent, timeout, 0)
+}
+
+// StartQueuedOperation is StartOperation for an operation that has spent queueTime of its timeout already.
+func (w *Watchdog) StartQueuedOperation(parent context.Context, timeout, queueTime time.Duration) context.Context {
+	started := &operation{timeout: timeout, startTime: time.Now().Add(-queueTime)}
+	started.queueTime.Store(int64(queueTime))
 	started.Context, started.cancel = context.WithCancelCause(parent)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.current = started; w.maxTimerDelay == 0 || w.maxTimerDelay > timeout {
-		w.startTimerLocked(timeout)
+	if w.current = started; w.maxTimerDelay == 0 || w.maxTimerDelay > timeout-queueTime {
+		w.startTimerLocked(timeout - queueTime)
 	}
 	return started
 }
