@@ -6,9 +6,9 @@
 
 **Cause.** A purge is final only once the peer has ingested it, and the log is in order. So only an attached shard appends one.
 
-**Designs.** Both were examined on paper only; neither was built. A fix is possible.
+**Designs.** The first was built and failed. The second was examined on paper only, so a fix is still possible.
 
-- Append the purge under a grant. It still waits for the backlog, and reads of the envelope would wait with it.
+- Append the purge while detached. With that build the test still got only 503, because the purge waits for the backlog. Reads of the envelope would wait with it, so it was dropped.
 - Send it ahead of the log, like an express copy. The peer never shows such a copy, but it must show this one, outside the positions and hashes that a cold start compares.
   A peer on old disks would pass that comparison and serve the purged envelope again. It needs a position of its own in both directions of the comparison, a purge event
   at a re-seeding and at a merge, and feed rows for steps that arrive after the tombstone. The recovery model has neither purges nor express copies, and must get them first.

@@ -16,7 +16,7 @@ later write of the node waits for the ingestion. So a few snapshots during one s
 **What remains** is a lack of CPU or disk time, and belongs to [K37](bug-late-verdict.md). The original run was not repeated, so it is not proven that this was its only cause.
 Before the fix, on four shared cores at over three times their capacity, both sites answered `no_quorum`, and nodes logged stalled disks 197 times, while only five snapshots were installed.
 
-`TestSaturatedCoreCausesNoLossOfQuorumOrPeer` runs a cluster on one core under 2,000 clients, and is expected to fail. It got `no_quorum` in RUNS runs. A leader that answers too late gives that reason too,
+`TestSaturatedCoreCausesNoLossOfQuorumOrPeer` runs a cluster on one core under 2,000 clients, and is expected to fail. It got `no_quorum` in 3 of 5 runs. A leader that answers too late gives that reason too,
 so the test does not prove an election. No fix was tried: a node cannot tell a leader that is not scheduled from a dead one, and the timeouts already [grow with the stalls](starvation.md).
 
 **Not reproduced: `under_replicated` for 50 s after a total power loss.** All processes were killed at 200 actions/s, at a load average of about 500. The count was 0 within 1 s of the
