@@ -13,6 +13,8 @@ then the other unit tests four at a time, and then the process tests. That makes
 | Most tests of `transfer` | The first message needed a handshake within 2 s | Yes | The fixture connects first |
 | `TestMixAgainstCorrectStore` | A run of 0.5 s had to reach every class | Yes | A run that lacks a class is checked, and a longer one follows |
 | `TestLeadershipIsHandedOverAndReturns` | A group had no leader at the check | Yes | It checks the next leader |
+| `TestCommitOnAnUnannouncedVoterSurvivesAnOldDisk` | Messages of the crashed leader could pass the filter late. An expected violation could follow its removal. The promotion could precede the learner's acknowledgement | 5 of 600 on one core | It drops those messages, stops the nodes first, and waits for the acknowledgement |
+| Bulk sends in `test/contract` | The client repeated a request after 503, but not after a row's 503 | Yes | It repeats both |
 | `TestSiteStatusCountsNodeThatStallsBriefly` | A late resume makes the stall a long one | No | It judges the first stall of at most 1.4 s |
 | `TestFeedConsumerSeesEveryStepThroughSiteDeathAndReturn` | Other envelopes could reach the count of steps | No | It adds the steps that it requires |
 | `TestScrubRepairsDamage` | A compaction can remove a pack after the search | No | It searches again |
@@ -26,6 +28,5 @@ then the other unit tests four at a time, and then the process tests. That makes
 - Many tests of `blob`, and a few of `sitemap`, `transfer`, `transport` and `client`, require that one call succeeds. A stall beyond the product's timeout
   of 1 to 4 s correctly fails that call. A repeat would weaken them, and a fake clock needs a transport without sockets.
 - On a sixth of a shared core, tests of `blob` and `sitemap` exceed their limits of 60 s and 30 s.
-- `TestCommitOnAnUnannouncedVoterSurvivesAnOldDisk` needs node 1 to stay the leader. With pauses, 2 of about 830 runs timed out in the setup.
-  One other run timed out in its last wait, which was not reproduced.
+- `TestCommitOnAnUnannouncedVoterSurvivesAnOldDisk` needs node 1 to stay the leader, so it fails if the test's goroutine alone stalls for 2 s during the partition.
 - A stall of about 1 s can still give a true `single_site` answer that a scenario's history check rejects ([starvation.md](starvation.md)).

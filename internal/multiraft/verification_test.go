@@ -166,6 +166,11 @@ func newClusterWithLearner(t *testing.T) (*cluster, Member) {
 	require.NoError(t, leader.AddLearner(t.Context(), learner))
 	c.commitCommands(0, 1)
 	c.waitForReplicas(0, threeNodes...)
+	waitUntil(t, "the leader has the learner's acknowledgement", func() bool {
+		status, err := leader.GetStatus(t.Context())
+		require.NoError(t, err)
+		return slices.Contains(status.Current, learner)
+	})
 	return c, learner
 }
 
@@ -186,12 +191,20 @@ func TestCommitOnAnUnannouncedVoterSurvivesAnOldDisk(t *testing.T) {
 	require.NoError(t, <-promoted)
 	require.True(t, <-isCommitted)
 
+	term := inspectMachine(c, node1, 0, func(m *listMachine) uint64 { return m.group.term })
 	c.stopNode(node1)
 	c.startNode(node1, oldDisk)
-	c.setFilter(nil)
+	// The filter runs at the receiver, which may not have read the last messages of the crashed process yet.
+	c.setFilter(func(from, _ ids.NodeID, message *WireMessage) bool {
+		isFromLeader := message.getRaftType() == raftpb.MsgApp || message.getRaftType() == raftpb.MsgHeartbeat
+		return from != node1 || message.Term != term || !isFromLeader
+	})
 	waitUntil(t, "node3 keeps its entries", func() bool {
 		return c.getGroup(node3, 0).GetQuarantineReason() != "" || c.getProcess(node3).quarantinedCopyCount.Load() == 1
 	})
+	for _, node := range threeNodes {
+		c.stopNode(node)
+	}
 	c.takeViolations() // After the cold start, the leader lacks the command until it is merged.
 }
 

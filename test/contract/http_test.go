@@ -116,12 +116,17 @@ func (e endpoint) trySend(r request) (response, error) {
 	return response{status: incoming.StatusCode, header: incoming.Header, body: body}, err
 }
 
+// hasRetryableRow reports whether a row of a bulk send got 429 or 503.
+func (r response) hasRetryableRow() bool {
+	return r.status == http.StatusOK && r.header.Get("Content-Type") == "application/x-ndjson" && bytes.Contains(r.body, []byte(`"retryable":true`))
+}
+
 // trySendWithRetries repeats a request after 429 and 503 if the contract makes that safe.
 func (e endpoint) trySendWithRetries(r request) (response, error) {
 	isRepeatable := r.stream == nil && (r.method != http.MethodPost || r.key != "" || r.path == "/v1/files")
 	for start := time.Now(); ; time.Sleep(pollInterval) {
 		answer, err := e.trySend(r)
-		isRetryable := answer.status == http.StatusServiceUnavailable || answer.status == http.StatusTooManyRequests
+		isRetryable := answer.status == http.StatusServiceUnavailable || answer.status == http.StatusTooManyRequests || answer.hasRetryableRow()
 		if err != nil || !isRetryable || !isRepeatable || time.Since(start) > testcluster.Timeout {
 			return answer, err
 		}
