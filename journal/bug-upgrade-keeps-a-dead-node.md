@@ -8,6 +8,6 @@
 
 **Fix.** Such a mark takes the first tokens that are collected, and keeps its generation.
 
-**Test.** `TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens`. The tester's script passes with the fix. It depends on timing, and has also passed without it.
+**Test.** `TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens`. The tester's script passes with the fix. It depends on timing: it failed twice for the tester, but passed all six later runs without the fix, so only the unit test shows the change.
 
 **Cost.** None against version 2: a loss of only the other site's `files/` directories before the rise goes unnoticed, as it does under that version.

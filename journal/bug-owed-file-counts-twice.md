@@ -1,0 +1,17 @@
+# DF1: `files_owed` can count a file twice (open)
+
+**Found by** an independent tester, a model, as a lead.
+
+**How it showed.** After a catch-up had made no progress for 60 s, `files_owed` counted a file twice. The count returns to 0 with the catch-up.
+
+**Cause, read from the code.** The comparison of files then stops waiting for the catch-up, and owes each missing file in the shard of its file group. The catch-up owes it in the shard of its envelope.
+
+**Rejected on paper.** No fix was built.
+
+| Option | Why not |
+| --- | --- |
+| Leave the comparison's files uncounted while a catch-up is stalled | One lost file stalls a catch-up, and a later loss of disks would then show no owed files |
+| Wait without a limit | One stalled file would keep every other missing file from being fetched |
+| Ask the shards whether they owe the file | An owed list has no index by file. One would add a replicated row per owed file to every catch-up |
+
+**Test.** `TestDifferenceThatIsAlreadyOwedCountsOnce` is expected to fail.
