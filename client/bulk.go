@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,15 @@ import (
 
 	"github.com/go-json-experiment/json"
 )
+
+// maxResumableBulkSendCount bounds Client.singleSiteRows.
+const maxResumableBulkSendCount = 32
+
+// bulkSendID includes the body, so that the server judges another body with the same key.
+type bulkSendID struct {
+	tenant, idempotencyKey string
+	bodyHash               [sha256.Size]byte
+}
 
 // BulkRequest describes one envelope per row, all with the same documents.
 type BulkRequest struct {
@@ -47,7 +57,8 @@ type BulkResult struct {
 
 // SendBulk creates one envelope per row, and calls handleResult once per row, in any order, as
 // results arrive. It repeats the request for the rows that have no result or a retryable error. If it
-// returns nil, every row was handled. An error from handleResult ends the call.
+// returns nil, every row was handled. An error from handleResult ends the call. After a failed call, the
+// next with the same key and request gets the earlier single_site receipts from the Client's memory.
 func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult func(BulkResult) error) error {
 	idempotencyKey, err := resolveIdempotencyKey(request.IdempotencyKey)
 	if err != nil {
@@ -62,6 +73,7 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 			return fmt.Errorf("upload document %q: %w", document.Name, err)
 		}
 	}
+	id := bulkSendID{c.tenant, idempotencyKey, sha256.Sum256(body.data)}
 	if data := body.data; len(data) > maxBufferedBodySize {
 		// As a stream, the body reports its progress to the watchdog.
 		body.data, body.streamSize = nil, int64(len(data))
@@ -73,8 +85,16 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 	}
 	send.call.handleResponse, send.call.getRows = send.readResults, send.selectRows
 	return c.trackWrite(&send.call, func() (err error) {
-		for isFirst := true; err == nil && (isFirst || send.rows.missingCount > 0); isFirst = false {
+		earlierResults, _ := c.singleSiteRows.Peek(id)
+		err = send.replayResults(earlierResults)
+		for isFirst := len(earlierResults) == 0; err == nil && (isFirst || send.rows.missingCount > 0); isFirst = false {
 			err = c.send(ctx, &send.call)
+		}
+		// CodeInvalidRequest follows the loss of row 0 with its site. The next call must request all rows.
+		if err == nil || HasCode(err, CodeInvalidRequest) {
+			c.singleSiteRows.Remove(id)
+		} else if len(send.singleSiteResults) > 0 {
+			c.singleSiteRows.Add(id, send.singleSiteResults)
 		}
 		// The caller must repeat a send that has made only some of its envelopes.
 		send.call.outcome.isUnknown = send.call.outcome.isUnknown || send.rows.missingCount < len(request.Rows)
@@ -88,6 +108,21 @@ type bulkSend struct {
 	call         call
 	handleResult func(BulkResult) error
 	rows         *rowTracker
+	// singleSiteResults includes those of earlier calls, if isResumed is set.
+	singleSiteResults []BulkResult
+	isResumed         bool
+}
+
+// replayResults delivers the single_site results of earlier calls. The other site may lack those rows, and create them again.
+func (s *bulkSend) replayResults(results []BulkResult) error {
+	s.singleSiteResults, s.isResumed = slices.Clip(results), len(results) > 0
+	for _, result := range results {
+		s.rows.markHandled(result.RowIndex)
+		if err := s.handleResult(result); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type bulkLine struct {
@@ -96,10 +131,10 @@ type bulkLine struct {
 	Error *Problem `json:"error"`
 }
 
-// selectRows omits the header without retries, because it also lets a site stop early.
+// selectRows omits a header for all rows without retries, because it also lets a site stop early.
 func (s *bulkSend) selectRows() string {
 	ranges := s.rows.startAttempt()
-	if s.client.retryTimeout == 0 {
+	if s.client.retryTimeout == 0 && !s.isResumed {
 		return ""
 	}
 	return ranges
@@ -147,6 +182,10 @@ func (s *bulkSend) deliverResult(result BulkResult) error {
 	if result.Problem == nil {
 		if err := s.client.acceptReceipt(result.Receipt); err != nil {
 			return err
+		}
+		if result.Receipt.Durability == SingleSite {
+			s.singleSiteResults = append(s.singleSiteResults, result)
+			s.call.outcome.addSite(s.call.site)
 		}
 	}
 	s.rows.markHandled(result.RowIndex)

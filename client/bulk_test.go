@@ -60,3 +60,38 @@ func TestScatteredRowsAreRequestedInTurnWithinTheHeaderLimit(t *testing.T) {
 	require.Equal(t, slices.Repeat([]int{0, 1}, rowCount/2), requestCounts)
 	require.True(t, strings.HasPrefix(tracker.startAttempt(), "1,3,"))
 }
+
+func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
+	a1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1))
+		fmt.Fprintln(writer, `{"row":1,"error":{"status":503,"code":"unavailable","retryable":true,"not_applied":true}}`)
+	})
+	b1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		for rowIndex := range 2 {
+			fmt.Fprintf(writer, "{\"row\":%d,%s}\n", rowIndex, formatReceipt("second", 1))
+		}
+	})
+	api := newTestClient(t, Options{DisableRetries: true}, []string{a1.URL}, []string{b1.URL})
+	sendRows := func(site, title string) (envelopeIDs []string, err error) {
+		restricted, err := api.RestrictToSite(site)
+		require.NoError(t, err)
+		err = restricted.SendBulk(t.Context(), BulkRequest{IdempotencyKey: "key", Title: title, Rows: make([]BulkRow, 2)}, func(result BulkResult) error {
+			envelopeIDs = append(envelopeIDs, result.Receipt.EnvelopeID)
+			return nil
+		})
+		return envelopeIDs, err
+	}
+	_, err := sendRows("a", "title")
+	require.Error(t, err)
+	envelopeIDs, err := sendRows("b", "title")
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "second"}, envelopeIDs)
+	require.Equal(t, "1", b1.getRequests()[0].Header.Get(rowsHeaderName))
+	require.Equal(t, "true", b1.getRequests()[0].Header.Get(otherSiteHeaderName))
+
+	_, err = sendRows("a", "title")
+	require.Error(t, err)
+	envelopeIDs, err = sendRows("b", "another title")
+	require.NoError(t, err)
+	require.Equal(t, []string{"second", "second"}, envelopeIDs, "another body gets no remembered receipt")
+}

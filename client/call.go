@@ -53,6 +53,8 @@ type call struct {
 	getRows func() string
 
 	outcome writeOutcome
+	// site receives the current attempt.
+	site *sitePool
 	// stallCount counts the attempts that ended with ErrStalled.
 	stallCount int
 	// uploadDuration is how long the body of the last attempt was moving.
@@ -97,6 +99,7 @@ func (c *call) getStallLimits(isRepeatable bool) (minStall, idleTimeout time.Dur
 func (c *Client) runAttempt(parent context.Context, target *node, call *call) (err error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	startTime := time.Now()
+	call.site = target.site
 	minStall, idleTimeout := call.getStallLimits(c.retryTimeout > 0 && call.canRetry == nil)
 	watchdog := startWatchdog(target, minStall, idleTimeout, cancel)
 	request := c.buildRequest(httptrace.WithClientTrace(ctx, watchdog.connection.newTrace()), target, call)

@@ -73,6 +73,8 @@ type Client struct {
 	versions      *versionCache
 	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
 	unresolvedWrites *lru.Cache[writeID, writeOutcome]
+	// singleSiteRows holds the single_site results of failed bulk sends, which a later call must not request again.
+	singleSiteRows *lru.Cache[bulkSendID, []BulkResult]
 }
 
 // New validates options and returns a Client. It opens no connection.
@@ -87,7 +89,12 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	singleSiteRows, err := lru.New[bulkSendID, []BulkResult](maxResumableBulkSendCount)
+	if err != nil {
+		return nil, err
+	}
 	client := &Client{
+		singleSiteRows:   singleSiteRows,
 		unresolvedWrites: unresolvedWrites,
 		transport:        options.Transport,
 		versions:         newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),

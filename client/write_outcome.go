@@ -46,6 +46,10 @@ func (o *writeOutcome) recordFailure(site *sitePool, err error) {
 		return
 	}
 	o.isUnknown = true
+	o.addSite(site)
+}
+
+func (o *writeOutcome) addSite(site *sitePool) {
 	if !slices.Contains(o.sites, site) {
 		o.sites = append(slices.Clip(o.sites), site)
 	}
