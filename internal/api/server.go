@@ -35,6 +35,8 @@ type Options struct {
 	GetSealKeys func() jose.JSONWebKeySet
 	// TLSConfig is nil for plain HTTP.
 	TLSConfig *tls.Config
+	// ShardCount determines the length of the longest feed cursor.
+	ShardCount int
 	// Routes are served in addition to the built-in ones.
 	Routes []Route
 	// CheckDisks, unless nil, fails if this site's disks are too old for it to give up on the other site.
@@ -72,7 +74,7 @@ func newServer(options Options, limits limits) *server {
 		return c
 	}
 	s.http = httpserver.New(httpserver.Options{
-		Handler: s.serveExchange, TLSConfig: options.TLSConfig, MaxHeaderLength: maxHeaderLength, GetConnectionLimit: getConnectionLimit,
+		Handler: s.serveExchange, TLSConfig: options.TLSConfig, MaxHeaderLength: computeHeaderLimit(options.ShardCount), GetConnectionLimit: getConnectionLimit,
 		HeaderTimeout: readHeaderTimeout, BodyTimeout: limits.progressTimeout, WriteTimeout: limits.writeTimeout, IdleTimeout: idleTimeout,
 	})
 	return s

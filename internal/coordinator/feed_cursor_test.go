@@ -2,9 +2,12 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/service"
 	"serafin.example/store/internal/shard"
 )
 
@@ -26,4 +29,21 @@ func FuzzTimedFeedCursor(f *testing.F) {
 			require.Less(t, decoded.times[0][site], expected+cursorTimeUnit)
 		}
 	})
+}
+
+func TestFeedCursorLengthIsBoundedPerShard(t *testing.T) {
+	computeLength := func(position uint64, age time.Duration, deferred *shard.DeferredPurges) int {
+		cursor := newFeedCursor(config.MaxShardCount)
+		for id := range cursor.positions {
+			cursor.positions[id], cursor.times[id] = [2]uint64{position, position}, [2]int64{1, 1}
+			cursor.deferredPurges[id] = [2]*shard.DeferredPurges{deferred, deferred}
+		}
+		cursor.times[0][0] += age.Microseconds()
+		return len(cursor.encodeText(cursorScope{}))
+	}
+	require.Greater(t, computeLength(20_000, time.Hour, nil), 64<<10, "an ordinary cursor exceeds the default header limit")
+	// The last position of a log after 500 re-seedings.
+	const position = 501<<positionSplitBits - 1
+	longest := computeLength(position, 100*365*24*time.Hour, &shard.DeferredPurges{FirstPosition: position, LastPosition: position})
+	require.LessOrEqual(t, longest, config.MaxShardCount*service.MaxFeedCursorLengthPerShard)
 }

@@ -362,7 +362,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		return fmt.Errorf("listen on the API address: %w", err)
 	}
 	listener = rawsocket.WrapListener(listener)
-	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: healthStore{n.newMemberStore(store), process.Self, n.health}, Admission: n.admission, TLSConfig: process.APITLS, Routes: append(n.getMembershipRoutes(), n.getRecoveryRoute())}))
+	server := api.NewServer(n.addOperatorFeatures(api.Options{Store: healthStore{n.newMemberStore(store), process.Self, n.health}, Admission: n.admission, TLSConfig: process.APITLS, ShardCount: process.ShardCount, Routes: append(n.getMembershipRoutes(), n.getRecoveryRoute())}))
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	slog.Info("node is serving", "node", process.Self, "api_address", process.APIListenAddress)

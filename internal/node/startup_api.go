@@ -66,7 +66,7 @@ func (n *node) serveStartupAPI(admission context.Context) (stop func()) {
 			return
 		}
 		server := api.NewStartupServer(api.Options{
-			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS,
+			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS, ShardCount: n.process.ShardCount,
 			Routes: []api.Route{
 				n.getRecoveryRoute(), n.keys.GetRoute(), statusRoute, statuspage.NewRoute(),
 				{Pattern: "/v1/admin/site/declare-peer-destroyed", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: n.deferDeclaration}},
