@@ -79,7 +79,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 // sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
 func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, pins pinResult, emit func([]service.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
-	key := c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(bulk.MayExistAtPeer && isSelected))
+	key := c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(bulk.MayExistAtPeer))
 	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins)}, size: request.SizeVT()}
 	if !isSelected {
 		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE

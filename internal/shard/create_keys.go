@@ -73,9 +73,29 @@ func (e *operationEvaluator) resolveKeyInDoubt(o *operation, isDenied bool) bool
 func (e *operationEvaluator) answerLookup(o *operation) {
 	if o.isForwarded && e.machine.isVersionActive(clusterversion.Recovery) && !e.machine.isDenied(o.key.GetCreateKey()) {
 		e.queueDenial(o)
-	} else if e.ensureLeadership(o) {
+	} else if e.ensureLeadership(o) && (o.isForwarded || e.allowsMissingFirstRow(o)) {
 		e.operations.finishOperation(o, &Result{})
 	}
+}
+
+// allowsMissingFirstRow takes the lookup of row 0 of a bulk send that omits that row. Only row 0 binds the key to the
+// body, so the other rows may go on without it only if the client has sent it to a peer that cannot answer.
+// If the result is false, the operation is suspended or finished.
+func (e *operationEvaluator) allowsMissingFirstRow(o *operation) bool {
+	switch {
+	case o.Request.IdempotencyKey == "":
+		return true
+	case (o.isKeyFreeAtPeer || e.peer.isDestroyed()) && !e.protocol.IsRecovering():
+		e.operations.failOperation(o, problem.Errorf(problem.InvalidRequest,
+			"Serafin-Rows omits row 0, which does not exist for Idempotency-Key %q; include row 0", o.Request.IdempotencyKey))
+	case !o.isKeyFreeAtPeer && !e.peer.isAbsent && !e.peer.isOutOfService():
+		e.forwarder.lookUpKey(o)
+	case o.mayExistAtPeer:
+		return true
+	default:
+		e.operations.failOperation(o, e.operations.newKeyInDoubtError())
+	}
+	return false
 }
 
 func (e *operationEvaluator) queueDenial(o *operation) {

@@ -86,3 +86,29 @@ func TestDetachedSiteAsksForAKeyDespiteItsLease(t *testing.T) {
 		require.Len(t, l.forwarder.forwardQueue, 1)
 	})
 }
+
+func encodeFirstRowLookup(origin ids.Site) []byte {
+	call, _ := newCreateCall(origin)
+	call.Operations.Operations[0].Kind = OperationKind_OPERATION_KIND_FIND_CREATE
+	return mustEncode(call)
+}
+
+func TestBulkSendCannotOmitAFirstRowThatBothSitesLack(t *testing.T) {
+	for site := range ids.Site(2) {
+		pair := newSitePair(t)
+		require.ErrorContains(t, pair.submitCall(site, encodeFirstRowLookup(site))[0].GetError(), "omits row 0")
+		require.ErrorContains(t, pair.submitCall(site, encodeFirstRowLookup(site.GetPeer()))[0].GetError(), "omits row 0")
+		call, _ := newCreateCall(site)
+		require.NotNil(t, pair.submitCall(site, mustEncode(call))[0].Receipt)
+		require.NotNil(t, pair.submitCall(site, encodeFirstRowLookup(site))[0].Receipt)
+	}
+}
+
+func TestIsolatedSiteOmitsAMissingFirstRowOnlyAfterAnAttemptAtItsPeer(t *testing.T) {
+	pair := newSitePair(t)
+	pair.groups[ids.SiteA].isPeerGone = true
+	pair.groups[ids.SiteA].postEvent(func() {})
+	pair.runEvents()
+	require.ErrorContains(t, pair.submitCall(ids.SiteA, encodeFirstRowLookup(ids.SiteA))[0].GetError(), "may have an envelope")
+	require.NoError(t, pair.submitCall(ids.SiteA, encodeFirstRowLookup(ids.SiteB))[0].GetError())
+}

@@ -159,6 +159,8 @@ func (s *operationScheduler) startOperations(requested *Operations, isForwarded 
 			started.Operation = message.NewAttempt(false) // The caller may still read the original.
 			started.key, started.mayExistAtPeer = started.key.WithOrigin(site), true
 			started.EnvelopeKey = started.key[:]
+		} else if message.Kind == OperationKind_OPERATION_KIND_FIND_CREATE && !isForwarded {
+			started.mayExistAtPeer = started.key.GetOrigin() != site
 		}
 		s.activeCount++
 		if isOverloaded {
