@@ -375,6 +375,8 @@ type State struct {
 	HasTakeoverGrant bool `protobuf:"varint,9,opt,name=has_takeover_grant,json=hasTakeoverGrant,proto3" json:"has_takeover_grant,omitempty"`
 	// The solo grant rests only on the peer's confirmation of the Detach, so the witness may have no record of it.
 	IsGrantFromPeer bool `protobuf:"varint,200,opt,name=is_grant_from_peer,json=isGrantFromPeer,proto3" json:"is_grant_from_peer,omitempty"`
+	// If present, the envelopes that were born here after this position are private under the open Detach.
+	PartialGrantPosition *uint64 `protobuf:"varint,210,opt,name=partial_grant_position,json=partialGrantPosition,proto3,oneof" json:"partial_grant_position,omitempty"`
 	// The position of the last ingested entry of the peer's log.
 	MirrorPosition uint64 `protobuf:"varint,10,opt,name=mirror_position,json=mirrorPosition,proto3" json:"mirror_position,omitempty"`
 	// The number of the last Resync in the mirror.
@@ -511,6 +513,13 @@ func (x *State) GetIsGrantFromPeer() bool {
 		return x.IsGrantFromPeer
 	}
 	return false
+}
+
+func (x *State) GetPartialGrantPosition() uint64 {
+	if x != nil && x.PartialGrantPosition != nil {
+		return *x.PartialGrantPosition
+	}
+	return 0
 }
 
 func (x *State) GetMirrorPosition() uint64 {
@@ -1150,6 +1159,8 @@ type Confirmation struct {
 	DetachPosition uint64 `protobuf:"varint,130,opt,name=detach_position,json=detachPosition,proto3" json:"detach_position,omitempty"`
 	// The creates before detach_position have precedence.
 	HasPrecedence bool `protobuf:"varint,131,opt,name=has_precedence,json=hasPrecedence,proto3" json:"has_precedence,omitempty"`
+	// State.peer_watermark, if a Takeover without doubt has set it under the open Detach. Absent before cluster version 3.
+	PeerWatermark *uint64 `protobuf:"varint,210,opt,name=peer_watermark,json=peerWatermark,proto3,oneof" json:"peer_watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1251,13 @@ func (x *Confirmation) GetHasPrecedence() bool {
 	return false
 }
 
+func (x *Confirmation) GetPeerWatermark() uint64 {
+	if x != nil && x.PeerWatermark != nil {
+		return *x.PeerWatermark
+	}
+	return 0
+}
+
 var File_internal_crosssite_crosssite_proto protoreflect.FileDescriptor
 
 const file_internal_crosssite_crosssite_proto_rawDesc = "" +
@@ -1248,7 +1266,8 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x06Marker\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\x04kind\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\x04R\bargument\x129\n" +
-	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xe0\t\n" +
+	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xb7\n" +
+	"\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12-\n" +
@@ -1260,7 +1279,8 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x11takeover_position\x18\a \x01(\x04R\x10takeoverPosition\x12$\n" +
 	"\x0ehas_solo_grant\x18\b \x01(\bR\fhasSoloGrant\x12,\n" +
 	"\x12has_takeover_grant\x18\t \x01(\bR\x10hasTakeoverGrant\x12,\n" +
-	"\x12is_grant_from_peer\x18\xc8\x01 \x01(\bR\x0fisGrantFromPeer\x12'\n" +
+	"\x12is_grant_from_peer\x18\xc8\x01 \x01(\bR\x0fisGrantFromPeer\x12:\n" +
+	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01\x12'\n" +
 	"\x0fmirror_position\x18\n" +
 	" \x01(\x04R\x0emirrorPosition\x12\x16\n" +
 	"\x06closed\x18\v \x01(\x04R\x06closed\x12$\n" +
@@ -1280,7 +1300,8 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x10discard_position\x18g \x01(\x04R\x0fdiscardPosition\x12,\n" +
 	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x122\n" +
 	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12:\n" +
-	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecovery\"\xc7\a\n" +
+	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecoveryB\x19\n" +
+	"\x17_partial_grant_position\"\xc7\a\n" +
 	"\bRecovery\x12#\n" +
 	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1e\n" +
@@ -1343,7 +1364,7 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x14is_takeover_doubtful\x18> \x01(\bR\x12isTakeoverDoubtful\x12\x14\n" +
 	"\x05nodes\x18n \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"has_defect\x18( \x01(\bR\thasDefect\"\xda\x02\n" +
+	"has_defect\x18( \x01(\bR\thasDefect\"\x9a\x03\n" +
 	"\fConfirmation\x12'\n" +
 	"\x0fmirror_position\x18\x01 \x01(\x04R\x0emirrorPosition\x12+\n" +
 	"\x11takeover_position\x18\x02 \x01(\x04R\x10takeoverPosition\x12!\n" +
@@ -1352,7 +1373,9 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x13withdrawn_positions\x18e \x03(\x04R\x12withdrawnPositions\x12)\n" +
 	"\x10discard_position\x18f \x01(\x04R\x0fdiscardPosition\x12(\n" +
 	"\x0fdetach_position\x18\x82\x01 \x01(\x04R\x0edetachPosition\x12&\n" +
-	"\x0ehas_precedence\x18\x83\x01 \x01(\bR\rhasPrecedence*\xb0\x01\n" +
+	"\x0ehas_precedence\x18\x83\x01 \x01(\bR\rhasPrecedence\x12+\n" +
+	"\x0epeer_watermark\x18\xd2\x01 \x01(\x04H\x00R\rpeerWatermark\x88\x01\x01B\x11\n" +
+	"\x0f_peer_watermark*\xb0\x01\n" +
 	"\n" +
 	"MarkerKind\x12\x1b\n" +
 	"\x17MARKER_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -1433,8 +1456,10 @@ func file_internal_crosssite_crosssite_proto_init() {
 	if File_internal_crosssite_crosssite_proto != nil {
 		return
 	}
+	file_internal_crosssite_crosssite_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_crosssite_crosssite_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_crosssite_crosssite_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_crosssite_crosssite_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -98,6 +98,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartialGrantPosition != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PartialGrantPosition))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsGrantFromPeer {
 		i--
 		if m.IsGrantFromPeer {
@@ -830,6 +837,13 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerWatermark != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PeerWatermark))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.HasPrecedence {
 		i--
 		if m.HasPrecedence {
@@ -1016,6 +1030,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.IsGrantFromPeer {
 		n += 3
+	}
+	if m.PartialGrantPosition != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PartialGrantPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1237,6 +1254,9 @@ func (m *Confirmation) SizeVT() (n int) {
 	}
 	if m.HasPrecedence {
 		n += 3
+	}
+	if m.PeerWatermark != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PeerWatermark))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1992,6 +2012,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGrantFromPeer = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialGrantPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartialGrantPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3488,6 +3528,26 @@ func (m *Confirmation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPrecedence = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerWatermark", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PeerWatermark = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4260,6 +4320,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsGrantFromPeer = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialGrantPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartialGrantPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5764,6 +5844,26 @@ func (m *Confirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPrecedence = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerWatermark", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PeerWatermark = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

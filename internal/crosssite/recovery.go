@@ -60,7 +60,7 @@ func (s *State) startRun(runID uint64) {
 	switch {
 	case s.HasDoubtfulPrivateEnvelopes():
 	case s.IsDetached:
-		r.PrivatePosition = s.DetachPosition
+		r.PrivatePosition = s.GetPrivatePosition()
 	default:
 		r.PrivatePosition = s.LogPosition
 	}

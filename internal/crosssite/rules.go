@@ -45,9 +45,9 @@ func (s *State) GetHome(birth Birth) ids.Site {
 	return birth.Origin
 }
 
-// IsPrivate reports whether the envelope was born here after the open Detach. No takeover can include it.
+// IsPrivate reports whether the envelope was born here after the open Detach, or has a partial grant. No takeover can include it.
 func (s *State) IsPrivate(birth Birth) bool {
-	return s.IsDetached && birth.Origin == s.getSelf() && birth.Position > s.DetachPosition
+	return s.IsDetached && birth.Origin == s.getSelf() && birth.Position > s.GetPrivatePosition()
 }
 
 // CanAppendStep reports whether this site may order the next step of an existing envelope.
@@ -98,7 +98,7 @@ func (s *State) CanUseLease(detachNumber uint64) bool { return s.Closed == detac
 func (s *State) NewConfirmation() *Confirmation {
 	return &Confirmation{
 		MirrorPosition: s.MirrorPosition, TakeoverPosition: s.TakeoverPosition, LogPosition: s.LogPosition,
-		DetachPosition: s.DetachPosition, HasPrecedence: s.canClaimPrecedence(),
+		DetachPosition: s.DetachPosition, HasPrecedence: s.canClaimPrecedence(), PeerWatermark: s.getTakeoverWatermark(),
 		KeptPosition: s.KeptPosition, WithdrawnPositions: slices.Clone(s.WithdrawnPositions), DiscardPosition: s.DiscardPosition,
 	}
 }

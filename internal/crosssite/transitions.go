@@ -46,7 +46,7 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 			s.KeptPosition = position
 		}
 	case MarkerKind_MARKER_KIND_RESYNC:
-		s.IsDetached, marker.Argument = false, s.DetachNumber
+		s.IsDetached, s.PartialGrantPosition, marker.Argument = false, nil, s.DetachNumber
 		s.HasSoloGrant, s.HasTakeoverGrant, s.IsGrantFromPeer = false, false, false
 	case MarkerKind_MARKER_KIND_TAKEOVER:
 		s.startSkipping()

@@ -42,8 +42,8 @@ type expiryScanner struct {
 
 // homeInputs holds everything on which crosssite.State.CanAppendStep depends.
 type homeInputs struct {
-	ownWatermark, peerWatermark, detachPosition uint64
-	isDetached, hasSoloGrant                    bool
+	ownWatermark, peerWatermark, privatePosition uint64
+	isDetached, hasSoloGrant                     bool
 }
 
 func (s *expiryScanner) restartScan() {
@@ -64,7 +64,7 @@ func (s *expiryScanner) observeOutcome(result *outcome) {
 
 func (s *expiryScanner) expireEnvelopes() {
 	p := s.protocol
-	inputs := homeInputs{p.OwnWatermark, p.PeerWatermark, p.DetachPosition, p.IsDetached, p.HasSoloGrant}
+	inputs := homeInputs{p.OwnWatermark, p.PeerWatermark, p.GetPrivatePosition(), p.IsDetached, p.HasSoloGrant}
 	if inputs != s.inputs || !s.retryTime.IsZero() && s.isDue(s.retryTime) {
 		s.inputs = inputs
 		s.restartScan()

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 )
 
@@ -88,6 +89,9 @@ func (x *expressReplicator) buildPiece(key ids.EnvelopeKey, steps []historyStep,
 			return index == len(steps) || needsCopy(steps[index-1]) && steps[index-1].location.Position != steps[index].location.Position
 		}
 		request.Copy = &ExpressCopy{EnvelopeKey: key[:], TakeoverDoubt: x.protocol.TakeoverDoubt}
+		if x.protocol.VoidsPeerCreates() && x.machine.isVersionActive(clusterversion.RevisedRules) {
+			request.Copy.VoidsCreatesAfter = new(x.protocol.MirrorPosition)
+		}
 		for end = start + slices.IndexFunc(steps[start:], needsCopy); len(request.Copy.Steps) == 0 || !canEndAt(end); {
 			copied, isFound := loadCompleteSteps(x.machine.storage, key, steps, end, maxExpressPieceSize)
 			if !isFound {

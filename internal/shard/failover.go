@@ -54,6 +54,8 @@ func (c *failoverController) advanceHandoff() {
 		c.requestGrant()
 		if c.canCommitPeerGrant() {
 			c.proposeTransition(&Transition{GrantDetachNumber: c.protocol.DetachNumber, IsGrantFromPeer: true})
+		} else if c.canCommitPartialGrant() {
+			c.proposeTransition(&Transition{GrantDetachNumber: c.protocol.DetachNumber, PartialGrantPosition: c.peer.report.Confirmation.PeerWatermark})
 		}
 		return
 	}
@@ -74,6 +76,13 @@ func (c *failoverController) canCommitPeerGrant() bool {
 	protocol := c.protocol
 	return protocol.IsDetached && !protocol.HasSoloGrant && c.machine.isVersionActive(clusterversion.RevisedRules) &&
 		c.peer.report.GetIsMirrorOpen() && c.peer.confirmedPosition >= protocol.DetachPosition && c.isDue(c.lease.issuedExpiry)
+}
+
+// canCommitPartialGrant compares the running hash itself, because the confirmation cannot be accepted yet.
+func (c *failoverController) canCommitPartialGrant() bool {
+	report := c.peer.report
+	return c.machine.isVersionActive(clusterversion.RevisedRules) && c.isTakeoverBehindBacklog() && c.protocol.CanCommitPartialGrant(report.GetConfirmation()) &&
+		c.machine.hasLogHash(report.Confirmation.MirrorPosition, report.MirrorHash)
 }
 
 func (c *failoverController) proposeTransition(transition *Transition) {

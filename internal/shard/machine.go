@@ -199,6 +199,10 @@ func (m *machine) applyTransition(transition *Transition) {
 		// The peer has attached or been replaced since the request. The leader asks the witness again.
 		return
 	}
+	if transition.PartialGrantPosition != nil {
+		m.applyPartialGrant(transition.GrantDetachNumber, *transition.PartialGrantPosition)
+		return
+	}
 	if transition.IsGrantFromPeer {
 		protocol.CommitPeerGrant(transition.GrantDetachNumber)
 	} else if transition.GrantDetachNumber != 0 {

@@ -54,6 +54,7 @@ func (m *machine) mergeExpressCopy(expressCopy *ExpressCopy) {
 	wasFinal := func(step historyStep) bool {
 		return expressCopy.TakeoverDoubt.IsLossPossible() || m.header.Protocol.WasFinal(target.getBirth(), step.location)
 	}
+	m.voidReplacedCreates(expressCopy)
 	first := mustDecodeStep(steps[0])
 	if parent := first.Version - 1; (parent == 0 || target.hasStep(parent, first.PreviousHash)) && !slices.ContainsFunc(target.steps[parent:], wasFinal) {
 		m.removeSteps(target, parent)

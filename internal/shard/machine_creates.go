@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
@@ -59,7 +61,7 @@ func (m *machine) markWithdrawable(entry *Entry) {
 func (m *machine) newConfirmation() *crosssite.Confirmation {
 	confirmation := m.header.Protocol.NewConfirmation()
 	if !m.isVersionActive(clusterversion.RevisedRules) {
-		confirmation.DetachPosition, confirmation.HasPrecedence = 0, false
+		confirmation.DetachPosition, confirmation.HasPrecedence, confirmation.PeerWatermark = 0, false, nil
 	}
 	return confirmation
 }
@@ -100,4 +102,37 @@ func (m *machine) withdrawCreates(winner *Entry, peer *crosssite.Confirmation) {
 			m.outcome.withdrawnCreates = append(m.outcome.withdrawnCreates, withdrawnCreate{own.key, birth})
 		}
 	}
+}
+
+// voidReplacedCreates takes an express copy that a re-seeding adopts. It voids this site's tentative creates with the
+// same key, as the Takeover that freed the key would have done if it had arrived.
+func (m *machine) voidReplacedCreates(expressCopy *ExpressCopy) {
+	if expressCopy.VoidsCreatesAfter == nil {
+		return
+	}
+	for _, own := range m.histories.listCreated(ids.EnvelopeKey(expressCopy.EnvelopeKey).GetCreateKey()) {
+		birth := own.getBirth()
+		wasFinal := func(step historyStep) bool { return m.header.Protocol.WasFinal(birth, step.location) }
+		if !own.isPurged && birth.Origin == m.options.Site && birth.Position > *expressCopy.VoidsCreatesAfter && !slices.ContainsFunc(own.steps, wasFinal) {
+			m.voidStep(m.histories.getHistory(own.key), birth.Position)
+			m.advanceIDEpoch()
+		}
+	}
+}
+
+// applyPartialGrant raises position above every envelope of which the peer's Takeover will void an entry.
+func (m *machine) applyPartialGrant(detachNumber, position uint64) {
+	protocol := m.header.Protocol
+	position = max(position, protocol.ConfirmedPosition)
+	if position < protocol.DetachPosition {
+		m.storage.Scan(makeLogKey(position+1), makeLogKey(protocol.DetachPosition+1), func(_, record []byte) bool {
+			if entry := mustDecode[Entry](record[recordHashSize:]); len(entry.EnvelopeKey) > 0 && !entry.IsWithdrawable {
+				if birth := m.histories.getCompactHistory(ids.EnvelopeKey(entry.EnvelopeKey)).getBirth(); birth.Origin == m.options.Site {
+					position = max(position, birth.Position)
+				}
+			}
+			return true
+		})
+	}
+	protocol.CommitPartialGrant(detachNumber, position)
 }

@@ -952,8 +952,11 @@ type ExpressCopy struct {
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The sender's State.takeover_doubt.
 	TakeoverDoubt crosssite.TakeoverDoubt `protobuf:"varint,140,opt,name=takeover_doubt,json=takeoverDoubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"takeover_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Present if the sender has a Takeover that voids the receiver's creates after this position, unless they are kept.
+	// Absent before cluster version 3.
+	VoidsCreatesAfter *uint64 `protobuf:"varint,210,opt,name=voids_creates_after,json=voidsCreatesAfter,proto3,oneof" json:"voids_creates_after,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExpressCopy) Reset() {
@@ -1012,6 +1015,13 @@ func (x *ExpressCopy) GetTakeoverDoubt() crosssite.TakeoverDoubt {
 		return x.TakeoverDoubt
 	}
 	return crosssite.TakeoverDoubt(0)
+}
+
+func (x *ExpressCopy) GetVoidsCreatesAfter() uint64 {
+	if x != nil && x.VoidsCreatesAfter != nil {
+		return *x.VoidsCreatesAfter
+	}
+	return 0
 }
 
 // Command is one Raft entry. Its parts apply in the order of their field numbers.
@@ -1609,8 +1619,10 @@ type Transition struct {
 	GrantBarredNumber uint64 `protobuf:"varint,200,opt,name=grant_barred_number,json=grantBarredNumber,proto3" json:"grant_barred_number,omitempty"`
 	// The grant is the peer's confirmation of that Detach. See crosssite.State.CommitPeerGrant.
 	IsGrantFromPeer bool `protobuf:"varint,201,opt,name=is_grant_from_peer,json=isGrantFromPeer,proto3" json:"is_grant_from_peer,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If present, the grant is partial, and this is Confirmation.peer_watermark. See crosssite.State.CommitPartialGrant.
+	PartialGrantPosition *uint64 `protobuf:"varint,210,opt,name=partial_grant_position,json=partialGrantPosition,proto3,oneof" json:"partial_grant_position,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Transition) Reset() {
@@ -1690,6 +1702,13 @@ func (x *Transition) GetIsGrantFromPeer() bool {
 		return x.IsGrantFromPeer
 	}
 	return false
+}
+
+func (x *Transition) GetPartialGrantPosition() uint64 {
+	if x != nil && x.PartialGrantPosition != nil {
+		return *x.PartialGrantPosition
+	}
+	return 0
 }
 
 type Halt struct {
@@ -2150,12 +2169,14 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x03(\v2\x1f.serafin.shard.v1.FileReferenceR\x05files\x12#\n" +
 	"\ris_difference\x182 \x01(\bR\fisDifference\"-\n" +
 	"\x0eReleasedRecord\x12\x1b\n" +
-	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"\xaf\x01\n" +
+	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"\xfd\x01\n" +
 	"\vExpressCopy\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12K\n" +
-	"\x0etakeover_doubt\x18\x8c\x01 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\rtakeoverDoubt\"\xc0\a\n" +
+	"\x0etakeover_doubt\x18\x8c\x01 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\rtakeoverDoubt\x124\n" +
+	"\x13voids_creates_after\x18\xd2\x01 \x01(\x04H\x00R\x11voidsCreatesAfter\x88\x01\x01B\x16\n" +
+	"\x14_voids_creates_after\"\xc0\a\n" +
 	"\aCommand\x12-\n" +
 	"\x12confirmed_position\x18\x01 \x01(\x04R\x11confirmedPosition\x120\n" +
 	"\x06ingest\x18\x02 \x01(\v2\x18.serafin.shard.v1.IngestR\x06ingest\x122\n" +
@@ -2212,7 +2233,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x10overrides_denial\x18\n" +
 	" \x01(\bR\x0foverridesDenial\x12\"\n" +
 	"\rmust_not_seal\x182 \x01(\bR\vmustNotSealB\x14\n" +
-	"\x12_failover_position\"\xe6\x02\n" +
+	"\x12_failover_position\"\xbd\x03\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
@@ -2222,7 +2243,9 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"markerKind\x12)\n" +
 	"\x10abandons_creates\x18d \x01(\bR\x0fabandonsCreates\x12/\n" +
 	"\x13grant_barred_number\x18\xc8\x01 \x01(\x04R\x11grantBarredNumber\x12,\n" +
-	"\x12is_grant_from_peer\x18\xc9\x01 \x01(\bR\x0fisGrantFromPeer\"M\n" +
+	"\x12is_grant_from_peer\x18\xc9\x01 \x01(\bR\x0fisGrantFromPeer\x12:\n" +
+	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01B\x19\n" +
+	"\x17_partial_grant_position\"M\n" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12-\n" +
 	"\x12confirmed_position\x18\x02 \x01(\x04R\x11confirmedPosition\"\xb5\x01\n" +
@@ -2360,7 +2383,9 @@ func file_internal_shard_state_proto_init() {
 		return
 	}
 	file_internal_shard_merge_proto_init()
+	file_internal_shard_state_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_shard_state_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_shard_state_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -931,6 +931,13 @@ func (m *ExpressCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VoidsCreatesAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VoidsCreatesAfter))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TakeoverDoubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakeoverDoubt))
 		i--
@@ -1663,6 +1670,13 @@ func (m *Transition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartialGrantPosition != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PartialGrantPosition))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsGrantFromPeer {
 		i--
@@ -2460,6 +2474,9 @@ func (m *ExpressCopy) SizeVT() (n int) {
 	if m.TakeoverDoubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakeoverDoubt))
 	}
+	if m.VoidsCreatesAfter != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.VoidsCreatesAfter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2752,6 +2769,9 @@ func (m *Transition) SizeVT() (n int) {
 	}
 	if m.IsGrantFromPeer {
 		n += 3
+	}
+	if m.PartialGrantPosition != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PartialGrantPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5197,6 +5217,26 @@ func (m *ExpressCopy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidsCreatesAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VoidsCreatesAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7086,6 +7126,26 @@ func (m *Transition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGrantFromPeer = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialGrantPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartialGrantPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10233,6 +10293,26 @@ func (m *ExpressCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidsCreatesAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VoidsCreatesAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12124,6 +12204,26 @@ func (m *Transition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsGrantFromPeer = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialGrantPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartialGrantPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

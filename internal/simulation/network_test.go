@@ -78,7 +78,9 @@ func (w *world) startCall(from, to *site, call *shard.Call, timeout time.Duratio
 		}
 		c.finishCall(nil, errCallFailed)
 	})
-	w.sendBetween(from, to, c.routeCall)
+	if from.dropsCall == nil || !from.dropsCall(call) {
+		w.sendBetween(from, to, c.routeCall)
+	}
 }
 
 func (c *pendingCall) finishCall(reply *shard.Reply, err error) {

@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/shard"
 )
 
 const (
@@ -156,6 +157,8 @@ type site struct {
 	lastPeerAbsenceTime time.Duration
 	// maxOpenMirrorPosition is the highest MirrorPosition that any group of this site has had with IsMirrorOpen.
 	maxOpenMirrorPosition uint64
+	// dropsCall, if not nil, selects the calls of this site that the network loses.
+	dropsCall func(*shard.Call) bool
 }
 
 func (s *site) getPeer() *site { return s.sites[s.id.GetPeer()] }

@@ -28,6 +28,7 @@ const (
 	actionLoseSite
 	actionReseed
 	actionCommitPeerGrant
+	actionCommitPartialGrant
 )
 
 type action struct {
@@ -99,6 +100,7 @@ func (m *model) ListActions(st *state, actions []action) []action {
 		addIf(m.canCommitGrant(st, index, grantSolo), actionCommitGrant, uint8(grantSolo))
 		addIf(m.canCommitGrant(st, index, grantTakeover), actionCommitGrant, uint8(grantTakeover))
 		addIf(m.canCommitPeerGrant(st, index), actionCommitPeerGrant, 0)
+		addIf(m.findPartialGrantPosition(st, index) < self.privatePosition, actionCommitPartialGrant, 0)
 		addIf(hasCapacity && st.remaining.takeovers > 0 && m.canTakeover(self), actionTakeover, 0)
 		addIf(m.canResync(self), actionResync, 0)
 		if hasCapacity && st.remaining.transfers > 0 && (!self.isDetached() || m.mutation == transferWhileDetached) {
@@ -153,6 +155,8 @@ func (m *model) ApplyAction(st *state, a action) {
 		self.grant = grantKind(a.argument)
 	case actionCommitPeerGrant:
 		self.grant = grantSolo
+	case actionCommitPartialGrant:
+		self.privatePosition = m.findPartialGrantPosition(st, a.site)
 	case actionTakeover:
 		st.remaining.takeovers--
 		self.appendEntry(entry{kind: entryTakeover, argument: self.mirrorPosition})
@@ -160,7 +164,7 @@ func (m *model) ApplyAction(st *state, a action) {
 		self.skipping = m.mutation != takeoverWithoutSkip
 	case actionResync:
 		self.appendEntry(entry{kind: entryResync, argument: self.detachNumber})
-		self.detachPosition = 0
+		self.detachPosition, self.privatePosition = 0, 0
 		if m.mutation != grantSurvivesResync {
 			self.grant = grantNone
 		}

@@ -77,6 +77,9 @@ const (
 	peerGrantUnconfirmed        mutation = "peer-grant-unconfirmed"
 	peerGrantBeforeTakeover     mutation = "peer-grant-before-takeover"
 	peerGrantBeforeLeaseExpiry  mutation = "peer-grant-before-lease-expiry"
+	partialGrantUnconfirmed     mutation = "partial-grant-unconfirmed"
+	partialGrantAnyBirth        mutation = "partial-grant-any-birth"
+	partialGrantOfSkippedStep   mutation = "partial-grant-of-skipped-step"
 	readIgnoresTentativePurge   mutation = "read-ignores-tentative-purge"
 )
 
@@ -90,6 +93,7 @@ var mutationsByScenario = map[string][]mutation{
 		privateBeforeLeaseExpiry, leaseAnyNumber, readTentativeStep, grantReadAtNonHome, notFoundWithGrant, rejectionWithoutRead,
 		detachWhileDetached, createNeedsGrant, keptBeforeLeaseExpiry, takeoverVoidsKeptCreate, skipKeptCreate, skipUndecidedCreate, forcedDetachReportsKept,
 		takeoverBarsOnlyClosed, takeoverGrantForAnyClosed, peerGrantUnconfirmed, peerGrantBeforeTakeover, peerGrantBeforeLeaseExpiry,
+		partialGrantUnconfirmed, partialGrantAnyBirth, partialGrantOfSkippedStep,
 	},
 	"transfer":   {transferWhileDetached, transferOwnAnyWatermark, transferBackAnyWatermark},
 	"purge":      {purgeSingleSite, readIgnoresTentativePurge},

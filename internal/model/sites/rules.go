@@ -7,7 +7,7 @@ func isHome(s *site, siteIndex, id uint8) bool {
 }
 
 func (m *model) isPrivate(s *site, siteIndex, id uint8) bool {
-	bornDetached := s.envelopes[id].birth > s.detachPosition || m.mutation == privateAnyBirth
+	bornDetached := s.envelopes[id].birth > s.privatePosition || m.mutation == privateAnyBirth
 	return s.isDetached() && id%2 == siteIndex && bornDetached
 }
 
@@ -54,6 +54,26 @@ func (m *model) canCommitPeerGrant(st *state, siteIndex uint8) bool {
 	return self.isDetached() && self.grant == grantNone && isConfirmed && (self.haveLeasesExpired() || m.mutation == peerGrantBeforeLeaseExpiry)
 }
 
+// findPartialGrantPosition returns the privatePosition that the peer's confirmation allows while its Takeover has not arrived.
+func (m *model) findPartialGrantPosition(st *state, siteIndex uint8) uint8 {
+	self, peer := &st.sites[siteIndex], &st.sites[1-siteIndex]
+	isConfirmed := peer.mirrorPosition >= self.detachPosition || m.mutation == partialGrantUnconfirmed
+	if !self.isDetached() || self.grant != grantNone || self.keptPosition != self.detachPosition || !isConfirmed ||
+		!peer.isDetached() || peer.findTakeoverPosition(maxLogLength+1) <= max(self.mirrorPosition, peer.detachPosition) {
+		return self.privatePosition
+	}
+	if m.mutation == partialGrantAnyBirth {
+		return 0
+	}
+	granted := peer.watermark[siteIndex]
+	for position := granted + 1; position < self.detachPosition && m.mutation != partialGrantOfSkippedStep; position++ {
+		if e := self.log[position]; e.kind == entryStep && !e.hasFlag(flagWithdrawable) && e.envelope%2 == siteIndex {
+			granted = max(granted, self.envelopes[e.envelope].birth)
+		}
+	}
+	return granted
+}
+
 func (m *model) canTakeover(s *site) bool {
 	return (s.grant == grantTakeover || s.grant == grantSolo && m.mutation == takeoverWithSoloGrant) &&
 		(!s.mirrorOpen || m.mutation == takeoverWithOpenMirror)
@@ -66,7 +86,7 @@ func (m *model) canResync(s *site) bool {
 func appendDetach(s *site) {
 	s.detachNumber++
 	s.appendEntry(entry{kind: entryDetach, argument: s.detachNumber})
-	s.detachPosition, s.keptPosition = s.logLength, s.logLength
+	s.detachPosition, s.privatePosition, s.keptPosition = s.logLength, s.logLength, s.logLength
 	s.grant = grantNone
 }
 

@@ -62,6 +62,7 @@ type site struct {
 	confirmedPosition uint8
 	detachNumber      uint8
 	detachPosition    uint8 // position of the open Detach; 0 while attached
+	privatePosition   uint8 // detachPosition, or less after a partial grant
 	keptPosition      uint8 // position of the latest Detach; 0 if a Takeover forced it
 	grant             grantKind
 	oldestLeaseNumber uint8 // leases issued under a lower detach number have expired

@@ -22,6 +22,8 @@ func (m *model) DescribeAction(st *state, a action) string {
 		return fmt.Sprintf("%c commits a %s grant", name, []string{"", "solo", "takeover"}[a.argument])
 	case actionCommitPeerGrant:
 		return fmt.Sprintf("%c commits the grant of its peer", name)
+	case actionCommitPartialGrant:
+		return fmt.Sprintf("%c commits a partial grant above position %d", name, self.privatePosition)
 	case actionAnswerRoundTrip:
 		return fmt.Sprintf("the peer answers the round trip of %c for envelope %d", name, a.argument)
 	case actionStoreExpressCopy:
