@@ -2,7 +2,7 @@
 
 **Found by** a developer, a model. The unit tests ran with pauses of 1 to 3 s by `SIGSTOP`, and those of `blob` and `sitemap` also six at a time on one core.
 The process tests outside `test/recovery` were read. Twenty-three also ran with sleeps of 2 to 3 s after each fault and wait, and passed.
-Two failures were faults of the product: [DT1](bug-large-record-after-another-queue.md) and [DT2](bug-abandoned-map-with-silent-node.md).
+Three failures were faults of the product: [DT1](bug-large-record-after-another-queue.md), [DT2](bug-abandoned-map-with-silent-node.md) and [DT4](bug-quarantined-leader-of-idle-group.md).
 
 CI started 32 test binaries at once, among them the model checks and the simulation, which each use every core. `.ci/run` now runs those first,
 then the other unit tests four at a time, and then the process tests. That makes it a few minutes longer.

@@ -98,6 +98,10 @@ func (g *Group) stopForQuarantine(reason string) {
 	g.logger.Error("a replica differs from its group, so it is quarantined and replaced", "reason", reason)
 	g.isVerified.Store(false)
 	g.verification.answers = nil
+	wasLeader := g.leader == g.self.getRaftID()
 	g.stepDown()
+	if wasLeader {
+		g.sendWakeToAll() // This replica sends no pre-vote, which would wake quiescent followers.
+	}
 	g.host.options.OnQuarantineRequest()
 }

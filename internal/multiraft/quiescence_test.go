@@ -120,3 +120,10 @@ func TestWakeKeepsWorkingLeader(t *testing.T) {
 	}
 	require.Equal(t, leaderCount, c.getHistory(0).getLeaderCount())
 }
+
+func TestQuiescentFollowersReplaceAQuarantinedLeader(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForQuiescence()
+	c.getGroup(node1, 0).RequestQuarantine("test")
+	c.waitForLeader(node2, node3)
+}
