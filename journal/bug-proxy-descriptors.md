@@ -22,6 +22,9 @@ loses a process, ends `serafin check` with that error. The recorder keeps at mos
 A first run with 40 nodes per site, at nice 19 on a saturated machine, never became ready, and one worker grew to 16,543 descriptors before it fell
 to 2,260. Redials probably arrived faster than its loops took them. A gateway now has at most 32 such connections (`TestStarvedLoopHasBoundedPendingConnections`).
 
+In a second such run no worker exceeded 3,500 descriptors, and together they held 25,000. It did not become ready within 2 min either, so
+**no workload has yet run on 40 nodes per site with this fix**. A whole run with 5 nodes per site, a limit of 2,000 and two workers had no violation.
+
 **Not chosen.** Fewer channels or idle timeouts in the nodes would change the product to suit the test.
 
 **Tests.** `TestWorkersHaveDescriptorsForEveryConnection`, `TestPoolForwardsAndCutsAllChannelsWithinTheDescriptorLimit`, `TestPoolReportsExhaustedDescriptors`, `TestPoolReportsExitOfWorker`.
