@@ -360,11 +360,16 @@ func TestAddressThatMayBeAPartysIsNotSilentlyMetadata(t *testing.T) {
 	for _, header := range []string{
 		"Email ID,Manager Email", "Mail,ManagerEmail", "Email (Work),Emergency Contact Email", "Courriel,Contact 1 Email",
 		"Landlord::Courriel,Tenant::Email", "Signer 2 Email (optional),Signer 1 Email", "CC Mail,Email",
+		"Email ID,Witness Email", "Email (Work),Manager::Email", "Co-Signer Email (optional),Email", "Email (Signer 2),Email", "Final Approver,Email", "Approvers,Email",
 	} {
 		_, err := Parse(strings.NewReader(header+row), Options{})
 		require.ErrorContains(t, err, "may be the address of a party", header)
 		rows := parseRows(t, header+row, Options{RenamedColumns: map[string]string{"A": "metadata:address"}})
 		require.Equal(t, map[string]string{"address": "ada@example.com"}, rows[0].Metadata, header)
+	}
+	for _, text := range []string{"Courriel,Witness Email,Name" + row + ",Ada", "Courriel,Manager Email\nada@example.com; ada@home.example,other@example.com"} {
+		_, err := Parse(strings.NewReader(text), Options{})
+		require.ErrorContains(t, err, "may be the address of a party", text)
 	}
 	for _, text := range []string{"Manager,Email" + row, "Manager,Recipient Email" + row, "Manager,Tenant::Email" + row, "Login,Work Email\nAda@example.com,ada@example.com"} {
 		require.Len(t, parseRows(t, text, Options{})[0].Metadata, 1, text)

@@ -54,6 +54,7 @@ var (
 // These patterns match the result of formatKey.
 var (
 	partyPrefixPattern = regexp.MustCompile(`^(recipient|signer|signatory|party|p|witness|approver|b?cc|carbon_?copy)_?\d*$`)
+	partyWordPattern   = regexp.MustCompile(`(^|_)(recipient|signer|signator(y|ie)|part(y|ie)|p\d|witnesse?|approver|b?cc|carbon_?cop(y|ie)|e?mail)s?\d*(_|$)`)
 	carbonCopyPattern  = regexp.MustCompile(`carbon_?cop(y|ies)`)
 	negatedRolePattern = regexp.MustCompile(`(^|_)no[nt]?_(approver|b?cc|carbon_?cop(y|ie))s?\d*(_|$)`)
 	secretKeyPattern   = regexp.MustCompile(`(^|_)((recipient|signer|signatory|party|witness|approver|user|signing)\d*)?` +

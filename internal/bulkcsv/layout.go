@@ -74,16 +74,19 @@ func (l *layout) nameParties() {
 	}
 }
 
-// mayHoldPartyAddress is true for a column that is metadata by default, if its header names a party, or if the
-// only email column may be a third person's, as "Manager Email" is.
+// mayHoldPartyAddress is true for a column that is metadata by default, if its header names a party or an email, or if the
+// only email column may be a third person's, as "Manager Email" is, and "Witness Email" beside "Name".
 func (l *layout) mayHoldPartyAddress(column *Column) bool {
 	if column.Field != fieldMetadata || column.separatedKey == "" {
 		return false
 	}
-	firstWord, _, _ := strings.Cut(column.separatedKey, "_")
-	return strings.Contains(column.Header, "::") || partyPrefixPattern.MatchString(firstWord) || slices.ContainsFunc(l.emailIndexes, func(index int) bool {
+	if strings.Contains(column.Header, "::") || partyWordPattern.MatchString(column.separatedKey) {
+		return true
+	}
+	return slices.ContainsFunc(l.emailIndexes, func(index int) bool {
 		email := &l.columns[index]
-		return email.prefix != "" && !email.isPartyCertain && !partyPrefixPattern.MatchString(email.prefix)
+		hasColumnWithoutPrefix := slices.ContainsFunc(l.columns, func(other Column) bool { return other.PartyID == email.PartyID && other.prefix == "" })
+		return email.prefix != "" && (hasColumnWithoutPrefix || !email.isPartyCertain && !partyPrefixPattern.MatchString(email.prefix))
 	})
 }
 

@@ -23,6 +23,8 @@ var (
 		`(?i:#(N/[ABDV]|NV|I/T|Н/Д|Δ/Υ|YOK|HIÁNYZIK|NEDOSTUPNÝ|NENÍ_K_DISPOZICI|GETTING_DATA|ERROR!?|NAME\?|(NUM|REF|VALUE|DIV/0)!)))$`)
 	// roundedNumberPattern matches what spreadsheets save for an id of 12 or more digits.
 	roundedNumberPattern = regexp.MustCompile(`^[-+]?\d([.,]\d+)?[Ee]\+0?(1[1-9]|[2-9]\d|[1-9]\d\d)$`)
+	// addressPattern finds the addresses in a list or a sentence.
+	addressPattern = regexp.MustCompile(`[^\s,;:<>()"@]+@[\pL\d-]+(\.[\pL\d-]+)+`)
 	// roundedIDPattern also matches a shorter id from a narrow column. In metadata, that could be a quantity.
 	roundedIDPattern = regexp.MustCompile(`^\d([.,]\d+[Ee]\+?|[Ee]\+)\d+$`)
 )
@@ -104,13 +106,15 @@ func (p *rowParser) parseRow(record record) Row {
 
 // checkMetadataAddresses refuses an address that no party has, in a column that may have been meant as a party's.
 func (p *rowParser) checkMetadataAddresses(row *Row, cells []string) {
+	isOfNoParty := func(address string) bool {
+		return !slices.ContainsFunc(row.Parties, func(party client.Party) bool { return strings.EqualFold(party.Email, address) })
+	}
 	for index, cell := range cells {
 		column := &p.layout.columns[index]
 		if !strings.Contains(cell, "@") || !p.layout.mayHoldPartyAddress(column) {
 			continue
 		}
-		_, address, err := inputfield.ParseAddress(cell)
-		if err == nil && !slices.ContainsFunc(row.Parties, func(party client.Party) bool { return strings.EqualFold(party.Email, address) }) {
+		if slices.ContainsFunc(addressPattern.FindAllString(cell, -1), isOfNoParty) {
 			p.addCellError(row.Number, column, fmt.Errorf("%.80q may be the address of a party; pass --column %[2]s=email or %[2]s=PARTY::email for a party, "+
 				"--column %[2]s=metadata:%[3]s for plain data, or --ignore-column %[2]s", cell, column.Letter, column.MetadataKey))
 		}
