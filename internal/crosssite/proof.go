@@ -48,6 +48,8 @@ type VoterCounts struct {
 	Missing, Down int
 	// ComparedInQuarantine counts the voters whose quarantined replica comes from a disk with the verdict Compared.
 	ComparedInQuarantine int
+	// TailCopies counts the quarantined copies of replicas whose last entries the leader has overwritten.
+	TailCopies int
 	// IsProvenBySite means that a majority of the site has run since before the leader's node stopped.
 	IsProvenBySite bool
 }
@@ -215,8 +217,11 @@ func (f Findings) MayPeerBeNewer() bool {
 }
 
 // MayLackCommits reports whether a replica that is merged later may have committed commands that this state lacks.
+// The leader's log need not include that of a late voter, which may have committed entries with any one of the others.
 func (f Findings) MayLackCommits() bool {
-	return !f.Voters.intersectsQuorums(f.Voters.Compared) || f.Voters.mayLackLastWrites()
+	v := f.Voters
+	hasLateVoter, areAllDisksProven := v.TailCopies+v.Missing > 0, v.Compared+v.Missing == v.Total && v.MayLackLastWrites+v.MayBeRestored == 0
+	return !v.intersectsQuorums(v.Compared) || v.mayLackLastWrites() || v.Behind > 0 || hasLateVoter && !areAllDisksProven
 }
 
 // MayLackConfirmations reports whether the group may have confirmed entries of the peer that its mirror lacks, although

@@ -57,3 +57,14 @@ func (t *Tracker) GetReplacedVerdict(storeID uint64) (verdict Verdict, isFound b
 	}
 	return decideReplacedVerdict(t.history, t.self.GetSite(), t.links.iterateTestimonies), true
 }
+
+// HasAllWritesOf reports whether the counters show that this node's disk lacked no write under storeID, which it has now
+// or has replaced. That is unknown again once the present disk is checked.
+func (t *Tracker) HasAllWritesOf(storeID uint64) bool {
+	if verdict, isFound := t.GetReplacedVerdict(storeID); isFound {
+		return verdict >= ComparedByWitness
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return storeID == t.history.StoreId && !t.history.isChecked() && t.verdict >= ComparedByWitness && !t.mayBeRestoredLocked()
+}

@@ -121,7 +121,7 @@ func (s *Service) describeSource(state *sourceState) shard.Source {
 	return shard.Source{
 		Node: s.options.Transport.GetSelf(), Protocol: protocol, IsDamaged: state.IsDamaged || isMerged, IsMerged: isMerged,
 		LastTerm: lastTerm, AreVoidedCreatesMerged: state.areVoidedCreatesMerged.Load(), IsDeferred: state.isDeferred.Load(),
-		Generation: state.Generation, Incarnation: state.Member.Incarnation, IsDiskCompared: s.options.IsDiskCompared(state.StoreID),
+		Generation: state.Generation, Incarnation: state.Member.Incarnation, IsDiskCompared: !state.IsOldCopy && s.options.IsDiskCompared(state.StoreID),
 		IsTailCopy: state.isTailCopy(),
 	}
 }

@@ -43,7 +43,7 @@ type Options struct {
 	ShardCount   int
 	GetSiteNodes func() []ids.NodeID
 	IsUp         func(ids.NodeID) bool
-	// IsDiskCompared reports whether the counters show that the disk was no old copy when its storeID was replaced.
+	// IsDiskCompared reports whether the counters show that the disk was no old copy while it had storeID.
 	IsDiskCompared func(storeID uint64) bool
 }
 

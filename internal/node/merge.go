@@ -1,7 +1,6 @@
 package node
 
 import (
-	"serafin.example/store/internal/evidence"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/merge"
 )
@@ -10,11 +9,8 @@ import (
 func (n *node) serveQuarantine() {
 	n.merge = merge.New(merge.Options{
 		Quarantine: n.quarantine, Transport: n.transport, SealKeys: n.keys, ClusterID: n.process.ID, ShardCount: n.process.ShardCount, IsUp: n.liveness.IsUp,
-		IsDiskCompared: func(storeID uint64) bool {
-			verdict, _ := n.evidence.GetReplacedVerdict(storeID)
-			return verdict >= evidence.ComparedByWitness
-		},
-		GetSiteNodes: func() []ids.NodeID { return n.members.GetNodeIDs(n.process.Self.GetSite()) },
+		IsDiskCompared: n.evidence.HasAllWritesOf,
+		GetSiteNodes:   func() []ids.NodeID { return n.members.GetNodeIDs(n.process.Self.GetSite()) },
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOverwrittenTailHoldsAShardOnlyIfItMayHaveBeenCommitted(t *testing.T) {
-	proven, unproven := crosssite.VoterCounts{Total: 3, Compared: 3}, crosssite.VoterCounts{Total: 3, Compared: 3, MayLackLastWrites: 2}
+	proven, unproven := crosssite.VoterCounts{Total: 3, Compared: 3, TailCopies: 1}, crosssite.VoterCounts{Total: 3, Compared: 3, MayLackLastWrites: 2}
 	tail := Source{IsTailCopy: true, Protocol: &crosssite.State{}}
 	for name, test := range map[string]struct {
 		voters      crosssite.VoterCounts
@@ -19,6 +19,10 @@ func TestOverwrittenTailHoldsAShardOnlyIfItMayHaveBeenCommitted(t *testing.T) {
 	}{
 		"proven disks":       {proven, []Source{tail}, false},
 		"unproven disks":     {unproven, []Source{tail}, true},
+		"one old disk":       {crosssite.VoterCounts{Total: 3, Compared: 2, Behind: 1, TailCopies: 1}, []Source{tail}, true},
+		"one stale disk":     {crosssite.VoterCounts{Total: 3, Compared: 2, Stale: 1, TailCopies: 1}, []Source{tail}, true},
+		"one damaged disk":   {crosssite.VoterCounts{Total: 3, Compared: 2, TailCopies: 1}, []Source{tail}, true},
+		"one reboot":         {crosssite.VoterCounts{Total: 3, Compared: 3, MayBeRestored: 1, TailCopies: 1}, []Source{tail}, true},
 		"second source":      {proven, []Source{tail, {Protocol: tail.Protocol}}, true},
 		"unreadable copy":    {proven, []Source{{IsTailCopy: true}}, true},
 		"other unproven run": {proven, []Source{{IsTailCopy: true, Protocol: &crosssite.State{Recovery: &crosssite.Recovery{UnprovenRunId: 7}}}}, true},

@@ -29,6 +29,11 @@ func countVoters(status multiraft.GroupStatus, sources []shard.Source, getDiskEv
 			counts.Missing, counts.Down = counts.Missing+1, counts.Down+1
 		}
 	}
+	for _, source := range sources {
+		if source.IsTailCopy {
+			counts.TailCopies++
+		}
+	}
 	counts.Unknown, counts.Behind, counts.Current = verdictCounts[evidence.Unknown], verdictCounts[evidence.Behind], verdictCounts[evidence.Current]
 	counts.Stale, counts.ComparedByWitness = verdictCounts[evidence.Stale], verdictCounts[evidence.ComparedByWitness]
 	counts.Compared = counts.ComparedByWitness + verdictCounts[evidence.Compared] + counts.Current
