@@ -59,12 +59,20 @@ func (t *Tracker) GetReplacedVerdict(storeID uint64) (verdict Verdict, isFound b
 }
 
 // HasAllWritesOf reports whether the counters show that this node's disk lacked no write under storeID, which it has now
-// or has replaced. That is unknown again once the present disk is checked.
+// or has replaced.
 func (t *Tracker) HasAllWritesOf(storeID uint64) bool {
 	if verdict, isFound := t.GetReplacedVerdict(storeID); isFound {
 		return verdict >= ComparedByWitness
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return storeID == t.history.StoreId && !t.history.isChecked() && t.verdict >= ComparedByWitness && !t.mayBeRestoredLocked()
+	return storeID == t.history.StoreId && t.wasStartProvenLocked()
+}
+
+// wasStartProvenLocked reports whether this run has started with all writes of the disk. The verdict of a checked disk does not show that.
+func (t *Tracker) wasStartProvenLocked() bool {
+	if t.history.isChecked() {
+		return t.wasStartProven
+	}
+	return t.verdict >= ComparedByWitness && !t.mayBeRestoredLocked()
 }

@@ -58,6 +58,8 @@ type Tracker struct {
 	isProvenBySite   bool
 	// mayLackLastWrites and awaitsWitness are the fields of those names in this node's Announcement.
 	mayLackLastWrites, awaitsWitness bool
+	// wasStartProven is the result of wasStartProvenLocked when the disk was checked.
+	wasStartProven bool
 	// isMemoryRestored means that an observer has seen writes that follow the state of this running process.
 	isMemoryRestored bool
 	// version rises with each change, other than of the counter, that all links must receive.
@@ -206,6 +208,7 @@ func (t *Tracker) IsOldCopy() bool {
 func (t *Tracker) MarkChecked() {
 	t.updateState(func() {
 		if t.disk != nil && !t.history.isChecked() {
+			t.wasStartProven = t.wasStartProvenLocked()
 			t.history.markChecked()
 			t.anchor.file.StartStamping()
 			t.markHistoryChangedLocked()

@@ -95,10 +95,15 @@ func TestCountersAndVerdictsTravel(t *testing.T) {
 
 	subject.startNode(t, network, self)
 	waitUntil(t, func() bool { return neighbor.GetVerdict(self) == Current && subject.IsProvenBySite() })
+	require.True(t, subject.HasAllWritesOf(realStoreID))
+	require.False(t, subject.HasAllWritesOf(realStoreID+1))
 	subject.stopNode()
 	subject.counter.Store(7)
 	subject.startNode(t, network, self)
 	waitUntil(t, func() bool { return neighbor.GetVerdict(self) == Behind })
+	require.False(t, subject.HasAllWritesOf(realStoreID))
+	subject.MarkChecked()
+	require.False(t, subject.HasAllWritesOf(realStoreID))
 	for id, node := range nodes {
 		require.False(t, node.isMemoryRestored.Load(), "node %s", id)
 	}
