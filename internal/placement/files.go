@@ -119,3 +119,18 @@ func (t FileTokens) MayHaveLostFiles() bool {
 	}
 	return unknownCount > 1
 }
+
+// MayHaveLostFilesSince reports whether a file that the site held at earlier could be gone. A node that has joined since
+// replaces a copy only after all replicas have the file, so it matters only if all of them may have lost theirs.
+func (t FileTokens) MayHaveLostFilesSince(earlier FileTokens) bool {
+	combined, uncertainCount := earlier.CombineTokens(t), 0
+	for node, token := range combined {
+		if token == 0 {
+			uncertainCount++
+		}
+		if _, wasListed := earlier[node]; !wasListed {
+			delete(combined, node)
+		}
+	}
+	return combined.MayHaveLostFiles() || uncertainCount >= ReplicaCount
+}

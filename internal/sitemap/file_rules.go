@@ -103,7 +103,7 @@ func (m *fileMover) clearMemberMarks() (hasChanged bool) {
 		}
 		switch {
 		case !member.HasUncopiedFiles || !m.evidence.IsSiteComplete:
-		case member.PeerGeneration == m.evidence.PeerGeneration && !m.evidence.PeerTokens.CombineTokens(member.PeerTokens).MayHaveLostFiles():
+		case member.PeerGeneration == m.evidence.PeerGeneration && !m.evidence.PeerTokens.MayHaveLostFilesSince(member.PeerTokens):
 			member.HasUncopiedFiles, hasChanged = false, true
 		case isUp:
 			// A peer site that has lost files is only a copy of this one. A running member reports its files as stray groups.

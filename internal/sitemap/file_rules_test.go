@@ -313,6 +313,10 @@ func TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode(t *testing.T) {
 		"one restart":                {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 4, 2: 2, 3: 3}, true},
 		"two restarts":               {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 4, 2: 5, 3: 3}, false},
 		"two nodes down":             {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{3: 3}, false},
+		"two joins":                  {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 1, 2: 2, 3: 3, 4: 4, 5: 5}, true},
+		"join during a join":         {placement.FileTokens{1: 1, 2: 2, 3: 3, 4: 0}, placement.FileTokens{1: 1, 2: 2, 3: 3, 4: 4, 5: 5}, true},
+		"one replacement":            {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 1, 2: 2, 4: 4}, true},
+		"two joins and one restart":  {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 6, 2: 2, 3: 3, 4: 4, 5: 5}, false},
 		"one restart during repairs": {placement.FileTokens{1: 0, 2: 2, 3: 3}, placement.FileTokens{1: 0, 2: 5, 3: 3}, false},
 	} {
 		input := newCopiedMove(switchedGroup, 4, 5)
