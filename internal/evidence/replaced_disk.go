@@ -74,5 +74,5 @@ func (t *Tracker) wasStartProvenLocked() bool {
 	if t.history.isChecked() {
 		return t.wasStartProven
 	}
-	return t.verdict >= ComparedByWitness && !t.mayBeRestoredLocked()
+	return t.verdict >= ComparedByWitness && !t.mayLackLastWrites
 }

@@ -127,3 +127,21 @@ func TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne(t *testing.T) {
 	f.requireCommand("site", "recover", "a")
 	f.requireRecovery()
 }
+
+// The old a1 and the stale a3 elect leaders that lack the signatures, and the intact a2 starts afterwards.
+func TestLateVoterRestoresWhatAnOldDiskHasForgotten(t *testing.T) {
+	f := startFixture(t)
+	f.isolateSiteA()
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("kill a3")
+	f.signEnvelopes("a2", envelopeIDs, signerIDs[0])
+	f.InjectFaults("snapshot a1")
+	f.signEnvelopes("a2", envelopeIDs, signerIDs[1])
+	f.InjectFaults("kill a2", "kill a1", "rollback a1", "heal", "start a1", "start a3")
+	f.waitForStatusText("shard_in_doubt")
+	f.InjectFaults("start a2")
+	f.probeEnvelopes(2*time.Second, envelopeIDs, "a", "b")
+	// A shard needs this if a2 has refuted its leader before the counters were compared.
+	f.requireCommand("site", "recover", "a")
+	f.requireRecovery()
+}
