@@ -1,4 +1,4 @@
-# AT1: a bulk send asked a manager to sign under the employee's name
+# AT1, TA3: a bulk send asked a manager to sign under the employee's name
 
 **Found by** an independent tester of the API and the clients, a model.
 
@@ -11,6 +11,9 @@
 or if the only email column has a prefix that names none.
 
 **Test.** `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` fails without the fix. The tester's script now passes.
+
+**What failed.** A second tester, a model, still got the wrong signer from `Name,Email ID,Witness Email`, and lost the party of `Email (Signer 2)` (TA3). The rule now reads every word of the header
+and every address in the cell, and distrusts any prefix that the name's column lacks. That tester's script passes too.
 
 **Cost.** `Work Email` beside a column `Manager` that holds addresses needs a flag.
 

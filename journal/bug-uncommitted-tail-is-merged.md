@@ -14,13 +14,13 @@ And the copy held the shard, whose peer ends its hold only once it has the whole
 
 **Fix.** The quarantine reason marks such a copy. If the shard is the same group, and has since had no run on unproven disks and no loss, Raft's own guarantee applies: the entries were never committed.
 The merge then takes only steps that the copy's stored state shows as final, and no express copies. A confirmation that proves the disks sets no hold for the copy.
-[CI19](bug-empty-entry-is-quarantined.md) makes most such copies unnecessary.
+[CI19](bug-empty-entry-is-quarantined.md) makes most such copies unnecessary. The first version [lost data](bug-committed-tail-is-dropped.md), and missed [other sources](bug-replaced-node-restores-duplicate.md).
 
 **Tests.** `TestOverwrittenTailIsRestoredOnlyIfItMayHaveBeenCommitted` and `TestOverwrittenTailHoldsAShardOnlyIfItMayHaveBeenCommitted` fail without their rule.
 The tester's scripts pass: HT1 once with a copy, HT2 twice, and HT3 three times, but without any copy. The recovery model has no Raft log, so it does not check these rules.
 
 **Cost.** None. Copies that `fa3a08f` made have another reason, and are merged as before.
 
-**What remains.** After a power loss or a disk fault nothing proves the entries uncommitted, so they are still restored and still hold the shard.
+**What remains.** After a reboot or a disk fault nothing proves the entries uncommitted, so they are still restored and still hold the shard.
 
 **Not used.** Dropping the unacknowledged steps of every source of a proven group. A replica that refutes its leader, or a leader that computed another state, can hold acknowledged steps without any such sign.

@@ -212,7 +212,7 @@ func (p *pass) runTasks(ctx context.Context, tasks []task) error {
 		for index, result := range results {
 			if failure := result.GetError(); failure != nil {
 				p.unmergedCount, p.lastFailure = p.unmergedCount+1, failure
-			} else {
+			} else if !result.MergeResult.GetComparison().GetHasOtherId() {
 				tasks = append(tasks, unfinished[index])
 			}
 		}
@@ -268,7 +268,7 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 	case isFork:
 		return &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_FORK, Steps: chain.Branch[:stepCount].EncodeSteps()}, nil
 	default:
-		return &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_EXTEND, Steps: chain.Branch[:stepCount].EncodeSteps()}, nil
+		return newExtension(chain, stepCount, p.changes), nil
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/shard"
@@ -60,6 +62,22 @@ func DecideChain(chain shard.SourceChain, live *shard.Comparison, changes ShardC
 		}
 	}
 	return 0, false
+}
+
+// newExtension returns the request that appends the chain's first stepCount steps. The home checks the key of an
+// unacknowledged create again, because this site's mirror may lack the envelope that the client's repeat has made.
+func newExtension(chain shard.SourceChain, stepCount int, changes ShardChanges) *shard.MergeRequest {
+	steps := slices.Clone(chain.Branch[:stepCount])
+	for index := 1; index < stepCount; index++ {
+		if !changes.IsReplaced && !changes.mayBeAcknowledged(chain.Finalities[index]) {
+			// The group may give that position, and so its event id, to another step of the envelope.
+			steps[index] = proto.CloneOf(steps[index])
+			steps[index].Position = 0
+		}
+	}
+	return &shard.MergeRequest{
+		Action: shard.MergeAction_MERGE_ACTION_EXTEND, Steps: steps.EncodeSteps(), IsCreateUnacknowledged: !changes.mayBeAcknowledged(chain.Finalities[0]),
+	}
 }
 
 // isRepeated reports whether the live shard has another step for the same request, which a client repeats if it has no receipt.

@@ -164,3 +164,14 @@ func TestOverwrittenTailIsRestoredOnlyIfItMayHaveBeenCommitted(t *testing.T) {
 		require.Equal(t, test.expectedStepCount, stepCount, name)
 	}
 }
+
+func TestExtensionKeepsTheKeyAndTheEventIDOnlyOfStepsThatMayBeAcknowledged(t *testing.T) {
+	chain := newChain(shard.FinalityLogged, shard.FinalityLogged)
+	chain.Branch[1].Position = 7
+	for changes, expectedPosition := range map[ShardChanges]uint64{{}: 0, {IsReplaced: true}: 7, {HasNewLoss: true}: 7} {
+		request, restored := newExtension(chain, 2, changes), &shard.StoredStep{}
+		require.NoError(t, restored.UnmarshalVT(request.Steps[1]))
+		require.Equal(t, expectedPosition, restored.Position)
+		require.Equal(t, expectedPosition == 0, request.IsCreateUnacknowledged)
+	}
+}

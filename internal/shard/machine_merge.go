@@ -165,6 +165,10 @@ func (m *machine) resolveFork(target *history, lastHash []byte) {
 	m.appendAmendment(target, &Amendment{Kind: AmendmentKind_AMENDMENT_KIND_CLOSE, LastHash: lastHash})
 }
 
+func (m *machine) hasOtherID(target *history) bool {
+	return !target.exists() && len(m.histories.listCreated(target.key.GetCreateKey())) > 0
+}
+
 // compareEnvelope takes a request with MERGE_ACTION_COMPARE.
 func (m *machine) compareEnvelope(target *history, request *MergeRequest) *Comparison {
 	if target.isPurgeOrdered() {
@@ -174,7 +178,7 @@ func (m *machine) compareEnvelope(target *history, request *MergeRequest) *Compa
 	commonVersion := target.countCommonSteps(stepHashes)
 	result := &Comparison{
 		CommonVersion: commonVersion, StoredVersion: commonVersion, LastHash: target.getLastHash(), LastTimeUnixMicro: target.state.GetLastTime(),
-		HasOtherId:      !target.exists() && len(m.histories.listCreated(target.key.GetCreateKey())) > 0,
+		HasOtherId:      m.hasOtherID(target),
 		HasPurgedBranch: m.hasBranchStep(target.key, 1, nil),
 	}
 	result.IsCreateVoided = !target.exists() && VoidedCreate{target.key, request.CreateTimeUnixMicro}.isRecorded(m.storage)

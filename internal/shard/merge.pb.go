@@ -602,8 +602,10 @@ type MergeRequest struct {
 	CreateTimeUnixMicro int64  `protobuf:"varint,9,opt,name=create_time_unix_micro,json=createTimeUnixMicro,proto3" json:"create_time_unix_micro,omitempty"`
 	SourceNode          uint32 `protobuf:"varint,11,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	IsSourceUnmerged    bool   `protobuf:"varint,12,opt,name=is_source_unmerged,json=isSourceUnmerged,proto3" json:"is_source_unmerged,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No client has a receipt for the create in steps. If its key has another envelope, the home only answers with has_other_id.
+	IsCreateUnacknowledged bool `protobuf:"varint,13,opt,name=is_create_unacknowledged,json=isCreateUnacknowledged,proto3" json:"is_create_unacknowledged,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MergeRequest) Reset() {
@@ -709,6 +711,13 @@ func (x *MergeRequest) GetSourceNode() uint32 {
 func (x *MergeRequest) GetIsSourceUnmerged() bool {
 	if x != nil {
 		return x.IsSourceUnmerged
+	}
+	return false
+}
+
+func (x *MergeRequest) GetIsCreateUnacknowledged() bool {
+	if x != nil {
+		return x.IsCreateUnacknowledged
 	}
 	return false
 }
@@ -1050,7 +1059,7 @@ const file_internal_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\xdf\x03\n" +
+	"isNextHash\"\x99\x04\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x1f\n" +
@@ -1065,7 +1074,8 @@ const file_internal_shard_merge_proto_rawDesc = "" +
 	"\x16create_time_unix_micro\x18\t \x01(\x03R\x13createTimeUnixMicro\x12\x1f\n" +
 	"\vsource_node\x18\v \x01(\rR\n" +
 	"sourceNode\x12,\n" +
-	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\"\xf5\x01\n" +
+	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\x128\n" +
+	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\"\xf5\x01\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +
 	"comparison\x18\x01 \x01(\v2\x1c.serafin.shard.v1.ComparisonR\n" +

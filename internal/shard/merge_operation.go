@@ -74,6 +74,8 @@ func (e mergeOperation) evaluateAtHome(target *history) {
 		o.MergeRequest.IsUnknownAtOrigin = !target.exists() && o.key.GetOrigin() == m.options.Site
 		o.MergeRequest.OriginMirrorPosition = evaluator.protocol.MirrorPosition
 		evaluator.forwarder.forwardOperation(o)
+	case o.MergeRequest.IsCreateUnacknowledged && m.hasOtherID(target):
+		e.answerWhenFinal(&MergeResult{Comparison: &Comparison{HasOtherId: true}})
 	case !m.canMerge(target, o.MergeRequest):
 		evaluator.operations.awaitHandoff(o)
 	case o.MergeRequest.Action == MergeAction_MERGE_ACTION_RESOLVE:

@@ -290,3 +290,35 @@ func TestPurgeRowsEachIdentifyThePurgedBranch(t *testing.T) {
 		require.Equal(t, live.state.GetLastTime(), event.GetPreviousTimeUnixMicro())
 	}
 }
+
+func TestHomeRestoresNoUnacknowledgedCreateWhoseKeyHasAnotherEnvelope(t *testing.T) {
+	source, _ := newMemoryPair()
+	restored := source.getFirstEnvelope()
+	for isUnacknowledged, expectedCount := range map[bool]int{true: 1, false: 2} {
+		pair := newSitePair(t)
+		pair.storesAllRows = true
+		repeat, key := newCreateCall(ids.SiteB)
+		require.NotNil(t, pair.submitCall(ids.SiteB, mustEncode(repeat))[0].Receipt)
+		request := &MergeRequest{Action: MergeAction_MERGE_ACTION_EXTEND, Steps: getEncodedSteps(restored.steps), IsCreateUnacknowledged: isUnacknowledged}
+		merge := &Operation{Kind: OperationKind_OPERATION_KIND_MERGE, EnvelopeKey: restored.key[:], MergeRequest: request}
+		repeat.Operations.Operations = []*Operation{merge}
+		require.Equal(t, isUnacknowledged, pair.submitCall(ids.SiteA, mustEncode(repeat))[0].MergeResult.GetComparison().GetHasOtherId())
+		require.Len(t, pair.groups[ids.SiteA].replicas[0].machine.histories.listCreated(key), expectedCount)
+	}
+}
+
+func TestRestoredStepWithoutAPositionHasNoOriginalOne(t *testing.T) {
+	source, _ := newMemoryPair()
+	source.commitCommand(newLifecycleCommand(0, 1))
+	steps := getEncodedSteps(source.getFirstEnvelope().steps)
+	view := mustDecode[StoredStep](steps[1])
+	view.Position = 0
+	a, b := newMemoryPair()
+	a.commitMerge(&MergeRequest{Action: MergeAction_MERGE_ACTION_EXTEND, Steps: [][]byte{steps[0], mustEncode(view)}})
+	b.ingestLog(a)
+	for _, site := range []*memoryMachine{a, b} {
+		events := scanFeedRows(site.rows, site.getFirstEnvelope().key.GetTenant(), ids.SiteA, 1, 2)
+		require.Len(t, events, 1)
+		require.Zero(t, events[0].Row.OriginalPosition)
+	}
+}
