@@ -71,6 +71,18 @@ func (c *testCluster) reviveDeletedFile(file testFile, absentNode ids.NodeID) {
 	c.waitForReplicas(ids.SiteA, file)
 }
 
+// writeCopies stores file on nodes as an upload does. Unlike putCopies, it ends their tombstones.
+func (c *testCluster) writeCopies(file testFile, nodes ...ids.NodeID) {
+	results := make(chan error, len(nodes))
+	for _, node := range nodes {
+		sent, _ := c.nodes[node].getStamp()
+		c.nodes[node].Local.putLocal(file.Key, file.data, sent, func(_ bool, err error) { results <- err })
+	}
+	for range nodes {
+		require.NoError(c.tb, <-results)
+	}
+}
+
 func TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain(t *testing.T) {
 	for _, role := range []string{"replica", "substitute", "former member"} {
 		t.Run(role, func(t *testing.T) {
@@ -84,7 +96,7 @@ func TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain(t *testing.T) {
 			case "replica":
 				c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
 			case "substitute":
-				c.putCopies(file, list[replicaCount:]...)
+				c.writeCopies(file, list[replicaCount:]...)
 				c.waitForReplicas(ids.SiteA, file)
 			default:
 				c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
@@ -184,10 +196,7 @@ func TestHolderOfALaterUploadAdoptsNoTombstone(t *testing.T) {
 func TestStartDropsAnObsoleteTombstone(t *testing.T) {
 	for name, endTombstone := range map[string]func(c *testCluster, node *testNode, file testFile, table []byte){
 		"upload": func(c *testCluster, node *testNode, file testFile, _ []byte) {
-			results := make(chan error, 1)
-			sent, _ := node.getStamp()
-			node.Local.putLocal(file.Key, file.data, sent, func(_ bool, err error) { results <- err })
-			require.NoError(c.tb, <-results)
+			c.writeCopies(file, node.self)
 		},
 		"renewal with an earlier time": func(c *testCluster, node *testNode, file testFile, _ []byte) {
 			require.NoError(c.tb, node.Local.renewFiles([]*ListedFile{{Key: file.Key[:], AgeMilliseconds: oldUploadAge.Milliseconds()}}))
