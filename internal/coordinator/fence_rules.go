@@ -47,7 +47,7 @@ func hasAllShards(site *Summary, shardCount int) bool {
 
 // canTakeOver reports whether a site has all its shards and can obtain their grants. site may be nil.
 func canTakeOver(site *Summary, shardCount, memberCount int) bool {
-	return hasAllShards(site, shardCount) && findTakeoverObstacle(site, memberCount) == "" && !site.IsWitnessRecovering
+	return hasAllShards(site, shardCount) && findTakeoverObstacle(site, memberCount) == ""
 }
 
 // findTakeoverObstacle returns "" if a peer that is in sync can find this site gone and obtain its grants. peer may be nil.
@@ -60,6 +60,9 @@ func findTakeoverObstacle(peer *Summary, memberCount int) string {
 	case 2*int(peer.WitnessReachableCount) < memberCount:
 		// The witness counts stopped members as silent too.
 		return fmt.Sprintf("only %d of the other site's %d members reach the witness; start the others, or restore their routes to it", peer.WitnessReachableCount, memberCount)
+	case peer.IsWitnessRecovering:
+		return "the witness has restarted and grants nothing until both sites have answered it; restore the routes to it, " +
+			"or, only if it has the disk on which it last ran, run 'serafin witness confirm-disk'"
 	}
 	return ""
 }

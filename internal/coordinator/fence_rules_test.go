@@ -102,6 +102,7 @@ func TestDrainNeedsAPeerThatCanTakeOver(t *testing.T) {
 	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 3}, 3), "witness")
 	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 2, WitnessReachableCount: 2}, 4), "only 2 of")
 	require.Contains(t, findTakeoverObstacle(nil, 3), "only 0 of")
+	require.Contains(t, findTakeoverObstacle(&Summary{NodeCount: 3, WitnessReachableCount: 3, IsWitnessRecovering: true}, 3), "witness confirm-disk")
 }
 
 func TestNodeThatReachesAMinorityDoesNotFenceItsSite(t *testing.T) {

@@ -122,6 +122,9 @@ func (m *Manager) listGroupWaits() (waits []string) {
 	if record.IsFencedForQuorums || current.pendingFence != nil {
 		waits = append(waits, "the site has fenced itself")
 	}
+	if wait := findFileQuorumWait(current.files, m.selectLiveNodes(current.GetNodes())); wait != "" {
+		waits = append(waits, wait)
+	}
 	for id, target := range record.iterateGroups() {
 		wait := m.findGroupWait(id, target)
 		switch {

@@ -122,6 +122,7 @@ func planRepair(input repairInput) *MapRecord {
 		moveFileGroups(successor, site, input),
 		successor.removeVacatedNodes(input.removableNodes, input.fileEvidence),
 		successor.adoptRoster(input.roster),
+		input.isRecoveryRequested && successor.giveUpRemovedMembers(input.roster, input.upNodes),
 		input.isRecoveryRequested && !input.hasPendingFence && successor.endQuorumFence(),
 	}
 	if slices.Contains(changes, true) {

@@ -92,6 +92,30 @@ func TestRestoredSiteKeepsLaterMemberChanges(t *testing.T) {
 	}
 }
 
+func TestLastSiteRestoredFromBeforeTwoReplacementsAcceptsUploads(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) { options.ShardCount = 4 })
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.WaitForRecovery()
+	f.InjectFaults("stop a1", "snapshot a1", "start a1")
+	f.addNodes("r2", "r3")
+	f.removeNodes(listSiteANodes(2, 3)...)
+
+	f.InjectFaults("kill a", "wipe b", "rollback a1", "wipe a4", "wipe a5", "start a")
+	declaration := []string{"site", "declare-destroyed", "b", "--confirm-data-loss", "--accept-old-disks"}
+	f.WaitUntil("site b is declared destroyed", func() error {
+		if output, err := f.runCommand(declaration...); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+	f.requireCommand("site", "recover", "a")
+	f.createEnvelopes("a", 12)
+	f.requireCommand(declaration...)
+	f.InjectFaults("start b")
+	f.signEnvelopes("b", envelopeIDs, signerIDs...)
+	f.requireRecovery()
+}
+
 // Only a4 and a5 keep the writes that site a has accepted alone, and the restored map lists neither.
 func TestRestoredSiteMergesTheDisksOfNodesAddedLater(t *testing.T) {
 	const shardCount = 12

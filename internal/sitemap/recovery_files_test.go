@@ -1,0 +1,37 @@
+package sitemap
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/placement"
+)
+
+func TestRecoveryGivesUpOnlyRemovedMembers(t *testing.T) {
+	for name, test := range map[string]struct {
+		upNodes                        []ids.NodeID
+		isRecoveryRequested, isGivenUp bool
+	}{
+		"all current members are up": {[]ids.NodeID{1, 2, 3, 6}, true, true},
+		"a current member is down":   {[]ids.NodeID{1, 2, 3}, true, false},
+		"no recovery is requested":   {[]ids.NodeID{1, 2, 3, 6}, false, false},
+	} {
+		input := newCopiedMove(switchedGroup, 4, 5)
+		input.upNodes, input.isRecoveryRequested = test.upNodes, test.isRecoveryRequested
+		input.current.findMember(6).IsDecommissioning = true
+		input.roster = membership.Roster{Version: input.current.MembersVersion + 1, Nodes: []config.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 6}}, Removed: []ids.NodeID{4, 5}}
+		for _, member := range planRepair(*input).Members {
+			require.Equal(t, test.isGivenUp && (member.Node == 4 || member.Node == 5), member.AreFilesGivenUp, "%s: node %d", name, member.Node)
+		}
+	}
+}
+
+func TestRecoveryWaitsForFileGroupsWithoutAWriteQuorum(t *testing.T) {
+	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: []ids.NodeID{2, 1, 3}}, {Nodes: []ids.NodeID{1, 2, 3}}, {Nodes: []ids.NodeID{1, 2, 3, 4}}}}
+	require.Contains(t, findFileQuorumWait(files, []ids.NodeID{3, 4, 5}), "2 file groups accept no upload until they have moved off nodes [a1 a2]")
+	require.Empty(t, findFileQuorumWait(files, []ids.NodeID{2, 3}))
+}
