@@ -3,6 +3,7 @@ package nodeadmin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ func (c *Client) InviteMachine(ctx context.Context, operator *provision.Operator
 	if err != nil {
 		return nil, err
 	}
-	id, err := site.chooseNodeID(machine)
+	id, err := site.chooseNodeID(machine, operator.GetIssuedAddresses(machine.Site))
 	if err != nil {
 		return nil, err
 	}
@@ -40,13 +41,20 @@ func (c *Client) InviteMachine(ctx context.Context, operator *provision.Operator
 	return plan, err
 }
 
-func (s *SiteNodes) chooseNodeID(machine provision.Machine) (ids.NodeID, error) {
+// chooseNodeID also consults issuedAddresses, because a site that is restored or rebuilt forgets its invitations.
+func (s *SiteNodes) chooseNodeID(machine provision.Machine, issuedAddresses map[ids.NodeID]string) (ids.NodeID, error) {
 	used := slices.Clone(s.Removed)
 	for _, node := range s.Nodes {
 		if node.State == sitemap.StateInvited && node.PeerAddress == machine.GetPeerAddress() {
 			return node.ID, nil
 		}
 		used = append(used, node.ID)
+	}
+	for _, id := range slices.Sorted(maps.Keys(issuedAddresses)) {
+		if !slices.Contains(used, id) && issuedAddresses[id] == machine.GetAPIAddress() {
+			return id, nil
+		}
+		used = append(used, id)
 	}
 	highest := slices.Max(append(used, ids.NewNodeID(machine.Site, 0)))
 	if highest.GetNumber() == math.MaxUint16 {

@@ -148,12 +148,11 @@ func (l *Layout) addProcess(id ids.NodeID, machine Machine) {
 	if machine.Site == ids.SiteWitness {
 		l.Cluster.Witness.Address = peerAddress
 	} else {
-		apiHost, apiPort := cmp.Or(machine.APIHost, machine.Host), strconv.Itoa(cmp.Or(machine.APIPort, DefaultAPIPort))
-		node := config.Node{ID: id, Rack: machine.Rack, APIAddress: net.JoinHostPort(apiHost, apiPort), PeerAddress: peerAddress}
+		node := config.Node{ID: id, Rack: machine.Rack, APIAddress: machine.GetAPIAddress(), PeerAddress: peerAddress}
 		if machine.RemoteHost != "" {
 			node.RemoteAddress = net.JoinHostPort(machine.RemoteHost, peerPort)
 		}
-		settings.APIListenAddress = getListenAddress(apiHost, apiPort)
+		settings.APIListenAddress = getListenAddress(machine.getAPIEndpoint())
 		l.Cluster.Nodes = append(l.Cluster.Nodes, node)
 	}
 	l.Processes = append(l.Processes, settings)

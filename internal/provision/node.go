@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/clusterfile"
@@ -96,6 +99,17 @@ func (o *Operator) IssueNode(outputDirectory string, plan *NodePlan) error {
 	return o.replaceClientNode(plan.Node.ID, newClientNode(plan.Node, plan.Settings))
 }
 
+// GetIssuedAddresses returns the API address of each node of site in the operator's cluster file.
+func (o *Operator) GetIssuedAddresses(site ids.Site) map[ids.NodeID]string {
+	addresses := map[ids.NodeID]string{}
+	for _, node := range o.ClusterFile.Nodes {
+		if id, err := ids.ParseNodeID(node.Name); err == nil && id.GetSite() == site {
+			_, addresses[id], _ = strings.Cut(node.URL, "://")
+		}
+	}
+	return addresses
+}
+
 // ForgetNode removes a node from the operator's cluster file.
 func (o *Operator) ForgetNode(id ids.NodeID) error { return o.replaceClientNode(id) }
 
@@ -115,3 +129,10 @@ func newClientNode(node config.Node, settings config.Settings) clusterfile.Node 
 
 // GetPeerAddress returns the address at which the nodes of its site dial the machine.
 func (m Machine) GetPeerAddress() string { return net.JoinHostPort(m.Host, m.getPeerPort()) }
+
+// GetAPIAddress returns the address at which clients dial the machine.
+func (m Machine) GetAPIAddress() string { return net.JoinHostPort(m.getAPIEndpoint()) }
+
+func (m Machine) getAPIEndpoint() (host, port string) {
+	return cmp.Or(m.APIHost, m.Host), strconv.Itoa(cmp.Or(m.APIPort, DefaultAPIPort))
+}

@@ -127,6 +127,10 @@ func TestStopIsSafeOnlyWithTwoOtherCurrentCopies(t *testing.T) {
 		})
 	}
 	waitForVerdict(2)
+	site.getRecovery(2).hasUnmergedData.Store(true)
+	waitForVerdict(2, hazardUnmergedData)
+	waitForVerdict(3)
+	site.getRecovery(2).hasUnmergedData.Store(false)
 	site.crashNodes(3)
 	site.writeValue()
 	waitForVerdict(2, "only 1 of the site's 3 members would run, which is no majority; start or decommission those that are down",

@@ -12,9 +12,9 @@ import (
 
 // reports holds what the nodes that replied have said about their replicas.
 type reports struct {
-	isFull    map[ids.NodeID]bool
-	files     map[fileReplica]*FileProgressRecord
-	ledGroups map[uint32]*LedGroup
+	isFull, hasUnmergedData map[ids.NodeID]bool
+	files                   map[fileReplica]*FileProgressRecord
+	ledGroups               map[uint32]*LedGroup
 	// askedNodes holds the nodes that were up.
 	askedNodes, repliedNodes []ids.NodeID
 }
@@ -25,13 +25,14 @@ type fileReplica struct {
 }
 
 func newReports() reports {
-	return reports{isFull: map[ids.NodeID]bool{}, files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}}
+	return reports{isFull: map[ids.NodeID]bool{}, hasUnmergedData: map[ids.NodeID]bool{}, files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}}
 }
 
 func (r reports) addReport(node ids.NodeID, report *Report) {
 	if report.IsDiskFull {
 		r.isFull[node] = true
 	}
+	r.hasUnmergedData[node] = report.HasUnmergedData
 	for _, progress := range report.Files {
 		r.files[fileReplica{ids.FileGroup(progress.Group), node}] = progress
 	}
@@ -114,7 +115,7 @@ func (m *Manager) handleGetReport(ctx context.Context, request *transport.Reques
 		})
 	}
 	if query.IsComplete {
-		report.LedGroups = m.describeLedGroups(ctx)
+		report.LedGroups, report.HasUnmergedData = m.describeLedGroups(ctx), m.options.Recovery.HasUnmergedData()
 	}
 	return encodeMessage(report), nil
 }

@@ -1278,9 +1278,11 @@ type Report struct {
 	// The Raft groups that the node leads, by group id.
 	LedGroups map[uint32]*LedGroup `protobuf:"bytes,2,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The node stores no file.
-	IsDiskFull    bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// As in ReplicaStates. Set only in a complete report.
+	HasUnmergedData bool `protobuf:"varint,21,opt,name=has_unmerged_data,json=hasUnmergedData,proto3" json:"has_unmerged_data,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1330,6 +1332,13 @@ func (x *Report) GetLedGroups() map[uint32]*LedGroup {
 func (x *Report) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *Report) GetHasUnmergedData() bool {
+	if x != nil {
+		return x.HasUnmergedData
 	}
 	return false
 }
@@ -1625,13 +1634,14 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\vquarantined\x18\x1f \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\vquarantined\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isComplete\"\x8e\x02\n" +
+	"isComplete\"\xba\x02\n" +
 	"\x06Report\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.serafin.sitemap.v1.FileProgressRecordR\x05files\x12H\n" +
 	"\n" +
 	"led_groups\x18\x02 \x03(\v2).serafin.sitemap.v1.Report.LedGroupsEntryR\tledGroups\x12 \n" +
 	"\fis_disk_full\x18\x14 \x01(\bR\n" +
-	"isDiskFull\x1aZ\n" +
+	"isDiskFull\x12*\n" +
+	"\x11has_unmerged_data\x18\x15 \x01(\bR\x0fhasUnmergedData\x1aZ\n" +
 	"\x0eLedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\xb5\x01\n" +

@@ -16,10 +16,17 @@ const (
 	maxExampleCount = 5
 )
 
+const hazardUnmergedData = "the node has quarantined replicas or stray files that may be the only copies; wait until they are merged, which may need the other site"
+
 // findStopHazards returns one sentence per kind of group and hazard, in a fixed order.
 func findStopHazards(current *Map, node ids.NodeID, collected reports) (reasons []string) {
 	if hazard := findMajorityHazard(current, node, collected); hazard != "" {
 		reasons = append(reasons, hazard)
+	}
+	if collected.hasUnmergedData[node] {
+		reasons = append(reasons, hazardUnmergedData)
+	} else if slices.Contains(collected.askedNodes, node) && !slices.Contains(collected.repliedNodes, node) {
+		reasons = append(reasons, "the node is up, but did not report whether it has the only copies of any data")
 	}
 	shards, fileGroups := map[string][]int{}, map[string][]int{}
 	for id, group := range current.record.iterateGroups() {

@@ -90,3 +90,19 @@ func TestOperatorDirectoryIssuesNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, file.Nodes, 6)
 }
+
+func TestRebuiltSiteReissuesNoInvitedName(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	addMachine := func(host string) string {
+		var added struct{ Node string }
+		require.NoError(t, runNodeCommand(t, filepath.Join(cluster.Directory, "config", provision.OperatorDirectoryName), &added,
+			"add", "--output-dir", t.TempDir(), "a", host, "api-port=1", "peer-port=2"))
+		return added.Node
+	}
+	require.Equal(t, "a4", addMachine("127.0.0.4"))
+	cluster.ApplyFaults("wipe a", "start a")
+	cluster.WaitUntilHealthy()
+	require.Equal(t, "a5", addMachine("127.0.0.5"))
+	require.Equal(t, "a4", addMachine("127.0.0.4"), "the first machine is invited again under its name")
+}

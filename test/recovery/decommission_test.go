@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +69,15 @@ func TestRemovalOfADeadMergingNodeReportsLoss(t *testing.T) {
 	f.requireCommand("site", "drain", "a")
 	f.InjectFaults("cut a b", "remount a1", "start a1")
 	f.waitForProcessLog("a1", "has steps that the live shard lacks")
+	f.WaitUntil("the stop of a1 is refused for its quarantine", func() error {
+		admin, err := nodeadmin.NewClient(f.File)
+		require.NoError(t, err)
+		verdict, err := admin.CheckStop(t.Context(), ids.NewNodeID(ids.SiteA, 1))
+		if err == nil && !strings.Contains(strings.Join(verdict.Reasons, "\n"), "quarantined replicas") {
+			return fmt.Errorf("the verdict is %+v", verdict)
+		}
+		return err
+	})
 	f.InjectFaults("kill a1", "heal")
 	f.replaceFirstNode(func(nodeadmin.Progress) {})
 	f.waitForStatusText("node a1 was decommissioned before its quarantined replica was merged")
