@@ -76,6 +76,7 @@ func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot u
 	record := newest.newSuccessor()
 	record.Version = uint64(ballot) << ballotShift
 	record.skipLostNumbers(now)
+	record.revokeLossConfirmations()
 	record.replaceStores(storeIDs)
 	record.MapGroup = record.MapGroup.newGeneration(record.Version)
 	return record
@@ -88,6 +89,7 @@ func newMapAfterRestart(newest *MapRecord, restartEpoch uint64, now time.Time) *
 	record.Version, record.VersionBeforeRestart = newest.Version+recoveryVersionGap, newest.Version
 	record.MapGroup.RestartEpoch = restartEpoch
 	record.skipLostNumbers(now)
+	record.revokeLossConfirmations()
 	return record
 }
 

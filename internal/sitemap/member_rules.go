@@ -122,6 +122,20 @@ func (r *MapRecord) cancelDecommission(node ids.NodeID) error {
 	return nil
 }
 
+// revokeLossConfirmations is for a map that may be an old copy: a forgotten successor may have canceled them.
+func (r *MapRecord) revokeLossConfirmations() {
+	for _, member := range r.Members {
+		member.AreFilesGivenUp = false
+	}
+}
+
+// cancelUnfinishedDecommissions is for a map from an old disk. Only the decommissions of removedNodes are known not to have been canceled.
+func (r *MapRecord) cancelUnfinishedDecommissions(removedNodes []ids.NodeID) {
+	for _, member := range r.Members {
+		member.IsDecommissioning = slices.Contains(removedNodes, ids.NodeID(member.Node))
+	}
+}
+
 func newUnknownNodeError(node ids.NodeID) error {
 	return problem.Errorf(problem.NotFound, "node %s is not a member of site %s", node, node.GetSite())
 }

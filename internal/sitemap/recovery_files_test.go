@@ -2,6 +2,7 @@ package sitemap
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +35,13 @@ func TestRecoveryWaitsForFileGroupsWithoutAWriteQuorum(t *testing.T) {
 	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: []ids.NodeID{2, 1, 3}}, {Nodes: []ids.NodeID{1, 2, 3}}, {Nodes: []ids.NodeID{1, 2, 3, 4}}}}
 	require.Contains(t, findFileQuorumWait(files, []ids.NodeID{3, 4, 5}), "2 file groups accept no upload until they have moved off nodes [a1 a2]")
 	require.Empty(t, findFileQuorumWait(files, []ids.NodeID{2, 3}))
+}
+
+func TestMapThatMayBeAnOldCopyGivesUpNoFiles(t *testing.T) {
+	record := newCopiedMove(switchedGroup, 4).current
+	record.findMember(4).IsDecommissioning, record.findMember(4).AreFilesGivenUp = true, true
+	for _, successor := range []*MapRecord{newMapAfterRestart(record, 1, time.Now()), newRecoveredMap(record, nil, 2, time.Now())} {
+		require.True(t, successor.findMember(4).IsDecommissioning)
+		require.False(t, successor.findMember(4).AreFilesGivenUp)
+	}
 }

@@ -169,7 +169,11 @@ func (r *repairer) enterRestartEpoch(ctx context.Context, current *MapRecord) bo
 	replies, _ := r.surveyNodes(ctx, slices.DeleteFunc(slices.Clone(r.getSurveyedNodes()), func(node ids.NodeID) bool { return !r.isUp(node) }), 0)
 	err := r.installNewestMap(ctx, replies.selectBootstrap(current.BootstrapId))
 	if err == nil {
-		err = r.commitMap(ctx, newMapAfterRestart(r.cache.getRecord(), restartEpoch, time.Now()))
+		successor := newMapAfterRestart(r.cache.getRecord(), restartEpoch, time.Now())
+		if r.options.Recovery.IsDiskBehind() {
+			successor.cancelUnfinishedDecommissions(r.getRoster().Removed)
+		}
+		err = r.commitMap(ctx, successor)
 	}
 	if err != nil {
 		r.logger.Debug("the first site map after a restart was not committed", "error", err)

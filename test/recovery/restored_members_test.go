@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/sitemap"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -114,6 +116,34 @@ func TestLastSiteRestoredFromBeforeTwoReplacementsAcceptsUploads(t *testing.T) {
 	f.InjectFaults("start b")
 	f.signEnvelopes("b", envelopeIDs, signerIDs...)
 	f.requireRecovery()
+}
+
+func TestRestoreRevivesNoCanceledDecommission(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 4, 2, time.Hour
+	})
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(t, err)
+	node := ids.NewNodeID(ids.SiteA, 4)
+	f.InjectFaults("kill a4")
+	f.WaitUntil("the files of a4 are given up", func() error {
+		result := errors.New("a4 is up")
+		err := admin.GiveUpFiles(t.Context(), node, true, func(nodeadmin.Progress) { result = nil })
+		return errors.Join(err, result)
+	})
+	f.injectFaultOnEach("snapshot", initialNodes)
+	require.NoError(t, admin.CancelDecommission(t.Context(), node))
+	f.createEnvelopes("a", 4)
+	for _, action := range []string{"stop", "rollback", "start"} {
+		f.injectFaultOnEach(action, initialNodes)
+	}
+	f.WaitUntil("a4 is an active member", func() error {
+		site, err := admin.ListNodes(t.Context(), ids.SiteA)
+		if err == nil && site.FindNode(node).State != sitemap.StateActive {
+			return fmt.Errorf("a4 is %+v", site.FindNode(node))
+		}
+		return err
+	})
 }
 
 // Only a4 and a5 keep the writes that site a has accepted alone, and the restored map lists neither.
