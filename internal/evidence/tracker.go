@@ -94,6 +94,17 @@ func (t *Tracker) SetNodes(siteNodes, peerNodes []ids.NodeID) {
 	wakeup.Notify(t.wakePublisher)
 }
 
+// ListSiteNodes returns this node and the other siteNodes of the last SetNodes.
+func (t *Tracker) ListSiteNodes() []ids.NodeID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	nodes := []ids.NodeID{t.self}
+	for _, member := range t.links[t.self.GetSite()] {
+		nodes = append(nodes, member.node)
+	}
+	return nodes
+}
+
 // Start stores the counter by which this run is judged, and begins to publish. It must precede any write to disk.
 func (t *Tracker) Start(disk Disk) error {
 	t.updateState(func() {

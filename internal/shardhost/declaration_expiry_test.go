@@ -1,13 +1,19 @@
 package shardhost
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/anchor"
+	"serafin.example/store/internal/evidence"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/sitemap"
 	"serafin.example/store/internal/transport/transporttest"
 )
 
@@ -30,4 +36,26 @@ func TestDeclarationLastsOnlyWhileNoNodeHasHeardThePeer(t *testing.T) {
 	validateUntil(own.isDeclared)
 	other.observePeerSite()
 	validateUntil(func() bool { return own.record.Load() == nil })
+}
+
+func TestDeclarationReachesMembersThatARestoredMapLacks(t *testing.T) {
+	network := transporttest.NewNetwork(t)
+	members := []ids.NodeID{ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteA, 4)}
+	ownTransport, added := network.StartTransport(members[0]), NewPeerDeclaration(network.StartTransport(members[1]))
+	db, err := pebble.Open("records", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), "a1")
+	t.Cleanup(anchorFile.Close)
+	tracker, err := evidence.Open(evidence.Options{Anchor: anchorFile, Transport: ownTransport, DB: db})
+	require.NoError(t, err)
+	tracker.SetNodes(members, nil)
+	host := &Host{options: Options{
+		GetMap:   func() *sitemap.Map { return &sitemap.Map{} },
+		Recovery: RecoveryOptions{Evidence: tracker, Declaration: NewPeerDeclaration(ownTransport)},
+	}}
+	require.Eventually(t, func() bool {
+		host.DeferDeclaration(t.Context())
+		return added.record.Load() != nil
+	}, 15*time.Second, 10*time.Millisecond)
 }

@@ -83,10 +83,10 @@ func (h *Host) DeferDeclaration(ctx context.Context) {
 	h.options.Recovery.Declaration.RecordOnNodes(ctx, h.listSiteNodes())
 }
 
-// listSiteNodes returns nil until the node is admitted.
+// listSiteNodes returns nil until the node is admitted. It follows the roster, because a restored map lists former members.
 func (h *Host) listSiteNodes() []ids.NodeID {
-	if siteMap := h.options.GetMap(); siteMap != nil {
-		return siteMap.GetNodes()
+	if h.options.GetMap() != nil {
+		return h.options.Recovery.Evidence.ListSiteNodes()
 	}
 	return nil
 }

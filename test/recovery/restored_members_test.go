@@ -104,13 +104,15 @@ func TestLastSiteRestoredFromBeforeTwoReplacementsAcceptsUploads(t *testing.T) {
 
 	f.InjectFaults("kill a", "wipe b", "rollback a1", "wipe a4", "wipe a5", "start a")
 	declaration := []string{"site", "declare-destroyed", "b", "--confirm-data-loss", "--accept-old-disks"}
-	f.WaitUntil("site b is declared destroyed", func() error {
-		if output, err := f.runCommand(declaration...); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
+	// A node that is starting or stalled misses the declaration, and the recovery then asks for it again.
+	f.WaitUntil("site a has recovered without site b", func() error {
+		for _, arguments := range [][]string{declaration, {"site", "recover", "a"}} {
+			if output, err := f.runCommand(arguments...); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
 		}
 		return nil
 	})
-	f.requireCommand("site", "recover", "a")
 	f.createEnvelopes("a", 12)
 	f.requireCommand(declaration...)
 	f.InjectFaults("start b")
