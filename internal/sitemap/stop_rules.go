@@ -30,7 +30,7 @@ func findStopHazards(current *Map, node ids.NodeID, collected reports) (reasons 
 	}
 	shards, fileGroups := map[string][]int{}, map[string][]int{}
 	for id, group := range current.record.iterateGroups() {
-		switch hazard := findRaftHazard(group, node, collected.ledGroups[uint32(id)]); {
+		switch hazard := findRaftHazard(group, node, collected.ledGroups[uint32(id)], collected.isFull); {
 		case hazard == "":
 		case id == GroupID:
 			reasons = append(reasons, "the site map "+hazard)
@@ -65,7 +65,7 @@ func describeHazards(kind string, hazards map[string][]int) (reasons []string) {
 }
 
 // findRaftHazard returns "" if the group does not depend on node. leader is nil if none has reported.
-func findRaftHazard(group *GroupRecord, node ids.NodeID, leader *LedGroup) string {
+func findRaftHazard(group *GroupRecord, node ids.NodeID, leader *LedGroup, isFull map[ids.NodeID]bool) string {
 	switch {
 	case !slices.Contains(group.getNodes(), node) && !slices.Contains(leader.GetVoters(), uint32(node)):
 		return ""
@@ -79,6 +79,11 @@ func findRaftHazard(group *GroupRecord, node ids.NodeID, leader *LedGroup) strin
 	// A departing replica can be removed at any moment, so the target must do without it.
 	if !isMajority(countNodesIn(remaining, group.getTargetNodes()), len(group.Replicas)) {
 		return "would have no quorum after the move that is in progress"
+	}
+	// A replica on a full disk is current until its group's next write. A full node may stop, as in findFileHazard.
+	writable := slices.DeleteFunc(remaining, func(voter ids.NodeID) bool { return isFull[voter] })
+	if !isFull[node] && slices.Contains(leader.CurrentVoters, uint32(node)) && !isMajority(len(writable), len(leader.Voters)) {
+		return "would have no quorum of nodes with disk space; free space on the full nodes first"
 	}
 	return ""
 }

@@ -33,3 +33,23 @@ func TestStopMustLeaveAWriteQuorumOfNodesWithSpace(t *testing.T) {
 		require.Equal(t, test.isSafe, hazard == "", "%s: the hazard is %q", name, hazard)
 	}
 }
+
+func TestStopMustLeaveARaftQuorumOfNodesWithSpace(t *testing.T) {
+	const stoppedNode = 1
+	for name, test := range map[string]struct {
+		voters, fullNodes []ids.NodeID
+		isSafe            bool
+	}{
+		"the full node is no voter":  {[]ids.NodeID{1, 2, 3}, []ids.NodeID{4}, true},
+		"another voter is full":      {[]ids.NodeID{1, 2, 3}, []ids.NodeID{3}, false},
+		"the stopped node is full":   {[]ids.NodeID{1, 2, 3}, []ids.NodeID{1, 3}, true},
+		"one of five voters is full": {[]ids.NodeID{1, 2, 3, 4, 5}, []ids.NodeID{3}, true},
+	} {
+		isFull, voters := map[ids.NodeID]bool{}, convertNodes[uint32](test.voters)
+		for _, node := range test.fullNodes {
+			isFull[node] = true
+		}
+		hazard := findRaftHazard(newGroup(1, test.voters), stoppedNode, &LedGroup{Voters: voters, CurrentVoters: voters}, isFull)
+		require.Equal(t, test.isSafe, hazard == "", "%s: the hazard is %q", name, hazard)
+	}
+}
