@@ -12,22 +12,22 @@ That destroyed the only copies on a returned disk ([RE3](bug-missed-delete-destr
 **Rejected on paper.** Deleting only with all nodes present would keep purged files readable for as long as one machine is dead. Durable tombstones alone
 prove nothing after a restart: the disk may be an old copy from before a later upload.
 
-**Fix.** Nothing more is deleted, and repair still copies the file. But each node keeps a tombstone for its recent deletes, which only an upload, a fetch or a renewal ends.
+**Fix.** Nothing more is deleted, and repair still copies the file. But each node keeps a tombstone for its recent deletes, which an upload, a fetch, a renewal or the [repair of a later upload](bug-stale-tombstones.md) ends.
 A download, or a write that names a hash, first asks two nodes of the list. If at neither site a write quorum can hold the file without a tombstone, and no shard lists it, the answer is 404 or 422.
 If there is a tombstone and only a silent node could complete such a quorum, it is 503. All this starts at cluster version 3.
 
 | Event | What keeps the tombstones |
 | --- | --- |
-| A restart | They are saved in `deleted-files` in the background, each with the upload time of the node's copy. An upload raises that time durably, so a start drops an obsolete one, and no upload waits for the save. The checksum includes the store id, which a rolled-back disk loses |
+| A restart | They are saved in `deleted-files` in the background, each with the upload time of the node's copy. An upload raises that time durably, so a start drops an obsolete one, and no upload waits for the save. A disk that is reset or found to be an old copy loses them all |
 | A deleting node fails after the return | Before repair copies the file, the returned node adopts the tombstone, if the others rule out a later upload and its copy predates its start |
 | A move, or the handoff of a substitute or former member | Neither renews a file that counts as deleted |
 
 **Cost.** Two small lookups inside the site per download, and per write that names a file without carrying it. If the site lacks the file, and so for each 404 and 422, one more round trip between the sites.
 The tombstones take up to about 11 MB of memory (estimated) and 3.7 MB of disk per node, and up to 500 KB/s of writes during cleanup.
 
-**Still open.** The file is served again, for one grace period, if repair gives a copy to a second node without a tombstone before the returned node has adopted one: a deleting node has lost its disk, was replaced,
+**Still open.** The file is served again, for one grace period, if repair gives a copy to a second node without a tombstone before the returned node has adopted one: a deleting node has lost its disk, was restored or replaced,
 crashed before its save (0.1 to 7 s), or has forgotten it after 65,536 later deletes. Two holders without a tombstone look like a later upload of which one copy was repaired, and a 404 for that would be the worse error.
-It is also served while a deleting node and the other site are both silent, because a `single_site` upload must stay readable without one machine.
+It is also served if a deleting node and the other site are both silent during a request or the repair, because a `single_site` upload must stay readable without one machine.
 
 **Tests.** `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart` and those of `internal/blob/missed_deletes_test.go`.
 `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` is expected to fail.

@@ -22,6 +22,8 @@ type missingFile struct {
 	isReferenced bool
 	// isGroupCovered means that the file was never acknowledged as being at this site.
 	isGroupCovered bool
+	// isRevived means that the peer site has deleted the file, and a node has brought a copy back.
+	isRevived bool
 }
 
 type remedy uint8
@@ -36,7 +38,7 @@ const (
 
 func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
 	switch {
-	case !f.isReferenced && f.age >= gracePeriod:
+	case !f.isReferenced && (f.age >= gracePeriod || f.isRevived):
 		return remedyCollect
 	case !f.isGroupCovered || f.isReferenced && f.age >= maxInFlightAge:
 		return remedyOwe
@@ -122,8 +124,10 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 func (c *comparer) chooseRemedies(ctx context.Context, group ids.FileGroup, files []*ListedFile) map[remedy][]ids.FileInfo {
 	byRemedy := map[remedy][]ids.FileInfo{}
 	isReferenced, err := c.records.FindReferenced(ctx, getListedKeys(files))
+	revivedKeys := c.Peer.selectKeysByDeletionAnswer(ctx, getListedKeys(files), answerDeleted)
 	for index, file := range files {
 		missing := missingFile{age: file.getAge(), isReferenced: err != nil || isReferenced[index], isGroupCovered: c.view.covered.hasGroup(group)}
+		missing.isRevived = slices.Contains(revivedKeys, ids.FileKey(file.Key))
 		chosen := missing.chooseRemedy(c.gracePeriod)
 		byRemedy[chosen] = append(byRemedy[chosen], ids.FileInfo{Key: ids.FileKey(file.Key), Size: file.Size})
 	}

@@ -269,3 +269,32 @@ func TestMoveKeepsTheTombstonesOfARevivedFile(t *testing.T) {
 	c.waitForReplicas(ids.SiteA, file)
 	c.requireDeleted(file, true)
 }
+
+func TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload(t *testing.T) {
+	for name, isHolderDown := range map[string]bool{"both holders answer": false, "one holder is down": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, file, holder := startAfterDelete(t)
+			nodes := c.siteNodes[ids.SiteA]
+			c.killNode(nodes[2])
+			c.uploadToBothSites(c.nodes[holder], file)
+			if isHolderDown {
+				c.killNode(nodes[1])
+			}
+			c.startNode(nodes[2])
+			c.waitUntil(func(t *assert.CollectT) { require.Contains(t, c.getHolders(ids.SiteA, file), nodes[2]) })
+			require.False(t, c.nodes[nodes[2]].Local.tombstones.hasKey(file.Key))
+		})
+	}
+}
+
+func TestComparisonDoesNotFetchARevivedFile(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	file, records := c.newFile(smallSize), &testRecords{}
+	c.reviveDeletedFile(file, c.siteNodes[ids.SiteA][0])
+	c.startComparisons(records, oldUploadAge)
+	c.waitForCertificates()
+	require.Empty(t, c.getHolders(ids.SiteB, file))
+	c.requireDeleted(file, true)
+}

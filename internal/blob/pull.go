@@ -70,7 +70,7 @@ func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.F
 				return err == nil
 			})
 			surplusCount += int64(len(missing))
-			r.announceTombstones(ctx, source, missing)
+			r.reconcileTombstones(ctx, source, missing)
 			for _, batch := range splitBatches(missing) {
 				if err := r.pullBatch(ctx, source, batch); err != nil {
 					return false, err

@@ -49,7 +49,7 @@ type Options struct {
 	LossPath string
 	// TombstonePath is the file that lists the recently deleted files.
 	TombstonePath string
-	// StoreID changes when the disk is found to be empty or rolled back.
+	// StoreID changes when the disk is replaced or reset.
 	StoreID uint64
 	// GetPeerNodes returns the members of the peer site in ascending order.
 	GetPeerNodes func() []ids.NodeID

@@ -8,23 +8,47 @@ import (
 	"log/slog"
 	"slices"
 
-	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/transfer"
 	"serafin.example/store/internal/transport"
 )
 
-// announceTombstones takes files that repair is about to copy from source. Repair does not depend on the result.
-func (r *Repairer) announceTombstones(ctx context.Context, source ids.NodeID, files []ids.FileInfo) {
+// reconcileTombstones takes files that repair is about to copy from source. It ends this node's tombstones of those that may
+// have been uploaded again, and announces the others. The copy then invalidates an ended tombstone that is still stored.
+func (r *Repairer) reconcileTombstones(ctx context.Context, source ids.NodeID, files []ids.FileInfo) {
 	keys := slices.DeleteFunc(getKeys(files), func(key ids.FileKey) bool { return !r.local.tombstones.hasKey(key) })
-	if len(keys) == 0 || !r.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
+	if len(keys) == 0 {
+		return
+	}
+	deletedKeys := r.confirmTombstones(ctx, keys)
+	for _, key := range keys {
+		// A stop interrupts the query, and also the copy.
+		if !slices.Contains(deletedKeys, key) && ctx.Err() == nil {
+			r.local.tombstones.removeKey(key)
+		}
+	}
+	if len(deletedKeys) == 0 {
 		return
 	}
 	message := transfer.Message{Node: source, Channel: transport.ChannelBulkBacklog, Method: methodAdoptTombstones, Timeout: 2 * queryTimeout}
-	if _, err := r.links.BeginCall(message, ids.JoinFileKeys(keys)).WaitForReply(ctx); err != nil {
+	if _, err := r.links.BeginCall(message, ids.JoinFileKeys(deletedKeys)).WaitForReply(ctx); err != nil {
 		slog.Debug("announcement of tombstones failed", "target", source, "error", err)
 	}
+}
+
+// confirmTombstones returns those of keys for which a later upload is ruled out, by this site or, if a node is silent, by the peer site.
+func (r *Repairer) confirmTombstones(ctx context.Context, keys []ids.FileKey) (deletedKeys []ids.FileKey) {
+	var uncertainKeys []ids.FileKey
+	locations, _ := r.quorum.findTombstones(ctx, keys) // nil if ctx has ended
+	for index := range locations {
+		if own := locations[index].getDeletionAnswer(); own == answerDeleted {
+			deletedKeys = append(deletedKeys, keys[index])
+		} else if own == answerMaybeDeleted {
+			uncertainKeys = append(uncertainKeys, keys[index])
+		}
+	}
+	return append(deletedKeys, r.peer.selectKeysByDeletionAnswer(ctx, uncertainKeys, answerDeleted, answerAbsent)...)
 }
 
 // serveTombstoneAdoption adds a tombstone only if the other members rule out a later upload on a write quorum, and the

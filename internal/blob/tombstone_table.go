@@ -95,7 +95,18 @@ func (t *tombstoneTable) encodeRecords() []byte {
 	return records
 }
 
-// appendStoreChecksum makes the table of a rolled-back disk, which gets a new Options.StoreID, count as damaged.
+// ClearTombstones removes all tombstones. It does not block.
+func (r *LocalReplica) ClearTombstones() {
+	t := r.tombstones
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.uploadTimes.Len() > 0 {
+		t.uploadTimes.Purge()
+		wakeup.Notify(t.changed)
+	}
+}
+
+// appendStoreChecksum makes the table of another Options.StoreID count as damaged.
 func (r *LocalReplica) appendStoreChecksum(records []byte) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(records), xxh3.HashSeed(records, r.options.StoreID))
 }

@@ -53,6 +53,20 @@ func (p *PeerReplicator) fetchDeletionAnswers(ctx context.Context, keys []ids.Fi
 	return answers, err
 }
 
+// selectKeysByDeletionAnswer returns those of keys for which the peer site gives one of expectedAnswers, and none if it cannot be asked.
+func (p *PeerReplicator) selectKeysByDeletionAnswer(ctx context.Context, keys []ids.FileKey, expectedAnswers ...answer) (selected []ids.FileKey) {
+	if len(keys) == 0 || !p.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
+		return nil
+	}
+	answers, _ := p.fetchDeletionAnswers(ctx, keys) // nil after an error
+	for index, value := range answers {
+		if slices.Contains(expectedAnswers, value) {
+			selected = append(selected, keys[index])
+		}
+	}
+	return selected
+}
+
 // FindDeletedFiles returns those of keys that cleanup has deleted and neither site has stored since, other than by repair.
 // With an error, it includes those for which the answer of the peer site or of a node is missing.
 func (d *Downloader) FindDeletedFiles(ctx context.Context, keys []ids.FileKey) (deletedKeys []ids.FileKey, err error) {

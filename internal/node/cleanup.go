@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/blob"
@@ -23,6 +24,18 @@ func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondi
 
 func (s cleanupStore) ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error) {
 	return s.files.Local.ListCandidates(queuedBefore, limit)
+}
+
+// clearTombstonesOfOldDisk clears the tombstones whenever the disk is found to be an old copy. A forgotten upload may have ended them.
+func (n *node) clearTombstonesOfOldDisk() {
+	var wasOldCopy atomic.Bool
+	checkDisk := func() {
+		if isOldCopy := n.evidence.IsOldCopy(); !wasOldCopy.Swap(isOldCopy) && isOldCopy {
+			n.files.Local.ClearTombstones()
+		}
+	}
+	n.evidence.Subscribe(checkDisk)
+	checkDisk()
 }
 
 // startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.

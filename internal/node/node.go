@@ -293,6 +293,7 @@ func (n *node) startServices() (err error) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	n.cleanups = append(n.cleanups, n.files.Close, endLifetime)
 	n.liveness.Subscribe(n.files.NotifyLivenessChanged)
+	n.clearTombstonesOfOldDisk()
 	// The guess is exact until the peer site moves a replica. After that its nodes redirect.
 	var peerPlacement atomic.Pointer[[][]ids.NodeID]
 	n.members.Subscribe(func() {
