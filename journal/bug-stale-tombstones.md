@@ -9,7 +9,7 @@
 **Fix.** Before a node copies a file of which it has a tombstone, it asks the other members. It keeps the tombstone only if they rule out a later upload, or one is silent and the other site rules it out.
 A node clears its tombstones when its disk is found to be an old copy.
 
-**Tests.** `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`. Only the tester's script covers the clearing.
+**Tests.** `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones`. The tester's three scripts pass.
 
 **Cost.** One lookup per repaired batch with a tombstone. In doubt the tombstone ends, so a missed delete is then served for one grace period.
 

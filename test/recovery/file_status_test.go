@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -141,4 +142,33 @@ func TestRestoredSiteCollectsTheFilesOfEnvelopesPurgedSince(t *testing.T) {
 	for _, site := range history.Sites {
 		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(site, f.NewDownload(document)).Status, site)
 	}
+}
+
+func TestOldDiskLosesItsTombstones(t *testing.T) {
+	const checksumLength = 8
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
+	})
+	waitForTombstones := func(isExpected bool) {
+		f.WaitUntil(fmt.Sprintf("the presence of stored tombstones on a2 is %t", isExpected), func() error {
+			table, err := os.ReadFile(filepath.Join(f.GetNode("a2").DataDirectory, "deleted-files"))
+			if err == nil && len(table) > checksumLength != isExpected {
+				err = fmt.Errorf("the table has %d bytes", len(table))
+			}
+			return err
+		})
+	}
+	document := history.NewFile(scenario.SmallFileSize)
+	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	f.signEnvelopes("a", []string{id}, signerIDs...)
+	f.WaitForCopy("a2", document, func() {})
+	f.WaitForSuccess("a", f.NewPurge(id))
+	waitForTombstones(true)
+	f.InjectFaults("stop a2", "snapshot a2", "start a2")
+	f.WaitUntilHealthy()
+	f.createEnvelopes("a", 12)
+	f.WaitUntilHealthy()
+
+	f.InjectFaults("stop a2", "rollback a2", "start a2")
+	waitForTombstones(false)
 }
