@@ -256,7 +256,7 @@ func (c *Clock) recordBaselines(reports iter.Seq[clockReport], agreed time.Durat
 	}
 }
 
-// readClocks returns once all sources have answered or timed out, or a majority agrees with this process's clock.
+// readClocks returns once all sources have answered or timed out, or a majority or all running ones agree with this process's clock.
 // reports begins with this process's own. lateReports waits for the remaining sources.
 func (c *Clock) readClocks(start monotime.Reading, previous *estimate) (reports []clockReport, lateReports iter.Seq[clockReport]) {
 	var payload []byte
@@ -280,11 +280,21 @@ func (c *Clock) readClocks(start monotime.Reading, previous *estimate) (reports 
 	}
 	reports = []clockReport{*c.getOwnReport(previous, start)}
 	for report := range receiveReports {
-		if reports = append(reports, report); countAgreeing(newRound(reports).clocks, start.Wall) > (len(sources)+1)/2 {
+		reports = append(reports, report)
+		agreeingCount := countAgreeing(newRound(reports).clocks, start.Wall)
+		isUnchanged := previous != nil && agreeingCount == len(reports) && (previous.getTime(start)-start.Wall).Abs() <= tolerance
+		if agreeingCount > (len(sources)+1)/2 || isUnchanged && !c.awaitsRunningSource(sources, reports) {
 			break
 		}
 	}
 	return reports, receiveReports
+}
+
+// awaitsRunningSource reports whether reports lacks the witness, or one of sources that is up.
+func (c *Clock) awaitsRunningSource(sources []ids.NodeID, reports []clockReport) bool {
+	return slices.ContainsFunc(sources, func(source ids.NodeID) bool {
+		return (source == ids.Witness || c.options.IsUp(source)) && !slices.ContainsFunc(reports, func(report clockReport) bool { return report.node == source })
+	})
 }
 
 // selectSources gives both sites the same weight, so that the witness outvotes a site whose time server is wrong.

@@ -21,7 +21,7 @@ const (
 	// blockedShardTimeout lets a confirmation arrive before a read fails, as when a purge in flight hides old events.
 	blockedShardTimeout = time.Second
 	feedRetryDelay      = 50 * time.Millisecond
-	// progressInterval keeps the API's progress timeout from ending a long poll.
+	// progressInterval is how often a long poll checks that this node can still serve it.
 	progressInterval = time.Second
 	// timeLayout is the format of the times of steps.
 	timeLayout = "2006-01-02T15:04:05.000000Z"

@@ -108,18 +108,16 @@ func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, qu
 	case <-ctx.Done():
 		return service.FeedPage{}, ctx.Err()
 	}
-	for progress.Report(ctx); time.Now().Before(deadline); progress.Report(ctx) {
-		select {
-		case <-time.After(min(time.Until(deadline), progressInterval)):
-		case <-r.done:
-			return r.page, r.err
-		case <-query.StopWaiting:
-			return r.getEmptyPage(), nil
-		case <-query.Disconnected:
-			return r.getEmptyPage(), nil
-		case <-ctx.Done():
-			return service.FeedPage{}, ctx.Err()
-		}
+	progress.Suspend(ctx)
+	defer progress.Resume(ctx)
+	select {
+	case <-time.After(time.Until(deadline)):
+	case <-query.StopWaiting:
+	case <-query.Disconnected:
+	case <-r.done:
+		return r.page, r.err
+	case <-ctx.Done():
+		return service.FeedPage{}, ctx.Err()
 	}
 	return r.getEmptyPage(), nil
 }

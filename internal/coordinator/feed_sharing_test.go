@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/progress"
 	"serafin.example/store/internal/service"
 )
 
@@ -44,5 +45,17 @@ func TestEqualLongPollsShareOneReadAndKeepTheirDeadlines(t *testing.T) {
 		require.Equal(t, [4]string{"empty", "event", "event", "empty"}, cursors)
 		require.EqualValues(t, 2, readCount.Load())
 		require.Empty(t, reads.joinable)
+	})
+}
+
+func TestLongPollOutlastsTheRestOfItsRequestTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var watchdog progress.Watchdog
+		ctx := watchdog.StartQueuedOperation(t.Context(), 4*time.Second, 3100*time.Millisecond)
+		defer watchdog.EndOperation()
+		shared := &sharedFeedRead{waiting: make(chan struct{})}
+		close(shared.waiting)
+		_, err := shared.waitForPage(ctx, time.Now().Add(10*time.Second), service.FeedQuery{})
+		require.NoError(t, err)
 	})
 }
