@@ -58,7 +58,8 @@ type BulkResult struct {
 // SendBulk creates one envelope per row, and calls handleResult once per row, in any order, as
 // results arrive. It repeats the request for the rows that have no result or a retryable error. If it
 // returns nil, every row was handled. An error from handleResult ends the call. After a failed call, the
-// next with the same key and request gets the earlier single_site receipts from the Client's memory.
+// next with the same key and request reads the envelopes of the earlier single_site receipts instead of requesting
+// their rows. It creates those that were lost with a site, and fails while no site can answer for one.
 func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult func(BulkResult) error) error {
 	idempotencyKey, err := resolveIdempotencyKey(request.IdempotencyKey)
 	if err != nil {
@@ -86,9 +87,10 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 	send.call.handleResponse, send.call.getRows = send.readResults, send.selectRows
 	return c.trackWrite(&send.call, func() (err error) {
 		earlierResults, _ := c.singleSiteRows.Peek(id)
-		err = send.replayResults(earlierResults)
-		for isFirst := len(earlierResults) == 0; err == nil && (isFirst || send.rows.missingCount > 0); isFirst = false {
-			err = c.send(ctx, &send.call)
+		if len(earlierResults) > 0 {
+			err = send.resumeSend(ctx, earlierResults)
+		} else if err = c.send(ctx, &send.call); err == nil {
+			err = send.sendMissingRows(ctx)
 		}
 		// CodeInvalidRequest follows the loss of row 0 with its site. The next call must request all rows.
 		if err == nil || HasCode(err, CodeInvalidRequest) {
@@ -113,16 +115,11 @@ type bulkSend struct {
 	isResumed         bool
 }
 
-// replayResults delivers the single_site results of earlier calls. The other site may lack those rows, and create them again.
-func (s *bulkSend) replayResults(results []BulkResult) error {
-	s.singleSiteResults, s.isResumed = slices.Clip(results), len(results) > 0
-	for _, result := range results {
-		s.rows.markHandled(result.RowIndex)
-		if err := s.handleResult(result); err != nil {
-			return err
-		}
+func (s *bulkSend) sendMissingRows(ctx context.Context) (err error) {
+	for err == nil && s.rows.missingCount > 0 {
+		err = s.client.send(ctx, &s.call)
 	}
-	return nil
+	return err
 }
 
 type bulkLine struct {

@@ -39,6 +39,11 @@ func (t *rowTracker) markHandled(rowIndex int) {
 	t.missingCount--
 }
 
+func (t *rowTracker) unmarkHandled(rowIndex int) {
+	t.states[rowIndex] = rowMissing
+	t.missingCount++
+}
+
 // startAttempt selects rows and returns their rowsHeaderName field.
 func (t *rowTracker) startAttempt() string {
 	lastMissingIndex := -1

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -85,7 +87,7 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 	require.Error(t, err)
 	envelopeIDs, err := sendRows("b", "title")
 	require.NoError(t, err)
-	require.Equal(t, []string{"first", "second"}, envelopeIDs)
+	require.Equal(t, []string{"second", "first"}, envelopeIDs)
 	require.Equal(t, "1", b1.getRequests()[0].Header.Get(rowsHeaderName))
 	require.Equal(t, "true", b1.getRequests()[0].Header.Get(otherSiteHeaderName))
 
@@ -94,4 +96,74 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 	envelopeIDs, err = sendRows("b", "another title")
 	require.NoError(t, err)
 	require.Equal(t, []string{"second", "second"}, envelopeIDs, "another body gets no remembered receipt")
+}
+
+func TestLaterBulkSendRequestsOnlyTheLostRowsAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		readStatus                    int
+		readCode                      Code
+		rejectsMissingFirstRow        bool
+		expectedRows, expectedResults []string
+	}{
+		"lost":        {http.StatusNotFound, CodeNotFound, false, []string{"1", "0"}, []string{"new1", "new0"}},
+		"lost row 0":  {http.StatusNotFound, CodeNotFound, true, []string{"1", "0-1"}, []string{"new0", "new1"}},
+		"purged":      {http.StatusGone, CodePurged, false, []string{"1"}, []string{"new1", "purged"}},
+		"unreachable": {http.StatusServiceUnavailable, CodeUnavailable, false, []string{"1", "1"}, []string{"new1", "new1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNode(t, func(requestIndex int, writer http.ResponseWriter, request *http.Request) {
+				switch rows := request.Header.Get(rowsHeaderName); {
+				case requestIndex == 0:
+					fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("old", 1), "two_site", "single_site", 1))
+				case request.Method == http.MethodGet:
+					writeProblem(writer, test.readStatus, test.readCode)
+				case rows == "1" && test.rejectsMissingFirstRow:
+					writeProblem(writer, http.StatusBadRequest, CodeInvalidRequest)
+				default:
+					for row := range strings.SplitSeq(rows, "-") {
+						fmt.Fprintf(writer, "{\"row\":%s,%s}\n", row, formatReceipt("new"+row, 1))
+					}
+				}
+			})
+			api := newTestClient(t, Options{DisableRetries: true}, []string{node.URL})
+			var results, requestedRows []string
+			sendRows := func() error {
+				return api.SendBulk(t.Context(), BulkRequest{IdempotencyKey: "key", Rows: make([]BulkRow, 2)}, func(result BulkResult) error {
+					if result.Problem != nil {
+						results = append(results, string(result.Problem.Code))
+					} else {
+						results = append(results, result.Receipt.EnvelopeID)
+					}
+					return nil
+				})
+			}
+			require.Error(t, sendRows())
+			if err := sendRows(); test.readCode == CodeUnavailable {
+				require.ErrorContains(t, err, "read envelope old")
+				require.ErrorContains(t, sendRows(), "read envelope old")
+			} else {
+				require.NoError(t, err)
+			}
+			for _, request := range node.getRequests()[1:] {
+				if request.Method == http.MethodPost {
+					requestedRows = append(requestedRows, request.Header.Get(rowsHeaderName))
+				}
+			}
+			require.Equal(t, test.expectedRows, requestedRows)
+			require.Equal(t, test.expectedResults, results[1:])
+		})
+	}
+}
+
+func TestReceiptCheckDoesNotRetryForADestroyedOrigin(t *testing.T) {
+	node := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(writer, `{"code":"unavailable","reason":"origin_destroyed","retryable":true}`)
+	})
+	send := &bulkSend{client: newTestClient(t, Options{RetryTimeout: time.Hour}, []string{node.URL}), rows: newRowTracker(1)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	problems, err := send.checkReceipts(ctx, []BulkResult{{Receipt: Receipt{EnvelopeID: "old"}}})
+	require.NoError(t, errors.Join(err, ctx.Err()))
+	require.True(t, isEnvelopeLost(problems[0]))
 }

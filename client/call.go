@@ -41,6 +41,8 @@ type call struct {
 	getRange func() string
 	// canRetry may be nil, which means always.
 	canRetry func() bool
+	// isConclusive reports whether a retryable error answers the call. It may be nil.
+	isConclusive func(error) bool
 	// handleResponse consumes a 2xx response. It may be nil.
 	handleResponse func(*http.Response) error
 	// hasAdvanced is set by handleResponse when it delivers new data, and restarts the retry timeout.

@@ -47,6 +47,7 @@ const (
 const (
 	reasonFenced          = "fenced"
 	reasonHomeUnreachable = "home_unreachable"
+	reasonOriginDestroyed = "origin_destroyed"
 	reasonKeyInDoubt      = "key_in_doubt"
 	reasonOutcomeUnknown  = "outcome_unknown"
 )

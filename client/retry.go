@@ -54,7 +54,7 @@ func (c *Client) runAttempts(ctx context.Context, call *call) error {
 	for failureCount := 0; ; failureCount++ {
 		target, startTime := route.selectNode(c.sites), time.Now()
 		err := c.runAttempt(ctx, target, call)
-		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || (call.canRetry != nil && !call.canRetry()) {
+		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || (call.canRetry != nil && !call.canRetry()) || (call.isConclusive != nil && call.isConclusive(err)) {
 			return err
 		}
 		route.observeFailure(err)

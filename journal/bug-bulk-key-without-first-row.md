@@ -15,3 +15,4 @@ unless `Serafin-Tried-Other-Site` says that row 0 went there.
 
 **What remains.** After a takeover, a site without row 0 believes the header, so that a client can finish a send that began at the lost site. It cannot compare
 the body then, as for any key that only the absent site knows.
+A 503 would stop every such send until that site returns. `TestBulkKeyAcceptsNoSecondBodyAfterATakeover` is expected to fail.

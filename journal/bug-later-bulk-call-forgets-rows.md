@@ -8,7 +8,7 @@ site for all rows, without `Serafin-Tried-Other-Site`. In a cut, that site would
 **Cause.** The rows' states ended with the call, and only an unknown outcome recorded a site.
 
 **Fix.** A `single_site` receipt records its site. The client keeps those receipts of its last 32 failed bulk sends, by tenant, key and hash of the body.
-The next call delivers them and requests the other rows. A `two_site` row is safe to repeat.
+The next call requests the other rows, and delivers them [if their envelopes exist](bug-later-bulk-call-replays-lost-rows.md). A `two_site` row is safe to repeat.
 
 **Test.** `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` fails without the fix.
 

@@ -14,3 +14,4 @@ The site would have removed it, and a removed node's disk cannot be merged.
 **Cost.** The operator repeats `--confirm-data-loss` after a cold start, and an unfinished decommission after a restore.
 
 **Remains.** If the disk is not yet known to be old, as after a restore of whole machines, or a ballot creates the map, the decommission resumes. It then gives up no file. Canceling at every cold start would let a power loss end any decommission.
+`TestBallotOnAnOldMapRevivesNoCanceledDecommission` is expected to fail. It covers the ballot only.

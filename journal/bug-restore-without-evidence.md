@@ -72,7 +72,10 @@ The first fix exempted an observed stop. An independent tester of grants, a mode
 **Test.** `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind` lowers the counter under a real tracker. No process was restored with its memory.
 
 **What remains.** The node answers until its next publication, and escapes if its counter has passed the observed one by then. Only a call to the witness before each answer under a grant
-would close that, and a lone site would then stop with the witness.
+would close that, and a lone site would then stop with the witness. `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` is expected to fail.
+
+A copy of a node that starts beside the original, and reaches an observer, publishes a later run. The original then stops, and restarts as an old disk. That is kept: the observer
+sees the same after a restore to before a restart, and the copy may have voted under the node's id.
 
 ## What no rule can fix
 

@@ -12,11 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/anchor"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport/transporttest"
 	"serafin.example/store/internal/wakeup"
+	"serafin.example/store/test/knownbug"
 )
 
 // testNode is a fenced node and its disk.
@@ -109,7 +111,8 @@ func TestCountersAndVerdictsTravel(t *testing.T) {
 	}
 }
 
-func TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind(t *testing.T) {
+// startCheckedNode returns once the witness has observed counter.
+func startCheckedNode(t *testing.T, counter uint64) (*testNode, *Observer, *transporttest.Network) {
 	network := transporttest.NewNetwork(t)
 	for _, id := range slices.Concat(siteNodes[:3], peerNodes) {
 		require.NoError(t, network.StartTransport(id).Close())
@@ -121,11 +124,32 @@ func TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	node := &testNode{db: db, changes: make(chan struct{}, 1)}
-	node.counter.Store(9)
+	node.counter.Store(counter)
 	node.startNode(t, network, self)
 	node.MarkChecked()
+	waitUntil(t, func() bool { return hasCounter(witness, counter) })
+	return node, witness, network
+}
+
+func TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp(t *testing.T) {
+	knownbug.ExpectFailure(t, "DR2")
+	node, witness, _ := startCheckedNode(t, 5)
+	var snapshot *History
+	node.updateState(func() { snapshot = proto.CloneOf(node.history) })
+	node.counter.Store(9)
+	wakeup.Notify(node.changes)
 	waitUntil(t, func() bool { return hasCounter(witness, 9) })
 
+	// The restored node makes five other writes before its next publication.
+	node.updateState(func() { node.history = snapshot })
+	node.counter.Store(10)
+	wakeup.Notify(node.changes)
+	waitUntil(t, func() bool { return hasCounter(witness, 10) })
+	waitUntil(t, node.isMemoryRestored.Load)
+}
+
+func TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind(t *testing.T) {
+	node, _, network := startCheckedNode(t, 9)
 	node.counter.Store(5)
 	wakeup.Notify(node.changes)
 	waitUntil(t, node.isMemoryRestored.Load)

@@ -38,6 +38,8 @@ const (
 	ReasonNoQuorum Reason = "no_quorum"
 	// ReasonHomeUnreachable means that the envelope's home is unreachable and not handed off.
 	ReasonHomeUnreachable Reason = "home_unreachable"
+	// ReasonOriginDestroyed means that this site lacks the envelope, and its origin is declared destroyed and not yet rebuilt.
+	ReasonOriginDestroyed Reason = "origin_destroyed"
 	// ReasonPeerUnreachable means that the answer requires the other site or the witness.
 	ReasonPeerUnreachable Reason = "peer_unreachable"
 	// ReasonFileUnavailable means that this site cannot serve a referenced file.

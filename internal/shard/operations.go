@@ -267,12 +267,17 @@ func (s *operationScheduler) parkOperation(o *operation) {
 
 // awaitHandoff parks an operation that needs the peer or the witness, unless neither is to be expected.
 func (s *operationScheduler) awaitHandoff(o *operation) {
-	if s.failover.isHandoffOverdue() {
+	switch peerSite := s.machine.getPeerSite(); {
+	case !s.failover.isHandoffOverdue():
+		s.parkOperation(o)
+	case o.Kind == OperationKind_OPERATION_KIND_READ && s.protocol.Recovery.GetIsPeerDestroyed() && o.key.GetOrigin() == peerSite &&
+		!s.machine.histories.getCompactHistory(o.key).exists():
+		s.failOperation(o, problem.Unavailablef(problem.ReasonOriginDestroyed,
+			"site %s is declared destroyed, and site %s does not hold envelope %s", peerSite, s.machine.options.Site, o.key.GetID()))
+	default:
 		s.failOperation(o, problem.Unavailablef(problem.ReasonHomeUnreachable,
-			"site %s is unreachable, and the witness has not allowed site %s to order envelope %s", s.machine.getPeerSite(), s.machine.options.Site, o.key.GetID()))
-		return
+			"site %s is unreachable, and the witness has not allowed site %s to order envelope %s", peerSite, s.machine.options.Site, o.key.GetID()))
 	}
-	s.parkOperation(o)
 }
 
 func (s *operationScheduler) resumeParkedOperations() {

@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/membership"
 	"serafin.example/store/internal/placement"
+	"serafin.example/store/test/knownbug"
 )
 
 func TestRecoveryGivesUpOnlyRemovedMembers(t *testing.T) {
@@ -44,4 +45,12 @@ func TestMapThatMayBeAnOldCopyGivesUpNoFiles(t *testing.T) {
 		require.True(t, successor.findMember(4).IsDecommissioning)
 		require.False(t, successor.findMember(4).AreFilesGivenUp)
 	}
+}
+
+// The decommission was canceled in a map that only the lost voters held.
+func TestBallotOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
+	knownbug.ExpectFailure(t, "DM2")
+	oldCopy := newCopiedMove(switchedGroup, 4).current
+	oldCopy.findMember(4).IsDecommissioning = true
+	require.False(t, newRecoveredMap(oldCopy, nil, 2, time.Now()).findMember(4).IsDecommissioning)
 }
