@@ -1,22 +1,22 @@
 # What the fixes cost in all
 
-`05315de` and `ff7caa7` ran in turn, three times each, on an otherwise idle machine with 32 vCPUs, each with its own generator. Nothing was tuned.
+`05315de` and `68f901f` ran in turn, three times each, on an otherwise idle machine with 32 vCPUs, each with its own generator. Nothing was tuned.
 
 ```sh
-scripts/measure ./serafin "./serafin dev" 3000 -- --duration 6s --warm-up 3s
+scripts/measure ./serafin "./serafin dev" 1000 -- --duration 10s --warm-up 3s
 scripts/measure-failure ./serafin 30000 kill a
 ```
 
-| At 3,000 actions/s, in ms | `05315de` | `ff7caa7` |
+| In ms | `05315de` | `68f901f` |
 | --- | --- | --- |
-| Action with a file, p50 | 132, 135, 119 | 463, 166, 111 |
-| Action with a file, p99 | 337, 283, 437 | 1,786, 347, 368 |
-| Read, p50 | 11, 12, 11 | 191, 74, 60 |
-| Server CPU per action | 2.62, 2.42, 2.36 | 3.09, 2.99, 3.08 |
-| A site is killed: until all shards are taken over | 744, 866, 812 | 1,175, 1,062, 1,107 |
-| A site is killed: longest wait | 1,416, 1,267, 1,462 | 1,759, 1,512, 1,411 |
+| Action with a file at 1,000 actions/s, p50 | 35.4, 35.3, 35.7 | 37.1, 37.4, 39.3 |
+| The same, p99 | 40.1, 39.7, 40.2 | 42.5, 42.9, 46.3 |
+| Read, p50 | 1.0, 1.0, 1.1 | 32.6, 32.7, 33.3 |
+| Download, p50 | 0.3, 0.3, 0.4 | 1.3, 1.4, 1.7 |
+| Server CPU per action | 2.90, 2.85, 2.99 | 4.07, 4.23, 4.90 |
+| A site is killed: until all shards are taken over | 862, 849, 764 | 1,064, 1,118, 1,059 |
+| A site is killed: longest wait | 1,049, 1,087, 990 | 1,283, 1,415, 1,361 |
 
-No action failed, and all audits were clean.
+No action failed, and all audits were clean. So the fixes cost about 3 ms at p99, 45% more CPU, 0.3 s at a site's death, and a round trip between the sites for each read of an open envelope.
 
-The host was short of CPU: in each run the virtual CPUs waited about as long as they ran, or longer. The release's p99 is therefore about eight times its published figure,
-and these runs cannot show the cost in p99. They do show about a quarter more CPU, a takeover that is 0.3 s later, and a round trip for each read.
+An earlier comparison with `ff7caa7` at 3,000 actions/s ran on a host that was short of CPU. It showed a quarter more CPU, and could not show the p99.
