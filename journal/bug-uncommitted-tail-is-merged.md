@@ -12,15 +12,14 @@
 Its steps were restored "because that harms nothing", which is false: the origin's mirror may not yet show the repeated create, and the same group uses the steps' log positions again.
 And the copy held the shard, whose peer ends its hold only once it has the whole log.
 
-**Fix.** The quarantine reason marks such a copy. If the shard is the same group, and has since had no run on unproven disks and no loss, Raft's own guarantee applies: the entries were never committed.
-The merge then takes only steps that the copy's stored state shows as final, and no express copies. A confirmation that proves the disks sets no hold for the copy.
-[CI19](bug-empty-entry-is-quarantined.md) makes most such copies unnecessary. The first version [lost data](bug-committed-tail-is-dropped.md), and missed [other sources](bug-replaced-node-restores-duplicate.md).
+**Fix of HT1 and HT2.** The steps are still restored, but [harmlessly](bug-replaced-node-restores-duplicate.md): the home checks the key of an unacknowledged create, and an unacknowledged action gets a new event id.
+That entry has the tests. The tester's scripts pass, twice each.
 
-**Tests.** `TestOverwrittenTailIsRestoredOnlyIfItMayHaveBeenCommitted` and `TestOverwrittenTailHoldsAShardOnlyIfItMayHaveBeenCommitted` fail without their rule.
-The tester's scripts pass: HT1 once with a copy, HT2 twice, and HT3 three times, but without any copy. The recovery model has no Raft log, so it does not check these rules.
+**HT3 is open.** [CI19](bug-empty-entry-is-quarantined.md) makes most such copies unnecessary: the tester's script, which had needed one to three restarts, got no copy in 30.
+If there is a copy, the hold lasts as before. `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` is expected to fail.
+Not tried: a replicated position of the last merged entry, at which the peer could end its hold, and counting the live shard's express copies in the comparison.
 
-**Cost.** None. Copies that `fa3a08f` made have another reason, and are merged as before.
+**Cost.** None.
 
-**What remains.** After a reboot or a disk fault nothing proves the entries uncommitted, so they are still restored and still hold the shard.
-
-**Not used.** Dropping the unacknowledged steps of every source of a proven group. A replica that refutes its leader, or a leader that computed another state, can hold acknowledged steps without any such sign.
+**What failed.** The first fix neither restored nor held for such a copy if the shard's disks were proven, since Raft then guarantees that the entries were never committed.
+It [lost data twice](bug-committed-tail-is-dropped.md), and was removed.

@@ -75,12 +75,6 @@ func (s *State) MayAwaitNewerDisk(birth Birth) bool {
 	return r.GetTrust() == Trust_TRUST_PARTIAL && birth.Origin == s.getSelf() && r.PrivatePosition < birth.Position && birth.Position <= r.RestartPosition
 }
 
-// HasAllCommitsOf reports whether no rebuild and no run on unproven disks lies between source and this state, which then
-// has every command that source's group has committed. source is nil if it is unreadable.
-func (s *State) HasAllCommitsOf(source *State) bool {
-	return source != nil && AreOfSameGroup(source.LogPosition, s.LogPosition) && source.Recovery.GetUnprovenRunId() == s.Recovery.GetUnprovenRunId()
-}
-
 // AreOfSameGroup reports whether no re-seeding lies between two positions of one site's log.
 func AreOfSameGroup(position, otherPosition uint64) bool {
 	return CompareGroups(position, otherPosition) == 0

@@ -220,8 +220,8 @@ func (f Findings) MayPeerBeNewer() bool {
 // The leader's log need not include that of a late voter, which may have committed entries with any one of the others.
 func (f Findings) MayLackCommits() bool {
 	v := f.Voters
-	hasLateVoter, areAllDisksProven := v.TailCopies+v.Missing > 0, v.Compared+v.Missing == v.Total && v.MayLackLastWrites+v.MayBeRestored == 0
-	return !v.intersectsQuorums(v.Compared) || v.mayLackLastWrites() || v.Behind > 0 || hasLateVoter && !areAllDisksProven
+	areAllDisksProven := v.Compared == v.Total && v.MayLackLastWrites == 0
+	return !v.intersectsQuorums(v.Compared) || v.mayLackLastWrites() || v.Behind > 0 || v.TailCopies > 0 && !areAllDisksProven
 }
 
 // MayLackConfirmations reports whether the group may have confirmed entries of the peer that its mirror lacks, although

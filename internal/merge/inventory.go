@@ -33,10 +33,6 @@ type sourceState struct {
 
 func (s *sourceState) getShard() ids.Shard { return ids.Shard(s.Group) }
 
-func (s *sourceState) isTailCopy() bool {
-	return s.Reason == multiraft.ReasonOverwrittenTail && !s.IsDamaged
-}
-
 // listStates returns the state of each replica in this node's quarantine. It does not block.
 func (s *Service) listStates() (states []*sourceState) {
 	s.mutex.Lock()
@@ -122,7 +118,7 @@ func (s *Service) describeSource(state *sourceState) shard.Source {
 		Node: s.options.Transport.GetSelf(), Protocol: protocol, IsDamaged: state.IsDamaged || isMerged, IsMerged: isMerged,
 		LastTerm: lastTerm, AreVoidedCreatesMerged: state.areVoidedCreatesMerged.Load(), IsDeferred: state.isDeferred.Load(),
 		Generation: state.Generation, Incarnation: state.Member.Incarnation, IsDiskCompared: !state.IsOldCopy && s.options.IsDiskCompared(state.StoreID),
-		IsTailCopy: state.isTailCopy(),
+		IsTailCopy: state.Reason == multiraft.ReasonOverwrittenTail,
 	}
 }
 

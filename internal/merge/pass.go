@@ -76,11 +76,8 @@ func (p *pass) mergeSource(ctx context.Context) error {
 	}
 	p.isMarked = slices.Contains(description.UnmergedNodes, uint32(p.node))
 	p.source.SetTakeovers(description.Takeovers)
-	if p.changes = findShardChanges(p.source.GetHeader(), p.state.isTailCopy(), description); !p.changes.HasNewLoss {
+	if p.changes = findShardChanges(p.source.GetHeader(), description); !p.changes.HasNewLoss {
 		p.source.SkipSharedEntries(description.SharedCheckpoints)
-	}
-	if p.changes.IsTailUncommitted {
-		p.source.SkipExpressCopies()
 	}
 	if err := p.mergeVoidedCreates(ctx); err != nil {
 		return err
@@ -104,7 +101,7 @@ func (p *pass) mergeSource(ctx context.Context) error {
 	if description, err = p.live.describeShard(ctx, p.shard, nil); err != nil {
 		return err
 	}
-	if findShardChanges(p.source.GetHeader(), p.state.isTailCopy(), description) != p.changes {
+	if findShardChanges(p.source.GetHeader(), description) != p.changes {
 		return errors.New("the shard was rebuilt during the merge")
 	}
 	return p.markSource(ctx, p.isMarked && p.plan.NeedsSecondPass)

@@ -18,16 +18,14 @@ type ShardChanges struct {
 	HasNewLoss bool
 	// IsReplaced means that the source's Raft group is gone or has resumed on unproven disks, so it has not decided on the source's last entries.
 	IsReplaced bool
-	// IsTailUncommitted means that the source differs from its group only by Raft entries that were never committed.
-	// Restoring their steps could repeat a create that the other site has accepted, or an event id.
-	IsTailUncommitted bool
 }
 
-func findShardChanges(source *shard.Header, isTailCopy bool, live *shard.Description) ShardChanges {
-	liveState := &crosssite.State{LogPosition: live.LogPosition, Recovery: &crosssite.Recovery{UnprovenRunId: live.UnprovenRunId}}
-	changes := ShardChanges{HasNewLoss: live.Loss.ConcernsSource(source), IsReplaced: !liveState.HasAllCommitsOf(source.Protocol)}
-	changes.IsTailUncommitted = isTailCopy && !changes.HasNewLoss && !changes.IsReplaced && !live.IsUnconfirmed
-	return changes
+func findShardChanges(source *shard.Header, live *shard.Description) ShardChanges {
+	return ShardChanges{
+		HasNewLoss: live.Loss.ConcernsSource(source),
+		IsReplaced: source.Protocol == nil || !crosssite.AreOfSameGroup(source.Protocol.LogPosition, live.LogPosition) ||
+			live.UnprovenRunId != source.Protocol.Recovery.GetUnprovenRunId(),
+	}
 }
 
 // mayBeAcknowledged takes the finality of a step that the live shard lacks. Without loss, the shard has every
@@ -51,7 +49,7 @@ func DecideChain(chain shard.SourceChain, live *shard.Comparison, changes ShardC
 	isFork = len(live.LaterRequestIds) > 0
 	// isNeeded keeps a step that may be unacknowledged only if that harms nothing, since its client was told "may take effect".
 	isNeeded := func(step *envelope.Step, finality shard.Finality) bool {
-		if !isFork && !live.HasOtherId && !changes.IsTailUncommitted || finality == shard.FinalityFinal {
+		if !isFork && !live.HasOtherId || finality == shard.FinalityFinal {
 			return finality != shard.FinalityVoided
 		}
 		return changes.mayBeAcknowledged(finality) && !isRepeated(step, live)

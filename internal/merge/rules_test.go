@@ -126,7 +126,7 @@ func TestLoggedStepSurvivesAColdStartOnUnprovenDisks(t *testing.T) {
 		live, findings := &crosssite.State{}, crosssite.Findings{Voters: crosssite.VoterCounts{Total: 3, Compared: comparedCount}}
 		live.ApplyRecoveryChange(&crosssite.RecoveryChange{RunId: 7})
 		live.ApplyRecoveryChange(&crosssite.RecoveryChange{MayLackCommits: findings.MayLackCommits()})
-		changes := findShardChanges(source, false, &shard.Description{UnprovenRunId: live.Recovery.UnprovenRunId})
+		changes := findShardChanges(source, &shard.Description{UnprovenRunId: live.Recovery.UnprovenRunId})
 		stepCount, _ := DecideChain(newChain(shard.FinalityLogged), &shard.Comparison{HasOtherId: true}, changes)
 		require.Equal(t, expectedStepCount, stepCount, "%d compared voters", comparedCount)
 	}
@@ -142,26 +142,6 @@ func TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps(t *testing.T) {
 		require.Equal(t, expected, PlanPass(&sources[1], sources), damagedTerm)
 		sources[1].IsDeferred = true
 		require.Equal(t, PassPlan{}, PlanPass(&sources[0], sources), damagedTerm)
-	}
-}
-
-func TestOverwrittenTailIsRestoredOnlyIfItMayHaveBeenCommitted(t *testing.T) {
-	source := &shard.Header{Protocol: &crosssite.State{LogPosition: 3}}
-	chain := newChain(shard.FinalityFinal, shard.FinalityLogged, shard.FinalityTentative)
-	for name, test := range map[string]struct {
-		isTailCopy        bool
-		live              *shard.Description
-		expectedStepCount int
-	}{
-		"proven group":   {true, &shard.Description{LogPosition: 1}, 1},
-		"other source":   {false, &shard.Description{LogPosition: 1}, 3},
-		"unproven run":   {true, &shard.Description{LogPosition: 1, UnprovenRunId: 7}, 3},
-		"unconfirmed":    {true, &shard.Description{LogPosition: 1, IsUnconfirmed: true}, 3},
-		"reported loss":  {true, &shard.Description{LogPosition: 1, Loss: &shard.LossReport{Id: 7}}, 3},
-		"replaced group": {true, &shard.Description{LogPosition: crosssite.NewRebuiltState(0, nil, nil).LogPosition + 1}, 3},
-	} {
-		stepCount, _ := DecideChain(chain, &shard.Comparison{}, findShardChanges(source, test.isTailCopy, test.live))
-		require.Equal(t, test.expectedStepCount, stepCount, name)
 	}
 }
 

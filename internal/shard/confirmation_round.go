@@ -142,9 +142,6 @@ func (c *confirmer) finishRound(r *round) {
 			MayLackBacklog: r.mayLackBacklog(), IsDeclarationOld: !l.environment.IsPeerDeclaredDestroyed(),
 			IsRecoveryRequested: c.isRecoveryRequested || c.isPeerRecovering && r.reply.GetIsEmpty() || c.wasRecoveryRequested && l.protocol.Recovery.IsPeerDestroyed,
 		}
-		if !s.findings.MayLackCommits() && r.inspection.hasOnlyUncommittedTails(l.protocol) {
-			s.findings.HasPendingSources, r.inspection.Sources = false, &crosssite.Sources{}
-		}
 		c.adoptDecision(l.protocol.DecideTrust(s.findings), r)
 	case l.protocol.Recovery.GetOwnHold() == crosssite.Hold_HOLD_NONE:
 	case !r.inspection.Sources.GetIsPending():
@@ -152,13 +149,6 @@ func (c *confirmer) finishRound(r *round) {
 	case c.haveSourceNodesChanged(r):
 		c.proposeChange(&crosssite.RecoveryChange{OwnHold: new(l.protocol.Recovery.OwnHold), SourceNodes: r.inspection.Sources.Nodes}, nil)
 	}
-}
-
-// hasOnlyUncommittedTails reports whether no source needs a hold, provided that the present run of live lacks no commit.
-func (i *GroupInspection) hasOnlyUncommittedTails(live *crosssite.State) bool {
-	return len(i.Replicas) > 0 && live.Recovery.GetOwnHold() == crosssite.Hold_HOLD_NONE && !slices.ContainsFunc(i.Replicas, func(source Source) bool {
-		return !source.IsMerged && (!source.IsTailCopy || !live.HasAllCommitsOf(source.Protocol))
-	})
 }
 
 func (c *confirmer) haveSourceNodesChanged(r *round) bool {
@@ -246,7 +236,10 @@ func (c *confirmer) adoptDecision(decision crosssite.Decision, r *round) {
 		holds.OwnHold, holds.SourceNodes = &decision.OwnHold, r.inspection.Sources.GetNodes()
 	}
 	if decision.Trust == l.protocol.Recovery.Trust {
-		if c.decided = nil; holds.OwnHold != nil {
+		// The old disk may be gone by the time of the decision.
+		holds.MayLackCommits = c.rounds.findings.Voters.Behind > 0 && l.protocol.Recovery.UnprovenRunId != l.protocol.Recovery.RunId &&
+			decision.Trust == crosssite.Trust_TRUST_UNCONFIRMED
+		if c.decided = nil; holds.OwnHold != nil || holds.MayLackCommits {
 			c.proposeChange(holds, nil)
 		}
 		return

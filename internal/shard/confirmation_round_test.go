@@ -7,32 +7,38 @@ import (
 
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/test/knownbug"
 )
 
-func TestOverwrittenTailHoldsAShardOnlyIfItMayHaveBeenCommitted(t *testing.T) {
-	proven, unproven := crosssite.VoterCounts{Total: 3, Compared: 3, TailCopies: 1}, crosssite.VoterCounts{Total: 3, Compared: 3, MayLackLastWrites: 2}
-	tail := Source{IsTailCopy: true, Protocol: &crosssite.State{}}
-	for name, test := range map[string]struct {
-		voters      crosssite.VoterCounts
-		sources     []Source
-		expectsHold bool
-	}{
-		"proven disks":       {proven, []Source{tail}, false},
-		"unproven disks":     {unproven, []Source{tail}, true},
-		"one old disk":       {crosssite.VoterCounts{Total: 3, Compared: 2, Behind: 1, TailCopies: 1}, []Source{tail}, true},
-		"one stale disk":     {crosssite.VoterCounts{Total: 3, Compared: 2, Stale: 1, TailCopies: 1}, []Source{tail}, true},
-		"one damaged disk":   {crosssite.VoterCounts{Total: 3, Compared: 2, TailCopies: 1}, []Source{tail}, true},
-		"one reboot":         {crosssite.VoterCounts{Total: 3, Compared: 3, MayBeRestored: 1, TailCopies: 1}, []Source{tail}, true},
-		"second source":      {proven, []Source{tail, {Protocol: tail.Protocol}}, true},
-		"unreadable copy":    {proven, []Source{{IsTailCopy: true}}, true},
-		"other unproven run": {proven, []Source{{IsTailCopy: true, Protocol: &crosssite.State{Recovery: &crosssite.Recovery{UnprovenRunId: 7}}}}, true},
-	} {
-		l := newSitePair(t).groups[ids.SiteA].replicas[0].leader
-		l.protocol.ApplyRecoveryChange(&crosssite.RecoveryChange{RunId: 1})
-		inspection := &GroupInspection{Voters: test.voters, Sources: &crosssite.Sources{IsPending: true}, Replicas: test.sources}
-		l.confirmer.rounds.current = &round{isPeerGone: true, inspection: inspection}
-		l.confirmer.finishRound(l.confirmer.rounds.current)
-		hold := l.protocol.DecideTrust(l.confirmer.rounds.findings).OwnHold
-		require.Equal(t, test.expectsHold, hold != crosssite.Hold_HOLD_NONE, name)
+func TestOldDiskLeavesARunUnprovenBeforeAnyDecision(t *testing.T) {
+	const runID = 7
+	for behindCount, expectedRunID := range []uint64{0, runID} {
+		pair := newSitePair(t)
+		group := pair.groups[ids.SiteA]
+		l := group.replicas[0].leader
+		l.protocol.ApplyRecoveryChange(&crosssite.RecoveryChange{RunId: runID})
+		voters := crosssite.VoterCounts{Total: 3, Compared: 1, Behind: behindCount, Missing: 2 - behindCount}
+		l.confirmer.rounds.current = &round{isPeerGone: true, inspection: &GroupInspection{Voters: voters, Sources: &crosssite.Sources{}}}
+		group.postEvent(func() { l.confirmer.finishRound(l.confirmer.rounds.current) })
+		pair.runEvents()
+		require.Equal(t, expectedRunID, l.protocol.Recovery.UnprovenRunId)
 	}
+}
+
+func TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven(t *testing.T) {
+	for voters, expected := range map[crosssite.VoterCounts]bool{
+		{Total: 3, TailCopies: 1, Compared: 3}:                       false,
+		{Total: 3, TailCopies: 1, Compared: 3, MayLackLastWrites: 1}: true,
+		{Total: 3, TailCopies: 1, Compared: 2, Stale: 1}:             true,
+		{Total: 3, TailCopies: 1, Compared: 2, Missing: 1}:           true,
+	} {
+		require.Equal(t, expected, crosssite.Findings{Voters: voters}.MayLackCommits(), "%+v", voters)
+	}
+}
+
+func TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog(t *testing.T) {
+	knownbug.ExpectFailure(t, "HT3")
+	own := &crosssite.State{MirrorPosition: 5, Recovery: &crosssite.Recovery{PeerHold: crosssite.Hold_HOLD_OLD}}
+	peer := &crosssite.State{LogPosition: 1000, Recovery: &crosssite.Recovery{RestartPosition: 1000}}
+	require.True(t, new(roundState).canEndPeerHold(own, peer))
 }

@@ -33,8 +33,6 @@ type Source struct {
 type GroupInspection struct {
 	Voters  crosssite.VoterCounts
 	Sources *crosssite.Sources
-	// Replicas holds the sources that Sources summarizes.
-	Replicas []Source
 	// DownNodes holds the nodes of the site whose quarantines Sources omits.
 	DownNodes []ids.NodeID
 	// LostDetachNumber is the highest result of Replica.GetBacklogDetachNumber on a disk that its node no longer has.

@@ -64,8 +64,6 @@ type ReplicaCopy struct {
 	sharedPositions [2]uint64
 	// isSalvaged means that the rows were read from a damaged store, so deleted ones may be among them.
 	isSalvaged bool
-	// skipsExpressCopies is set by SkipExpressCopies.
-	skipsExpressCopies bool
 }
 
 // OpenReplicaCopy uses the Site, Shard and Sealer of options. readLiveSteps is nil unless the replica is damaged.
@@ -147,9 +145,6 @@ func (s *ReplicaCopy) SkipSharedEntries(checkpoints []*LogPoint) {
 	*own = min(*own, s.logged.Protocol.ConfirmedPosition)
 }
 
-// SkipExpressCopies makes their steps tentative. It is for a live shard that has every committed express copy itself.
-func (s *ReplicaCopy) SkipExpressCopies() { s.skipsExpressCopies = true }
-
 // Finality says what a ReplicaCopy shows about the acknowledgement of a step.
 type Finality uint8
 
@@ -197,8 +192,6 @@ func (s *ReplicaCopy) getFinality(birth crosssite.Birth, stored *StoredStep) Fin
 		return FinalityFinal
 	case after == nil:
 		return FinalityLogged
-	case !after.HasReached(location) && s.skipsExpressCopies:
-		return FinalityTentative
 	case !after.HasReached(location), before != nil && before.HasReached(location) && before.WasFinal(birth, location):
 		// Only an express copy is ahead of the mirror.
 		return FinalityFinal

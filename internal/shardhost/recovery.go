@@ -139,7 +139,7 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	voters.ComparedInQuarantine = countComparedSources(status, r.group.GetGeneration(), sources)
 	summary, downNodes := summarizeSources(sources)
 	return shard.GroupInspection{
-		Voters: voters, Sources: summary, Replicas: sources, DownNodes: downNodes,
+		Voters: voters, Sources: summary, DownNodes: downNodes,
 		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: hasPreviousRun && recovery.Evidence.IsPastUnknown(),
 	}, err
 }

@@ -130,7 +130,14 @@ func TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne(t *testing.T) {
 
 // The old a1 and the stale a3 elect leaders that lack the signatures, and the intact a2 starts afterwards.
 func TestLateVoterRestoresWhatAnOldDiskHasForgotten(t *testing.T) {
-	f := startFixture(t)
+	startFixture(t).requireLateVoterIsMerged()
+}
+
+func TestLateVoterRestoresWhatAnOldDiskThatIsDownAgainHasForgotten(t *testing.T) {
+	startFixture(t).requireLateVoterIsMerged("kill a1")
+}
+
+func (f *fixture) requireLateVoterIsMerged(faultsAfterElection ...string) {
 	f.isolateSiteA()
 	envelopeIDs := f.createEnvelopes("a", 12)
 	f.InjectFaults("kill a3")
@@ -139,8 +146,9 @@ func TestLateVoterRestoresWhatAnOldDiskHasForgotten(t *testing.T) {
 	f.signEnvelopes("a2", envelopeIDs, signerIDs[1])
 	f.InjectFaults("kill a2", "kill a1", "rollback a1", "heal", "start a1", "start a3")
 	f.waitForStatusText("shard_in_doubt")
-	f.InjectFaults("start a2")
-	f.probeEnvelopes(2*time.Second, envelopeIDs, "a", "b")
+	f.InjectFaults(append(faultsAfterElection, "start a2")...)
+	f.probeEnvelopes(3*time.Second, envelopeIDs, "a2", "b")
+	f.InjectFaults("start a")
 	// A shard needs this if a2 has refuted its leader before the counters were compared.
 	f.requireCommand("site", "recover", "a")
 	f.requireRecovery()
