@@ -9,19 +9,25 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bug-damaged-file-answers.md) |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp` | [purge-in-flight-at-outage](bug-purge-in-flight-at-outage.md), [purge-waits-for-backlog](bug-purge-waits-for-backlog.md) |
 | K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness` | [records-ignore-reserve](bug-records-ignore-reserve.md) |
-| K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestSchedulingDelayCountsTowardsRequestTimeout` | [late-verdict](bug-late-verdict.md) |
-| K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites` | [stop-leaves-writes-ambiguous](bug-stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bug-snapshots-block-writes.md) |
-| K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain`, `TestRevivedFileCountsAsDeletedAfterARestart` | [missed-delete](bug-missed-delete.md) |
-| T3 | open | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md), [wide-excuses](bug-wide-excuses.md) |
-| T4 | open | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard` | [faults-without-tests](bug-faults-without-tests.md) |
-| U3 | open | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
-| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
-| U5 | open | None | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
-| FN1 | open | None | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
-| RT1 | open | `TestOverloadedLinkWithPacketLossGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
-| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep` | [time-after-suspension](bug-time-after-suspension.md) |
-| CI17 | open | None | [decommission-without-roles-waits](bug-decommission-without-roles-waits.md) |
+| K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bug-late-verdict.md) |
+| K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bug-stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bug-snapshots-block-writes.md) |
+| K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain`, `TestRevivedFileCountsAsDeletedAfterARestart`, `TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [missed-delete](bug-missed-delete.md) |
+| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
+| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime` | [time-after-suspension](bug-time-after-suspension.md) |
+| DR2 | open | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bug-restore-without-evidence.md) |
+| TC2 | open | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog` | [repeat-waits-for-catch-up](bug-repeat-waits-for-catch-up.md) |
+| HT5 | open | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteOmitsAMissingFirstRowOnlyAfterAnAttemptAtItsPeer` | [bulk-key-without-first-row](bug-bulk-key-without-first-row.md) |
+| DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles` | [restore-revives-decommission](bug-restore-revives-decommission.md) |
+| HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
+| DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bug-owed-file-counts-twice.md) |
+| U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
+| FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
+| T3 | fixed | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer`, `TestStallExcusesSingleSiteAnswersThatBeginSoonAfterIt`, `TestOutageExcusesNoSingleSiteAnswerAfterItsProvenEnd` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md), [wide-excuses](bug-wide-excuses.md) |
+| T4 | fixed | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard`, `TestPartitionInsideSiteStopsOnlyTheMinority`, `TestOnlyCutsAffectTrafficInsideSite`, `TestPowerOffMakesLoneSiteWaitForTheOperator`, `TestDestroySiteLosesOnlySingleSiteWrites`, `TestWorkloadReusesBulkKeys` | [faults-without-tests](bug-faults-without-tests.md) |
+| U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
+| RT1 | fixed | `TestOverloadedLinkWithPacketLossGivesNoVerdict`, `TestRepliesOnDataConnectionPreventVerdictUnlessFencedSiteWouldSendThem`, `TestSilentConnectionsAreResetOnlyWithoutOtherTraffic` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
+| CI17 | fixed | `TestDecommissionEndsIfCleanupDeletesTheHandedOffFiles`, `TestHandoffEndsIfCleanupDeletesEachNewCopy`, `TestDecommissionEndsIfACleanupRoundOverlapsEachEvidenceQuery` | [decommission-without-roles-waits](bug-decommission-without-roles-waits.md) |
 | K27 | fixed | `TestSiteStatusCountsNodeThatStallsBriefly`, `TestUnresponsiveNodeIsUpButNotKnownToBeCurrent` | [misleading-status](bug-misleading-status.md) |
 | K35 | fixed | `TestWitnessThatStartsDuringCutGrants`, `TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp` | [witness-start-during-cut](bug-witness-start-during-cut.md), [cut-during-catch-up](bug-cut-during-catch-up.md) |
 | N8 | fixed | `TestAbandonedFenceDoesNotApplyLater`, `TestExpiredCommandChangesNoMap`, `TestAbandonedFenceWithoutDeadlineDoesNotApplyLater`, `TestCommandOfDisconnectedSenderIsNotApplied`, `TestCommandOnResetStreamIsNotApplied`, `TestCommandThatWaitedInSocketIsNotApplied` | [abandoned-command-applies](bug-abandoned-command-applies.md) |
@@ -209,7 +215,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | MB2 | fixed | `TestQuarantineNeedsNoSpaceForASecondCopy` | [quarantine-fills-the-disk](bug-quarantine-fills-the-disk.md) |
 | RB8 | fixed | `TestRecoveryOfAFencedSiteAsksForAResume`, `TestRecoverySucceedsWithOneExhaustedDisk` | [recover-reports-wrong-waits](bug-recover-reports-wrong-waits.md) |
 | RB9 | fixed | `TestRecoveryOfAFencedSiteAsksForAResume`, `TestRecoverySucceedsWithOneExhaustedDisk` | [recover-reports-wrong-waits](bug-recover-reports-wrong-waits.md) |
-| RB10 | fixed | `TestRebuildWithALostFileFinishesOnceTheDeadNodeIsGivenUp`, `TestCatchUpFindingNamesDecommissionOnlyIfFilesMayAwaitADownNode` | [lost-file-with-a-dead-node](bug-lost-file-with-a-dead-node.md) |
+| RB10 | fixed | `TestRebuildWithALostFileFinishesOnceTheDeadNodeIsGivenUp`, `TestCatchUpFindingNamesDecommissionOnlyIfFilesMayAwaitADownNode`, `TestUncountedFileBacklogIsShownAsOwed` | [lost-file-with-a-dead-node](bug-lost-file-with-a-dead-node.md) |
 | CU2 | fixed | `TestLargeRecordsSucceedOrGet429AndFailNoOtherTenant`, `TestStalledLargeRecordCausesNoRefusalOnIdleLink`, `TestFailedLargeRecordCountsWhileLinkIsSaturated` | [large-records-overload-link](bug-large-records-overload-link.md) |
 | CU4 | fixed | `TestDownloadOfMissingLargeFileSendsNoByteBeforeItsFetchEnds`, `TestReadersOfOwedRecordShareItsPages`, `TestComparisonWaitsWhileLargeOwedFileAdvances` | [downloads-starve-fetch](bug-downloads-starve-fetch.md) |
 | CU5 | fixed | `TestCreateThatSpansThePeersReturnSendsItsFilesFirst`, `TestFileThatCannotCrossDelaysOnlyItsEnvelope` | [upload-spans-return](bug-upload-spans-return.md) |
@@ -237,3 +243,52 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | LT1 | fixed | `TestWindowGrowsOnAnIdleLinkWithALongRoundTrip` | [window-ignores-round-trip](bug-window-ignores-round-trip.md) |
 | LT2 | fixed | `TestWindowGrowsOnAnIdleLinkWithALongRoundTrip` | [window-ignores-round-trip](bug-window-ignores-round-trip.md) |
 | CI16 | fixed | `TestManifestOfAnInterruptedFirstStartIsNoLoss` | [interrupted-first-start](bug-interrupted-first-start.md) |
+| DR1 | fixed | `TestBothSitesRestoredToAGracefulStopWaitForTheWitness`, `TestRebootedSitesConfirmEachOtherOnlyAfterTheWitnessHasAnswered` | [restore-without-evidence](bug-restore-without-evidence.md) |
+| DR3 | fixed | `TestEndedRecoveryDoesNotApplyAtAResumedNode`, `TestOperatorMethodRefusesAnExpiredOrForeignDeadline` | [late-recovery-at-paused-node](bug-late-recovery-at-paused-node.md) |
+| DT1 | fixed | `TestLargeRecordIsRefusedAfterAnotherWaitOnSaturatedLink`, `TestLargeRecordsSucceedOrGet429AndFailNoOtherTenant` | [large-record-after-another-queue](bug-large-record-after-another-queue.md) |
+| DT2 | fixed | `TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown` | [abandoned-map-with-silent-node](bug-abandoned-map-with-silent-node.md) |
+| DT3 | fixed | None | [tests-fail-after-a-stall](bug-tests-fail-after-a-stall.md) |
+| DT4 | fixed | `TestQuiescentFollowersReplaceAQuarantinedLeader` | [quarantined-leader-of-idle-group](bug-quarantined-leader-of-idle-group.md) |
+| TC1 | fixed | `TestLaterBulkSendRequestsOnlyTheLostRowsAgain`, `TestReceiptCheckDoesNotRetryForADestroyedOrigin`, `TestReadReportsADestroyedOriginOnlyAfterTheDeclaration` | [later-bulk-call-replays-lost-rows](bug-later-bulk-call-replays-lost-rows.md) |
+| CI18 | fixed | `TestDecommissionReportsGivenUpFilesHoweverSoonTheNodeIsRemoved` | [given-up-files-not-reported](bug-given-up-files-not-reported.md) |
+| CI19 | fixed | `TestEmptyEntryOfADeposedLeaderIsNotQuarantined` | [empty-entry-is-quarantined](bug-empty-entry-is-quarantined.md) |
+| CI20 | fixed | `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` | [test-hides-the-exit-it-needs](bug-test-hides-the-exit-it-needs.md) |
+| CI21 | fixed | `TestCreateThatThePeerAppliesAtTheInitialVersionIsNotRejected` | [forwarded-create-refused-but-applied](bug-forwarded-create-refused-but-applied.md) |
+| AT1 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bug-csv-signer-with-wrong-address.md) |
+| AT2 | fixed | `TestReaderJoinsNoWatchThatBeganAtALaterCursor` | [long-poll-joins-later-watch](bug-long-poll-joins-later-watch.md) |
+| AT3 | fixed | `TestRequestBehindAnotherUploadOfItsHTTP2ConnectionIsNotAbandoned` | [http2-uploads-cancel-each-other](bug-http2-uploads-cancel-each-other.md) |
+| AT4 | fixed | `TestWaitingLongPollLearnsThatEventsAreHeldBack` | [long-poll-has-stale-has-more](bug-long-poll-has-stale-has-more.md) |
+| AT6 | fixed | `TestCallTriesAnUnreadySiteIfOnlyThatCanAnswer` | [client-avoids-drained-home](bug-client-avoids-drained-home.md) |
+| AT7 | fixed | None | [client-docs-understate-duplicate](bug-client-docs-understate-duplicate.md) |
+| TA1 | fixed | `TestLateVoterRestoresWhatAnOldDiskHasForgotten` | [committed-tail-is-dropped](bug-committed-tail-is-dropped.md) |
+| TA2 | fixed | `TestCountersAndVerdictsTravel` | [refuting-voter-is-not-counted](bug-refuting-voter-is-not-counted.md) |
+| TA3 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bug-csv-signer-with-wrong-address.md) |
+| TA4 | fixed | `TestHomeRestoresNoUnacknowledgedCreateWhoseKeyHasAnotherEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
+| TB6 | fixed | `TestRoundDoesNotWaitForNodesThatAreDown` | [clock-round-waits-for-dead-nodes](bug-clock-round-waits-for-dead-nodes.md) |
+| TC3 | fixed | `TestLongPollOutlastsTheRestOfItsRequestTimeout` | [long-poll-times-out-after-a-stall](bug-long-poll-times-out-after-a-stall.md) |
+| HT1 | fixed | `TestHomeRestoresNoUnacknowledgedCreateWhoseKeyHasAnotherEnvelope` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
+| HT2 | fixed | `TestExtensionKeepsTheKeyAndTheEventIDOnlyOfStepsThatMayBeAcknowledged` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
+| TD1 | fixed | `TestLateVoterRestoresWhatAnOldDiskThatIsDownAgainHasForgotten` | [committed-tail-is-dropped](bug-committed-tail-is-dropped.md) |
+| OT1 | fixed | `TestRestoredSiteCollectsTheFilesOfEnvelopesPurgedSince`, `TestFileThatThePeerSiteHasCollectedIsACandidateOfTheNextRound` | [restore-keeps-purged-files](bug-restore-keeps-purged-files.md) |
+| OT3 | fixed | `TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens` | [upgrade-keeps-a-dead-node](bug-upgrade-keeps-a-dead-node.md) |
+| OT7 | fixed | `TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode` | [peer-growth-keeps-a-dead-node](bug-peer-growth-keeps-a-dead-node.md) |
+| TB1 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bug-stale-tombstones.md) |
+| TB4 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bug-stale-tombstones.md) |
+| TB2 | fixed | `TestComparisonDoesNotFetchARevivedFile` | [comparison-fetches-deleted-files](bug-comparison-fetches-deleted-files.md) |
+| DC1 | fixed | `TestWorkersHaveDescriptorsForEveryConnection`, `TestPoolForwardsAndCutsAllChannelsWithinTheDescriptorLimit`, `TestPoolReportsExhaustedDescriptors`, `TestPoolReportsExitOfWorker`, `TestStarvedLoopHasBoundedPendingConnections` | [proxy-descriptors](bug-proxy-descriptors.md) |
+| DC2 | fixed | `TestHandoffIsAuthorizedIfMostNodesAreSilentTowardsTheWitness` | [checker-rejects-handoff-after-node-cut](bug-checker-rejects-handoff-after-node-cut.md) |
+| OT4 | fixed | `TestLastSiteRestoredFromBeforeTwoReplacementsAcceptsUploads`, `TestRecoveryGivesUpOnlyRemovedMembers`, `TestRecoveryWaitsForFileGroupsWithoutAWriteQuorum` | [restored-site-awaits-removed-nodes](bug-restored-site-awaits-removed-nodes.md) |
+| OT6 | fixed | `TestDrainNeedsAPeerThatCanTakeOver` | [drain-with-recovering-witness](bug-drain-with-recovering-witness.md) |
+| OT5 | fixed | `TestRebuiltSiteReissuesNoInvitedName` | [invited-name-reissued](bug-invited-name-reissued.md) |
+| DM1 | fixed | `TestStopIsSafeOnlyWithTwoOtherCurrentCopies`, `TestRemovalOfADeadMergingNodeReportsLoss` | [stop-with-unmerged-data](bug-stop-with-unmerged-data.md) |
+| DM3 | fixed | `TestDeclarationReachesMembersThatARestoredMapLacks` | [declaration-misses-added-nodes](bug-declaration-misses-added-nodes.md) |
+| TB3 | fixed | `TestStopMustLeaveARaftQuorumOfNodesWithSpace` | [stop-beside-exhausted-voter](bug-stop-beside-exhausted-voter.md) |
+| DL1 | fixed | `TestCompactionFailsBeforeTheDiskIsFullAndResumesWithSpace` | [compaction-fills-the-disk](bug-compaction-fills-the-disk.md) |
+| DL2 | fixed | `TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards`, `TestShardNodesBeforeMoveOmitTheNewReplica` | [one-exhausted-shard-blocks-writes](bug-one-exhausted-shard-blocks-writes.md) |
+| OT2 | fixed | `TestStopMustLeaveAWriteQuorumOfNodesWithSpace` | [stop-beside-full-node](bug-stop-beside-full-node.md) |
+| AT5 | fixed | `TestSaturationEndsWhenLinkIsCut` | [saturation-outlives-link](bug-saturation-outlives-link.md) |
+| HT6 | fixed | `TestDestroyedSiteRevivesNoCreateThatItsTakeoverVoided`, `TestReseedVoidsOnlyATentativeCreateThatAnExpressCopyReplaces` | [destroyed-site-revives-creates](bug-destroyed-site-revives-creates.md) |
+| HT4 | fixed | `TestKeptCreateIsServedWhileTakeoverIsBehindBacklog`, `TestPartialGrantExcludesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bug-kept-create-behind-backlog.md) |
+| DK1 | fixed | `TestLongestFeedCursorIsWithinTheHeaderLimit`, `TestFeedCursorLengthIsBoundedPerShard` | [feed-cursor-over-header-limit](bug-feed-cursor-over-header-limit.md) |
+| DK2 | fixed | `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` | [later-bulk-call-forgets-rows](bug-later-bulk-call-forgets-rows.md) |
+| TB5 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bug-stale-tombstones.md) |
