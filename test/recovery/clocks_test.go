@@ -297,6 +297,7 @@ func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
 	}
 	// Site b is paused too, so that its three clocks advance at one moment.
 	f.InjectFaults("pause a", "pause b")
+	pauseTime := time.Now()
 	f.shiftClocks(clockOffsets{missedTime, missedTime, missedTime}, allNodeNames[3:6]...)
 	f.InjectFaults("resume b")
 	f.WaitForState("b", client.StateAlone)
@@ -311,6 +312,8 @@ func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
 		})
 	}
 	time.Sleep(deliveryDelay)
+	// A node whose clocks have measured a pause of 3 s counts as isolated, and waits for only one round.
+	f.shiftClocks(stopAllClocks(time.Since(pauseTime)), siteANodes...)
 	f.InjectFaults("resume a")
 	senders.Wait()
 	for _, id := range f.createExpiringEnvelopes(12, year) {
