@@ -1,4 +1,4 @@
-# AT1, TA3: a bulk send asked a manager to sign under the employee's name
+# AT1, TA3, TD4: a bulk send asked a manager to sign under the employee's name
 
 **Found by** an independent tester of the API and the clients, a model.
 
@@ -14,6 +14,7 @@ or if the only email column has a prefix that names none.
 
 **What failed.** A second tester, a model, still got the wrong signer from `Name,Email ID,Witness Email`, and lost the party of `Email (Signer 2)` (TA3). The rule now reads every word of the header
 and every address in the cell, and distrusts any prefix that the name's column lacks. That tester's script passes too.
+A third got the witness as the only signer from `Employee Name,Contact,Witness Email` (TD4), so only a prefix such as `Signer` or `Recipient 1` is now trusted.
 
 **Cost.** `Work Email` beside a column `Manager` that holds addresses needs a flag.
 

@@ -37,13 +37,31 @@ and two of them failed: CI16, CI17 and 41 `single_site` answers without an outag
 
 GR1, GR2, GR6, MS1, LT1 and LT2 were caused by fixes that had passed their own tests.
 
+## From `f9a87ee` on
+
+The load average was 30 to 700. Reboots were emulated, and most clusters of the tests of files and procedures ran on tmpfs.
+
+| Part, commit | Finds | What held |
+| --- | --- | --- |
+| Records under faults, against every promise, `f9a87ee` | HT1 to HT6 | 17 histories with 324,701 operations and 413 faults had no unexplained violation. Five more were discarded for errors of the harness. |
+| Recovery and the operator's tools, `f9a87ee` | OT1 to OT7 | 18 histories with 247 procedures and faults and about 359,000 requests, including upgrades from both releases. |
+| HTTP API, Go client and CLI, `f9a87ee` | AT1 to AT7 | 75,195 receipts through lossy relays with 43 faults; 70 forms of CSV files; the CLI and server of `05315de` in each pairing. |
+| Fixes to cold starts, the feed and CSV, b9c9264 | TA1 to TA4 | 27 site crashes with 24,448 receipts, and 2,387 pages of long polls. |
+| Fixes to files, restores and clocks, b7ec121 | TB1 to TB6 | Five histories of uploads and purges with 52,000 requests and 87 faults. |
+| Fixes to creates and the link, and histories, a33b8e0 | TC1 to TC3 | 15 histories of all five profiles, with 306,999 operations and 272 faults, had no loss, fork or stale read. |
+| Fixes to the merge, d570d8c and 32146bf | TD1 to TD4 | On 32146bf, 14 directed runs with 336 seals. |
+| Fixes to tombstones and removals, 68f901f | TE1, TE2 | Three histories with 32,700 requests and 52 faults gave no false 404 or 422. |
+
+TA1, TD1, TD2, TB1, TB4, TB6, TC1, TC3 and a part of TB5 were caused by fixes that had passed their own tests. The first three lost data.
+
 ### Leads
 
-- Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, K27, RB4, RB6 to RB9, MB1, MB2, HS4 to HS6, FS1, FS3, FS4, CC2, CC4, CC6, CC7, FS2, RO1, CC3, MS1, MS2, LT1, LT2 and CI16.
-- Two of five files that were accepted as lost were readable after a restart. Either `files_lost` can count an intact file, or the script missed copies.
-- Snapshots that predate the replacement of all machines may be unusable since RB1, and a removed node's disk cannot be merged. [A procedure](bug-restore-reverts-members.md) restores them.
-- `declare-destroyed` and `site recover` carried no deadline between nodes: [DR3](bug-late-recovery-at-paused-node.md).
-- An exhausted and a dead node may block under a tenth of a large site's shards without end.
-- A site that restarts while the file channel is held answered `starting` for 120 s, and a large upload then gets its 503 after 5.8 s.
-- A catch-up without progress for 60 s counts a file twice in `files_owed`.
-- `TestStepsOfThePeerStopNoNodeOfAFullSite` failed once with 0 free bytes. At a load average of 540, 18 tests of `blob`, `sitemap`, the contract and the membership failed, mostly by timeouts. None of these was traced.
+- Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TC1, TD4, TE1, and RT1 with packet loss.
+- A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
+- OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
+- The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
+- A pause inside a round of the clocks may backdate steps.
+- The decommission of the cleanup's leader may drop postponed candidates. Key rotation across restores and a full witness disk are untested.
+- A declaration at a site without a write quorum for files can wait without a message.
+- A shard with one wiped and one quarantined replica needs `site recover`, but the status has neither `disks_missing` nor `shard_in_doubt`.
+- An upload can get its 503 only [after 5.8 s](file-leads.md) at a site that has restarted while the file channel is held.

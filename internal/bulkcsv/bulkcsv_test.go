@@ -361,6 +361,7 @@ func TestAddressThatMayBeAPartysIsNotSilentlyMetadata(t *testing.T) {
 		"Email ID,Manager Email", "Mail,ManagerEmail", "Email (Work),Emergency Contact Email", "Courriel,Contact 1 Email",
 		"Landlord::Courriel,Tenant::Email", "Signer 2 Email (optional),Signer 1 Email", "CC Mail,Email",
 		"Email ID,Witness Email", "Email (Work),Manager::Email", "Co-Signer Email (optional),Email", "Email (Signer 2),Email", "Final Approver,Email", "Approvers,Email",
+		"Contact,Witness Email", "Contact,Signer 2 Email", "Contact,Manager::Email",
 	} {
 		_, err := Parse(strings.NewReader(header+row), Options{})
 		require.ErrorContains(t, err, "may be the address of a party", header)
@@ -371,7 +372,7 @@ func TestAddressThatMayBeAPartysIsNotSilentlyMetadata(t *testing.T) {
 		_, err := Parse(strings.NewReader(text), Options{})
 		require.ErrorContains(t, err, "may be the address of a party", text)
 	}
-	for _, text := range []string{"Manager,Email" + row, "Manager,Recipient Email" + row, "Manager,Tenant::Email" + row, "Login,Work Email\nAda@example.com,ada@example.com"} {
+	for _, text := range []string{"Manager,Email" + row, "Manager,Recipient Email" + row, "Manager,Tenant::Email,Landlord::Email" + row + ",third@example.com", "Login,Work Email\nAda@example.com,ada@example.com"} {
 		require.Len(t, parseRows(t, text, Options{})[0].Metadata, 1, text)
 	}
 }

@@ -53,11 +53,12 @@ var (
 
 // These patterns match the result of formatKey.
 var (
-	partyPrefixPattern = regexp.MustCompile(`^(recipient|signer|signatory|party|p|witness|approver|b?cc|carbon_?copy)_?\d*$`)
-	partyWordPattern   = regexp.MustCompile(`(^|_)(recipient|signer|signator(y|ie)|part(y|ie)|p\d|witnesse?|approver|b?cc|carbon_?cop(y|ie)|e?mail)s?\d*(_|$)`)
-	carbonCopyPattern  = regexp.MustCompile(`carbon_?cop(y|ies)`)
-	negatedRolePattern = regexp.MustCompile(`(^|_)no[nt]?_(approver|b?cc|carbon_?cop(y|ie))s?\d*(_|$)`)
-	secretKeyPattern   = regexp.MustCompile(`(^|_)((recipient|signer|signatory|party|witness|approver|user|signing)\d*)?` +
+	partyPrefixPattern      = regexp.MustCompile(`^(recipient|signer|signatory|party|p|witness|approver|b?cc|carbon_?copy)_?\d*$`)
+	partyWordPattern        = regexp.MustCompile(`(^|_)(recipient|signer|signator(y|ie)|part(y|ie)|p\d|witnesse?|approver|b?cc|carbon_?cop(y|ie)|e?mail)s?\d*(_|$)`)
+	firstPartyPrefixPattern = regexp.MustCompile(`^(recipient|signer|signatory|party|p)(_?1)?$`)
+	carbonCopyPattern       = regexp.MustCompile(`carbon_?cop(y|ies)`)
+	negatedRolePattern      = regexp.MustCompile(`(^|_)no[nt]?_(approver|b?cc|carbon_?cop(y|ie))s?\d*(_|$)`)
+	secretKeyPattern        = regexp.MustCompile(`(^|_)((recipient|signer|signatory|party|witness|approver|user|signing)\d*)?` +
 		`(pin(code|number|no|nr)?|otp|pwd|passwd|secret|kennwort|mot_de_passe|pass_?(wor[dt]|code|phrase|key)|` +
 		`(access|auth|authentication|security|verification|sms|one_?time)_?(code|pin))s?\d*(_|$)|password|passcode`)
 )

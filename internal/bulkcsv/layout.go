@@ -75,7 +75,7 @@ func (l *layout) nameParties() {
 }
 
 // mayHoldPartyAddress is true for a column that is metadata by default, if its header names a party or an email, or if the
-// only email column may be a third person's, as "Manager Email" is, and "Witness Email" beside "Name".
+// only email column may be a third person's, as "Manager Email" is and "Witness Email" is.
 func (l *layout) mayHoldPartyAddress(column *Column) bool {
 	if column.Field != fieldMetadata || column.separatedKey == "" {
 		return false
@@ -83,10 +83,10 @@ func (l *layout) mayHoldPartyAddress(column *Column) bool {
 	if strings.Contains(column.Header, "::") || partyWordPattern.MatchString(column.separatedKey) {
 		return true
 	}
-	return slices.ContainsFunc(l.emailIndexes, func(index int) bool {
+	return len(l.emailIndexes) == 1 && slices.ContainsFunc(l.emailIndexes, func(index int) bool {
 		email := &l.columns[index]
 		hasColumnWithoutPrefix := slices.ContainsFunc(l.columns, func(other Column) bool { return other.PartyID == email.PartyID && other.prefix == "" })
-		return email.prefix != "" && (hasColumnWithoutPrefix || !email.isPartyCertain && !partyPrefixPattern.MatchString(email.prefix))
+		return email.prefix != "" && (hasColumnWithoutPrefix || !firstPartyPrefixPattern.MatchString(email.prefix))
 	})
 }
 

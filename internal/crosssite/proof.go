@@ -220,7 +220,7 @@ func (f Findings) MayPeerBeNewer() bool {
 // The leader's log need not include that of a late voter, which may have committed entries with any one of the others.
 func (f Findings) MayLackCommits() bool {
 	v := f.Voters
-	areAllDisksProven := v.Compared == v.Total && v.MayLackLastWrites == 0
+	areAllDisksProven := v.Compared == v.Total && v.MayLackLastWrites+v.MayBeRestored == 0
 	return !v.intersectsQuorums(v.Compared) || v.mayLackLastWrites() || v.Behind > 0 || v.TailCopies > 0 && !areAllDisksProven
 }
 

@@ -29,6 +29,7 @@ func TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven(t *testing.T) 
 	for voters, expected := range map[crosssite.VoterCounts]bool{
 		{Total: 3, TailCopies: 1, Compared: 3}:                       false,
 		{Total: 3, TailCopies: 1, Compared: 3, MayLackLastWrites: 1}: true,
+		{Total: 3, TailCopies: 1, Compared: 3, MayBeRestored: 1}:     true,
 		{Total: 3, TailCopies: 1, Compared: 2, Stale: 1}:             true,
 		{Total: 3, TailCopies: 1, Compared: 2, Missing: 1}:           true,
 	} {
