@@ -78,3 +78,38 @@ loses two disks and is seeded. It then quarantines a disk from before the withdr
 
 A model that wrote none of these changes read them, ran none, and restored nothing. `TestReplacedMachinesNeedTheOperator` (the old test required the cause of GR4), the RB2 test (52d2399 only adds asserted writes), `TestTwoFullNodesFailNoWriteAtTheOtherSite` and `TestUploadIsKeptWhenThePeerSiteIsGone` are stricter; the fixtures, simulations and two status texts follow the product, and drop no assertion.
 `TestDamagedAnchorsBlockNothing` is weaker: it now starts site b too, so it no longer shows that a lone site with damaged anchors serves by itself. That is a cost of fixing GR3, and the test's name now claims too much.
+
+## From `52d2399` to `8906512`
+
+A model that wrote none of these changes read them all. None is weaker without need, so it restored nothing.
+
+| Test or check | Verdict |
+| --- | --- |
+| The checker's `single_site_needs_outage` (T3) | Stricter. See below for stalls. |
+| The checker's `no_unauthorized_handoff`, and its allowance for a create after a takeover (DC2) | Weaker only where one of three nodes is stopped and another is cut from the witness, which is the witness's documented rule. A test has three cases that stay violations. |
+| The checker's rule for `idempotency_key_reused` | Weaker for a bulk send's later rows, only once a second body has used its key. The first row is still judged, but a later row that disagrees with it would pass. |
+| The audit of one site | Weaker only in a history with a destroyed peer, for envelopes whose 404 in an earlier audit is judged. |
+| Partitions and power losses as excuses | As strict for every earlier history, since both faults are new. |
+| The models of sites and recovery | As strict. They follow the product's rules. No invariant changed, and three mutations are new. |
+| `TestSchedulingDelayCountsTowardsRequestTimeout` | It was an expected failure. Its two successors are enforced, but neither checks 4.25 s on real processes. |
+| `TestHandoffWithoutThePeerSiteKeepsTombstones`, `TestExhaustedReplicaCountsAgainstTheQuorumOfItsShards`, `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | As strict or stricter. One assertion of each required a bug: CI17, DL2 and TD4. |
+| `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` | The assertions are the same, but it no longer covers a stall of the restarted node's heartbeat partner (CI20). |
+| `TestDrainedSiteIsReadyInALinkCutOnlyWhileTheWitnessHasLostTheOtherSite` | As strict. It rules out a takeover, which has its own new test. |
+| `TestSiteStatusCountsNodeThatStallsBriefly`, `TestLeadershipIsHandedOverAndReturns`, `TestMixAgainstCorrectStore`, `TestScrubRepairsDamage` | As strict. They repeat only when a precondition is missing. |
+| Lists in `test/cli` and `test/cleanup`, completions, and bulk rows in `test/contract` | As strict for answers. Weaker for availability: a brief incomplete list, empty completion or retryable row passes. A stall correctly causes each. |
+| `TestCommitOnAnUnannouncedVoterSurvivesAnOldDisk`, the four tests of `api` with a fake clock, `TestFeedConsumerSeesEveryStepThroughSiteDeathAndReturn`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt`, `TestDev`, `requireNoReservations` | As strict |
+| `TestCheckCommandRepeatsSeeds` | As strict. Its seeds keep their faults, so it covers none of the new ones. |
+| `testcluster.Start`, the fixtures of `transfer` and `multiraft`, and the start of Chromium | The assertions are the same. Tests no longer meet the first moment of a cluster or connection by chance. |
+| The two tests of overwritten Raft entries that 32146bf deleted | Their rule lost data (TD1), and is gone. HT3 has an expected failure. `TestLateVoterRestoresWhatAnOldDiskHasForgotten` now probes only a2 at site a, and has a second case. |
+| `TestRevivedFileCountsAsDeletedAfterARestart`, `TestShortStallExcusesNoLateSingleSiteAnswer`, and the tests that only gained cases or assertions | Stricter |
+
+No test that is new since `f9a87ee` lacks an assertion that can fail. The new process tests, except expected failures, ran with pauses of 5 s before their faults, and the new tests of seven packages
+ran while their process was stopped for 1 to 3 s at random. That showed two races. The reviewer fixed both, and nobody else has read those fixes.
+
+- `TestRequestBehindAnotherUploadOfItsHTTP2ConnectionIsNotAbandoned` failed in 5 of 10 such runs, because a client correctly abandons a node that stalls for 1 s. It now repeats a failed run
+  only if the node's reads show a stall. It passed 12 of 12 runs with stalls, and fails 3 of 3 without the client's fix.
+- `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension` let the clocks of the paused site run. After a pause of over 3 s that site counted as isolated, so a delay of 0.8 s at the other site failed 3 of 3 runs.
+  It now stops those clocks, as a suspension does, and passed 6 of 6 with that delay. The other site must still answer within about 2 s.
+
+**T3 and stalls.** The recorder notices a stall of the whole machine, which then excuses answers that begin within 5 s. With all processes stopped for 1 to 5 s at random, 6 runs of `TestRandomFaults`
+and 4 each of five scenarios passed. Starved nodes beside a running recorder can fail the check, as before; an unrelated stall now hides that for 5 s instead of 30 s.
