@@ -48,6 +48,7 @@ type comparer struct {
 	isWaiting bool
 	// hasRevoked holds the groups whose certificates at the peer site were revoked under the tokens of view.
 	hasRevoked [ids.FileGroupCount]bool
+	refill     refillState
 }
 
 // groupComparison is one group's state in one pass.
@@ -72,7 +73,7 @@ func (c *Coverage) RunComparisons(ctx context.Context, records Records, gracePer
 	for routineTime := time.Now().Add(routineInterval); ctx.Err() == nil; {
 		startTime := time.Now()
 		isRoutineDue := startTime.After(routineTime)
-		hasWork := worker.runPass(ctx, isRoutineDue)
+		hasWork := worker.runRefillPass(ctx, isRoutineDue)
 		if isRoutineDue {
 			routineTime = time.Now().Add(max(routineInterval, routineIdleFactor*time.Since(startTime)))
 			s.Doubts.checkReferences(ctx, records)
@@ -106,7 +107,7 @@ func (c *comparer) runPass(ctx context.Context, isRoutineDue bool) (hasWork bool
 			if !state.placement.IsMoving() {
 				c.Coverage.setCertificate(group, nil)
 			}
-		case certificate == nil || countChangedTokens(certificate.tokens, view.tokens, state.placement.GetMembers()) > 0:
+		case certificate == nil || c.refill.isGroupPending[group] || countChangedTokens(certificate.tokens, view.tokens, state.placement.GetMembers()) > 0:
 			// Repair inside the site comes first, since it is cheaper.
 			if hasWork = true; isLastResort || c.groups.isCurrent(&state) {
 				outdated = append(outdated, &groupComparison{group: group, buckets: math.MaxUint64})
@@ -205,6 +206,7 @@ func (c *comparer) callPeerSite(ctx context.Context, request *ComparisonRequest)
 func (c *comparer) certifyGroup(group ids.FileGroup, isRoutine bool) {
 	if !isRoutine {
 		c.Coverage.setCertificate(group, c.view)
+		c.refill.isGroupPending[group] = false
 	}
 }
 

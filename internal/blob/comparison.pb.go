@@ -33,8 +33,15 @@ type CoverageReport struct {
 	StrayGroups []byte `protobuf:"bytes,3,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
 	// The part of stray_groups that no move is known to have copied.
 	UncopiedGroups []byte `protobuf:"bytes,5,opt,name=uncopied_groups,json=uncopiedGroups,proto3" json:"uncopied_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has lost its file store, and no complete source is known to have refilled it. From cluster version 3 on.
+	HasStoreLoss bool `protobuf:"varint,6,opt,name=has_store_loss,json=hasStoreLoss,proto3" json:"has_store_loss,omitempty"`
+	// Only in a reply to the peer site: the members without a report, and those with has_store_loss.
+	AbsentNodes    []uint32 `protobuf:"varint,7,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	StoreLossNodes []uint32 `protobuf:"varint,8,rep,packed,name=store_loss_nodes,json=storeLossNodes,proto3" json:"store_loss_nodes,omitempty"`
+	// The node has a store loss, and absent nodes may hold the only copies of its files.
+	NeedsAbsentNodes bool `protobuf:"varint,9,opt,name=needs_absent_nodes,json=needsAbsentNodes,proto3" json:"needs_absent_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoverageReport) Reset() {
@@ -93,6 +100,34 @@ func (x *CoverageReport) GetUncopiedGroups() []byte {
 		return x.UncopiedGroups
 	}
 	return nil
+}
+
+func (x *CoverageReport) GetHasStoreLoss() bool {
+	if x != nil {
+		return x.HasStoreLoss
+	}
+	return false
+}
+
+func (x *CoverageReport) GetAbsentNodes() []uint32 {
+	if x != nil {
+		return x.AbsentNodes
+	}
+	return nil
+}
+
+func (x *CoverageReport) GetStoreLossNodes() []uint32 {
+	if x != nil {
+		return x.StoreLossNodes
+	}
+	return nil
+}
+
+func (x *CoverageReport) GetNeedsAbsentNodes() bool {
+	if x != nil {
+		return x.NeedsAbsentNodes
+	}
+	return false
 }
 
 // Certificate states that its node held every file of the peer site that this site needs.
@@ -465,12 +500,16 @@ var File_internal_blob_comparison_proto protoreflect.FileDescriptor
 
 const file_internal_blob_comparison_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a\x1ainternal/blob/repair.proto\"\xb4\x01\n" +
+	"\x1einternal/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a\x1ainternal/blob/repair.proto\"\xd5\x02\n" +
 	"\x0eCoverageReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.serafin.blob.v1.CertificateR\fcertificates\x12!\n" +
 	"\fstray_groups\x18\x03 \x01(\fR\vstrayGroups\x12'\n" +
-	"\x0funcopied_groups\x18\x05 \x01(\fR\x0euncopiedGroups\"\xa2\x01\n" +
+	"\x0funcopied_groups\x18\x05 \x01(\fR\x0euncopiedGroups\x12$\n" +
+	"\x0ehas_store_loss\x18\x06 \x01(\bR\fhasStoreLoss\x12!\n" +
+	"\fabsent_nodes\x18\a \x03(\rR\vabsentNodes\x12(\n" +
+	"\x10store_loss_nodes\x18\b \x03(\rR\x0estoreLossNodes\x12,\n" +
+	"\x12needs_absent_nodes\x18\t \x01(\bR\x10needsAbsentNodes\"\xa2\x01\n" +
 	"\vCertificate\x12@\n" +
 	"\x06tokens\x18\x01 \x03(\v2(.serafin.blob.v1.Certificate.TokensEntryR\x06tokens\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\fR\x06groups\x1a9\n" +

@@ -33,6 +33,8 @@ type Coverage struct {
 	copyLost     chan struct{}
 	gate         gateCoverage
 	strayReports strayReportTable
+	// hasStoreLoss and needsAbsentNodes are the fields of this node's CoverageReport.
+	hasStoreLoss, needsAbsentNodes atomic.Bool
 
 	mutex sync.Mutex
 	// certificates holds the view from before each group's latest complete comparison, or nil.
@@ -63,7 +65,16 @@ func (c *Coverage) CountUncovered(ctx context.Context) int {
 	if hasUncopiedFiles := c.service.options.HasUncopiedFiles; hasUncopiedFiles != nil && hasUncopiedFiles() {
 		return ids.FileGroupCount
 	}
-	return c.CountUncompared(ctx)
+	if !c.isEnabled() {
+		return 0
+	}
+	reports := c.collectReachableReports(ctx)
+	for _, report := range reports {
+		if report.NeedsAbsentNodes {
+			return ids.FileGroupCount
+		}
+	}
+	return computeCoverage(reports, c.service.options.GetPlacement()).uncoveredCount
 }
 
 // CountUncompared is CountUncovered for the files that the peer site holds.
@@ -96,6 +107,9 @@ func (c *Coverage) buildReport() *CoverageReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	report := &CoverageReport{}
+	if c.canReportStoreLoss() {
+		report.HasStoreLoss, report.NeedsAbsentNodes = c.hasStoreLoss.Load(), c.needsAbsentNodes.Load()
+	}
 	if c.isRunning {
 		report.StrayGroups, report.UncopiedGroups = new(c.strayGroups)[:], new(c.uncopiedGroups)[:]
 	}

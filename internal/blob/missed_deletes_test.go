@@ -298,3 +298,20 @@ func TestComparisonDoesNotFetchARevivedFile(t *testing.T) {
 	require.Empty(t, c.getHolders(ids.SiteB, file))
 	c.requireDeleted(file, true)
 }
+
+func TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas(t *testing.T) {
+	knownbug.ExpectFailure(t, "TE2")
+	c, oldNodes, newNodes := startSmallSite(t)
+	c.isPeerGone.Store(false)
+	file := c.newFile(smallSize)
+	c.reviveDeletedFile(file, oldNodes[1])
+	c.waitForAdoption(file, oldNodes[2], oldNodes[1])
+	c.requireDeleted(file, true)
+	c.announceMove([]ids.NodeID{oldNodes[2], newNodes[0], newNodes[1]})
+	c.advanceMove()
+	c.advanceMove()
+	c.waitForReplicas(ids.SiteA, file)
+	deletedKeys, err := c.nodes[oldNodes[2]].Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
+	require.NoError(t, err)
+	require.NotEmpty(t, deletedKeys)
+}

@@ -40,12 +40,23 @@ func (c *Coverage) serveFileTokens(ctx context.Context) ([]byte, error) {
 			liveNodes = append(liveNodes, node)
 		}
 	}
-	tokens := computeFileTokens(liveNodes, c.collectReports(ctx), c.service.options.GetPlacement())
-	return (&CoverageReport{Certificates: []*Certificate{{Tokens: tokens}}}).MarshalVT()
+	reports, files := c.collectReports(ctx), c.service.options.GetPlacement()
+	tokens, gaps := computeFileTokens(liveNodes, reports, files), findSiteGaps(c.service.options.GetSiteNodes(), reports)
+	gaps.invalidateTokens(tokens, files)
+	return (&CoverageReport{Certificates: []*Certificate{{Tokens: tokens}}, AbsentNodes: gaps.absentNodes, StoreLossNodes: gaps.storeLossNodes}).MarshalVT()
 }
 
 // FetchPeerTokens needs cluster version 3.
-func (c *Coverage) FetchPeerTokens(ctx context.Context) (tokens placement.FileTokens, err error) {
+func (c *Coverage) FetchPeerTokens(ctx context.Context) (placement.FileTokens, error) {
+	report, err := c.fetchPeerReport(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return report.Certificates[0].Tokens, nil
+}
+
+// fetchPeerReport returns the reply of serveFileTokens.
+func (c *Coverage) fetchPeerReport(ctx context.Context) (report *CoverageReport, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*coverageTimeout)
 	defer cancel()
 	err = c.service.selector.tryPartners(ctx, func(partner ids.NodeID) error {
@@ -56,8 +67,8 @@ func (c *Coverage) FetchPeerTokens(ctx context.Context) (tokens placement.FileTo
 		if len(reply.Certificates) != 1 {
 			return errors.New("the reply of the peer site has no tokens")
 		}
-		tokens = reply.Certificates[0].Tokens
+		report = &reply
 		return nil
 	})
-	return tokens, err
+	return report, err
 }

@@ -47,6 +47,8 @@ type Options struct {
 	SpoolDirectory string
 	// LossPath is the file that lists the files of which neither site has a copy.
 	LossPath string
+	// StoreLossPath is a marker file that exists from the loss of the file store until its refill.
+	StoreLossPath string
 	// TombstonePath is the file that lists the recently deleted files.
 	TombstonePath string
 	// StoreID changes when the disk is replaced or reset.
@@ -150,6 +152,10 @@ func New(options Options) (*Service, error) {
 	s.cleanup.losses.loadLosses(options.LossPath)
 	s.Local.loadTombstones()
 	s.Coverage, s.Doubts = newCoverage(s), &Doubts{service: s}
+	if err := s.Coverage.loadStoreLoss(); err != nil {
+		s.cancel()
+		return nil, err
+	}
 	s.groups = newGroupTable(s.self, options.GetPlacement, s.isUp)
 	options.Packs.SetPutGuard(s.Local.readGuarded)
 	s.links = transfer.NewLinks(transfer.Options{Transport: options.Transport, IsUp: s.isUp, ReportFailure: options.ReportFailure, RecordCall: s.recordCall})

@@ -5,17 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/datadir"
 	"serafin.example/store/internal/diskwatch"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/pack"
 	"serafin.example/store/internal/sitemap"
 )
+
+// storeLossMarkerName is the file of blob.Options.StoreLossPath.
+const storeLossMarkerName = "file-store-lost"
 
 // errFileLost makes the process exit with a failure, so that its supervisor starts it again.
 var errFileLost = errors.New("the node has stopped to save a file that was lost while in use; start it again")
@@ -36,7 +41,11 @@ func (n *node) openStorage() error {
 	}
 	n.directory, n.records, n.log, n.quarantine = directory, directory.DB, directory.Log, directory.Quarantine
 	n.closeOnStop(directory)
-	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess}); err != nil {
+	packDirectory := filepath.Join(n.dataDirectory, "files")
+	if err := n.recordStoreLoss(packDirectory); err != nil {
+		return fmt.Errorf("record that %s is empty: %w", packDirectory, err)
+	}
+	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Log: n.log, Directory: packDirectory, OnFatal: stopProcess}); err != nil {
 		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
 	}
 	n.closeOnStop(n.packs)
@@ -44,6 +53,15 @@ func (n *node) openStorage() error {
 	n.cleanups = append(n.cleanups, endLifetime)
 	go diskwatch.WatchDisk(lifetime, n.dataDirectory, &n.isDiskSlow, stopProcess)
 	return nil
+}
+
+// recordStoreLoss writes the marker if packDirectory is missing or empty, except in a new cluster.
+func (n *node) recordStoreLoss(packDirectory string) error {
+	entries, _ := os.ReadDir(packDirectory) // pack.Open reports an unreadable directory.
+	if len(entries) > 0 || (diskRecovery{n}).HasBootstrapMarker() {
+		return nil
+	}
+	return atomicfile.Write(filepath.Join(n.dataDirectory, storeLossMarkerName), nil, atomicfile.Sync)
 }
 
 // stopIfDamaged returns err unless it shows damaged records, which the next start then moves to the quarantine.

@@ -133,3 +133,40 @@ func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 	f.WaitForState("a", client.StateInSync)
 	f.SendConcurrently("b", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
 }
+
+func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.T) {
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
+	files := f.storeFiles(12)
+	f.WaitUntilHealthy()
+	f.InjectFaults("stop a", "stop b")
+	files = slices.DeleteFunc(files, func(file history.File) bool { return len(f.FindCopies("a4", file)) == 0 })
+	require.NotEmpty(t, files)
+	emptiedNodes := []string{"a1", "a2", "a3", "b1", "b2", "b3"}
+	var starts []string
+	for _, node := range emptiedNodes {
+		f.removeFileStores(node)
+		starts = append(starts, "start "+node)
+	}
+	f.InjectFaults(starts...)
+	isStarted := false
+	f.removeHolder(func(progress nodeadmin.Progress) {
+		if isStarted || progress.ShardCount > 0 {
+			return
+		}
+		require.False(t, progress.IsRemoved, "a4 was removed with the only copies of files")
+		f.waitUntilAttached()
+		for deadline := time.Now().Add(scenario.RefusalDuration); time.Now().Before(deadline); time.Sleep(probeInterval) {
+			for _, site := range history.Sites {
+				f.WaitForStatus(site, "answers", func(status client.SiteStatus) bool {
+					require.NotEqual(t, client.StateInSync, status.State, "only a4 and b4 have the files")
+					return true
+				})
+			}
+		}
+		isStarted = true
+		f.InjectFaults("start a4", "start b4")
+	})
+	require.True(t, isStarted)
+	f.WaitForState("a", client.StateInSync)
+	f.SendConcurrently("b", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
+}
