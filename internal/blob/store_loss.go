@@ -101,6 +101,8 @@ func (c *Coverage) fetchClusterGaps(ctx context.Context) (presentNodes []ids.Nod
 // refillState is the part of a comparer that ends a store loss.
 type refillState struct {
 	sourceTracker
+	// hasVerdict is set once needsAbsentNodes is known. An earlier certificate could make the status in_sync.
+	hasVerdict bool
 	// isStarted is set while all groups are compared with a complete source, from which absentNodes are missing.
 	isStarted   bool
 	absentNodes []uint32
@@ -114,7 +116,7 @@ func (c *comparer) runRefillPass(ctx context.Context, isRoutineDue bool) (hasWor
 		return c.runPass(ctx, isRoutineDue)
 	}
 	c.verifyRefillSource(ctx)
-	if c.runPass(ctx, isRoutineDue) || c.hasPendingGroup() || !c.verifyRefillSource(ctx) {
+	if !c.refill.hasVerdict || c.runPass(ctx, isRoutineDue) || c.hasPendingGroup() || !c.verifyRefillSource(ctx) {
 		return true
 	}
 	// A marker that survives a crash only repeats the comparison.
@@ -147,6 +149,7 @@ func (c *comparer) verifyRefillSource(ctx context.Context) bool {
 	refill := &c.refill
 	isComplete := refill.hasCompleteSource(presentNodes, gaps)
 	c.Coverage.needsAbsentNodes.Store(!isComplete)
+	refill.hasVerdict = true
 	if isComplete && refill.isStarted && slices.Equal(refill.absentNodes, gaps.absentNodes) {
 		return true
 	}
