@@ -23,7 +23,7 @@ A first run with 40 nodes per site, at nice 19 on a saturated machine, never bec
 to 2,260. Redials probably arrived faster than its loops took them. A gateway now has at most 32 such connections (`TestStarvedLoopHasBoundedPendingConnections`).
 
 In a second such run no worker exceeded 3,500 descriptors, and together they held 25,000. It did not become ready within 2 min either, so
-**no workload has yet run on 40 nodes per site with this fix**. A whole run with 5 nodes per site, a limit of 2,000 and two workers had no violation.
+no workload ran in those attempts. [A later run](independent-tests.md#from-f9a87ee-on) on a quieter machine completed. A whole run with 5 nodes per site, a limit of 2,000 and two workers had no violation.
 
 **Not chosen.** Fewer channels or idle timeouts in the nodes would change the product to suit the test.
 

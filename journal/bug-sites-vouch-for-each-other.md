@@ -1,4 +1,4 @@
-# TE1: a decommission removes the stopped nodes with the last copies
+# TE1, TF1, TF2: a decommission removes the stopped nodes with the last copies
 
 **Found by** an independent tester of the tombstones and decommissions, a model.
 
@@ -7,7 +7,7 @@ In a second case three of seven nodes of site a were killed, and site b restarte
 
 **Cause.** A comparison covers only live nodes, and took equal sets as proof that a site has all files. So each site vouched for the other.
 
-**Fix.** A member of a file group that starts with an empty `files/` writes the marker `file-store-lost`, unless the cluster is new. That separates a loss from a restart.
+**Fix.** A member of a file group that starts without the index in `files/` writes the marker `file-store-lost`, unless the cluster is new. That separates a loss from a restart.
 A site with such a node, or with two absent members of one group, reports token 0 for those and all absent nodes. Two such tokens void the evidence that a move or a removal needs.
 The marker ends after a comparison of all the node's groups, before and after which no node was absent, or one site had at most one absent or marked node.
 A node that was removed while absent still counts, so giving up a1 does not give up b1. While a marked node lacks such a source, all file groups count as uncovered. All this needs cluster version 3.
@@ -18,8 +18,15 @@ A node that was removed while absent still counts, so giving up a1 does not give
 
 **Cost.** With two absent or marked nodes at each site the operator must decide, even if no file is missing. A marked node polls the reports of both sites.
 
+**TF2, fixed.** A second tester, a model, lost 43 of 300 files when `files/` held only `lost+found`, because the first fix tested for an empty directory. `TestFileStoreWithoutItsIndexCountsAsLost` fails with that rule.
+
+**TF1, open.** That tester also lost 46 of 300 files with three nodes down at each site. Once those of site b are removed with `--confirm-data-loss`, site b counts as complete,
+and the intact nodes of site a are removed without a confirmation. No fix was tried. The site map would have to keep the doubt until a comparison with a complete source.
+`TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther` is expected to fail.
+
 **Not covered** (from the code, not reproduced).
 
 - A partial loss writes no marker: single packs that vanish while the node is stopped, or a disk that is restored from an older copy. Nor does a node whose `bootstrap` file was installed again.
+  In one run with all packs deleted, neither site said `in_sync`.
 - A marked node forgets the removed nodes when it restarts. The confirmation for one dead node can then release the other.
 - With two absent members of a group at each site and no marker, the decommission waits but the status can be `in_sync`.

@@ -20,6 +20,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles` | [restore-revives-decommission](bug-restore-revives-decommission.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bug-owed-file-counts-twice.md) |
+| TF1 | open | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
+| TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas` | [move-drops-tombstones](bug-move-drops-tombstones.md) |
 | U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
@@ -292,3 +294,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | DK1 | fixed | `TestLongestFeedCursorIsWithinTheHeaderLimit`, `TestFeedCursorLengthIsBoundedPerShard` | [feed-cursor-over-header-limit](bug-feed-cursor-over-header-limit.md) |
 | DK2 | fixed | `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` | [later-bulk-call-forgets-rows](bug-later-bulk-call-forgets-rows.md) |
 | TB5 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bug-stale-tombstones.md) |
+| TD2 | fixed | `TestLateVoterRestoresWhatAnOldDiskHasForgotten` | [committed-tail-is-dropped](bug-committed-tail-is-dropped.md) |
+| TD3 | fixed | `TestOldDiskLeavesARunUnprovenBeforeAnyDecision`, `TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven` | [committed-tail-is-dropped](bug-committed-tail-is-dropped.md) |
+| TD4 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bug-csv-signer-with-wrong-address.md) |
+| TF2 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
+| TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource`, `TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |

@@ -113,3 +113,5 @@ ran while their process was stopped for 1 to 3 s at random. That showed two race
 
 **T3 and stalls.** The recorder notices a stall of the whole machine, which then excuses answers that begin within 5 s. With all processes stopped for 1 to 5 s at random, 6 runs of `TestRandomFaults`
 and 4 each of five scenarios passed. Starved nodes beside a running recorder can fail the check, as before; an unrelated stall now hides that for 5 s instead of 30 s.
+
+Another model read c10ddb7 and 1adc63f, which remove races from two new tests. Both keep their assertions.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,10 +54,9 @@ func (n *node) openStorage() error {
 	return nil
 }
 
-// recordStoreLoss writes the marker if packDirectory is missing or empty, except in a new cluster.
+// recordStoreLoss writes the marker if packDirectory holds no file store, except in a new cluster.
 func (n *node) recordStoreLoss(packDirectory string) error {
-	entries, _ := os.ReadDir(packDirectory) // pack.Open reports an unreadable directory.
-	if len(entries) > 0 || (diskRecovery{n}).HasBootstrapMarker() {
+	if pack.HasIndex(packDirectory) || (diskRecovery{n}).HasBootstrapMarker() {
 		return nil
 	}
 	return atomicfile.Write(filepath.Join(n.dataDirectory, storeLossMarkerName), nil, atomicfile.Sync)

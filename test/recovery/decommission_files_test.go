@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterfile"
@@ -17,6 +18,7 @@ import (
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -169,4 +171,34 @@ func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.
 	require.True(t, isStarted)
 	f.WaitForState("a", client.StateInSync)
 	f.SendConcurrently("b", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
+}
+
+func TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther(t *testing.T) {
+	knownbug.ExpectFailure(t, "TF1")
+	f := startFixture(t, func(options *testcluster.Options) {
+		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 7, 1, 3*time.Second
+	})
+	f.storeFiles(100)
+	f.WaitUntilHealthy()
+	f.injectFaultOnEach("kill", []string{"a3", "a5", "a7", "b3", "b5", "b7"})
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(t, err)
+	lostNodes := []ids.NodeID{ids.NewNodeID(ids.SiteB, 3), ids.NewNodeID(ids.SiteB, 5), ids.NewNodeID(ids.SiteB, 7)}
+	for _, node := range lostNodes {
+		f.WaitUntil("the files of "+node.String()+" are given up", func() error {
+			result := errors.New("the node counts as up")
+			err := admin.GiveUpFiles(t.Context(), node, true, func(nodeadmin.Progress) { result = nil })
+			return errors.Join(err, result)
+		})
+	}
+	f.removeNodes(lostNodes...)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var removals errgroup.Group
+	for _, node := range listSiteANodes(3, 5, 7) {
+		admin, err := nodeadmin.NewClient(f.File)
+		require.NoError(t, err)
+		removals.Go(func() error { return admin.DecommissionNode(ctx, node, true, func(nodeadmin.Progress) {}) })
+	}
+	require.ErrorIs(t, removals.Wait(), context.DeadlineExceeded, "a3, a5 and a7 were removed with the only copies of files")
 }
