@@ -42,6 +42,7 @@ func (t *rowTracker) markHandled(rowIndex int) {
 func (t *rowTracker) unmarkHandled(rowIndex int) {
 	t.states[rowIndex] = rowMissing
 	t.missingCount++
+	t.nextIndex = 0
 }
 
 // startAttempt selects rows and returns their rowsHeaderName field.

@@ -228,3 +228,14 @@ func TestCallTriesAnUnreadySiteIfOnlyThatCanAnswer(t *testing.T) {
 		require.NoError(t, err, reason)
 	}
 }
+
+func TestAttemptRequestsALostRowBeforeTheRowsOfThePreviousAttempt(t *testing.T) {
+	rows := newRowTracker(5)
+	rows.markHandled(0)
+	rows.markHandled(3)
+	rows.markHandled(4)
+	require.Equal(t, "1-2", rows.startAttempt())
+	rows.unmarkHandled(0)
+	rows.unmarkHandled(4)
+	require.Equal(t, "0-2,4", rows.startAttempt())
+}

@@ -1,4 +1,4 @@
-# TE1, TF1, TF2: a decommission removes the stopped nodes with the last copies
+# TE1, TF1, TF2, TF3: a decommission removes the stopped nodes with the last copies
 
 **Found by** an independent tester of the tombstones and decommissions, a model.
 
@@ -23,6 +23,10 @@ A node that was removed while absent still counts, so giving up a1 does not give
 **TF1, open.** That tester also lost 46 of 300 files with three nodes down at each site. Once those of site b are removed with `--confirm-data-loss`, site b counts as complete,
 and the intact nodes of site a are removed without a confirmation. No fix was tried. The site map would have to keep the doubt until a comparison with a complete source.
 `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther` is expected to fail.
+
+**TF3, open, and caused by this fix.** A rebuilt site counts a removed node as absent even if that held no files. With a further node down, both sites stay `catching_up` and a decommission waits,
+until the rebuilt nodes are restarted in turn. The fix stays, because TE1 lost data. No fix was tried: it needs the same record of given-up nodes as TF1.
+`TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` is expected to fail.
 
 **Not covered** (from the code, not reproduced).
 

@@ -51,19 +51,23 @@ The load average was 30 to 700. Reboots were emulated, and most clusters of the 
 | Fixes to creates and the link, and histories, a33b8e0 | TC1 to TC3 | 15 histories of all five profiles, with 306,999 operations and 272 faults, had no loss, fork or stale read. |
 | Fixes to the merge, d570d8c and 32146bf | TD1 to TD4 | On 32146bf, 14 directed runs with 336 seals. |
 | Fixes to tombstones and removals, 68f901f | TE1, TE2 | Three histories with 32,700 requests and 52 faults gave no false 404 or 422. |
-| The fix of TE1, c85d772 | TF1, TF2 | |
+| The fixes of TE1 and TC1, c85d772 | TF1 to TF4 | Replacements, rebuilds and an upgrade with dead nodes, and four resumed bulk sends, once each. |
 
-TA1, TD1, TD2, TB1, TB4, TB6, TC1, TC3 and a part of TB5 were caused by fixes that had passed their own tests. The first three lost data.
+TA1, TD1, TD2, TB1, TB4, TB6, TC1, TC3, TF3, TF4 and a part of TB5 were caused by fixes that had passed their own tests. The first three lost data.
 
 `serafin check` ran 20 seeds from 2850011653 on 8906512, four at a time for 16 min: 1,996,589 operations, 2,084 faults and no violation. The faults include partitions inside a site and emulated power loss.
 One seed with 2 x 40 nodes on c85d772 had 45,863 operations, 38 faults and no violation. It overloaded the machine: 56% of its requests got 503 or no answer, and 309 missed a time limit.
 
+The first testers' 114 scripts ran on 9a00b5e at a load average of up to 300: 106 passed, 1 failed and 7 did not finish. The failure, a catch-up of over 90 s, took 72 s in a second run.
+Six of the seven assume behavior that a fix has changed. In the seventh, some shards still answered 503 after the 5 s that it allows for the merge of a damaged disk.
+
 ### Leads
 
-- Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TC1, TD4, TF2, and RT1 with packet loss.
+- Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TD4, TF2, TF4, and RT1 with packet loss.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
+- `shard_in_doubt` stayed after a declared rebuild without one node. The marker of a lost file store may block the automatic fence.
 - A pause inside a round of the clocks may backdate steps.
 - The decommission of the cleanup's leader may drop postponed candidates. Key rotation across restores and a full witness disk are untested.
 - A declaration at a site without a write quorum for files can wait without a message.

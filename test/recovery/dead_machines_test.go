@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -75,4 +77,32 @@ func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
 	f.reloadClusterFile()
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.requireRecovery()
+}
+
+func TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles(t *testing.T) {
+	knownbug.ExpectFailure(t, "TF3")
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
+	f.storeFiles(12)
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(t, err)
+	deadNodes := listSiteANodes(4, 5)
+	for _, node := range deadNodes {
+		f.InjectFaults("kill " + node.String())
+		f.WaitUntil(node.String()+" is replaced", func() error {
+			site, err := admin.ListNodes(t.Context(), ids.SiteA)
+			if err == nil && site.FindNode(node).ShardCount+site.FindNode(node).FileGroupCount > 0 {
+				return errors.New("it still has a role")
+			}
+			return err
+		})
+	}
+	f.InjectFaults("wipe b")
+	f.declareDestroyed("b")
+	f.injectFaultOnEach("start", []string{"b1", "b2", "b3", "b4"})
+	f.createEnvelopes("b", 12)
+	f.removeNodes(deadNodes...)
+	require.Eventually(t, func() bool {
+		status, err := f.GetOperator().GetStatus(t.Context(), "b")
+		return err == nil && status.State == client.StateInSync
+	}, 25*time.Second, probeInterval)
 }
