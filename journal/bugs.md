@@ -301,3 +301,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TF2 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource`, `TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | TF4 | fixed | `TestAttemptRequestsALostRowBeforeTheRowsOfThePreviousAttempt` | [resumed-bulk-send-omits-first-row](bug-resumed-bulk-send-omits-first-row.md) |
+| CI22 | fixed | `TestRemovedNodeCommitsNoRegistration` | [removed-node-registers-again](bug-removed-node-registers-again.md) |

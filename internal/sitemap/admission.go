@@ -194,6 +194,9 @@ func (a *admission) replaceAbandonedMap(ctx context.Context, replies survey) err
 // or re-creates the site map's group if that is necessary and this node's turn.
 func (m *Manager) registerOrRecover(ctx context.Context, replies survey) error {
 	newest := m.cache.getRecord()
+	if slices.Contains(newest.GetRemovedNodes(), uint32(m.self)) {
+		return fmt.Errorf("node %s was decommissioned", m.self)
+	}
 	if replies.allowsBallot(m.IsRecoveryRequested()) && replies.findBallotLeader() == m.self && m.isBallotRequired(ctx, newest, replies) {
 		return m.startBallot(ctx, replies)
 	}

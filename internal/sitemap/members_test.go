@@ -141,3 +141,19 @@ func TestStopIsSafeOnlyWithTwoOtherCurrentCopies(t *testing.T) {
 	_, err := site.nodes[1].manager.FindStopHazards(t.Context(), 9)
 	require.ErrorContains(t, err, "a9 is not a member")
 }
+
+// Each new version would restart the queries by which the next node is removed.
+func TestRemovedNodeCommitsNoRegistration(t *testing.T) {
+	site := startHealthySite(t, 4)
+	require.NoError(t, site.nodes[1].manager.StartDecommission(t.Context(), 4, false))
+	removed := site.nodes[4].manager
+	site.waitUntil(func() error {
+		replies, _ := removed.surveyNodes(t.Context(), []ids.NodeID{1, 2, 3}, 0)
+		err := removed.installNewestMap(t.Context(), replies)
+		if len(removed.GetMap().GetRemovedNodes()) == 0 {
+			return errors.Join(errors.New("node 4 does not know of its removal"), err)
+		}
+		return nil
+	})
+	require.ErrorContains(t, removed.registerOrRecover(t.Context(), survey{}), "was decommissioned")
+}
