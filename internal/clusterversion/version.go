@@ -17,7 +17,9 @@ const (
 	Recovery Version = 2
 	// RevisedRules adds corrections of the replicated rules of Recovery.
 	RevisedRules Version = 3
+	// FinalRules adds corrections of the replicated rules of RevisedRules.
+	FinalRules Version = 4
 
 	// Current is the highest version that this program supports. A new cluster starts at it.
-	Current = RevisedRules
+	Current = FinalRules
 )

@@ -23,7 +23,11 @@ import (
 )
 
 // releaseCommits has the last released commit of each earlier cluster version.
-var releaseCommits = map[clusterversion.Version]string{clusterversion.Initial: "05315de", clusterversion.Recovery: "fa3a08f"}
+var releaseCommits = map[clusterversion.Version]string{
+	clusterversion.Initial:      "05315de",
+	clusterversion.Recovery:     "fa3a08f",
+	clusterversion.RevisedRules: "e7c7479",
+}
 
 // upgradeFixture is a cluster that an earlier release has initialized and started.
 type upgradeFixture struct {
@@ -127,6 +131,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 	}{
 		"mixed sites":    {clusterversion.Initial, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
 		"from version 2": {clusterversion.Recovery, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"from version 3": {clusterversion.RevisedRules, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
 		"old witness":    {clusterversion.Initial, []string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
 	}
 	for name, order := range orders {
@@ -165,7 +170,7 @@ func TestUpgradeAfterFullStopKeepsAllData(t *testing.T) {
 	for _, upgrade := range []struct {
 		version    clusterversion.Version
 		stopAction string
-	}{{clusterversion.Initial, "stop"}, {clusterversion.Initial, "kill"}, {clusterversion.Recovery, "kill"}} {
+	}{{clusterversion.Initial, "stop"}, {clusterversion.Initial, "kill"}, {clusterversion.Recovery, "kill"}, {clusterversion.RevisedRules, "kill"}} {
 		t.Run(fmt.Sprintf("%s version %d", upgrade.stopAction, upgrade.version), func(t *testing.T) {
 			f := startRelease(t, upgrade.version)
 			envelopeIDs := f.createEnvelopes("b", 24)
