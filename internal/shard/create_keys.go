@@ -79,7 +79,7 @@ func (e *operationEvaluator) answerLookup(o *operation) {
 }
 
 // allowsMissingFirstRow takes the lookup of row 0 of a bulk send that omits that row. Only row 0 binds the key to the
-// body, so the other rows may go on without it only if the client has sent it to a peer that cannot answer.
+// body, so the other rows of a request with a key never go on without it, not even after a Takeover.
 // If the result is false, the operation is suspended or finished.
 func (e *operationEvaluator) allowsMissingFirstRow(o *operation) bool {
 	switch {
@@ -90,8 +90,6 @@ func (e *operationEvaluator) allowsMissingFirstRow(o *operation) bool {
 			"Serafin-Rows omits row 0, which does not exist for Idempotency-Key %q; include row 0", o.Request.IdempotencyKey))
 	case !o.isKeyFreeAtPeer && !e.peer.isAbsent && !e.peer.isOutOfService():
 		e.forwarder.lookUpKey(o)
-	case o.mayExistAtPeer:
-		return true
 	default:
 		e.operations.failOperation(o, e.operations.newKeyInDoubtError())
 	}

@@ -104,11 +104,11 @@ func TestBulkSendCannotOmitAFirstRowThatBothSitesLack(t *testing.T) {
 	}
 }
 
-func TestIsolatedSiteOmitsAMissingFirstRowOnlyAfterAnAttemptAtItsPeer(t *testing.T) {
+func TestIsolatedSiteCannotOmitAMissingFirstRow(t *testing.T) {
 	pair := newSitePair(t)
 	pair.groups[ids.SiteA].isPeerGone = true
 	pair.groups[ids.SiteA].postEvent(func() {})
 	pair.runEvents()
 	require.ErrorContains(t, pair.submitCall(ids.SiteA, encodeFirstRowLookup(ids.SiteA))[0].GetError(), "may have an envelope")
-	require.NoError(t, pair.submitCall(ids.SiteA, encodeFirstRowLookup(ids.SiteB))[0].GetError())
+	require.ErrorContains(t, pair.submitCall(ids.SiteA, encodeFirstRowLookup(ids.SiteB))[0].GetError(), "may have an envelope")
 }

@@ -32,7 +32,6 @@ func TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog(t *testing.T) {
 }
 
 func TestBulkKeyAcceptsNoSecondBodyAfterATakeover(t *testing.T) {
-	knownbug.ExpectFailure(t, "HT5")
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		cutLink(w.home, time.Hour)
 		w.home.witnessCutEndTime = w.now + time.Hour
