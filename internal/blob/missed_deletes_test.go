@@ -300,7 +300,6 @@ func TestComparisonDoesNotFetchARevivedFile(t *testing.T) {
 }
 
 func TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas(t *testing.T) {
-	knownbug.ExpectFailure(t, "TE2")
 	c, oldNodes, newNodes := startSmallSite(t)
 	c.isPeerGone.Store(false)
 	file := c.newFile(smallSize)

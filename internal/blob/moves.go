@@ -82,7 +82,8 @@ func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdv
 			}
 			hasAdvanced = true
 			hasNothingNew := found.remote.hasSameFiles(found.local) && !slices.Contains(pass.placement.Former, source)
-			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || hasNothingNew {
+			needsNoCopy := isJoining(pass.placement, source) || found.remote.FileCount == 0 || hasNothingNew
+			if needsNoCopy && len(r.listTombstonesToRecheck(pass)) == 0 {
 				r.groups.recordCopy(pass.group, pass.placement.Version, source)
 			} else {
 				pull.sources = append(pull.sources, source)
@@ -103,6 +104,9 @@ func (r *Repairer) pullSources(ctx context.Context, pass copyPass) {
 		_, err := r.pullGroup(ctx, source, pass.group)
 		if err == nil {
 			err = r.pullUploadTimes(ctx, pass, source)
+		}
+		if err == nil {
+			err = r.recheckTombstones(ctx, pass)
 		}
 		if err != nil {
 			slog.Debug("copy of a moving file group failed", "group", pass.group, "source", source, "error", err)

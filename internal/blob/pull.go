@@ -70,6 +70,9 @@ func (r *Repairer) pullGroup(ctx context.Context, source ids.NodeID, group ids.F
 				return err == nil
 			})
 			surplusCount += int64(len(missing))
+			if err := r.inheritTombstones(ctx, missing); err != nil {
+				return false, err
+			}
 			r.reconcileTombstones(ctx, source, missing)
 			for _, batch := range splitBatches(missing) {
 				if err := r.pullBatch(ctx, source, batch); err != nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -44,18 +45,41 @@ type tombstoneTable struct {
 	mutex sync.Mutex
 	// uploadTimes has the zero time for a file of which the node has no copy.
 	uploadTimes *simplelru.LRU[ids.FileKey, time.Time]
+	// revivedKeys indexes, by file group, the keys of uploadTimes whose time is not zero.
+	revivedKeys [ids.FileGroupCount]map[ids.FileKey]struct{}
 }
 
 func newTombstoneTable() *tombstoneTable {
-	uploadTimes, _ := simplelru.NewLRU[ids.FileKey, time.Time](collectedKeyCount, nil) // fails only for a size below 1
-	return &tombstoneTable{changed: make(chan struct{}, 1), uploadTimes: uploadTimes}
+	t := &tombstoneTable{changed: make(chan struct{}, 1)}
+	onRemoval := func(key ids.FileKey, _ time.Time) { delete(t.revivedKeys[key.GetGroup()], key) }
+	t.uploadTimes, _ = simplelru.NewLRU(collectedKeyCount, onRemoval) // fails only for a size below 1
+	return t
+}
+
+func (t *tombstoneTable) setKeyLocked(key ids.FileKey, uploadTime time.Time) {
+	t.uploadTimes.Add(key, uploadTime)
+	switch group := key.GetGroup(); {
+	case uploadTime.IsZero():
+		delete(t.revivedKeys[group], key)
+	case t.revivedKeys[group] == nil:
+		t.revivedKeys[group] = map[ids.FileKey]struct{}{key: {}}
+	default:
+		t.revivedKeys[group][key] = struct{}{}
+	}
+	wakeup.Notify(t.changed)
+}
+
+// listRevivedKeys returns the keys of group for which the node has both a tombstone and a copy.
+func (t *tombstoneTable) listRevivedKeys(group ids.FileGroup) []ids.FileKey {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.revivedKeys[group]))
 }
 
 func (t *tombstoneTable) addKey(key ids.FileKey, uploadTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.uploadTimes.Add(key, uploadTime)
-	wakeup.Notify(t.changed)
+	t.setKeyLocked(key, uploadTime)
 }
 
 // updateKey is addKey for a key that the table has.
@@ -63,8 +87,7 @@ func (t *tombstoneTable) updateKey(key ids.FileKey, uploadTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.uploadTimes.Contains(key) {
-		t.uploadTimes.Add(key, uploadTime)
-		wakeup.Notify(t.changed)
+		t.setKeyLocked(key, uploadTime)
 	}
 }
 

@@ -129,9 +129,13 @@ func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (
 	return states, nil
 }
 
-// handOffDeletedFiles copies the deleted ones of files to replicas without ending their tombstones, and returns the others.
+// handOffDeletedFiles copies the deleted ones of files to replicas together with their tombstones, and returns the others.
 func (r *Repairer) handOffDeletedFiles(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) ([]ids.FileInfo, error) {
 	states, err := r.findRevivedFiles(ctx, files)
+	deletedKeys := slices.DeleteFunc(getKeys(files), func(key ids.FileKey) bool { return states[key] != deletionEffective })
+	for index := 0; index < len(replicas) && len(deletedKeys) > 0 && r.canInheritTombstones() && err == nil; index++ {
+		err = r.announceTombstones(ctx, replicas[index], deletedKeys)
+	}
 	for _, file := range files {
 		header := writeHeader{file.Key, stamp{epoch: r.options.GetEpoch(), placementVersion: repairPlacementVersion}}
 		for index := 0; index < len(replicas) && states[file.Key] == deletionEffective && err == nil; index++ {

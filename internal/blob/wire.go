@@ -31,7 +31,7 @@ const (
 	methodExchangeLosses
 	// methodRenew takes a GroupDifference, and lowers the age of each held file to at most the listed one.
 	methodRenew
-	// methodAdoptTombstones takes concatenated keys of files that the sender has deleted. It needs cluster version 3.
+	// methodAdoptTombstones takes concatenated keys of files that count as deleted. It needs cluster version 3.
 	methodAdoptTombstones
 )
 
