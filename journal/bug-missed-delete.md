@@ -20,14 +20,13 @@ If there is a tombstone and only a silent node could complete such a quorum, it 
 | --- | --- |
 | A restart | They are saved in `deleted-files` in the background, each with the upload time of the node's copy. An upload raises that time durably, so a start drops an obsolete one, and no upload waits for the save. A disk that is reset or found to be an old copy loses them all |
 | A deleting node fails after the return | Before repair copies the file, the returned node adopts the tombstone, if the others rule out a later upload and its copy predates its start |
-| A move, or the handoff of a substitute or former member | Neither renews a file that counts as deleted. But a new replica [gets no tombstone](bug-move-drops-tombstones.md) |
+| A move, or the handoff of a substitute or former member | Neither renews a file that counts as deleted. A new replica [inherits the tombstone](bug-move-drops-tombstones.md) |
 
 **Cost.** Two small lookups inside the site per download, and per write that names a file without carrying it. If the site lacks the file, and so for each 404 and 422, one more round trip between the sites.
 The tombstones take up to about 11 MB of memory (estimated) and 3.7 MB of disk per node, and up to 500 KB/s of writes during cleanup.
 
 **Still open.** The file is served again, for one grace period, if repair gives a copy to a second node without a tombstone before the returned node has adopted one: a deleting node has lost its disk, was restored or replaced,
 crashed before its save (0.1 to 7 s), or has forgotten it after 65,536 later deletes. Two holders without a tombstone look like a later upload of which one copy was repaired, and a 404 for that would be the worse error.
-It is served after a move to two nodes that did not delete it ([TE2](bug-move-drops-tombstones.md)).
 It is also served if a deleting node and the other site are both silent during a request or the repair, because a `single_site` upload must stay readable without one machine.
 
 **Tests.** `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart` and those of `internal/blob/missed_deletes_test.go`.

@@ -44,8 +44,9 @@ func TestLastPassEndsATombstoneThatWasInheritedBeforeALaterUpload(t *testing.T) 
 	// oldNodes[1] misses the upload, and the only node that leaves the list fails.
 	c.writeCopies(file, oldNodes[0], oldNodes[2])
 	c.killNode(oldNodes[0])
-	c.advanceMove()
-	c.changePlacement(func(_ int, group *placement.FileGroup) { group.Former = oldNodes[:1] })
+	c.changePlacement(func(_ int, group *placement.FileGroup) {
+		*group = placement.FileGroup{Nodes: group.Next, Former: oldNodes[:1], IsSwitched: true}
+	})
 	c.advanceMove()
 	require.False(t, c.nodes[newNodes[0]].Local.tombstones.hasKey(file.Key))
 	c.requireDeleted(file, false)
