@@ -20,17 +20,35 @@ A node that was removed while absent still counts, so giving up a1 does not give
 
 **TF2, fixed.** A second tester, a model, lost 43 of 300 files when `files/` held only `lost+found`, because the first fix tested for an empty directory. `TestFileStoreWithoutItsIndexCountsAsLost` fails with that rule.
 
-**TF1, open.** That tester also lost 46 of 300 files with three nodes down at each site. Once those of site b are removed with `--confirm-data-loss`, site b counts as complete,
-and the intact nodes of site a are removed without a confirmation. No fix was tried. The site map would have to keep the doubt until a comparison with a complete source.
-`TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther` is expected to fail.
+## TF1 and TF3
 
-**TF3, open, and caused by this fix.** A rebuilt site counts a removed node as absent even if that held no files. With a further node down, both sites stay `catching_up` and a decommission waits,
-until the rebuilt nodes are restarted in turn. The fix stays, because TE1 lost data. No fix was tried: it needs the same record of given-up nodes as TF1.
-`TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` is expected to fail.
+**TF1.** That tester also lost 46 of 300 files with three nodes down at each site. Once those of site b were removed with `--confirm-data-loss`, site b counted as complete,
+and the intact nodes of site a were removed without a confirmation. A site that was restored from old disks counted as complete too.
+
+**TF3, caused by the first fix.** A rebuilt site counted a removed node as absent even if that held no files. With a further node down, both sites stayed `catching_up`.
+
+**Cause.** The first fix listed the ways in which a site loses files, and trusted it otherwise. The list was incomplete, and a removal erased an entry.
+
+**Fix,** from cluster version 4. The other site must now prove that it has the files of this site's absent nodes, so it no longer matters how it might have lost them.
+
+- Each reply to a comparison counts, per file group, the nodes that are absent and those that may have lost copies: with the marker, with unchecked packs, or with a damaged copy and no authority.
+  An absent node with uncopied files counts twice. A node without a role does not count, which ends TF3.
+- A comparison with no absent node, or fewer than two counted ones, gives an *exhaustive* certificate. While one is valid, each replica that is current renews its own, so the proof survives a rolling restart.
+  It is only in memory and ends when two tokens of the group change. A move or a removal uses the other site as evidence only if all its groups have one.
+- The marker ends once the node's site has such certificates, and the other site has too or no node of the own site is absent. That needs no memory of removed nodes. A disk that is found to be an old copy also gets the marker.
+- A site without the proof is not `in_sync` if two nodes of the other's group are absent, or if it has a marker itself. `files_uncovered` names the command that ends the wait.
+- A node that is down with recorded stray files needs a confirmation, since no site may ever have compared with its disk.
+
+**Rejected on paper.** A record of given-up nodes in the site map does not cover a restore, which also restores the map. Counting every restarted node as a loss
+would stop the automatic replacement of one dead machine after a power loss at both sites.
+
+**Tests.** `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles`, `TestPeerSiteReplacesAbsentNodesOnlyIfItKeptItsFilesSinceTheyFailed`,
+`TestOneAbsentNodeIsNotReplacedIfASecondMayHaveLostCopies`, `TestComparisonCountsANodeWithUncopiedFilesUntilItReturns` and `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation`.
+
+**Cost.** If two nodes are down and two of the other site restart at once, the operator must decide although no file may be missing. So must one who upgrades to version 4 with two nodes down.
+A site without the proof repeats its comparison every second. A node's report has twice the certificates.
 
 **Not covered** (from the code, not reproduced).
 
-- A partial loss writes no marker: single packs that vanish while the node is stopped, or a disk that is restored from an older copy. Nor does a node whose `bootstrap` file was installed again.
-  In one run with all packs deleted, neither site said `in_sync`.
-- A marked node forgets the removed nodes when it restarts. The confirmation for one dead node can then release the other.
-- With two absent members of a group at each site and no marker, the decommission waits but the status can be `in_sync`.
+- One node is down, a second of its site has lost files without any sign, and the other site has lost them too. There is no sign if `files/` vanishes and the `bootstrap` file is installed again,
+  or if no other process knows that a restored disk is old.

@@ -49,6 +49,10 @@ type comparer struct {
 	// hasRevoked holds the groups whose certificates at the peer site were revoked under the tokens of view.
 	hasRevoked [ids.FileGroupCount]bool
 	refill     refillState
+	// sourceRetryTime is when the groups without an exhaustive certificate are compared again.
+	sourceRetryTime time.Time
+	// hasSourceCounts is set if the current pass began under cluster version 4.
+	hasSourceCounts bool
 }
 
 // groupComparison is one group's state in one pass.
@@ -58,6 +62,8 @@ type groupComparison struct {
 	buckets uint64
 	// excludedKeys is ascending and distinct.
 	excludedKeys []ids.FileKey
+	// gap is the largest that any reply has reported.
+	gap sourceGap
 }
 
 // RunComparisons compares with the peer site until ctx ends. It must return before Service.Close is called.
@@ -91,23 +97,31 @@ func (c *comparer) runPass(ctx context.Context, isRoutineDue bool) (hasWork bool
 	if !maps.Equal(view.tokens, c.view.tokens) {
 		clear(c.hasRevoked[:])
 	}
-	if c.view = view; view.tokens[uint32(c.self)] == 0 || c.options.IsPeerSiteGone() {
+	if c.view = view; view.tokens[uint32(c.self)] == 0 {
 		return false
+	}
+	if hasWork = c.Coverage.renewExhaustiveCertificates(view); c.options.IsPeerSiteGone() {
+		return hasWork
 	}
 	if c.isWaiting = c.isWaiting && c.records.IsCatchingUp(ctx); c.isWaiting {
 		return true
 	}
 	var outdated, routine []*groupComparison
+	c.hasSourceCounts = c.Coverage.hasExhaustiveRules()
+	isSourceRetryDue := time.Now().After(c.sourceRetryTime)
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		state := c.groups.getState(group)
 		isLastResort := slices.Contains(state.list, c.self) && !slices.ContainsFunc(placement.GetReplicas(state.list), c.isUp)
 		certificate := c.Coverage.getCertificate(group)
+		awaitsSource := c.hasSourceCounts && isReplica(state.list, c.self) && !view.exhaustive.hasGroup(group)
+		hasWork = hasWork || awaitsSource
 		switch {
 		case !isReplica(state.list, c.self) && !isLastResort:
 			if !state.placement.IsMoving() {
-				c.Coverage.setCertificate(group, nil)
+				c.Coverage.dropCertificates(group)
 			}
-		case certificate == nil || c.refill.isGroupPending[group] || countChangedTokens(certificate.tokens, view.tokens, state.placement.GetMembers()) > 0:
+		case certificate == nil || c.refill.isGroupPending[group] || awaitsSource && isSourceRetryDue ||
+			countChangedTokens(certificate.tokens, view.tokens, state.placement.GetMembers()) > 0:
 			// Repair inside the site comes first, since it is cheaper.
 			if hasWork = true; isLastResort || c.groups.isCurrent(&state) {
 				outdated = append(outdated, &groupComparison{group: group, buckets: math.MaxUint64})
@@ -118,6 +132,9 @@ func (c *comparer) runPass(ctx context.Context, isRoutineDue bool) (hasWork bool
 	}
 	c.compareGroups(ctx, outdated, false)
 	c.compareGroups(ctx, routine, true)
+	if isSourceRetryDue && len(outdated) > 0 {
+		c.sourceRetryTime = time.Now().Add(sourceRetryInterval)
+	}
 	return hasWork
 }
 
@@ -164,8 +181,9 @@ func (c *comparer) sampleSummaries(ctx context.Context, comparisons []*groupComp
 				return nil
 			}
 			for index, difference := range differences {
+				batch[index].recordGap(difference)
 				if difference.Buckets == 0 {
-					c.certifyGroup(batch[index].group, isRoutine)
+					c.certifyGroup(batch[index], isRoutine)
 					continue
 				}
 				if differing = append(differing, batch[index]); hasBuckets {
@@ -203,11 +221,16 @@ func (c *comparer) callPeerSite(ctx context.Context, request *ComparisonRequest)
 }
 
 // certifyGroup ignores a routine comparison, in which not all nodes of the peer site take part.
-func (c *comparer) certifyGroup(group ids.FileGroup, isRoutine bool) {
-	if !isRoutine {
-		c.Coverage.setCertificate(group, c.view)
-		c.refill.isGroupPending[group] = false
+func (c *comparer) certifyGroup(comparison *groupComparison, isRoutine bool) {
+	if isRoutine {
+		return
 	}
+	if c.hasSourceCounts {
+		c.Coverage.recordCertificates(comparison.group, c.view, comparison.gap)
+	} else {
+		c.Coverage.setCertificate(comparison.group, c.view)
+	}
+	c.refill.isGroupPending[comparison.group] = false
 }
 
 func (c *comparer) lacksFile(key ids.FileKey) bool {

@@ -38,10 +38,14 @@ type CoverageReport struct {
 	// Only in a reply to the peer site: the members without a report, and those with has_store_loss.
 	AbsentNodes    []uint32 `protobuf:"varint,7,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	StoreLossNodes []uint32 `protobuf:"varint,8,rep,packed,name=store_loss_nodes,json=storeLossNodes,proto3" json:"store_loss_nodes,omitempty"`
-	// The node has a store loss, and absent nodes may hold the only copies of its files.
+	// Absent nodes may hold the only copies of files that the node should have.
 	NeedsAbsentNodes bool `protobuf:"varint,9,opt,name=needs_absent_nodes,json=needsAbsentNodes,proto3" json:"needs_absent_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Certificates that include the files on the peer site's absent nodes. From cluster version 4 on.
+	ExhaustiveCertificates []*Certificate `protobuf:"bytes,10,rep,name=exhaustive_certificates,json=exhaustiveCertificates,proto3" json:"exhaustive_certificates,omitempty"`
+	// Only in a reply to the peer site: every file group has a valid exhaustive certificate.
+	IsExhaustive  bool `protobuf:"varint,11,opt,name=is_exhaustive,json=isExhaustive,proto3" json:"is_exhaustive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoverageReport) Reset() {
@@ -126,6 +130,20 @@ func (x *CoverageReport) GetStoreLossNodes() []uint32 {
 func (x *CoverageReport) GetNeedsAbsentNodes() bool {
 	if x != nil {
 		return x.NeedsAbsentNodes
+	}
+	return false
+}
+
+func (x *CoverageReport) GetExhaustiveCertificates() []*Certificate {
+	if x != nil {
+		return x.ExhaustiveCertificates
+	}
+	return nil
+}
+
+func (x *CoverageReport) GetIsExhaustive() bool {
+	if x != nil {
+		return x.IsExhaustive
 	}
 	return false
 }
@@ -379,9 +397,13 @@ type GroupDifference struct {
 	// Concatenated keys of files that cleanup has deleted at the answering site.
 	CollectedKeys []byte `protobuf:"bytes,2,opt,name=collected_keys,json=collectedKeys,proto3" json:"collected_keys,omitempty"`
 	// In ascending order.
-	Files         []*ListedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Files []*ListedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	// The answering site's nodes that may hold files of the group and took no part, and those that took part
+	// but may have lost copies. From cluster version 4 on.
+	AbsentCount    uint32 `protobuf:"varint,4,opt,name=absent_count,json=absentCount,proto3" json:"absent_count,omitempty"`
+	StoreLossCount uint32 `protobuf:"varint,5,opt,name=store_loss_count,json=storeLossCount,proto3" json:"store_loss_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupDifference) Reset() {
@@ -433,6 +455,20 @@ func (x *GroupDifference) GetFiles() []*ListedFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *GroupDifference) GetAbsentCount() uint32 {
+	if x != nil {
+		return x.AbsentCount
+	}
+	return 0
+}
+
+func (x *GroupDifference) GetStoreLossCount() uint32 {
+	if x != nil {
+		return x.StoreLossCount
+	}
+	return 0
 }
 
 type ListedFile struct {
@@ -500,7 +536,7 @@ var File_internal_blob_comparison_proto protoreflect.FileDescriptor
 
 const file_internal_blob_comparison_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a\x1ainternal/blob/repair.proto\"\xd5\x02\n" +
+	"\x1einternal/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a\x1ainternal/blob/repair.proto\"\xd1\x03\n" +
 	"\x0eCoverageReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.serafin.blob.v1.CertificateR\fcertificates\x12!\n" +
@@ -509,7 +545,10 @@ const file_internal_blob_comparison_proto_rawDesc = "" +
 	"\x0ehas_store_loss\x18\x06 \x01(\bR\fhasStoreLoss\x12!\n" +
 	"\fabsent_nodes\x18\a \x03(\rR\vabsentNodes\x12(\n" +
 	"\x10store_loss_nodes\x18\b \x03(\rR\x0estoreLossNodes\x12,\n" +
-	"\x12needs_absent_nodes\x18\t \x01(\bR\x10needsAbsentNodes\"\xa2\x01\n" +
+	"\x12needs_absent_nodes\x18\t \x01(\bR\x10needsAbsentNodes\x12U\n" +
+	"\x17exhaustive_certificates\x18\n" +
+	" \x03(\v2\x1c.serafin.blob.v1.CertificateR\x16exhaustiveCertificates\x12#\n" +
+	"\ris_exhaustive\x18\v \x01(\bR\fisExhaustive\"\xa2\x01\n" +
 	"\vCertificate\x12@\n" +
 	"\x06tokens\x18\x01 \x03(\v2(.serafin.blob.v1.Certificate.TokensEntryR\x06tokens\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\fR\x06groups\x1a9\n" +
@@ -530,11 +569,13 @@ const file_internal_blob_comparison_proto_rawDesc = "" +
 	"list_start\x18\x05 \x01(\fR\tlistStart\x121\n" +
 	"\x14revokes_certificates\x18\x06 \x01(\bR\x13revokesCertificates\"U\n" +
 	"\x0fComparisonReply\x12B\n" +
-	"\vdifferences\x18\x01 \x03(\v2 .serafin.blob.v1.GroupDifferenceR\vdifferences\"\x85\x01\n" +
+	"\vdifferences\x18\x01 \x03(\v2 .serafin.blob.v1.GroupDifferenceR\vdifferences\"\xd2\x01\n" +
 	"\x0fGroupDifference\x12\x18\n" +
 	"\abuckets\x18\x01 \x01(\x06R\abuckets\x12%\n" +
 	"\x0ecollected_keys\x18\x02 \x01(\fR\rcollectedKeys\x121\n" +
-	"\x05files\x18\x03 \x03(\v2\x1b.serafin.blob.v1.ListedFileR\x05files\"]\n" +
+	"\x05files\x18\x03 \x03(\v2\x1b.serafin.blob.v1.ListedFileR\x05files\x12!\n" +
+	"\fabsent_count\x18\x04 \x01(\rR\vabsentCount\x12(\n" +
+	"\x10store_loss_count\x18\x05 \x01(\rR\x0estoreLossCount\"]\n" +
 	"\n" +
 	"ListedFile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -567,16 +608,17 @@ var file_internal_blob_comparison_proto_goTypes = []any{
 }
 var file_internal_blob_comparison_proto_depIdxs = []int32{
 	1, // 0: serafin.blob.v1.CoverageReport.certificates:type_name -> serafin.blob.v1.Certificate
-	7, // 1: serafin.blob.v1.Certificate.tokens:type_name -> serafin.blob.v1.Certificate.TokensEntry
-	3, // 2: serafin.blob.v1.ComparisonRequest.queries:type_name -> serafin.blob.v1.GroupQuery
-	8, // 3: serafin.blob.v1.GroupQuery.summaries:type_name -> serafin.blob.v1.SetSummary
-	5, // 4: serafin.blob.v1.ComparisonReply.differences:type_name -> serafin.blob.v1.GroupDifference
-	6, // 5: serafin.blob.v1.GroupDifference.files:type_name -> serafin.blob.v1.ListedFile
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 1: serafin.blob.v1.CoverageReport.exhaustive_certificates:type_name -> serafin.blob.v1.Certificate
+	7, // 2: serafin.blob.v1.Certificate.tokens:type_name -> serafin.blob.v1.Certificate.TokensEntry
+	3, // 3: serafin.blob.v1.ComparisonRequest.queries:type_name -> serafin.blob.v1.GroupQuery
+	8, // 4: serafin.blob.v1.GroupQuery.summaries:type_name -> serafin.blob.v1.SetSummary
+	5, // 5: serafin.blob.v1.ComparisonReply.differences:type_name -> serafin.blob.v1.GroupDifference
+	6, // 6: serafin.blob.v1.GroupDifference.files:type_name -> serafin.blob.v1.ListedFile
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_blob_comparison_proto_init() }

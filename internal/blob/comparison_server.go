@@ -62,10 +62,20 @@ func (s comparisonServer) serveComparison(ctx context.Context, from ids.NodeID, 
 func (s comparisonServer) compareAtSite(ctx context.Context, request *ComparisonRequest, reply *ComparisonReply) error {
 	plan, files := map[ids.NodeID][]int{}, s.options.GetPlacement()
 	strayHolders := s.Coverage.view.Load().strayHolders
+	// The map that takes a node out of a group also lists it here, so this is read after the placement.
+	uncopiedNodes := s.Coverage.listUncopiedNodes()
 	for index, query := range request.Queries {
-		for _, node := range slices.Concat(files.Groups[query.Group].GetMembers(), strayHolders[ids.FileGroup(query.Group)]) {
-			if s.isUp(node) {
+		group := &files.Groups[query.Group]
+		holders := slices.Concat(group.GetMembers(), strayHolders[ids.FileGroup(query.Group)], uncopiedNodes)
+		slices.Sort(holders)
+		for _, node := range slices.Compact(holders) {
+			switch {
+			case s.isUp(node):
 				plan[node] = append(plan[node], index)
+			case slices.Contains(uncopiedNodes, node):
+				reply.Differences[index].AbsentCount += writeQuorum // The other holder of its files may have been removed.
+			case isMember(group, node) && !isJoining(group, node):
+				reply.Differences[index].AbsentCount++
 			}
 		}
 	}
@@ -107,6 +117,7 @@ func callComparison(ctx context.Context, e *environment, node ids.NodeID, reques
 // addDifference keeps the first page of the union of the files, each with its lowest age.
 func (x *GroupDifference) addDifference(other *GroupDifference) {
 	x.Buckets |= other.Buckets
+	x.AbsentCount, x.StoreLossCount = x.AbsentCount+other.AbsentCount, x.StoreLossCount+other.StoreLossCount
 	x.CollectedKeys = ids.JoinFileKeys(ids.SplitFileKeySet(append(x.CollectedKeys, other.CollectedKeys...)))
 	x.Files = append(x.Files, other.Files...)
 	slices.SortFunc(x.Files, func(left, right *ListedFile) int {
@@ -122,6 +133,9 @@ func (s comparisonServer) compareLocally(query *GroupQuery, isRoutine bool, diff
 	isCurrent := s.groups.isCurrent(&state)
 	if isRoutine && !isCurrent {
 		return nil
+	}
+	if !s.options.Packs.ArePacksChecked() || s.Coverage.hasStoreLoss.Load() || state.hasLostCopy && !state.hasAuthority() {
+		difference.StoreLossCount = 1
 	}
 	local := summarizeGroup(s.options.Packs, group, len(query.Summaries) > 1, ids.SplitFileKeySet(query.ExcludedKeys))
 	mayLackFiles := false

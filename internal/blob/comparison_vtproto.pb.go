@@ -49,6 +49,28 @@ func (m *CoverageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExhaustive {
+		i--
+		if m.IsExhaustive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.ExhaustiveCertificates) > 0 {
+		for iNdEx := len(m.ExhaustiveCertificates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExhaustiveCertificates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.NeedsAbsentNodes {
 		i--
 		if m.NeedsAbsentNodes {
@@ -410,6 +432,16 @@ func (m *GroupDifference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreLossCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreLossCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AbsentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbsentCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Files) > 0 {
 		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Files[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -531,6 +563,15 @@ func (m *CoverageReport) SizeVT() (n int) {
 	if m.NeedsAbsentNodes {
 		n += 2
 	}
+	if len(m.ExhaustiveCertificates) > 0 {
+		for _, e := range m.ExhaustiveCertificates {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsExhaustive {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -643,6 +684,12 @@ func (m *GroupDifference) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AbsentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbsentCount))
+	}
+	if m.StoreLossCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreLossCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1001,6 +1048,60 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsAbsentNodes = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExhaustiveCertificates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExhaustiveCertificates = append(m.ExhaustiveCertificates, &Certificate{})
+			if err := m.ExhaustiveCertificates[len(m.ExhaustiveCertificates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExhaustive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExhaustive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1697,6 +1798,44 @@ func (m *GroupDifference) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentCount", wireType)
+			}
+			m.AbsentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbsentCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreLossCount", wireType)
+			}
+			m.StoreLossCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreLossCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

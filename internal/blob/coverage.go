@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 	"serafin.example/store/internal/transport"
 	"serafin.example/store/internal/wakeup"
 )
@@ -38,12 +39,19 @@ type Coverage struct {
 
 	mutex sync.Mutex
 	// certificates holds the view from before each group's latest complete comparison, or nil.
-	certificates [ids.FileGroupCount]*coverageView
-	strayGroups  groupSet
+	certificates certificateTable
+	// exhaustiveCertificates is described in exhaustive_coverage.go.
+	exhaustiveCertificates certificateTable
+	// sourceGaps describes the comparison behind each of certificates.
+	sourceGaps  [ids.FileGroupCount]sourceGap
+	strayGroups groupSet
 	// uncopiedGroups is the result of selectUncopiedGroups for strayGroups.
 	uncopiedGroups groupSet
 	isRunning      bool
 }
+
+// certificateTable is indexed by ids.FileGroup.
+type certificateTable [ids.FileGroupCount]*coverageView
 
 func newCoverage(s *Service) *Coverage {
 	c := &Coverage{service: s, changed: make(chan struct{}, 1), copyLost: make(chan struct{}, 1)}
@@ -62,7 +70,7 @@ func (c *Coverage) isEnabled() bool {
 // CountUncovered asks every live node of the site, and returns the number of file groups of which the
 // site may lack acknowledged files. The uncopied files of a failed node may be in any group.
 func (c *Coverage) CountUncovered(ctx context.Context) int {
-	if hasUncopiedFiles := c.service.options.HasUncopiedFiles; hasUncopiedFiles != nil && hasUncopiedFiles() {
+	if len(c.listUncopiedNodes()) > 0 {
 		return ids.FileGroupCount
 	}
 	if !c.isEnabled() {
@@ -75,6 +83,13 @@ func (c *Coverage) CountUncovered(ctx context.Context) int {
 		}
 	}
 	return computeCoverage(reports, c.service.options.GetPlacement()).uncoveredCount
+}
+
+func (c *Coverage) listUncopiedNodes() []ids.NodeID {
+	if listNodes := c.service.options.ListUncopiedNodes; listNodes != nil {
+		return listNodes()
+	}
+	return nil
 }
 
 // CountUncompared is CountUncovered for the files that the peer site holds.
@@ -117,20 +132,28 @@ func (c *Coverage) buildReport() *CoverageReport {
 		return report
 	}
 	report.Token = c.token.Load()
+	view, files := c.view.Load(), c.service.options.GetPlacement()
+	report.Certificates = c.certificates.encodeCertificates(view.tokens, files)
+	report.ExhaustiveCertificates = c.exhaustiveCertificates.encodeCertificates(view.tokens, files)
+	report.NeedsAbsentNodes = report.NeedsAbsentNodes || c.needsAbsentPeerNodesLocked(view, report.HasStoreLoss)
+	return report
+}
+
+// encodeCertificates first drops the certificates for which hasLostWriteQuorum holds.
+func (t *certificateTable) encodeCertificates(tokens tokenMap, files *placement.Files) (certificates []*Certificate) {
 	sets := map[*coverageView]*groupSet{}
-	tokens, files := c.view.Load().tokens, c.service.options.GetPlacement()
-	for group, view := range &c.certificates {
+	for group, view := range t {
 		if view == nil || hasLostWriteQuorum(view, tokens, files, ids.FileGroup(group)) {
-			c.certificates[group] = nil
+			t[group] = nil
 			continue
 		}
 		if sets[view] == nil {
 			sets[view] = new(groupSet)
-			report.Certificates = append(report.Certificates, &Certificate{Tokens: view.tokens, Groups: sets[view][:]})
+			certificates = append(certificates, &Certificate{Tokens: view.tokens, Groups: sets[view][:]})
 		}
 		sets[view].addGroup(ids.FileGroup(group))
 	}
-	return report
+	return certificates
 }
 
 // serveReport also learns that the sender has started or lost a copy.
@@ -172,10 +195,15 @@ func (c *Coverage) runRefreshes(ctx context.Context, refreshed chan struct{}) {
 		if c.isEnabled() {
 			reports = c.refreshView(ctx, reports)
 			wakeup.Notify(refreshed)
-			isPolling = c.recordStrayGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.view.Load().uncoveredCount > 0 && !s.options.IsPeerSiteGone()
+			isPolling = c.recordStrayGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
 		}
 		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
 	}
+}
+
+func (c *Coverage) lacksCertificates() bool {
+	view := c.view.Load()
+	return view.uncoveredCount > 0 || c.hasExhaustiveRules() && !view.isExhaustive()
 }
 
 // waitForWork pauses, and then unless hasWork waits for a signal or for timeout.

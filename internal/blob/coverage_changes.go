@@ -95,8 +95,13 @@ func (c *Coverage) runAnnouncements(ctx context.Context) {
 func (c *Coverage) markReturnedNodes(tokens tokenMap) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.certificates.markReturnedNodes(tokens)
+	c.exhaustiveCertificates.markReturnedNodes(tokens)
+}
+
+func (t *certificateTable) markReturnedNodes(tokens tokenMap) {
 	replacements := map[*coverageView]*coverageView{nil: nil}
-	for group, view := range &c.certificates {
+	for group, view := range t {
 		if _, isFound := replacements[view]; !isFound {
 			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens), files: view.files}
 			for node, token := range tokens {
@@ -105,6 +110,6 @@ func (c *Coverage) markReturnedNodes(tokens tokenMap) {
 				}
 			}
 		}
-		c.certificates[group] = replacements[view]
+		t[group] = replacements[view]
 	}
 }

@@ -63,6 +63,8 @@ type coverageView struct {
 	files          *placement.Files
 	covered        groupSet
 	uncoveredCount int
+	// exhaustive holds the groups with a valid exhaustive certificate.
+	exhaustive groupSet
 	// strayHolders maps a group to the nodes that hold files of it without being members.
 	strayHolders map[ids.FileGroup][]ids.NodeID
 	// hasStrayReport is false for a node that strayHolders may omit.
@@ -78,19 +80,25 @@ func computeCoverage(reports map[ids.NodeID]*CoverageReport, files *placement.Fi
 			view.strayHolders[group] = append(view.strayHolders[group], node)
 		}
 	}
+	view.covered = view.findCoveredGroups(reports, (*CoverageReport).GetCertificates)
+	view.exhaustive = view.findCoveredGroups(reports, (*CoverageReport).GetExhaustiveCertificates)
+	view.uncoveredCount = ids.FileGroupCount - len(view.covered.listGroups())
+	return view
+}
+
+func (v *coverageView) findCoveredGroups(reports map[ids.NodeID]*CoverageReport, getCertificates func(*CoverageReport) []*Certificate) (covered groupSet) {
 	for node, report := range reports {
-		for _, certificate := range report.Certificates {
+		for _, certificate := range getCertificates(report) {
 			if report.Token == 0 || certificate.Tokens[uint32(node)] != report.Token {
 				continue
 			}
 			for _, group := range new(decodeGroupSet(certificate.Groups)).listGroups() {
-				members := files.Groups[group].GetMembers()
-				if slices.Contains(members, node) && countChangedTokens(certificate.Tokens, view.tokens, members) < writeQuorum {
-					view.covered.addGroup(group)
+				members := v.files.Groups[group].GetMembers()
+				if slices.Contains(members, node) && countChangedTokens(certificate.Tokens, v.tokens, members) < writeQuorum {
+					covered.addGroup(group)
 				}
 			}
 		}
 	}
-	view.uncoveredCount = ids.FileGroupCount - len(view.covered.listGroups())
-	return view
+	return covered
 }

@@ -60,6 +60,7 @@ func (c *comparer) settleDifference(ctx context.Context, comparison *groupCompar
 			return err
 		}
 		c.hasRevoked[group] = c.hasRevoked[group] || query.RevokesCertificates
+		comparison.recordGap(differences[0])
 		files := differences[0].Files
 		hasMore = len(files) == comparisonPageSize && keys.skipThrough(ids.FileKey(files[len(files)-1].Key))
 		files = slices.DeleteFunc(files, func(file *ListedFile) bool {
@@ -72,7 +73,7 @@ func (c *comparer) settleDifference(ctx context.Context, comparison *groupCompar
 		isComplete = isComplete && neededCount == 0
 	}
 	if isComplete {
-		c.certifyGroup(group, isRoutine)
+		c.certifyGroup(comparison, isRoutine)
 	}
 	return nil
 }

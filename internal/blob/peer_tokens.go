@@ -43,14 +43,20 @@ func (c *Coverage) serveFileTokens(ctx context.Context) ([]byte, error) {
 	reports, files := c.collectReports(ctx), c.service.options.GetPlacement()
 	tokens, gaps := computeFileTokens(liveNodes, reports, files), findSiteGaps(c.service.options.GetSiteNodes(), reports)
 	gaps.invalidateTokens(tokens, files)
-	return (&CoverageReport{Certificates: []*Certificate{{Tokens: tokens}}, AbsentNodes: gaps.absentNodes, StoreLossNodes: gaps.storeLossNodes}).MarshalVT()
+	return (&CoverageReport{
+		Certificates: []*Certificate{{Tokens: tokens}}, AbsentNodes: gaps.absentNodes, StoreLossNodes: gaps.storeLossNodes,
+		IsExhaustive: computeCoverage(reports, files).isExhaustive(),
+	}).MarshalVT()
 }
 
-// FetchPeerTokens needs cluster version 3.
+// FetchPeerTokens needs cluster version 3. From version 4 on, it fails if the peer site may lack files of this site's absent nodes.
 func (c *Coverage) FetchPeerTokens(ctx context.Context) (placement.FileTokens, error) {
 	report, err := c.fetchPeerReport(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if c.hasExhaustiveRules() && !report.IsExhaustive {
+		return nil, errors.New("a file group of the peer site has no exhaustive certificate")
 	}
 	return report.Certificates[0].Tokens, nil
 }

@@ -68,8 +68,8 @@ type Options struct {
 	IsUp              func(ids.NodeID) bool
 	ReportFailure     func(ids.NodeID)
 	IsPeerSiteGone    func() bool
-	// HasUncopiedFiles reports whether a move has left files on a failed node, and the site may still lack them. It may be nil.
-	HasUncopiedFiles func() bool
+	// ListUncopiedNodes returns the nodes on which a move has left files that the site may still lack. It may be nil.
+	ListUncopiedNodes func() []ids.NodeID
 	// Health names the degraded nodes. It may be nil.
 	Health NodeHealth
 	// Admission holds the memory budget and the turns on the link. If it is nil, the Service has its own.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"serafin.example/store/internal/atomicfile"
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
@@ -46,7 +47,11 @@ func (g siteGaps) invalidateTokens(tokens placement.FileTokens, files *placement
 	}
 }
 
-// sourceTracker decides whether a comparison can end this node's store loss.
+func (g siteGaps) hasAbsentNodeAt(site ids.Site) bool {
+	return slices.ContainsFunc(g.absentNodes, func(node uint32) bool { return ids.NodeID(node).GetSite() == site })
+}
+
+// sourceTracker decides under cluster version 3 whether a comparison can end this node's store loss.
 type sourceTracker struct {
 	// unreturnedNodes holds the nodes that were absent and have not reported since. It includes removed nodes,
 	// so that giving up one node does not give up the copies on another.
@@ -83,19 +88,26 @@ func (c *Coverage) loadStoreLoss() error {
 	return nil
 }
 
-// fetchClusterGaps merges the gaps of both sites.
-func (c *Coverage) fetchClusterGaps(ctx context.Context) (presentNodes []ids.NodeID, gaps siteGaps, err error) {
-	peer, err := c.fetchPeerReport(ctx)
-	if err != nil {
-		return nil, gaps, err
+// RecordOldDisk treats a disk that was restored from an older copy as a lost store. It needs cluster version 4.
+func (c *Coverage) RecordOldDisk() {
+	if !c.hasExhaustiveRules() {
+		return
 	}
+	c.hasStoreLoss.Store(true)
+	if err := atomicfile.Write(c.service.options.StoreLossPath, nil, atomicfile.Sync); err != nil {
+		slog.Warn("cannot write the marker of a lost file store", "error", err)
+	}
+}
+
+// fetchClusterGaps merges the gaps of this site with those in the peer site's report.
+func (c *Coverage) fetchClusterGaps(ctx context.Context, peer *CoverageReport) (presentNodes []ids.NodeID, gaps siteGaps) {
 	nodes := slices.Clone(c.service.options.GetSiteNodes())
 	gaps = findSiteGaps(nodes, c.collectReports(ctx))
 	gaps = siteGaps{mergeNodeLists(gaps.absentNodes, peer.AbsentNodes), mergeNodeLists(gaps.storeLossNodes, peer.StoreLossNodes)}
 	for node := range peer.Certificates[0].Tokens {
 		nodes = append(nodes, ids.NodeID(node))
 	}
-	return slices.DeleteFunc(nodes, func(node ids.NodeID) bool { return slices.Contains(gaps.absentNodes, uint32(node)) }), gaps, nil
+	return slices.DeleteFunc(nodes, func(node ids.NodeID) bool { return slices.Contains(gaps.absentNodes, uint32(node)) }), gaps
 }
 
 // refillState is the part of a comparer that ends a store loss.
@@ -141,14 +153,20 @@ func (c *comparer) hasPendingGroup() bool {
 }
 
 // verifyRefillSource reports whether the source is complete and unchanged. A new complete source restarts the refill.
+// From cluster version 4 on, it is complete if the absent nodes of each site have their files on live nodes of the other.
 func (c *comparer) verifyRefillSource(ctx context.Context) bool {
-	presentNodes, gaps, err := c.Coverage.fetchClusterGaps(ctx)
+	peer, err := c.Coverage.fetchPeerReport(ctx)
 	if err != nil {
 		return false
 	}
+	presentNodes, gaps := c.Coverage.fetchClusterGaps(ctx, peer)
 	refill := &c.refill
 	isComplete := refill.hasCompleteSource(presentNodes, gaps)
-	c.Coverage.needsAbsentNodes.Store(!isComplete)
+	hasExhaustiveRules := c.Coverage.hasExhaustiveRules()
+	if hasExhaustiveRules {
+		isComplete = c.view.isExhaustive() && (peer.IsExhaustive || !gaps.hasAbsentNodeAt(c.self.GetSite()))
+	}
+	c.Coverage.needsAbsentNodes.Store(!isComplete && !hasExhaustiveRules)
 	refill.hasVerdict = true
 	if isComplete && refill.isStarted && slices.Equal(refill.absentNodes, gaps.absentNodes) {
 		return true

@@ -28,6 +28,9 @@ const (
 const actionAwaitedFiles = "Keep site %s running, and start those nodes. Only if a node's disk is lost for good, run 'serafin node decommission --confirm-data-loss NODE', " +
 	"which permanently loses the files that only that node has. Then follow \"Lost file\" in the runbook."
 
+const actionUncoveredFiles = "Keep the other site running: missing files are fetched from it. If this persists, start the nodes that are down at either site. " +
+	"Only if a node's disk is lost for good, run 'serafin node decommission --confirm-data-loss NODE', which permanently loses the files that only that node has."
+
 type findingList []Finding
 
 func (l *findingList) addFinding(severity Severity, code, action, summaryFormat string, arguments ...any) {
@@ -158,7 +161,7 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
 	}
 	if site.UncoveredFileGroups > 0 {
-		l.addFinding(SeverityWarning, "files_uncovered", "Keep the other site running: missing files are fetched from it. If this persists, start the nodes that are down.",
+		l.addFinding(SeverityWarning, "files_uncovered", actionUncoveredFiles,
 			"Site %s may lack files of %d file groups, in which two nodes have restarted or lost copies.", site.Site, site.UncoveredFileGroups)
 	}
 	if site.FilesLost > 0 {

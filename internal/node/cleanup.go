@@ -32,6 +32,7 @@ func (n *node) clearTombstonesOfOldDisk() {
 	checkDisk := func() {
 		if isOldCopy := n.evidence.IsOldCopy(); !wasOldCopy.Swap(isOldCopy) && isOldCopy {
 			n.files.Local.ClearTombstones()
+			n.files.Coverage.RecordOldDisk()
 		}
 	}
 	n.evidence.Subscribe(checkDisk)

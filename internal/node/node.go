@@ -282,10 +282,10 @@ func (n *node) startServices() (err error) {
 		LossPath:     filepath.Join(n.dataDirectory, "lost-files"), TombstonePath: filepath.Join(n.dataDirectory, "deleted-files"), StoreID: n.raft.GetDiskState().StoreID,
 		GetPlacement: func() *placement.Files { return n.siteMap.GetMap().GetFilePlacement() }, RequestPlacement: n.siteMap.RequestMap,
 		GetStrayGroups: func(node ids.NodeID) []byte { return n.siteMap.GetMap().GetStrayGroups(node) }, RecordStrayGroups: n.siteMap.RecordStrayGroups,
-		StoreLossPath:    filepath.Join(n.dataDirectory, storeLossMarkerName),
-		HasUncopiedFiles: func() bool { return n.siteMap.GetMap().HasUncopiedFiles() },
-		GetEpoch:         func() uint64 { return n.siteMap.GetMap().GetEpoch() },
-		IsUp:             n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+		StoreLossPath:     filepath.Join(n.dataDirectory, storeLossMarkerName),
+		ListUncopiedNodes: func() []ids.NodeID { return n.siteMap.GetMap().ListUncopiedNodes() },
+		GetEpoch:          func() uint64 { return n.siteMap.GetMap().GetEpoch() },
+		IsUp:              n.liveness.IsUp, ReportFailure: n.liveness.ReportFailure, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
 		Health: n.health, Admission: n.admission, Pacing: process.Backlog, Throttle: throttle,
 	})
 	if err != nil {

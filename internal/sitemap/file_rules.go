@@ -59,9 +59,23 @@ func (r *MemberRecord) mayHaveOnlyCopies(evidence placement.FileEvidence) bool {
 	return !r.AreFilesGivenUp && (r.HasUncopiedFiles || len(r.StrayGroups) > 0 && (!evidence.IsSiteComplete || !evidence.IsPeerComplete))
 }
 
-// HasUncopiedFiles reports whether a failed member may have files that the site lacks, and that the operator has not given up.
-func (m *Map) HasUncopiedFiles() bool {
-	return slices.ContainsFunc(m.record.Members, func(member *MemberRecord) bool { return member.HasUncopiedFiles && !member.AreFilesGivenUp })
+// excludeAbsentStrayHolders returns nodes without those that are down with stray files which the operator has not given up.
+// Such files can be from a disk that no site has ever compared with, so no placement.FileEvidence covers them.
+func (input repairInput) excludeAbsentStrayHolders(nodes []ids.NodeID) []ids.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool {
+		member := input.current.findMember(node)
+		return len(member.GetStrayGroups()) > 0 && !member.GetAreFilesGivenUp() && !slices.Contains(input.upNodes, node)
+	})
+}
+
+// ListUncopiedNodes returns the members that may have files which the site lacks, and which the operator has not given up.
+func (m *Map) ListUncopiedNodes() (nodes []ids.NodeID) {
+	for _, member := range m.record.Members {
+		if member.HasUncopiedFiles && !member.AreFilesGivenUp {
+			nodes = append(nodes, ids.NodeID(member.Node))
+		}
+	}
+	return nodes
 }
 
 // fileMover computes the next version of the file placement.

@@ -374,3 +374,16 @@ func TestMoveToAFailedNodeIsUndone(t *testing.T) {
 	require.Equal(t, original, convertToMembers(group.Replicas))
 	require.Equal(t, []ids.NodeID{1, 2, 3, 4}, group.getNodes())
 }
+
+func TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation(t *testing.T) {
+	input := newCopiedMove(switchedGroup, 4)
+	require.True(t, tryEndingPhase(input))
+	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true}
+	input.removableNodes = input.expiredNodes
+	holder := input.current.findMember(4)
+	holder.IsDecommissioning, holder.StrayGroups = true, []byte{1}
+	for _, isGivenUp := range []bool{false, true} {
+		holder.AreFilesGivenUp = isGivenUp
+		require.Equal(t, isGivenUp, len(planRepair(*input).GetRemovedNodes()) > 0)
+	}
+}

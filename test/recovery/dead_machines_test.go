@@ -14,7 +14,6 @@ import (
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -80,7 +79,6 @@ func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
 }
 
 func TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles(t *testing.T) {
-	knownbug.ExpectFailure(t, "TF3")
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
 	f.storeFiles(12)
 	admin, err := nodeadmin.NewClient(f.File)

@@ -18,7 +18,6 @@ import (
 	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -174,7 +173,6 @@ func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.
 }
 
 func TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther(t *testing.T) {
-	knownbug.ExpectFailure(t, "TF1")
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 7, 1, 3*time.Second
 	})
