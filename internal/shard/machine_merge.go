@@ -53,7 +53,9 @@ func (m *machine) applyMerge(merge *Merge) {
 func (m *machine) mergeEnvelope(target *history, request *MergeRequest) {
 	switch commonVersion := target.countCommonSteps(getStepHashes(request.Steps)); request.Action {
 	case MergeAction_MERGE_ACTION_EXTEND:
-		if commonVersion == target.getVersion() {
+		// A create with the same key may have applied since the leader's check. The caller then repeats the request.
+		isDuplicate := m.isVersionActive(clusterversion.FinalRules) && request.IsCreateUnacknowledged && m.hasOtherID(target)
+		if commonVersion == target.getVersion() && !isDuplicate {
 			m.restoreSteps(target, request.Steps[commonVersion:], crosssite.RestoredBirthPosition)
 		}
 	case MergeAction_MERGE_ACTION_FORK:
