@@ -14,4 +14,15 @@
 
 **What failed.** The first version needed an unchecked disk. A node whose replicas are all quarantined marks its disk as checked at once, so it now remembers the verdict.
 
-**What remains.** If that mark precedes the comparison of the counters, or the node restarts again, the shard still needs `site recover`.
+## EE3, open: the disk is marked as checked before its counters are compared
+
+**Found by** a developer, a model, who checked what the fix of TA2 had left.
+
+**How it showed.** If the mark precedes the answers of the other site and the witness, the disk is never proven in that run. The shard answers 503 until `site recover`, which loses nothing but reports possible loss.
+
+**Cause.** The mark deletes the counters of the earlier runs, which the comparison needs.
+
+**Why it is open.** Delaying the mark also delays the renewal of the anchor's stamp, and leaves the node's verdict unknown for its other shards while both observers are down.
+Keeping the counters needs a second stored history. Either widens a rule that rebuilds a shard without an operator, and that rule has already [sealed envelopes twice](bug-restored-disk-mounted-late.md).
+
+**Test.** `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` is expected to fail.

@@ -11,7 +11,7 @@ import (
 
 // A node's anchor has the store id, run and counter of its last write at diskRecordIndex. Each shard's record has
 // the number of the last detachment in which the disk took entries, and the highest such number of a lost disk.
-// The stamp follows the last shard's record.
+// The stamp follows the last shard's record, and the record of diskAnchor.restoredRun follows the stamp.
 const diskRecordIndex = 0
 
 func getShardRecordIndex(shard ids.Shard) int { return diskRecordIndex + 1 + int(shard) }
@@ -26,6 +26,8 @@ type diskAnchor struct {
 	isDiskAbsent bool
 	// isPastUnknown is the result of Tracker.IsPastUnknown, and hasPreviousRun that of Tracker.FindPreviousRun.
 	isPastUnknown, hasPreviousRun bool
+	// restoredRun is the last run that started on a machine which may have been restored, or 0.
+	restoredRun uint64
 	// lostDetachNumbers is replaced and never changed, because announcements share it.
 	lostDetachNumbers map[uint32]uint64
 }
@@ -42,6 +44,11 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 	} else {
 		history.compareAnswer(&Answer{OtherDiskRun: last.Run})
 	}
+	restoredRunIndex := getShardRecordIndex(0) + shardCount + 1
+	if a.restoredRun = a.file.ReadRecord(restoredRunIndex)[0]; a.file.MayBeRestored() {
+		a.restoredRun = max(a.restoredRun, history.Run)
+		a.file.WriteRecord(restoredRunIndex, anchor.Record{a.restoredRun})
+	}
 	if isLost {
 		slog.Warn("the data directory lacks the last write that the anchor file records",
 			"store_id", history.StoreId, "counter", counter, "anchor_store_id", last.StoreId, "anchor_counter", last.Counter)
@@ -57,6 +64,15 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 			a.lostDetachNumbers[uint32(shard)] = record[1]
 		}
 	}
+}
+
+// MayBeOldCopy is IsOldCopy, and is also true if the machine may have been restored since this disk was last checked,
+// and no observer has the disk's final counter. Runs on other disks in between do not end that.
+func (t *Tracker) MayBeOldCopy() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	mayBeRestored := !t.history.isChecked() && t.history.getCheckedRun() < t.anchor.restoredRun
+	return t.history.IsOldCopy || mayBeRestored && !hasFinalCounters(t.history, t.links.iterateTestimonies)
 }
 
 // IsPastUnknown reports whether the node has started with neither a disk nor an anchor.

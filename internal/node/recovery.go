@@ -121,7 +121,7 @@ func (r diskRecovery) CopyToQuarantine(id multiraft.GroupID, reason string) erro
 
 // CopyAllToQuarantine skips the site map's group, because every node has the map in its cache.
 func (r diskRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error {
-	return r.directory.QuarantineReplicas(groups, reason, r.evidence.IsOldCopy())
+	return r.directory.QuarantineReplicas(groups, reason, r.evidence.MayBeOldCopy())
 }
 
 func (r diskRecovery) HasQuarantinedRecords() bool {

@@ -41,7 +41,7 @@ type Replica struct {
 	StoreID uint64 `json:"store_id,omitzero,string"`
 	// IsDamaged means that the replica may lack any of the writes that it has acknowledged.
 	IsDamaged bool `json:"is_damaged"`
-	// IsOldCopy means that a newer copy of the replica's disk has existed.
+	// IsOldCopy means that a newer copy of the replica's disk has existed, or may have existed before a restore of its machine.
 	IsOldCopy bool   `json:"is_old_copy,omitzero"`
 	Reason    string `json:"-"`
 	// ReloadCount rises when more of the source has become readable, which makes earlier reads obsolete.
