@@ -14,5 +14,18 @@ decommissions moved. The command also waits for a write quorum in every file gro
 **Tests.** `TestLastSiteRestoredFromBeforeTwoReplacementsAcceptsUploads`, `TestRecoveryGivesUpOnlyRemovedMembers` and `TestRecoveryWaitsForFileGroupsWithoutAWriteQuorum`. The tester's script passes, and its declaration returns at once.
 
 **Cost.** `site recover` lasts until the files are copied. If no group switches for 30 s it exits 1, while the site goes on.
+`serafin status` does not list removed nodes that the map still has, but `node list` and `site recover` name them.
 
-**Remains.** `serafin status` does not list removed nodes that the map still has; `node list` does. A declaration at a site whose file groups have no write quorum can still wait without output, for up to 10 minutes per round.
+## EE9: a declaration waited without output
+
+**Found by** a developer, a model, who checked what the fix of OT4 had left.
+
+**How it showed.** With one current member down as well, `declare-destroyed` printed nothing for 39 s, and then failed with the file that it could not store. The limit of 10 minutes per round was not reached.
+
+**Cause.** Each of 12 rounds waits up to 3 s for a write quorum, and the command printed only its result.
+
+**Fix.** It prints every 10 s what the declaration needs.
+
+**Test.** `TestDeclarationThatWaitsPrintsANotice` fails without the fix.
+
+**Cost.** None.

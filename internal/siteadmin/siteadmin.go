@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"serafin.example/store/client"
@@ -14,6 +15,9 @@ import (
 )
 
 const statusPollInterval = 250 * time.Millisecond
+
+// waitNoticeInterval is the longest time without output during a declaration.
+const waitNoticeInterval = 10 * time.Second
 
 // takeoverObstacleTimeout is how long a drain waits for the other site to become able to take over.
 const takeoverObstacleTimeout = 15 * time.Second
@@ -122,7 +126,10 @@ func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string
 	if acceptsOldDisks {
 		sendDeclaration = o.Client.DeclarePeerDestroyedOnOldDisks
 	}
+	stopNotices := o.startWaitNotices(ctx, fmt.Sprintf("Site %s has not finished the declaration. It checks the files that it may lack, which needs two running nodes "+
+		"in each of their groups. If this lasts, see `serafin status` and `serafin node list`.", survivingSite))
 	lostSteps, err := sendDeclaration(ctx, survivingSite)
+	stopNotices()
 	isPending := errors.Is(err, client.ErrDeclarationPending)
 	if err != nil && !isPending {
 		return fmt.Errorf("declare site %s destroyed at site %s: %w", destroyedSite, survivingSite, err)
@@ -136,6 +143,21 @@ func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string
 	}
 	fmt.Fprintf(o.Output, "Site %s has declared site %s destroyed. Lost steps reported: %d.\n", survivingSite, destroyedSite, len(lostSteps))
 	return nil
+}
+
+// startWaitNotices prints notice every waitNoticeInterval. Nothing is printed once stopNotices has returned.
+func (o Operator) startWaitNotices(ctx context.Context, notice string) (stopNotices func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var printer sync.WaitGroup
+	printer.Go(func() {
+		for ctxtime.Sleep(ctx, waitNoticeInterval) == nil {
+			fmt.Fprintln(o.Output, notice)
+		}
+	})
+	return func() {
+		cancel()
+		printer.Wait()
+	}
 }
 
 // AcceptLostFiles tells site to give up on the files that neither site has, and prints each.
