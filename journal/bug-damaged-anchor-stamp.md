@@ -11,4 +11,4 @@ The file's length would not do: a truncated file equals one of `fa3a08f`.
 
 **Tests.** `TestLoneSiteRestoredWithTruncatedAnchorsSealsNothingTwice`, and three cases of `TestStampDetectsARestore`.
 
-**Cost.** A damaged stamp counts as a power loss of that machine.
+**Cost.** A damaged stamp counts as a power loss of that machine. That is intended, and nothing of the bug remains.

@@ -15,4 +15,5 @@ With random pauses of the nodes, 25 restarts of a site of 48 shards made 15 such
 **Cost.** None.
 
 **What remains.** In 3 of the 15 copies the last entry was a command, and up to 2 more had one before it. A command may have been committed on disks that have forgotten it, so that copy is still made.
-Its merge changes nothing, but with the other site's disks lost too, the needless fork of U4 can follow.
+That copy is intended, and its merge changes nothing. Its two consequences are counted as bugs of their own: the hold of [HT3](bug-uncommitted-tail-is-merged.md) and,
+with the other site's disks lost too, the needless fork of [U4](bug-needless-fork.md).

@@ -10,7 +10,15 @@
 
 **Test.** `TestRebuiltSiteReissuesNoInvitedName`.
 
-**Cost.** None.
+**Cost.** The first machine joins only after `node add` is repeated for it.
 
-**Remains.** The first machine joins only after `node add` is repeated for it. If the operator directory is an old copy too, nothing knows the name. A joining node's addresses are not compared
-with its invitation, because the topology file may override them.
+## EE8, open: the operator directory is an old copy too
+
+**Found by** a developer, a model, who checked what the fix of OT5 had left.
+
+Nothing then knows the name, so two machines get certificates for it. What happens if both start was not run.
+
+**Why it is open.** Every record of the invitation is gone. Names are consecutive numbers, and random ones would only make a collision rare. A joining node's addresses cannot be compared
+with its invitation, because the topology file may override them. Binding an invitation to its certificate needs a new field in the site map and a new rule of admission, and was not tried.
+
+**Test.** `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` is expected to fail.

@@ -18,6 +18,18 @@ On a throwaway build in which every pending `Takeover` allows the grant, 2,000 s
 **Tests.** `TestKeptCreateIsServedWhileTakeoverIsBehindBacklog` fails without the fix. `TestPartialGrantExcludesAnEnvelopeWithASkippedStep` checks its limits.
 In the tester's script all 40 reads succeeded while 2,531 records were owed.
 
-**Cost.** One more commit per shard. The wait remains while either group is recovering, after a doubtful `Takeover`, and for an envelope that was born no later than one with a step which the `Takeover` voids.
+**Cost.** One more commit per shard.
 
 **What failed.** Using the watermark alone makes such a step final. The mutation `partial-grant-of-skipped-step` shows it.
+
+## EE4, open: the cases without a partial grant
+
+**Found by** a developer, a model, who checked what the fix of HT4 had left.
+
+A kept create still answers 503 at both sites until its shard has caught up, if it was born no later than an envelope with a step which the `Takeover` voids.
+So it does while either group is recovering, and after a doubtful `Takeover`. Nothing is lost, and no answer is wrong.
+
+**Why it is open.** The grant is one position, and everything above it is private. Excluding single envelopes needs a replicated set in the rules of finality, and lowering the position is the unsafe mutation above.
+In the other two cases the site does not know which steps the other may have shown, so 503 is the only safe answer.
+
+**Test.** `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` is expected to fail.

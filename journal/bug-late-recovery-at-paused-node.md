@@ -13,4 +13,6 @@ authority had ended, the site gave up its disks, and envelopes were sealed twice
 
 **Cost.** One more round trip inside the site for each such call.
 
-**What remains.** A command that has begun at a node which is then paused itself can continue when that node resumes. `accept-lost-files` has no such deadline, but names the files that the operator has accepted.
+**What the deadline does not cover.** A command that has begun at a node which is then paused itself can continue when that node resumes. Its sender had no answer, so its outcome was unknown, and no promise is broken.
+A declaration waits longest before its first effect, while it asks the other site and the witness. In four runs with a pause of 9 s there, it was refused with 503. Its later rounds are refused by each shard whose peer answers.
+A request for recovery waits for nothing between the check of its deadline and its calls. `accept-lost-files` has no such deadline, but names the files that the operator has accepted.

@@ -29,5 +29,12 @@ Without keeping the connections, one configuration was free of verdicts in ten s
 **Cost.** On such a link most writes now get 503 or 429 instead of `single_site`: 78% to 95% in these runs. If the routes to most nodes of a site fail while the others answer late, the verdict takes up to 20 s instead of about 2 s.
 A reply is late if it takes 150 ms more than the shortest round trip, whose estimate rises by only 50 ms per minute.
 
-**Left.** At 0.5 Mbit/s with an MTU of 9,000, which is seven full packets per second, both sites still had a verdict within 15 s. With an earlier version, nodes received no frame at all there for up to 15 s.
 An [MTU precheck](bug-link-drops-large-packets.md) failed in two of the seven runs, without a vote.
+
+## EE5, not fixable: a link that delivers nothing for seconds
+
+At 0.5 Mbit/s with an MTU of 9,000, which is seven full packets per second, both sites still had a verdict within 15 s, and so gave `single_site` answers because of overload.
+With an earlier version, nodes received no frame at all there for up to 15 s. A node that receives nothing cannot tell that from a cut, after which the site must accept new envelopes within 3 s.
+A longer timeout would break that promise instead.
+
+**Test.** `TestLinkThatDropsMostPacketsGivesNoVerdict`, with a loss of 60%, is expected to fail.

@@ -12,4 +12,4 @@
 
 **Test.** Four new cases of `TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode`. The tester's script failed twice without the fix, and passed twice with it.
 
-**Cost.** Three changed nodes at the other site during the fetch, even three new ones, still make the operator decide.
+**Cost.** Three changed nodes at the other site during the fetch, even three new ones, still make the operator decide. That is intended and no remaining bug: they could be all holders of a file, and the wait deletes nothing.

@@ -17,4 +17,4 @@ the records, no compaction starts for 30 s after the start and after each checkp
 **Test.** `TestQuarantineNeedsNoSpaceForASecondCopy`, with one case for each.
 
 **Cost.** The space of a returned disk's records is freed only when its last shard is merged. Compactions can still copy linked tables if one is already running,
-if retirements are over 30 s apart, and after 100 uncompacted flushes, which override the pause. That last case was not run. No compaction checks the free space.
+if retirements are over 30 s apart, and after 100 uncompacted flushes, which override the pause. That last case was not run. These are costs only: since [DL1](bug-compaction-fills-the-disk.md), a compaction fails before it fills the disk.

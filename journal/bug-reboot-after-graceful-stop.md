@@ -30,7 +30,8 @@
 
 **Fix.** A group ships no record until its trust is committed, so the evidence also outlasts a change of leader and a second reboot. The recovery model has the same rule.
 The exception is a mirror that has stopped at an undecided create, because the peer decides only after it has ingested this log. That needs an unconfirmed `Takeover` of this site,
-or one key created at both sites and a peer that has not detached since. The second case can still need `site recover`.
+or one key created at both sites and a peer that has not detached since. On paper the second case can still need `site recover`, which loses nothing. That is EE6, and was not reproduced:
+in two runs one key was pending at both sites behind held files, site b was killed or paused, and site a lost the witness and then its power. No shard stayed in doubt.
 
 **Rejected on paper.** Excusing a `Detach` at the restart position too: a snapshot from just before the peer's grant looks the same.
 

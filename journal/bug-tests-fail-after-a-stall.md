@@ -23,7 +23,7 @@ then the other unit tests four at a time, and then the process tests. That makes
 | Tests that kill a site right after the start | Only scenarios waited until the witness can grant | No | Every test cluster waits |
 | Tests of the status page | Chromium had 20 s to start | No | It has the common timeout |
 
-**Not fixed.**
+**Limits of the tests.** None of these is a wrong answer or a loss. The first three are limits of a test, and the last is the documented [verdict on a stalled site](../docs/guarantees.md#known-limits).
 
 - Many tests of `blob`, and a few of `sitemap`, `transfer`, `transport` and `client`, require that one call succeeds. A stall beyond the product's timeout
   of 1 to 4 s correctly fails that call. A repeat would weaken them, and a fake clock needs a transport without sockets.

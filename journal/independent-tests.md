@@ -70,6 +70,6 @@ Six of the seven assume behavior that a fix has changed. In the seventh, some sh
 - `shard_in_doubt` stayed after a declared rebuild without one node. The marker of a lost file store may block the automatic fence.
 - A pause inside a round of the clocks may backdate steps.
 - The decommission of the cleanup's leader may drop postponed candidates. Key rotation across restores and a full witness disk are untested.
-- A declaration at a site without a write quorum for files can wait without a message.
-- A shard with one wiped and one quarantined replica needs `site recover`, but the status has neither `disks_missing` nor `shard_in_doubt`.
+- A declaration at a site without a write quorum for files could wait without a message: [EE9](bug-restored-site-awaits-removed-nodes.md).
+- A shard with one wiped and one quarantined replica needs `site recover`, and the status can have neither `disks_missing` nor `shard_in_doubt` for its site. That is no bug: in six variants it had `no_leader`, whose action names the command, and `node_not_admitted` or `disks_missing`. The runbook lists all three under "Missing disks".
 - An upload can get its 503 only [after 5.8 s](file-leads.md) at a site that has restarted while the file channel is held.

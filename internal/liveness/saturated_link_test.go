@@ -1,0 +1,13 @@
+package liveness
+
+import (
+	"testing"
+
+	"serafin.example/store/test/knownbug"
+)
+
+// At this rate TCP's backoff silences all connections of a node at once, for seconds.
+func TestLinkThatDropsMostPacketsGivesNoVerdict(t *testing.T) {
+	knownbug.ExpectFailure(t, "EE5")
+	requireNoVerdictOnOverloadedLink(t, 0.6)
+}
