@@ -57,6 +57,14 @@ func (s *State) VoidsPeerCreates() bool {
 	return s.IsSkipping && s.IsDetached && s.TakeoverPosition > s.DetachPosition && !s.MergesSkippedSteps()
 }
 
+// WillVoidCreate reports whether this site has abandoned create, and will void it when it ingests the Takeover that
+// peer reports. peer may be nil. The create cannot become final before that, unless the peer's group is replaced.
+func (s *State) WillVoidCreate(create StepLocation, peer *Confirmation) bool {
+	isAbandoned := s.IsDetached && s.HasAbandonedCreates && !s.HasSoloGrant && !s.IsRecovering() &&
+		create.Site == s.getSelf() && !create.IsBacklog && s.isWithdrawable(create.Position) && create.Position > s.ConfirmedPosition
+	return isAbandoned && peer.GetVoidsCreates() && !s.IsObsolete(peer) && peer.TakeoverPosition > s.MirrorPosition && create.Position > peer.MirrorPosition
+}
+
 // GetFailoverPosition returns the position of this site's latest Detach or Takeover. A decision that a
 // create key is free holds only while it is unchanged.
 func (s *State) GetFailoverPosition() uint64 { return max(s.DetachPosition, s.TakeoverPosition) }

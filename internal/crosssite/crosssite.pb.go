@@ -1161,6 +1161,8 @@ type Confirmation struct {
 	HasPrecedence bool `protobuf:"varint,131,opt,name=has_precedence,json=hasPrecedence,proto3" json:"has_precedence,omitempty"`
 	// State.peer_watermark, if a Takeover without doubt has set it under the open Detach. Absent before cluster version 3.
 	PeerWatermark *uint64 `protobuf:"varint,210,opt,name=peer_watermark,json=peerWatermark,proto3,oneof" json:"peer_watermark,omitempty"`
+	// The result of State.VoidsPeerCreates. False before cluster version 4.
+	VoidsCreates  bool `protobuf:"varint,340,opt,name=voids_creates,json=voidsCreates,proto3" json:"voids_creates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1258,13 @@ func (x *Confirmation) GetPeerWatermark() uint64 {
 		return *x.PeerWatermark
 	}
 	return 0
+}
+
+func (x *Confirmation) GetVoidsCreates() bool {
+	if x != nil {
+		return x.VoidsCreates
+	}
+	return false
 }
 
 var File_internal_crosssite_crosssite_proto protoreflect.FileDescriptor
@@ -1364,7 +1373,7 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x14is_takeover_doubtful\x18> \x01(\bR\x12isTakeoverDoubtful\x12\x14\n" +
 	"\x05nodes\x18n \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"has_defect\x18( \x01(\bR\thasDefect\"\x9a\x03\n" +
+	"has_defect\x18( \x01(\bR\thasDefect\"\xc0\x03\n" +
 	"\fConfirmation\x12'\n" +
 	"\x0fmirror_position\x18\x01 \x01(\x04R\x0emirrorPosition\x12+\n" +
 	"\x11takeover_position\x18\x02 \x01(\x04R\x10takeoverPosition\x12!\n" +
@@ -1374,7 +1383,8 @@ const file_internal_crosssite_crosssite_proto_rawDesc = "" +
 	"\x10discard_position\x18f \x01(\x04R\x0fdiscardPosition\x12(\n" +
 	"\x0fdetach_position\x18\x82\x01 \x01(\x04R\x0edetachPosition\x12&\n" +
 	"\x0ehas_precedence\x18\x83\x01 \x01(\bR\rhasPrecedence\x12+\n" +
-	"\x0epeer_watermark\x18\xd2\x01 \x01(\x04H\x00R\rpeerWatermark\x88\x01\x01B\x11\n" +
+	"\x0epeer_watermark\x18\xd2\x01 \x01(\x04H\x00R\rpeerWatermark\x88\x01\x01\x12$\n" +
+	"\rvoids_creates\x18\xd4\x02 \x01(\bR\fvoidsCreatesB\x11\n" +
 	"\x0f_peer_watermark*\xb0\x01\n" +
 	"\n" +
 	"MarkerKind\x12\x1b\n" +

@@ -837,6 +837,18 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VoidsCreates {
+		i--
+		if m.VoidsCreates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PeerWatermark != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PeerWatermark))
 		i--
@@ -1257,6 +1269,9 @@ func (m *Confirmation) SizeVT() (n int) {
 	}
 	if m.PeerWatermark != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PeerWatermark))
+	}
+	if m.VoidsCreates {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3548,6 +3563,26 @@ func (m *Confirmation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PeerWatermark = &v
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidsCreates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VoidsCreates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5864,6 +5899,26 @@ func (m *Confirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PeerWatermark = &v
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidsCreates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VoidsCreates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,7 +98,7 @@ func (s *State) CanUseLease(detachNumber uint64) bool { return s.Closed == detac
 func (s *State) NewConfirmation() *Confirmation {
 	return &Confirmation{
 		MirrorPosition: s.MirrorPosition, TakeoverPosition: s.TakeoverPosition, LogPosition: s.LogPosition,
-		DetachPosition: s.DetachPosition, HasPrecedence: s.canClaimPrecedence(), PeerWatermark: s.getTakeoverWatermark(),
+		DetachPosition: s.DetachPosition, HasPrecedence: s.canClaimPrecedence(), PeerWatermark: s.getTakeoverWatermark(), VoidsCreates: s.VoidsPeerCreates(),
 		KeptPosition: s.KeptPosition, WithdrawnPositions: slices.Clone(s.WithdrawnPositions), DiscardPosition: s.DiscardPosition,
 	}
 }

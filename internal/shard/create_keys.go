@@ -14,6 +14,8 @@ type keyEvidence struct {
 	// isKeyFreeAtPeer is the answer to a lookup that was sent at the failover position lookupPosition.
 	isKeyFreeAtPeer bool
 	lookupPosition  uint64
+	// isDenialDeferred means that a lookup has preceded the denial of a key in doubt.
+	isDenialDeferred bool
 
 	// These are the fields of the operation's next Append.
 	isDenial, overridesDenial bool
@@ -51,8 +53,12 @@ func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 func (e *operationEvaluator) resolveKeyInDoubt(o *operation, isDenied bool) bool {
 	isPeerAbsent, canDeny := e.peer.isAbsent || e.peer.isOutOfService(), e.machine.isVersionActive(clusterversion.Recovery)
 	switch {
-	case !isDenied && isPeerAbsent && e.protocol.VoidsPeerCreates():
+	case !isDenied && !o.isDenialDeferred && isPeerAbsent && e.protocol.VoidsPeerCreates():
 		return true
+	case !isDenied && !o.isDenialDeferred && e.mayPeerHoldAbandonedCreates() && !e.protocol.WinsTieBreak():
+		// After a denial only the peer could create the key, and an abandoned create would prevent that.
+		o.isDenialDeferred = true
+		e.forwarder.lookUpKey(o)
 	case !isDenied && canDeny:
 		// The doubt then also stops a repeat that does not know of it.
 		e.queueDenial(o)
@@ -67,6 +73,37 @@ func (e *operationEvaluator) resolveKeyInDoubt(o *operation, isDenied bool) bool
 		e.forwarder.forwardOperation(o)
 	}
 	return false
+}
+
+// mayPeerHoldAbandonedCreates reports whether the peer has not kept its creates, and lacks the Takeover that voids them.
+func (e *operationEvaluator) mayPeerHoldAbandonedCreates() bool {
+	peer := e.peer.report.GetConfirmation()
+	return e.machine.isVersionActive(clusterversion.FinalRules) && e.protocol.VoidsPeerCreates() &&
+		peer.GetKeptPosition() <= e.protocol.MirrorPosition && peer.GetMirrorPosition() < e.protocol.TakeoverPosition
+}
+
+// bypassAbandonedCreate takes a repeat of a request that has a step in found. If that is a create which the peer's
+// Takeover will void, it leaves the key to the peer and returns true. The operation is then suspended or finished.
+func (e *operationEvaluator) bypassAbandonedCreate(o *operation, found *history) bool {
+	peer := e.peer.report.GetConfirmation()
+	if o.isForwarded {
+		peer = o.callerConfirmation
+	}
+	if !isCreate(o.Request) || !e.protocol.WillVoidCreate(found.steps[0].location, peer) || found.getVersion() != 1 ||
+		len(e.machine.histories.listCreated(o.key.GetCreateKey())) != 1 {
+		return false
+	}
+	isLookup := o.Kind == OperationKind_OPERATION_KIND_FIND_CREATE
+	switch {
+	case o.isForwarded && isLookup:
+		e.answerLookup(o)
+	case o.isForwarded || o.hasBeenProposed || o.isKeyFreeAtPeer || !e.failover.isTakeoverBehindBacklog():
+		return false
+	default:
+		o.isCreateForPeer = !isLookup
+		e.forwarder.forwardOperation(o)
+	}
+	return true
 }
 
 // answerLookup tells the caller that this site does not know the key.

@@ -63,6 +63,7 @@ func (m *machine) newConfirmation() *crosssite.Confirmation {
 	if !m.isVersionActive(clusterversion.RevisedRules) {
 		confirmation.DetachPosition, confirmation.HasPrecedence, confirmation.PeerWatermark = 0, false, nil
 	}
+	confirmation.VoidsCreates = confirmation.VoidsCreates && m.isVersionActive(clusterversion.FinalRules)
 	return confirmation
 }
 

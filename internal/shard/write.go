@@ -31,7 +31,9 @@ func (e *operationEvaluator) evaluateWrite(o *operation) {
 	}
 	switch decision.verdict {
 	case verdictRepeat:
-		e.answerFromStep(o, decision.history, decision.repeatedVersion)
+		if !e.bypassAbandonedCreate(o, decision.history) {
+			e.answerFromStep(o, decision.history, decision.repeatedVersion)
+		}
 	case verdictReject:
 		e.rejectOperation(o, decision.history, decision.rejection)
 	case verdictPurged:

@@ -33,6 +33,8 @@ type createRecord struct {
 	followsTakeover bool
 	// isAppendedAlone is set if a site appended a create while its peer seemed absent.
 	isAppendedAlone bool
+	// replacesAbandonedCreate is set if a site that reached its peer appended a create while the peer held an abandoned one.
+	replacesAbandonedCreate bool
 }
 
 func (o *oracle) getCreateRecord(key ids.EnvelopeKey) *createRecord {
@@ -50,6 +52,14 @@ func (v *view) findDuplicate(key ids.EnvelopeKey) (ids.EnvelopeKey, bool) {
 		}
 	}
 	return key, false
+}
+
+// hasAbandonedDuplicate reports whether the result of findDuplicate is a create that the site's open Detach has not kept.
+func (v *view) hasAbandonedDuplicate(key ids.EnvelopeKey) bool {
+	otherKey, _ := v.findDuplicate(key)
+	protocol, steps := v.header.GetProtocol(), v.readEnvelope(otherKey).steps
+	return otherKey != key && len(steps) > 0 && protocol.GetIsDetached() && protocol.HasAbandonedCreates &&
+		steps[0].Position > protocol.ConfirmedPosition && steps[0].Position < protocol.DetachPosition
 }
 
 // recordCreate takes an envelope whose create the site has just appended.
@@ -73,6 +83,10 @@ func (o *oracle) recordCreate(origin *site, key ids.EnvelopeKey) {
 		default:
 			o.failCheck("exactly once", "site %s creates %v although its peer answers and has shown %v", origin.id, keyDescription(key), keyDescription(otherKey))
 		}
+	}
+	if leader != nil && !leader.mayTreatPeerAsAbsent() && origin.getView().header.Protocol.VoidsPeerCreates() && origin.getPeer().getView().hasAbandonedDuplicate(key) {
+		record.replacesAbandonedCreate = true
+		o.coverage["abandoned create replaced"]++
 	}
 	record.isAppendedAlone = record.isAppendedAlone || leader == nil || leader.mayTreatPeerAsAbsent()
 	if protocol := origin.getView().header.Protocol; (protocol.IsDetached || protocol.PeerWatermark != 0) &&
@@ -114,6 +128,8 @@ func (o *oracle) findObjectionToDuplicate(record *createRecord) string {
 	switch {
 	case o.lastLossTime >= record.firstAppendTime:
 		return ""
+	case record.replacesAbandonedCreate:
+		return "the first origin had abandoned its create, and answered"
 	case record.mustBeWithdrawn != nil && record.mustBeWithdrawn():
 		return "the second origin has neither detached nor restarted"
 	case o.lastDetachedTime < record.firstAppendTime:

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 
 	"serafin.example/store/internal/crosssite"
@@ -53,6 +54,9 @@ var actionDescriptions = [actionKindCount]string{
 // grantFromPeer is the argument of actionGetGrant for a grant without the witness.
 const grantFromPeer = 1
 
+// detachAbandoningCreates is the argument of actionDetach for a Detach that keeps no create.
+const detachAbandoningCreates = 1
+
 // actionFrequencies holds the kinds whose frequency is below 1.
 var actionFrequencies = map[actionKind]float64{
 	actionTransferOwn: 0.1, actionBackUp: 0.3, actionInjectFault: 0.05, actionRequestRecovery: 0.1, actionReturnDisk: 0.2, actionHeal: 0.03, actionCompare: 0.4,
@@ -77,10 +81,13 @@ type model struct {
 	hasAnchors bool
 	// damagesQuarantinedDisks applies to the faults that quarantine the current disk.
 	damagesQuarantinedDisks, damageDestroysTerms bool
+	// abandonsCreates allows detachAbandoningCreates.
+	abandonsCreates bool
 }
 
 func (m model) NewInitialState() *world {
 	w := &world{mutation: m.mutation, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
+	w.abandonsCreates = m.abandonsCreates
 	first := &crosssite.State{}
 	for id, protocol := range []*crosssite.State{first, first.ReplacePeer(&crosssite.Sources{})} {
 		w.sites[id] = site{id: ids.Site(id), group: &group{protocol: protocol, initialHash: w.newInitialHash()}}
@@ -154,6 +161,7 @@ func (w *world) listLocalActions(s *site, addIf addFunc) {
 		addIf(w.remaining.steps > 0 && w.canAppendStep(s, index), actionStep, index)
 	}
 	addIf(w.remaining.detaches > 0 && !p.IsDetached, actionDetach, 0)
+	addIf(w.remaining.detaches > 0 && !p.IsDetached && w.abandonsCreates, actionDetach, detachAbandoningCreates)
 	addIf(w.canGetGrant(s) && !p.HasWitnessGrant(), actionGetGrant, 0)
 	addIf(w.remaining.takeovers > 0 && w.canTakeOver(s) && (!p.IsSkipping || p.TakeoverPosition < p.DetachPosition), actionTakeOver, 0)
 }
@@ -207,6 +215,7 @@ func (w *world) applyAction(a action) {
 	}
 	w.updateAnchors()
 	w.observeClients()
+	w.violation = cmp.Or(w.violation, w.checkReleasedCreates())
 }
 
 func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
@@ -219,7 +228,9 @@ func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
 		w.appendStep(s, int(a.argument))
 	case actionDetach:
 		w.remaining.detaches--
-		w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_DETACH)
+		if w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_DETACH); a.argument == detachAbandoningCreates {
+			s.protocol.AbandonCreates()
+		}
 	case actionTakeOver:
 		w.remaining.takeovers--
 		w.commitGrant(s, true)

@@ -63,6 +63,7 @@ func (w *world) injectFault(s *site, injected fault) {
 		s.group = nil
 	}
 	if injected != faultPowerLoss {
+		w.releasedCreates = 0
 		w.forgetDestroyedSteps()
 	}
 }

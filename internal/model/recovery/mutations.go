@@ -93,6 +93,10 @@ const (
 	doubtEndsWithComparison mutation = "doubt-ends-with-comparison"
 	doubtExemptsNoEnvelope  mutation = "doubt-exempts-no-envelope"
 	voidedStepIsNotRetained mutation = "voided-step-is-not-retained"
+
+	keptCreateIsReleased           mutation = "kept-create-is-released"
+	mirroredCreateIsReleased       mutation = "mirrored-create-is-released"
+	doubtfulTakeoverReleasesCreate mutation = "doubtful-takeover-releases-create"
 )
 
 // mutations must each violate an invariant.

@@ -23,6 +23,7 @@ var scenarios = []struct {
 	{"2 faults", model{budget: newBudget(2, 0)}, mutations},
 	{"3 faults", model{budget: newBudget(3, 0)}, nil},
 	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
+	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
 	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
 	{"destroyed terms", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true, damageDestroysTerms: true}, []mutation{destroyedTermIsTrusted}},

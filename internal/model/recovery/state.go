@@ -216,6 +216,7 @@ type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sour
 type world struct {
 	mutation                                                 mutation
 	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
+	abandonsCreates                                          bool
 	sites                                                    [2]site
 	// These are the witness's numbers.
 	granted, takeover, barredBy, unboundedTakeover [2]uint64
@@ -235,6 +236,8 @@ type world struct {
 	everShown, publicSteps, voidedCreates stepSet
 	// revivedSteps were merged, or made final by a declaration, before any client saw them.
 	revivedSteps stepSet
+	// releasedCreates holds the abandoned creates whose keys a lookup may have reported as free since the last loss of disks or of a group.
+	releasedCreates stepSet
 	// majorFaultCount counts the events that destroy or hide evidence. A fault of a single disk is none.
 	majorFaultCount int
 	// isRollbackUnnoticed means that `serafin site recover` may have confirmed old disks.
