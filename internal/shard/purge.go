@@ -111,10 +111,13 @@ func (e *operationEvaluator) evaluatePurge(o *operation) {
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the purge", e.machine.getPeerSite()))
 	case e.protocol.GetHome(target.getBirth()) != e.machine.options.Site:
 		e.forwarder.forwardOperation(o)
-	case e.machine.canAppendPurge(target):
-		e.queueAppend(o)
-	default:
+	case !e.machine.canAppendPurge(target):
 		e.operations.parkOperation(o)
+	case o.probeResult == nil:
+		// An unconfirmed purge blocks its envelope, so none is appended in an outage that this site has yet to detect.
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
+	default:
+		e.queueAppend(o)
 	}
 }
 

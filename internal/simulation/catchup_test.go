@@ -154,11 +154,24 @@ func TestFileThatCannotCrossDelaysOnlyItsEnvelope(t *testing.T) {
 }
 
 func TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge(t *testing.T) {
-	knownbug.ExpectFailure(t, "K34")
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		w.requireReceipt(t, w.home, w.workload.newWrite(w.key, &envelope.Request{Type: envelope.StepType_STEP_TYPE_VOID}, 0, false))
 		w.away.stopSite()
 		w.awaitResult(w.workload.sendOperation(w.home, shard.OperationKind_OPERATION_KIND_PURGE, w.key))
+		result := w.awaitResult(w.workload.sendOperation(w.home, shard.OperationKind_OPERATION_KIND_READ, w.key))
+		require.NotEqualValues(t, problem.Unavailable, result.Problem.GetCode(), "the result is %v", result)
+	})
+}
+
+func TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge(t *testing.T) {
+	knownbug.ExpectFailure(t, "K34")
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		w.requireReceipt(t, w.home, w.workload.newWrite(w.key, &envelope.Request{Type: envelope.StepType_STEP_TYPE_VOID}, 0, false))
+		w.home.dropsCall = func(call *shard.Call) bool { return call.Shipment != nil }
+		purge := w.workload.sendOperation(w.home, shard.OperationKind_OPERATION_KIND_PURGE, w.key)
+		w.waitUntil("purge", recoveryTimeout, func() string { return describeIf(!w.home.getView().envelopes[w.key].hasPurge, "home has no purge") })
+		w.away.stopSite()
+		w.awaitResult(purge)
 		result := w.awaitResult(w.workload.sendOperation(w.home, shard.OperationKind_OPERATION_KIND_READ, w.key))
 		require.NotEqualValues(t, problem.Unavailable, result.Problem.GetCode(), "the result is %v", result)
 	})

@@ -87,7 +87,8 @@ func (l *workload) voidOrPurgeEnvelope(target *site, key ids.EnvelopeKey) {
 		return
 	}
 	if peer := target.getPeer(); !stored.hasPurge && key.GetOrigin() == target.id && !peer.isPeerGone && l.drawBool(0.3) {
-		l.injectFault(newWrongTakeover(), peer)
+		// The fault must follow the probe that precedes the append of a purge.
+		l.schedule(l.drawDuration(linkDelay, 2*linkDelay), func() { l.injectFault(newWrongTakeover(), peer) })
 	}
 	l.sendOperation(target, shard.OperationKind_OPERATION_KIND_PURGE, key)
 }
