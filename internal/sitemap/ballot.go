@@ -108,7 +108,7 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		}
 		newest = proto.CloneOf(newest)
 		newest.adoptRoster(*m.getRoster())
-		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot, time.Now())
+		record = newRecoveredMap(newest, promises.getStoreIDs(), ballot, time.Now(), m.getRoster().Removed...)
 		record.MembersVersion = max(record.MembersVersion, promises.getHighestMembersVersion()+1)
 		m.logger.Warn("re-creating the site map's group from the newest cached map", "ballot", ballot, "source_node", holder, "map_version", newest.Version)
 	}

@@ -72,11 +72,13 @@ func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
 }
 
 // newRecoveredMap returns a copy of newest with the given stores and a new Raft group for the site map.
-func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot uint32, now time.Time) *MapRecord {
+// It continues only the decommissions of removedNodes.
+func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot uint32, now time.Time, removedNodes ...ids.NodeID) *MapRecord {
 	record := newest.newSuccessor()
 	record.Version = uint64(ballot) << ballotShift
 	record.skipLostNumbers(now)
 	record.revokeLossConfirmations()
+	record.cancelUnfinishedDecommissions(removedNodes)
 	record.replaceStores(storeIDs)
 	record.MapGroup = record.MapGroup.newGeneration(record.Version)
 	return record

@@ -129,7 +129,7 @@ func (r *MapRecord) revokeLossConfirmations() {
 	}
 }
 
-// cancelUnfinishedDecommissions is for a map from an old disk. Only the decommissions of removedNodes are known not to have been canceled.
+// cancelUnfinishedDecommissions is for a map from an old disk or a ballot. Only the decommissions of removedNodes are known not to have been canceled.
 func (r *MapRecord) cancelUnfinishedDecommissions(removedNodes []ids.NodeID) {
 	for _, member := range r.Members {
 		member.IsDecommissioning = slices.Contains(removedNodes, ids.NodeID(member.Node))

@@ -41,7 +41,7 @@ func TestRecoveryWaitsForFileGroupsWithoutAWriteQuorum(t *testing.T) {
 func TestMapThatMayBeAnOldCopyGivesUpNoFiles(t *testing.T) {
 	record := newCopiedMove(switchedGroup, 4).current
 	record.findMember(4).IsDecommissioning, record.findMember(4).AreFilesGivenUp = true, true
-	for _, successor := range []*MapRecord{newMapAfterRestart(record, 1, time.Now()), newRecoveredMap(record, nil, 2, time.Now())} {
+	for _, successor := range []*MapRecord{newMapAfterRestart(record, 1, time.Now()), newRecoveredMap(record, nil, 2, time.Now(), 4)} {
 		require.True(t, successor.findMember(4).IsDecommissioning)
 		require.False(t, successor.findMember(4).AreFilesGivenUp)
 	}
@@ -49,8 +49,15 @@ func TestMapThatMayBeAnOldCopyGivesUpNoFiles(t *testing.T) {
 
 // The decommission was canceled in a map that only the lost voters held.
 func TestBallotOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
-	knownbug.ExpectFailure(t, "DM2")
 	oldCopy := newCopiedMove(switchedGroup, 4).current
 	oldCopy.findMember(4).IsDecommissioning = true
 	require.False(t, newRecoveredMap(oldCopy, nil, 2, time.Now()).findMember(4).IsDecommissioning)
+}
+
+// No disk is known to be old after a restore of whole machines, so the first map is that of a power loss.
+func TestColdStartOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
+	knownbug.ExpectFailure(t, "DM2")
+	oldCopy := newCopiedMove(switchedGroup, 4).current
+	oldCopy.findMember(4).IsDecommissioning = true
+	require.False(t, newMapAfterRestart(oldCopy, 1, time.Now()).findMember(4).IsDecommissioning)
 }
