@@ -40,15 +40,12 @@ and the intact nodes of site a were removed without a confirmation. A site that 
 - A node that is down with recorded stray files needs a confirmation, since no site may ever have compared with its disk.
 
 **Rejected on paper.** A record of given-up nodes in the site map does not cover a restore, which also restores the map. Counting every restarted node as a loss
-would stop the automatic replacement of one dead machine after a power loss at both sites.
+would stop the automatic replacement of one dead machine after a power loss at both sites. Without that, [EA1](bug-store-loss-without-a-sign.md) remains.
 
 **Tests.** `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles`, `TestPeerSiteReplacesAbsentNodesOnlyIfItKeptItsFilesSinceTheyFailed`,
 `TestOneAbsentNodeIsNotReplacedIfASecondMayHaveLostCopies`, `TestComparisonCountsANodeWithUncopiedFilesUntilItReturns` and `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation`.
 
-**Cost.** If two nodes are down and two of the other site restart at once, the operator must decide although no file may be missing. So must one who upgrades to version 4 with two nodes down.
+**Cost.** If two nodes are down and two of the other site restart at once, the operator must decide although no file may be missing.
 A site without the proof repeats its comparison every second. A node's report has twice the certificates.
 
-**Not covered** (from the code, not reproduced).
-
-- One node is down, a second of its site has lost files without any sign, and the other site has lost them too. There is no sign if `files/` vanishes and the `bootstrap` file is installed again,
-  or if no other process knows that a restored disk is old.
+Below cluster version 4 the rules of the first fix apply. A dead member holds that version back, so TF1 can still hit a cluster that removes dead nodes in order to finish its upgrade.

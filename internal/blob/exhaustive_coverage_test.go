@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/test/knownbug"
 )
 
 // waitForPeerEvidence waits until site b has all certificates, gives evidence to site a if isExpected, and has no uncovered group if isInSync.
@@ -117,4 +118,19 @@ func TestComparisonCountsANodeWithUncopiedFilesUntilItReturns(t *testing.T) {
 		require.Equal(t, isDown, reply.Differences[0].getSourceGap() == gapAbsentQuorum)
 		require.Equal(t, isDown, reply.Differences[0].Buckets == 0)
 	}
+}
+
+// A wiped node of a testCluster has no marker, like one whose bootstrap file was installed again.
+func TestComparisonCountsANodeThatLostItsStoreWithoutAMarker(t *testing.T) {
+	knownbug.ExpectFailure(t, "EA1")
+	c := newTestCluster(t, 3)
+	members := c.siteNodes[ids.SiteA]
+	c.killNode(members[0])
+	c.wipeNode(members[1])
+	c.waitUntil(func(t *assert.CollectT) {
+		require.True(t, c.nodes[members[1]].packs.ArePacksChecked() && c.nodes[members[2]].packs.ArePacksChecked())
+	})
+	request, reply := &ComparisonRequest{Queries: []*GroupQuery{{Summaries: []*SetSummary{{}}}}}, &ComparisonReply{Differences: []*GroupDifference{{}}}
+	require.NoError(t, comparisonServer{c.nodes[members[2]].Service}.compareAtSite(c.ctx, request, reply))
+	require.Equal(t, gapStoreLoss, reply.Differences[0].getSourceGap())
 }
