@@ -226,6 +226,77 @@ func (x *Announcement) GetAwaitsWitness() bool {
 	return false
 }
 
+// Marker shows a process that it was restored with its memory, whatever its counter is. It is sent from cluster version 4.
+type Marker struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	ProcessId uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The number of this process's markers that the receiver has echoed.
+	SequenceNumber uint64 `protobuf:"varint,3,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	// The sender's monotonic clock in nanoseconds. It distinguishes two copies of a process at one sequence_number.
+	FirstSendTime uint64 `protobuf:"varint,4,opt,name=first_send_time,json=firstSendTime,proto3" json:"first_send_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marker) Reset() {
+	*x = Marker{}
+	mi := &file_internal_evidence_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marker) ProtoMessage() {}
+
+func (x *Marker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marker.ProtoReflect.Descriptor instead.
+func (*Marker) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Marker) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Marker) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Marker) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+func (x *Marker) GetFirstSendTime() uint64 {
+	if x != nil {
+		return x.FirstSendTime
+	}
+	return 0
+}
+
 type Publication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Own   *Observation           `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
@@ -235,14 +306,15 @@ type Publication struct {
 	// For the witness: what the sender has seen of the other site.
 	Relayed []*Observation `protobuf:"bytes,4,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	// The store_id of History.replaced.
-	ReplacedStoreId uint64 `protobuf:"fixed64,5,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
+	ReplacedStoreId uint64  `protobuf:"fixed64,5,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
+	Marker          *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_internal_evidence_evidence_proto_msgTypes[2]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +326,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidence_proto_msgTypes[2]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +339,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{2}
+	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Publication) GetOwn() *Observation {
@@ -305,6 +377,13 @@ func (x *Publication) GetReplacedStoreId() uint64 {
 	return 0
 }
 
+func (x *Publication) GetMarker() *Marker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the receiver of a Publication has seen of the sender's disk.
@@ -317,14 +396,16 @@ type Answer struct {
 	// What the receiver has seen of the disk with replaced_store_id.
 	ReplacedObservations []*Observation `protobuf:"bytes,5,rep,name=replaced_observations,json=replacedObservations,proto3" json:"replaced_observations,omitempty"`
 	// For a disk without writes: the last run in which the sender wrote to any other disk.
-	PreviousRun   *Observation `protobuf:"bytes,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	PreviousRun *Observation `protobuf:"bytes,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	// The first Marker with the highest sequence_number that the receiver has of the sender's process.
+	EchoedMarker  *Marker `protobuf:"bytes,7,opt,name=echoed_marker,json=echoedMarker,proto3" json:"echoed_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_evidence_evidence_proto_msgTypes[3]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +417,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidence_proto_msgTypes[3]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +430,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{3}
+	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetObservations() []*Observation {
@@ -394,16 +475,24 @@ func (x *Answer) GetPreviousRun() *Observation {
 	return nil
 }
 
+func (x *Answer) GetEchoedMarker() *Marker {
+	if x != nil {
+		return x.EchoedMarker
+	}
+	return nil
+}
+
 type StoredObservations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Observations  []*Observation         `protobuf:"bytes,1,rep,name=observations,proto3" json:"observations,omitempty"`
+	Markers       []*Marker              `protobuf:"bytes,2,rep,name=markers,proto3" json:"markers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredObservations) Reset() {
 	*x = StoredObservations{}
-	mi := &file_internal_evidence_evidence_proto_msgTypes[4]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +504,7 @@ func (x *StoredObservations) String() string {
 func (*StoredObservations) ProtoMessage() {}
 
 func (x *StoredObservations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidence_proto_msgTypes[4]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,12 +517,19 @@ func (x *StoredObservations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredObservations.ProtoReflect.Descriptor instead.
 func (*StoredObservations) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{4}
+	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredObservations) GetObservations() []*Observation {
 	if x != nil {
 		return x.Observations
+	}
+	return nil
+}
+
+func (x *StoredObservations) GetMarkers() []*Marker {
+	if x != nil {
+		return x.Markers
 	}
 	return nil
 }
@@ -465,7 +561,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_evidence_evidence_proto_msgTypes[5]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +573,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidence_proto_msgTypes[5]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +586,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{5}
+	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *History) GetStoreId() uint64 {
@@ -576,7 +672,7 @@ type RunEnd struct {
 
 func (x *RunEnd) Reset() {
 	*x = RunEnd{}
-	mi := &file_internal_evidence_evidence_proto_msgTypes[6]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +684,7 @@ func (x *RunEnd) String() string {
 func (*RunEnd) ProtoMessage() {}
 
 func (x *RunEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_evidence_evidence_proto_msgTypes[6]
+	mi := &file_internal_evidence_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +697,7 @@ func (x *RunEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnd.ProtoReflect.Descriptor instead.
 func (*RunEnd) Descriptor() ([]byte, []int) {
-	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{6}
+	return file_internal_evidence_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunEnd) GetRun() uint64 {
@@ -651,22 +747,31 @@ const file_internal_evidence_evidence_proto_rawDesc = "" +
 	"\x0eawaits_witness\x18\a \x01(\bR\rawaitsWitness\x1aD\n" +
 	"\x16LostDetachNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x01\n" +
+	"\x06Marker\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12'\n" +
+	"\x0fsequence_number\x18\x03 \x01(\x04R\x0esequenceNumber\x12&\n" +
+	"\x0ffirst_send_time\x18\x04 \x01(\x04R\rfirstSendTime\"\xc0\x02\n" +
 	"\vPublication\x122\n" +
 	"\x03own\x18\x01 \x01(\v2 .serafin.evidence.v1.ObservationR\x03own\x12\x19\n" +
 	"\bis_final\x18\x02 \x01(\bR\aisFinal\x12E\n" +
 	"\fannouncement\x18\x03 \x01(\v2!.serafin.evidence.v1.AnnouncementR\fannouncement\x12:\n" +
 	"\arelayed\x18\x04 \x03(\v2 .serafin.evidence.v1.ObservationR\arelayed\x12*\n" +
-	"\x11replaced_store_id\x18\x05 \x01(\x06R\x0freplacedStoreId\"\xfe\x02\n" +
+	"\x11replaced_store_id\x18\x05 \x01(\x06R\x0freplacedStoreId\x123\n" +
+	"\x06marker\x18\x06 \x01(\v2\x1b.serafin.evidence.v1.MarkerR\x06marker\"\xc0\x03\n" +
 	"\x06Answer\x12D\n" +
 	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\x12E\n" +
 	"\fannouncement\x18\x02 \x01(\v2!.serafin.evidence.v1.AnnouncementR\fannouncement\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12$\n" +
 	"\x0eother_disk_run\x18\x04 \x01(\x04R\fotherDiskRun\x12U\n" +
 	"\x15replaced_observations\x18\x05 \x03(\v2 .serafin.evidence.v1.ObservationR\x14replacedObservations\x12C\n" +
-	"\fprevious_run\x18\x06 \x01(\v2 .serafin.evidence.v1.ObservationR\vpreviousRun\"Z\n" +
+	"\fprevious_run\x18\x06 \x01(\v2 .serafin.evidence.v1.ObservationR\vpreviousRun\x12@\n" +
+	"\rechoed_marker\x18\a \x01(\v2\x1b.serafin.evidence.v1.MarkerR\fechoedMarker\"\x91\x01\n" +
 	"\x12StoredObservations\x12D\n" +
-	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\"\x98\x03\n" +
+	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\x125\n" +
+	"\amarkers\x18\x02 \x03(\v2\x1b.serafin.evidence.v1.MarkerR\amarkers\"\x98\x03\n" +
 	"\aHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x129\n" +
@@ -696,34 +801,38 @@ func file_internal_evidence_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_evidence_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_evidence_evidence_proto_goTypes = []any{
 	(*Observation)(nil),        // 0: serafin.evidence.v1.Observation
 	(*Announcement)(nil),       // 1: serafin.evidence.v1.Announcement
-	(*Publication)(nil),        // 2: serafin.evidence.v1.Publication
-	(*Answer)(nil),             // 3: serafin.evidence.v1.Answer
-	(*StoredObservations)(nil), // 4: serafin.evidence.v1.StoredObservations
-	(*History)(nil),            // 5: serafin.evidence.v1.History
-	(*RunEnd)(nil),             // 6: serafin.evidence.v1.RunEnd
-	nil,                        // 7: serafin.evidence.v1.Announcement.LostDetachNumbersEntry
+	(*Marker)(nil),             // 2: serafin.evidence.v1.Marker
+	(*Publication)(nil),        // 3: serafin.evidence.v1.Publication
+	(*Answer)(nil),             // 4: serafin.evidence.v1.Answer
+	(*StoredObservations)(nil), // 5: serafin.evidence.v1.StoredObservations
+	(*History)(nil),            // 6: serafin.evidence.v1.History
+	(*RunEnd)(nil),             // 7: serafin.evidence.v1.RunEnd
+	nil,                        // 8: serafin.evidence.v1.Announcement.LostDetachNumbersEntry
 }
 var file_internal_evidence_evidence_proto_depIdxs = []int32{
-	7,  // 0: serafin.evidence.v1.Announcement.lost_detach_numbers:type_name -> serafin.evidence.v1.Announcement.LostDetachNumbersEntry
+	8,  // 0: serafin.evidence.v1.Announcement.lost_detach_numbers:type_name -> serafin.evidence.v1.Announcement.LostDetachNumbersEntry
 	0,  // 1: serafin.evidence.v1.Publication.own:type_name -> serafin.evidence.v1.Observation
 	1,  // 2: serafin.evidence.v1.Publication.announcement:type_name -> serafin.evidence.v1.Announcement
 	0,  // 3: serafin.evidence.v1.Publication.relayed:type_name -> serafin.evidence.v1.Observation
-	0,  // 4: serafin.evidence.v1.Answer.observations:type_name -> serafin.evidence.v1.Observation
-	1,  // 5: serafin.evidence.v1.Answer.announcement:type_name -> serafin.evidence.v1.Announcement
-	0,  // 6: serafin.evidence.v1.Answer.replaced_observations:type_name -> serafin.evidence.v1.Observation
-	0,  // 7: serafin.evidence.v1.Answer.previous_run:type_name -> serafin.evidence.v1.Observation
-	0,  // 8: serafin.evidence.v1.StoredObservations.observations:type_name -> serafin.evidence.v1.Observation
-	6,  // 9: serafin.evidence.v1.History.ancestors:type_name -> serafin.evidence.v1.RunEnd
-	5,  // 10: serafin.evidence.v1.History.replaced:type_name -> serafin.evidence.v1.History
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 4: serafin.evidence.v1.Publication.marker:type_name -> serafin.evidence.v1.Marker
+	0,  // 5: serafin.evidence.v1.Answer.observations:type_name -> serafin.evidence.v1.Observation
+	1,  // 6: serafin.evidence.v1.Answer.announcement:type_name -> serafin.evidence.v1.Announcement
+	0,  // 7: serafin.evidence.v1.Answer.replaced_observations:type_name -> serafin.evidence.v1.Observation
+	0,  // 8: serafin.evidence.v1.Answer.previous_run:type_name -> serafin.evidence.v1.Observation
+	2,  // 9: serafin.evidence.v1.Answer.echoed_marker:type_name -> serafin.evidence.v1.Marker
+	0,  // 10: serafin.evidence.v1.StoredObservations.observations:type_name -> serafin.evidence.v1.Observation
+	2,  // 11: serafin.evidence.v1.StoredObservations.markers:type_name -> serafin.evidence.v1.Marker
+	7,  // 12: serafin.evidence.v1.History.ancestors:type_name -> serafin.evidence.v1.RunEnd
+	6,  // 13: serafin.evidence.v1.History.replaced:type_name -> serafin.evidence.v1.History
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_evidence_evidence_proto_init() }
@@ -737,7 +846,7 @@ func file_internal_evidence_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidence_proto_rawDesc), len(file_internal_evidence_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

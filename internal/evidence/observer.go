@@ -3,6 +3,7 @@ package evidence
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,8 @@ type Observer struct {
 	disks map[diskKey]*observedDisk
 	// lastHeard holds the run in which each node last called this process.
 	lastHeard map[ids.NodeID]*Observation
+	// markers is saved with the next change of disks.
+	markers receivedMarkers
 	// version counts the changes of the stored fields.
 	version, savedVersion uint64
 }
@@ -52,9 +55,12 @@ func NewObserver(snapshot []byte) (*Observer, error) {
 	if err := stored.UnmarshalVT(snapshot); err != nil {
 		return nil, fmt.Errorf("decode the observed disk counters: %w", err)
 	}
-	o := &Observer{disks: map[diskKey]*observedDisk{}, lastHeard: map[ids.NodeID]*Observation{}}
+	o := &Observer{disks: map[diskKey]*observedDisk{}, lastHeard: map[ids.NodeID]*Observation{}, markers: receivedMarkers{}}
 	for _, seen := range stored.Observations {
 		o.mergeObservation(seen)
+	}
+	for _, marker := range stored.Markers {
+		o.markers.recordMarker(marker)
 	}
 	o.savedVersion = o.version
 	return o, nil
@@ -85,7 +91,7 @@ func (o *Observer) recordPublication(publication *Publication) *Answer {
 	for _, seen := range publication.Relayed {
 		o.mergeObservation(seen)
 	}
-	key, answer := publication.Own.getDiskKey(), &Answer{}
+	key, answer := publication.Own.getDiskKey(), &Answer{EchoedMarker: o.markers.recordMarker(publication.Marker)}
 	if replaced := o.disks[diskKey{key.node, publication.ReplacedStoreId}]; replaced != nil {
 		for _, seen := range replaced.runs {
 			answer.ReplacedObservations = append(answer.ReplacedObservations, seen.copyCounters())
@@ -185,7 +191,9 @@ func (o *Observer) TakeSnapshot() []byte {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.savedVersion = o.version
-	return encodeMessage(&StoredObservations{Observations: append(o.listChangesLocked(ids.SiteA, 0), o.listChangesLocked(ids.SiteB, 0)...)})
+	return encodeMessage(&StoredObservations{
+		Observations: append(o.listChangesLocked(ids.SiteA, 0), o.listChangesLocked(ids.SiteB, 0)...), Markers: slices.Collect(maps.Values(o.markers)),
+	})
 }
 
 // encodeMessage ignores the error of MarshalVT, which cannot fail for the messages of this package.

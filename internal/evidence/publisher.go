@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/monotime"
@@ -78,6 +79,9 @@ func (t *Tracker) prepareCalls(isFinal bool) (calls map[ids.NodeID]*Publication,
 			calls[l.node] = &Publication{
 				Own: own, IsFinal: isFinal, Announcement: t.getAnnouncementLocked(), Relayed: relayed, ReplacedStoreId: t.history.Replaced.GetStoreId(),
 			}
+			if t.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules) {
+				calls[l.node].Marker = t.markers.getMarker(l.node, t.self, t.processID)
+			}
 		}
 		for _, ring := range t.links {
 			if !isFinal {
@@ -124,6 +128,7 @@ func (t *Tracker) recordAnswerLocked(l *link, published *Observation, answer *An
 	t.anchor.hasPreviousRun = t.anchor.hasPreviousRun || answer.PreviousRun != nil
 	storeID, counter := t.disk.GetDiskCounter()
 	isFollowed := storeID == t.history.StoreId && slices.ContainsFunc(answer.Observations, func(seen *Observation) bool { return t.history.isFollowedBy(seen, counter) })
+	isFollowed = t.markers.compareEcho(l.node, answer.EchoedMarker, t.processID) || isFollowed
 	hasChanged := t.history.compareAnswer(answer)
 	if isFollowed && !t.isMemoryRestored {
 		t.isMemoryRestored, t.history.IsBehind, t.history.IsOldCopy, hasChanged = true, true, true, true

@@ -54,6 +54,7 @@ type Tracker struct {
 	history          *History
 	isHistoryUnsaved bool
 	links            linkTable
+	markers          sentMarkers
 	verdict          Verdict
 	isProvenBySite   bool
 	// mayLackLastWrites and awaitsWitness are the fields of those names in this node's Announcement.
@@ -78,7 +79,7 @@ func Open(options Options) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{
-		options: options, self: options.Transport.GetSelf(), processID: rand.Uint64(), observer: observer, history: history,
+		options: options, self: options.Transport.GetSelf(), processID: rand.Uint64(), observer: observer, history: history, markers: sentMarkers{},
 		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
 		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped)},
 	}

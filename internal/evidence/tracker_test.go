@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,10 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/anchor"
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport/transporttest"
 	"serafin.example/store/internal/wakeup"
-	"serafin.example/store/test/knownbug"
 )
 
 // testNode is a fenced node and its disk.
@@ -39,6 +40,7 @@ func (n *testNode) GetDiskChanges() <-chan struct{} { return n.changes }
 func (n *testNode) startNode(t *testing.T, network *transporttest.Network, id ids.NodeID) {
 	var err error
 	endpoint := network.StartTransport(id)
+	require.NoError(t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.FinalRules))
 	endpoint.SetIsolated(true)
 	// Each start has a new anchor file, so that only the observers can convict.
 	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), id.String())
@@ -132,16 +134,23 @@ func startCheckedNode(t *testing.T, counter uint64) (*testNode, *Observer, *tran
 }
 
 func TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp(t *testing.T) {
-	knownbug.ExpectFailure(t, "DR2")
 	node, witness, _ := startCheckedNode(t, 5)
 	var snapshot *History
-	node.updateState(func() { snapshot = proto.CloneOf(node.history) })
+	var markers sentMarkers
+	// A marker whose echo is outstanding would also be that of the next publication.
+	waitUntil(t, func() (isIdle bool) {
+		node.updateState(func() {
+			snapshot, markers = proto.CloneOf(node.history), maps.Clone(node.markers)
+			isIdle = node.history.IsKnownToWitness && node.links.findLink(ids.Witness).sentVersion == node.version && markers[ids.Witness].GetFirstSendTime() == 0
+		})
+		return isIdle
+	})
 	node.counter.Store(9)
 	wakeup.Notify(node.changes)
 	waitUntil(t, func() bool { return hasCounter(witness, 9) })
 
 	// The restored node makes five other writes before its next publication.
-	node.updateState(func() { node.history = snapshot })
+	node.updateState(func() { node.history, node.markers = snapshot, markers })
 	node.counter.Store(10)
 	wakeup.Notify(node.changes)
 	waitUntil(t, func() bool { return hasCounter(witness, 10) })
