@@ -34,7 +34,7 @@ const (
 	skewedInterval = 500 * time.Millisecond
 	// isolationTimeout is how long after the last reply from outside the site a comparison waits for another one.
 	isolationTimeout = 3 * time.Second
-	// comparisonHorizon is the longest suspension that cannot hide a deadline, even before the next periodic round.
+	// comparisonHorizon is the longest suspension that cannot hide a deadline from HasDeadlinePassed, even before the next periodic round.
 	comparisonHorizon = time.Hour
 )
 
@@ -66,6 +66,8 @@ type Clock struct {
 
 	mutex       sync.Mutex
 	suspensions suspensionDetector
+	// hasLateLead means that a reply after the end of its round had a new lead.
+	hasLateLead bool
 	// nextComparison is nil if none has been requested since the start of the latest round.
 	nextComparison chan struct{}
 }
@@ -125,10 +127,10 @@ func (c *Clock) DoubtTime() {
 	c.RequestRound()
 }
 
-// RequestComparison returns nil if deadline is not within comparisonHorizon. Otherwise all clocks of this machine may have stopped
+// RequestComparison returns nil if deadline has passed. Otherwise all clocks of this machine may have stopped
 // while deadline passed, and the result is closed once a round that starts after this call has compared them with the others.
 func (c *Clock) RequestComparison(deadline time.Time) <-chan struct{} {
-	if remaining := deadline.Sub(c.GuessTime()); remaining <= 0 || remaining > comparisonHorizon {
+	if !c.GuessTime().Before(deadline) {
 		return nil
 	}
 	c.mutex.Lock()
@@ -140,12 +142,15 @@ func (c *Clock) RequestComparison(deadline time.Time) <-chan struct{} {
 	return c.nextComparison
 }
 
-// HasDeadlinePassed waits for RequestComparison, and then compares deadline with the latest time that any process has evidence of.
+// HasDeadlinePassed waits for RequestComparison if deadline is within comparisonHorizon, and then compares deadline with the
+// latest time that any process has evidence of.
 func (c *Clock) HasDeadlinePassed(deadline time.Time) bool {
-	if compared := c.RequestComparison(deadline); compared != nil {
-		select {
-		case <-compared:
-		case <-c.stopped:
+	if deadline.Sub(c.GuessTime()) <= comparisonHorizon {
+		if compared := c.RequestComparison(deadline); compared != nil {
+			select {
+			case <-compared:
+			case <-c.stopped:
+			}
 		}
 	}
 	if latest := c.latest.Load(); latest != nil {
@@ -202,7 +207,7 @@ func (c *Clock) runRound() (interval time.Duration) {
 	}
 	if latest.disputedLead > 0 {
 		if previous == nil || previous.disputedLead == 0 {
-			slog.Warn("only one process has measured a suspension of the other clocks, so this node appends no step until those are set", "suspension", latest.disputedLead)
+			slog.Warn("a minority of the processes has measured a suspension of the other clocks, so this node appends no step until the wrong clocks are set", "suspension", latest.disputedLead)
 		}
 		return skewedInterval
 	}
@@ -248,15 +253,32 @@ func (c *Clock) correctEstimate(chosen, previous *estimate, reports []clockRepor
 	return corrected
 }
 
+// recordBaselines keeps the baseline of a process with a new lead, so that the next round measures it.
 func (c *Clock) recordBaselines(reports iter.Seq[clockReport], agreed time.Duration) {
 	for report := range reports {
 		c.mutex.Lock()
-		c.suspensions.recordBaseline(report, agreed)
+		if c.suspensions.hasNewLead(report, agreed) {
+			c.hasLateLead = true
+			c.DoubtTime()
+		} else {
+			c.suspensions.recordBaseline(report, agreed)
+		}
 		c.mutex.Unlock()
 	}
 }
 
-// readClocks returns once all sources have answered or timed out, or a majority or all running ones agree with this process's clock.
+// needsAllReplies reports whether a process has a lead over previousTime, in an earlier round or in report.
+// A majority that has been suspended would otherwise end each round before that process answers.
+func (c *Clock) needsAllReplies(report clockReport, previousTime time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hadLateLead := c.hasLateLead
+	c.hasLateLead = false
+	return hadLateLead || c.suspensions.hasContradictedLead || c.suspensions.hasNewLead(report, previousTime)
+}
+
+// readClocks returns once all sources have answered or timed out, or a majority or all running ones agree with this process's clock
+// and needsAllReplies is false.
 // reports begins with this process's own. lateReports waits for the remaining sources.
 func (c *Clock) readClocks(start monotime.Reading, previous *estimate) (reports []clockReport, lateReports iter.Seq[clockReport]) {
 	var payload []byte
@@ -279,8 +301,12 @@ func (c *Clock) readClocks(start monotime.Reading, previous *estimate) (reports 
 		}
 	}
 	reports = []clockReport{*c.getOwnReport(previous, start)}
+	needsAllReplies := false
 	for report := range receiveReports {
 		reports = append(reports, report)
+		if needsAllReplies = needsAllReplies || previous != nil && c.needsAllReplies(report, previous.getTime(start)); needsAllReplies {
+			continue
+		}
 		agreeingCount := countAgreeing(newRound(reports).clocks, start.Wall)
 		isUnchanged := previous != nil && agreeingCount == len(reports) && (previous.getTime(start)-start.Wall).Abs() <= tolerance
 		if agreeingCount > (len(sources)+1)/2 || isUnchanged && !c.awaitsRunningSource(sources, reports) {

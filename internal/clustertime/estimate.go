@@ -86,7 +86,7 @@ type estimate struct {
 	start monotime.Reading
 	// agreed is the time at start.
 	agreed time.Duration
-	// disputedLead is the length of a suspension that only one process has measured. agreed does not include it.
+	// disputedLead is the length of a suspension that only one process has measured, or that a site and the witness contradict. agreed does not include it.
 	disputedLead time.Duration
 	// isAfterSuspension is the field of clockReport.
 	isAfterSuspension bool

@@ -36,6 +36,22 @@ type suspensionDetector struct {
 	baselines map[ids.NodeID]baseline
 	// leads has a key for each process that has measured a suspension. The value is its lower bound minus the agreed time.
 	leads map[ids.NodeID]time.Duration
+	// hasContradictedLead means that leads has a positive value, which a site and the witness have contradicted in some round.
+	hasContradictedLead bool
+}
+
+// measureLowerBound returns a lower bound of the time by the steady clock of report, and its error. isMeasured is false without a baseline.
+func (d *suspensionDetector) measureLowerBound(report clockReport) (bound, margin time.Duration, isMeasured bool) {
+	base := d.baselines[report.node]
+	elapsed := report.uptime.earliest - base.uptime.latest
+	// The wall clock limits the result, because a baseline can precede a suspension that its round has included.
+	return min(base.time+elapsed, report.wall.earliest), elapsed.Abs() / maxRateErrorDivisor, report.processID != 0 && report.processID == base.processID
+}
+
+// hasNewLead reports whether both clocks of report have advanced beyond agreed and the lead that is known for its process.
+func (d *suspensionDetector) hasNewLead(report clockReport, agreed time.Duration) bool {
+	bound, margin, isMeasured := d.measureLowerBound(report)
+	return isMeasured && bound-margin > agreed+d.leads[report.node]+tolerance
 }
 
 // measureBounds returns a lower bound of the time from each process whose steady clock has outrun another one.
@@ -43,11 +59,10 @@ func (d *suspensionDetector) measureBounds(reports []clockReport) map[ids.NodeID
 	bounds, margins := map[ids.NodeID]time.Duration{}, map[ids.NodeID]time.Duration{}
 	var upperBounds []time.Duration
 	for _, report := range reports {
-		if base := d.baselines[report.node]; report.processID != 0 && report.processID == base.processID {
-			elapsed := report.uptime.earliest - base.uptime.latest
-			// The wall clock limits the result, because a baseline can precede a suspension that its round has included.
-			bounds[report.node], margins[report.node] = min(base.time+elapsed, report.wall.earliest), elapsed.Abs()/maxRateErrorDivisor
-			upperBounds = append(upperBounds, base.time+report.uptime.latest-base.uptime.earliest+margins[report.node])
+		if bound, margin, isMeasured := d.measureLowerBound(report); isMeasured {
+			base := d.baselines[report.node]
+			bounds[report.node], margins[report.node] = bound, margin
+			upperBounds = append(upperBounds, base.time+report.uptime.latest-base.uptime.earliest+margin)
 		}
 	}
 	maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
@@ -58,6 +73,8 @@ func (d *suspensionDetector) measureBounds(reports []clockReport) map[ids.NodeID
 
 // correctTime takes the reports of a round, with this process's first, the result of chooseTime, and the previous agreed time
 // advanced to this round. Two processes can raise the agreed time. disputedLead is by how much a single one would raise it further.
+// Against a majority of one site and the witness, two processes of the other site only dispute the time: either that majority
+// was suspended, or all clocks of the other site have jumped forward.
 func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous time.Duration) (agreed, disputedLead time.Duration) {
 	bounds := d.measureBounds(reports)
 	for node, lead := range d.leads {
@@ -68,11 +85,18 @@ func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous
 			bounds[report.node] = max(bounds[report.node], report.agreed.earliest)
 		}
 	}
-	if isConfirmedAcrossSites(reports, chosen) {
-		maps.DeleteFunc(bounds, func(_ ids.NodeID, bound time.Duration) bool { return bound > chosen+tolerance })
+	majoritySites := findMajoritySites(reports, chosen)
+	isConfirmedAcrossSites := len(majoritySites) > 1
+	if isConfirmedAcrossSites {
+		maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
+			return bound > chosen+tolerance && (node == ids.Witness || majoritySites[node.GetSite()])
+		})
 	}
 	agreed = chosen
-	if sorted := slices.Sorted(maps.Values(bounds)); len(sorted) > 1 && sorted[len(sorted)-2] > chosen+tolerance {
+	sorted := slices.Sorted(maps.Values(bounds))
+	hasTwoLeads := len(sorted) > 1 && sorted[len(sorted)-2] > chosen+tolerance
+	isContradicted := isConfirmedAcrossSites || d.hasContradictedLead
+	if hasTwoLeads && !isContradicted {
 		agreed = sorted[len(sorted)-2]
 	}
 	d.leads = map[ids.NodeID]time.Duration{}
@@ -83,6 +107,10 @@ func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous
 		case bound > min(chosen, reports[0].wall.latest)+tolerance:
 			d.leads[node] = 0
 		}
+	}
+	d.hasContradictedLead = isContradicted && disputedLead > 0
+	if isContradicted && !hasTwoLeads {
+		disputedLead = 0
 	}
 	if d.baselines == nil || agreed < previous-tolerance {
 		d.baselines = map[ids.NodeID]baseline{}
@@ -98,8 +126,8 @@ func (d *suspensionDetector) recordBaseline(report clockReport, agreed time.Dura
 	d.baselines[report.node] = baseline{report, agreed + d.leads[report.node]}
 }
 
-// isConfirmedAcrossSites reports whether most wall clocks agree with value, and these are not all at one site.
-func isConfirmedAcrossSites(reports []clockReport, value time.Duration) bool {
+// findMajoritySites returns the sites, including the witness's, of the wall clocks that agree with value, or nil unless most do.
+func findMajoritySites(reports []clockReport, value time.Duration) map[ids.Site]bool {
 	sites, agreeingCount := map[ids.Site]bool{}, 0
 	for _, report := range reports {
 		if report.wall.agreesWith(value) {
@@ -107,5 +135,8 @@ func isConfirmedAcrossSites(reports []clockReport, value time.Duration) bool {
 			agreeingCount++
 		}
 	}
-	return len(sites) > 1 && agreeingCount > len(reports)/2
+	if agreeingCount <= len(reports)/2 {
+		return nil
+	}
+	return sites
 }

@@ -93,8 +93,37 @@ func TestSetOrDriftingClocksAreNoSuspension(t *testing.T) {
 }
 
 func TestMajorityOfTwoSitesOutvotesSteadyClocks(t *testing.T) {
+	for _, names := range []string{"b1 b2", "a3 b1 witness", "witness"} {
+		f := newDetectorFixture(t)
+		f.shiftClocks(names, year, year)
+		f.requireRounds(allProcesses, 0, 0)
+		f.requireRounds("a1 a2 a3 b1 b2 b3", 0, 0)
+		f.requireRounds("a1 a2 a3", 0, 0)
+	}
+}
+
+func TestSiteWhoseClocksAllJumpOnlyDisputesTheTimeOfASiteAndTheWitness(t *testing.T) {
 	f := newDetectorFixture(t)
 	f.shiftClocks("b1 b2 b3", year, year)
+	f.requireRounds("a1 a2 a3 b1 witness", 0, 0)
+	f.requireRounds("a1 a2 a3", 0, 0)
+	f.requireRounds("a1 a2 a3 b2 witness", 0, year)
+	f.requireRounds(allProcesses, 0, year)
+	f.requireRounds("a1 a2 a3 b1 b2 b3", 0, year)
+	f.requireRounds("a1 a2 a3", 0, year)
+	f.shiftClocks("b1 b2 b3", -year, 0)
 	f.requireRounds(allProcesses, 0, 0)
 	f.requireRounds("a1 a2 a3 b1 b2 b3", 0, 0)
+}
+
+func TestSuspensionOfASiteAndTheWitnessDisputesTheTimeUntilClocksAreSet(t *testing.T) {
+	for _, site := range []string{"a1 a2 a3", "b1 b2 b3"} {
+		for _, corrected := range []string{site, "witness"} {
+			f := newDetectorFixture(t)
+			f.shiftClocks(site+" witness", -time.Minute, -time.Minute)
+			f.requireRounds(allProcesses, -time.Minute, time.Minute)
+			f.shiftClocks(corrected, time.Minute, 0)
+			f.requireRounds(allProcesses, 0, 0)
+		}
+	}
 }

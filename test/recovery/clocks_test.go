@@ -272,13 +272,22 @@ func (f *clockFixture) requireRightTimesAfterSuspension(runDuringPause func()) {
 	}
 }
 
-// The requests wait in the sockets, so they precede every periodic round of the resumed nodes.
 func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
+	requireExpiryAfterSuspension(t, 10*time.Minute)
+}
+
+func TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension(t *testing.T) {
+	knownbug.ExpectFailure(t, "LE2")
+	requireExpiryAfterSuspension(t, 2*time.Hour)
+}
+
+// The requests wait in the sockets, so they precede every periodic round of the resumed nodes.
+func requireExpiryAfterSuspension(t *testing.T, tokenLifetime time.Duration) {
 	// The clocks miss more time than the test waits, so no stall can make anything expire early.
-	const lifetime, missedTime = 10 * time.Minute, 20 * time.Minute
+	const lifetime, longLifetime, missedTime = 10 * time.Minute, 2 * time.Hour, 3 * time.Hour
 	f := startClockFixture(t, allNodeNames[3:6]...)
-	envelopeIDs := f.createExpiringEnvelopes(12, lifetime)
-	token, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "token", "--dir", f.Directory, "--tenant", testcluster.Tenant, "--lifetime", lifetime.String()).Output()
+	envelopeIDs := append(f.createExpiringEnvelopes(12, lifetime), f.createExpiringEnvelopes(12, longLifetime)...)
+	token, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "token", "--dir", f.Directory, "--tenant", testcluster.Tenant, "--lifetime", tokenLifetime.String()).Output()
 	require.NoError(t, err)
 	siteClient := f.NewSiteClient("a")
 	getStatusCode := func(node string) int {
@@ -321,4 +330,31 @@ func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now().Add(missedTime), record.Steps[0].Time, lifetime)
 	}
+}
+
+// Advancing all clocks of site b leaves the same readings as a suspension of all other processes.
+func TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps(t *testing.T) {
+	const missedTime = 20 * time.Minute
+	siteBNodes := allNodeNames[3:6]
+	f := startClockFixture(t, siteBNodes...)
+	f.signEnvelopes("a", f.createEnvelopes("a", 12), signerIDs...)
+	f.InjectFaults("pause b")
+	f.shiftClocks(clockOffsets{missedTime, missedTime, missedTime}, siteBNodes...)
+	f.InjectFaults("resume b")
+	for _, node := range siteANodes {
+		f.WaitUntil("node "+node+" disputes the time", func() error {
+			log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
+			if err == nil && !strings.Contains(string(log), "appends no step until") {
+				return errors.New("its log has no such warning")
+			}
+			return err
+		})
+	}
+	// The create gets 503, unless a first round without the witness's reply has corrected the time.
+	create := f.NewCreate(history.NewFile(scenario.SmallFileSize))
+	f.SendOnce("a", create)
+	f.shiftClocks(clockOffsets{Wall: missedTime}, siteANodes...)
+	record, err := f.NewSiteClient("a").GetEnvelope(t.Context(), f.WaitForSuccess("a", create).EnvelopeID)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(missedTime), record.Steps[0].Time, missedTime/2)
 }
