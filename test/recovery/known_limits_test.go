@@ -49,6 +49,17 @@ func TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals(t *testing
 }
 
 func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
+	requireNoForkAfterMissedTakeover(t, func(*fixture) {})
+}
+
+func TestUnacknowledgedStepForksNothingAfterAPowerLoss(t *testing.T) {
+	knownbug.ExpectFailure(t, "U4")
+	requireNoForkAfterMissedTakeover(t, func(f *fixture) {
+		f.damageAnchors("b", func(path string) error { return os.Chmod(path, 0o600) })
+	})
+}
+
+func requireNoForkAfterMissedTakeover(t *testing.T, runAfterKill func(*fixture)) {
 	f := startFixture(t)
 	var signatures []scenario.AttemptFunc
 	envelopeIDs := f.createEnvelopes("b", 12)
@@ -62,6 +73,7 @@ func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
 	}
 	senders.Wait()
 	f.InjectFaults("kill b")
+	runAfterKill(f)
 	f.SendConcurrently("a", len(signatures), func(index int) scenario.AttemptFunc { return signatures[index] })
 	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
 	f.InjectFaults("kill a")
