@@ -15,3 +15,7 @@ its replica has forgotten nothing. With one verified voter it resumes without a 
 the stalled node can hold the only copy of a commit, and the one running node has not seen it. That would buy availability with safety.
 
 **Test.** `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` also counts the cold starts, because the `single_site` answers depend on timing.
+
+**Why no rule ends the rest.** Node a1 restarts, a2 runs and a3 is silent. In the twin, a1 and a3 had committed an entry that a2 has not seen, a1 was restored to before it with its anchor, and a3 stays away.
+Node a2 and site b have the same messages in both, because a counter takes up to 100 ms to leave a node. If the shard resumes unchecked, the twin drops a committed entry: D6.
+If site b answers 503 for as long as the check lasts, it refuses creates without the other site: A2. What is left is `single_site`, which names the write's real durability, and a longer wait only moves the threshold.

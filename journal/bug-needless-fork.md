@@ -13,3 +13,7 @@ the envelope answered 503 `forked` until an operator resolved it. Nothing was lo
 In that history both branches were acknowledged, and the fork is the only right answer. Both [earlier options](needless-fork.md#a-missed-takeover-at-a-survivor-that-may-be-old) would drop one of them.
 
 **Test.** `TestUnacknowledgedStepOfARestartedSiteForksNothing` forks without the fix.
+
+**Why no rule ends the rest.** In the twin, b's originals ran on while cut from the witness, showed the step after a `site recover`, and were restored, as were a's machines to their damaged state.
+Every process then has the bytes that it has here, as in [the other restores](bug-restore-without-evidence.md#what-no-rule-can-fix). A rule that picks a's branch here removes a step there that a client has seen, against B5 and O2.
+So the envelope answers 503, at the cost of A7. `TestUnacknowledgedStepForksNothingAfterAPowerLoss` shows the fork, and is expected to fail.

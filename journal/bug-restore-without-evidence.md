@@ -71,8 +71,14 @@ The first fix exempted an observed stop. An independent tester of grants, a mode
 
 **Test.** `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind` lowers the counter under a real tracker. No process was restored with its memory.
 
-**What remains.** The node answers until its next publication, and escapes if its counter has passed the observed one by then. Only a call to the witness before each answer under a grant
-would close that, and a lone site would then stop with the witness. `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` is expected to fail.
+**A counter that has caught up.** The node escaped if its new writes had passed the observed counter before its next publication. From cluster version 4 a publication carries a marker: a sequence number,
+and the time of its first use. The observer echoes the first marker with the highest number, and only that echo advances the number. So a restored node cannot catch up, even if replies are lost.
+It costs no message, and about 25 bytes per publication and answer. `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` fails without markers.
+`internal/evidence/markers_test.go` also checks that reordering, restarts and an old observer stop no node. If the original sent only a marker that was already in flight at the copy, only the counters can tell.
+
+**What remains.** The node answers until an observer first replies. Until then it has the memory and messages of a node that was never restored, and whose observers are slow or cut.
+A rule that withholds the answer does so in a link cut without the witness too, which breaks A2 for creates and A10 for steps under a grant. `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` is expected to fail.
+A wait for the witness with a timeout would only narrow it, since a restored machine has stale connections. That changes finality, and was not tried.
 
 A copy of a node that starts beside the original, and reaches an observer, publishes a later run. The original then stops, and restarts as an old disk. That is kept: the observer
 sees the same after a restore to before a restart, and the copy may have voted under the node's id.

@@ -34,8 +34,48 @@ A node also starts a round when it becomes a leader. Steps do not wait for that 
 **Cost.** Within the last hour of a token or an envelope, a request waits for one or two rounds, and an action for at least 50 ms. A round takes 0.4 s if fewer than four clocks agree and one is silent.
 Such requests also wait for up to 3 s when a site becomes isolated. Six calls per node and second, five times as many as before. None of this was timed.
 
-**What remains.**
+## An expiry that is over 1 h away
 
-- A step that is appended before the first round after the pause is still backdated: `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, expected to fail. The resumed leader has the memory and messages of one that was
-  never paused, and the time is hashed into the step before it leaves the site. Only the rejected round before every step would tell. After a pause of over 1 h, that window also admits an expired token or action.
-- A majority of wall clocks that spans two locations decides, so a site that is paused together with the witness misleads the other. It has the evidence of one site whose clocks all jump forward, which must expire nothing.
+**How it showed.** Site a misses 3 h while the witness is down. It then accepted a signature on each of 12 envelopes that had had 2 h left.
+
+**Cause.** Only a deadline within 1 h made an action wait for a round.
+
+**Fix.** Every action on a `sent` envelope with `expires_at` waits. `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension` has such envelopes, and fails without the fix.
+
+**Cost.** Those actions have the waits above at any time, so at least 50 ms. The witness's reply usually ends the round. Without the witness it takes a second round trip between the sites,
+so promise A11 yields to O9 for these envelopes. Other envelopes, creates and reads are unchanged. It was not timed.
+
+## A site that is paused together with the witness
+
+**How it showed.** Four of seven wall clocks agreed on the early time. The paused site kept it, and by reading the running site adopted it.
+
+**Cause.** Such a majority discarded every measured suspension, because one site whose clocks all jump forward gives the same readings, and must expire nothing.
+The majority also ended the paused site's rounds before the other site's replies, which then only replaced the baselines.
+
+**Fix.** No time is right for both cases, so steps answer 503 once two processes of the outvoted site have measured the difference. A late reply with a new lead makes the next round wait for all replies.
+The dispute ends when a majority of two locations includes that site. A first version let a later round without the witness adopt the contradicted time, which would have expired envelopes after a jump.
+
+**Tests.** `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, whose wait for the dispute timed out without the fix. `TestLateRepliesDisputeTheTimeOfASiteAndTheWitness`,
+`TestSuspensionOfASiteAndTheWitnessDisputesTheTimeUntilClocksAreSet`, `TestSiteWhoseClocksAllJumpOnlyDisputesTheTimeOfASiteAndTheWitness`.
+
+**Cost.** If the wall and steady clocks of a whole site jump forward, both sites refuse steps, and tokens that expire within the jump get 401, until those clocks are set. If that site dies first,
+the dispute lasts until it returns or the other site's nodes restart. A wrong time server moves no steady clock, and still changes nothing.
+
+## What remains
+
+| Case | Twin with the same memory and messages | What a fix breaks |
+| --- | --- | --- |
+| A step before the first round after the pause is backdated, and a token with over 1 h left works | The site was never paused | The time is hashed into the step before it leaves the site, so an outside reply must precede each request. Without the witness that is a second round trip between the sites: A11. |
+| The witness was paused too, and its reply ends the first round, so an action can pass an expiry | Neither was paused | Only the other site's reply can tell: A11 also with the witness, and A1 if that site is dead. |
+| No reachable process kept running | An isolated site that was never paused | It would refuse creates: A2. |
+| Most clocks stopped, at both sites | The clocks of the few other machines jumped | A minority of machines could stop both sites, against the guarantee that the median decides. |
+
+The first row was tried: with a round before every step and every token, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep` and `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` pass.
+It was not kept, because it ends A11 for every action, and stops every request for up to 3 s when a site becomes isolated. Both tests are expected to fail.
+`serafin bench --rate 100` for 5 s without the witness, in alternate runs at a load average of 400 to 600 on 32 cores:
+
+| p50 in ms | Without it | With that round |
+| --- | --- | --- |
+| Create or signature | 132, 78 | 221, 376 |
+| Read | 57, 43 | 101, 149 |
+| Download | 14, 7 | 64, 90 |

@@ -20,6 +20,7 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/transport/transporttest"
 	"serafin.example/store/internal/wakeup"
+	"serafin.example/store/test/knownbug"
 )
 
 // testNode is a fenced node and its disk.
@@ -155,6 +156,15 @@ func TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp(t *testi
 	wakeup.Notify(node.changes)
 	waitUntil(t, func() bool { return hasCounter(witness, 10) })
 	waitUntil(t, node.isMemoryRestored.Load)
+}
+
+func TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers(t *testing.T) {
+	knownbug.ExpectFailure(t, "DR2")
+	node, _, network := startCheckedNode(t, 9)
+	network.SetStalled(ids.Witness, true)
+	node.counter.Store(5)
+	node.updateState(func() {})
+	require.NotEqual(t, Current, node.GetVerdict(self))
 }
 
 func TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind(t *testing.T) {
