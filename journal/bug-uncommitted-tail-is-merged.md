@@ -13,7 +13,7 @@ Its steps were restored "because that harms nothing", which is false: the origin
 And the copy held the shard, whose peer ends its hold only once it has the whole log.
 
 **Fix of HT1 and HT2.** The steps are still restored, but [harmlessly](bug-replaced-node-restores-duplicate.md): the home checks the key of an unacknowledged create, and an unacknowledged action gets a new event id.
-That entry has the tests. The tester's scripts pass, twice each.
+That entry has the tests. The tester's scripts pass, twice each. [HU3](bug-event-id-of-reused-position.md) was the rest of HT2.
 
 **HT3 is open.** [CI19](bug-empty-entry-is-quarantined.md) makes most such copies unnecessary: the tester's script, which had needed one to three restarts, got no copy in 30.
 If there is a copy, the hold lasts as before. `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` is expected to fail.

@@ -282,7 +282,7 @@ func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) servi
 }
 
 // convertEvent derives the event's id from its first log position. Unlike a version, that is not used again
-// after a step was lost with a destroyed site.
+// after a step was lost with a destroyed site. A log can reuse a position after a cold start, so an extended id adds the version and the time.
 func convertEvent(event *shard.FeedEvent) service.Event {
 	row, envelopeID, site, position := event.Row, event.GetEnvelopeID().String(), ids.Site(event.Site).String(), event.Position
 	if row.GetOriginalPosition() != 0 {
@@ -292,6 +292,9 @@ func convertEvent(event *shard.FeedEvent) service.Event {
 		ID: envelopeID + "-" + site + strconv.FormatUint(position, 16), EnvelopeID: envelopeID, Version: row.GetVersion(),
 		Type: row.GetType().GetName(), Status: row.GetStatus().GetName(), Time: time.UnixMicro(row.GetTimeUnixMicro()).UTC().Format(timeLayout), Site: site,
 		PartyID: event.PartyId, PendingPartyIDs: append([]string{}, event.PendingPartyIds...), ExternalID: event.ExternalId, DuplicateOf: event.DuplicateOf,
+	}
+	if row.GetHasExtendedEventId() {
+		converted.ID += "-" + strconv.FormatUint(uint64(row.Version), 16) + "-" + strconv.FormatUint(uint64(row.TimeUnixMicro), 16)
 	}
 	if converted.Type == "" {
 		converted.Type = "purge"

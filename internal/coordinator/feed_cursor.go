@@ -13,7 +13,7 @@ const cursorTimeUnit = 100_000
 // feedCursor is the content of a cursor of the feed.
 type feedCursor struct {
 	positions feedPositions
-	// times holds the time of the event at each position in Unix microseconds, or 0 if it is unknown.
+	// times holds the append time of the event at each position in Unix microseconds, or 0 if it is unknown.
 	times [][2]int64
 	// deferredPurges holds nil for an empty range. The ranges are never modified.
 	deferredPurges [][2]*shard.DeferredPurges
@@ -29,6 +29,8 @@ func (c feedCursor) encodeText(scope cursorScope) string {
 	for _, pair := range c.times {
 		newestTime = max(newestTime, pair[0], pair[1])
 	}
+	// With a multiple of cursorTimeUnit as the base, a decoded time is not rounded up again.
+	newestTime = (newestTime + cursorTimeUnit - 1) / cursorTimeUnit * cursorTimeUnit
 	rangeCount, ranges := c.encodeDeferredPurges()
 	if scope.format = cursorFormatFeed; newestTime == 0 && rangeCount == 0 {
 		return scope.encodeCursor(c.positions.encodePayload())
@@ -117,6 +119,6 @@ func (c feedCursor) startPage(id int, page *shard.FeedPage) {
 func (c feedCursor) takeEvent(id int, event *shard.FeedEvent) {
 	c.deferredPurges[id][event.Site] = c.deferredPurges[id][event.Site].AdvanceRange(event)
 	if event.Position > c.positions[id][event.Site] {
-		c.positions[id][event.Site], c.times[id][event.Site] = event.Position, event.Row.GetTimeUnixMicro()
+		c.positions[id][event.Site], c.times[id][event.Site] = event.Position, event.Row.GetAppendTime()
 	}
 }

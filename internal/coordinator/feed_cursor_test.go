@@ -47,3 +47,15 @@ func TestFeedCursorLengthIsBoundedPerShard(t *testing.T) {
 	longest := computeLength(position, 100*365*24*time.Hour, &shard.DeferredPurges{FirstPosition: position, LastPosition: position})
 	require.LessOrEqual(t, longest, config.MaxShardCount*service.MaxFeedCursorLengthPerShard)
 }
+
+// A log that the answering site does not hold keeps its time, while the events of another log raise the newest time.
+func TestCursorTimeDoesNotRiseWithRepeatedEncoding(t *testing.T) {
+	const seenTime = 1_000_000_001
+	cursor := newFeedCursor(1)
+	cursor.times[0] = [2]int64{seenTime, seenTime}
+	for index := range int64(1000) {
+		cursor.times[0][0] = seenTime + index*30_000
+		require.True(t, cursor.decodeText(cursorScope{}, cursor.encodeText(cursorScope{})))
+	}
+	require.Less(t, cursor.times[0][1], int64(seenTime+cursorTimeUnit))
+}

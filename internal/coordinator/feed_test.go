@@ -59,3 +59,26 @@ func TestLongPollTakesNoEventsThatWereReadBeforeItArrived(t *testing.T) {
 		require.Equal(t, []service.Event{{}}, page.Events)
 	})
 }
+
+func TestStepsAtAReusedPositionHaveDifferentEventIDs(t *testing.T) {
+	getID := func(position uint64, row *shard.FeedRow) string {
+		return convertEvent(&shard.FeedEvent{Position: position, Row: row}).ID
+	}
+	legacyID := getID(7, &shard.FeedRow{Version: 2, TimeUnixMicro: 10})
+	require.Regexp(t, "^[^-]+-a7$", legacyID)
+	eventIDs := []string{legacyID}
+	for _, row := range []*shard.FeedRow{{Version: 2, TimeUnixMicro: 10}, {Version: 3, TimeUnixMicro: 10}, {Version: 2, TimeUnixMicro: 11}} {
+		row.HasExtendedEventId = true
+		id := getID(7, row)
+		require.NotContains(t, eventIDs, id)
+		row.OriginalPosition, row.RestoreTimeUnixMicro = 7, 99
+		require.Equal(t, id, getID(20, row))
+		eventIDs = append(eventIDs, id)
+	}
+}
+
+func TestCursorStoresTheRestoreTimeOfAnEvent(t *testing.T) {
+	cursor := newFeedCursor(1)
+	cursor.takeEvent(0, &shard.FeedEvent{Position: 1, Row: &shard.FeedRow{TimeUnixMicro: 10, RestoreTimeUnixMicro: 99}})
+	require.EqualValues(t, 99, cursor.times[0][0])
+}

@@ -67,7 +67,7 @@ func DecideChain(chain shard.SourceChain, live *shard.Comparison, changes ShardC
 func newExtension(chain shard.SourceChain, stepCount int, changes ShardChanges) *shard.MergeRequest {
 	steps := slices.Clone(chain.Branch[:stepCount])
 	for index := 1; index < stepCount; index++ {
-		if !changes.IsReplaced && !changes.mayBeAcknowledged(chain.Finalities[index]) {
+		if !steps[index].HasExtendedEventId && !changes.IsReplaced && !changes.mayBeAcknowledged(chain.Finalities[index]) {
 			// The group may give that position, and so its event id, to another step of the envelope.
 			steps[index] = proto.CloneOf(steps[index])
 			steps[index].Position = 0

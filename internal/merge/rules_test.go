@@ -155,3 +155,10 @@ func TestExtensionKeepsTheKeyAndTheEventIDOnlyOfStepsThatMayBeAcknowledged(t *te
 		require.Equal(t, expectedPosition == 0, request.IsCreateUnacknowledged)
 	}
 }
+
+func TestExtensionKeepsAnExtendedEventID(t *testing.T) {
+	chain, restored := newChain(shard.FinalityLogged, shard.FinalityLogged), &shard.StoredStep{}
+	chain.Branch[1].Position, chain.Branch[1].HasExtendedEventId = 7, true
+	require.NoError(t, restored.UnmarshalVT(newExtension(chain, 2, ShardChanges{}).Steps[1]))
+	require.EqualValues(t, 7, restored.Position)
+}

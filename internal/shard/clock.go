@@ -53,6 +53,15 @@ func (e *operationEvaluator) readStepTime() (timeUnixMicro int64, isCertain bool
 	return agreed.UnixMicro(), isCertain
 }
 
+// readAgreedTime returns the clock of readStepTime, even if it is uncertain.
+func (r *Replica) readAgreedTime() time.Time {
+	if read := r.machine.options.Clocks.ReadAgreedTime; read != nil {
+		agreed, _ := read()
+		return agreed
+	}
+	return r.environment.GetTime()
+}
+
 // awaitClockComparison parks o while target may have expired during a suspension of all clocks.
 func (e *operationEvaluator) awaitClockComparison(o *operation, target *history) (isParked bool) {
 	request, expiryTime := e.machine.options.Clocks.RequestComparison, target.state.GetExpiryTime()

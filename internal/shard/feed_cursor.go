@@ -34,14 +34,20 @@ func (f *feedServer) checkCursorAtPeer(request *FeedRequest, reply func(*Reply))
 	})
 }
 
+// GetAppendTime returns when the row got its log position, in Unix microseconds. For a restored step that is
+// later than the step's own time. r may be nil.
+func (r *FeedRow) GetAppendTime() int64 {
+	return max(r.GetTimeUnixMicro(), r.GetRestoreTimeUnixMicro())
+}
+
 // locateCursor moves each position that this site holds back to the tenant's last row, and compares that
-// row's time. A later time than the reader has seen means that a restored log has used the position again.
+// row's append time. A later time than the reader has seen means that a restored log has used the position again.
 func (f *feedServer) locateCursor(request *FeedRequest, positions []uint64, page *FeedPage) {
 	page.EndPositions, page.EndTimes = make([]uint64, 2), make([]int64, 2)
 	copy(page.EndTimes, request.AfterTimes)
 	for site, end := range f.getLogEnds() {
 		last := findLastFeedRow(f.machine.storage, ids.Tenant(request.Tenant), ids.Site(site), min(positions[site], end))
-		seenTime, lastTime := page.EndTimes[site], last.GetRow().GetTimeUnixMicro()
+		seenTime, lastTime := page.EndTimes[site], last.GetRow().GetAppendTime()
 		// Beyond the mirror there is no row to compare. An earlier one may have a later time than a restored step.
 		if page.EndPositions[site] = positions[site]; positions[site] <= end {
 			page.IsCursorLost = page.IsCursorLost || seenTime != 0 && lastTime > seenTime

@@ -27,6 +27,8 @@ type machine struct {
 	sealer  *envelope.Sealer
 	batch   Batch
 	outcome *outcome
+	// commandTimeUnixMicro is the TimeUnixMicro of that command.
+	commandTimeUnixMicro int64
 	// deniedKeys holds the denials of that command, which storage does not show yet.
 	deniedKeys map[ids.CreateKey]bool
 	// discardedOutcome is the outcome of every command on a follower.
@@ -96,7 +98,7 @@ func (m *machine) applyCommand(batch Batch, command *Command) *outcome {
 func (m *machine) runCommand(batch Batch, command *Command, result *outcome) {
 	m.histories.startCommand()
 	m.effects = effectsBatch{target: batch}
-	m.batch, m.outcome = &m.effects, result
+	m.batch, m.outcome, m.commandTimeUnixMicro = &m.effects, result, command.TimeUnixMicro
 	m.raiseVersion(command.ClusterVersion, command.Limits)
 	clusterVersion, limits := m.header.ClusterVersion, m.header.Limits
 	switch {

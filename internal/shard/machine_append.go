@@ -140,6 +140,8 @@ func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro i
 		Position:    protocol.AppendEntry(),
 		IsBacklog:   entry.IsBacklog,
 		LogicalTime: m.header.LogicalTime + 1,
+
+		HasExtendedEventId: m.isVersionActive(clusterversion.FinalRules),
 	}
 	entry.Step = mustEncode(stored)
 	if !target.exists() {

@@ -160,6 +160,7 @@ func (m *machine) writeFeedRow(target *history, stored *StoredStep) {
 	row.EnvelopeSuffix, row.Version, row.Type, row.Status = getEnvelopeSuffix(&target.key), step.Version, step.Request.GetType(), state.GetStatus()
 	row.TimeUnixMicro, row.PreviousTimeUnixMicro, row.LogicalTime = step.TimeUnixMicro, stored.PreviousTimeUnixMicro, stored.LogicalTime
 	row.PartyNumber, row.PendingPartyIndexes = uint32(state.FindParty(step.Request.GetPartyId())+1), state.AppendPendingIndexes(row.PendingPartyIndexes[:0])
+	row.HasExtendedEventId, row.RestoreTimeUnixMicro = stored.HasExtendedEventId, stored.Restoration.GetTimeUnixMicro()
 	if row.OriginalSite, row.OriginalPosition = 0, stored.Restoration.GetOriginalPosition(); row.OriginalPosition != 0 {
 		row.OriginalSite = step.Site
 	}

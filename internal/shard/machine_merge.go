@@ -99,6 +99,11 @@ func (m *machine) restoreSteps(target *history, steps [][]byte, birthPosition ui
 			Step: original.Step, Position: m.header.Protocol.LogPosition + 1, IsBacklog: true, LogicalTime: m.header.LogicalTime + 1,
 			Restoration: &Restoration{LogSite: uint32(m.options.Site), OriginalPosition: cmp.Or(original.Restoration.GetOriginalPosition(), original.Position)},
 		}
+		stored.HasExtendedEventId = original.HasExtendedEventId
+		if m.isVersionActive(clusterversion.FinalRules) {
+			stored.Restoration.TimeUnixMicro = m.commandTimeUnixMicro
+			stored.HasExtendedEventId = stored.HasExtendedEventId || stored.Restoration.OriginalPosition == 0
+		}
 		if !target.exists() {
 			stored.Restoration.BirthPosition = birthPosition
 		}
@@ -116,6 +121,9 @@ func (m *machine) restorePurge(target *history, tombstone []byte, feedRows [][]b
 	for _, encoded := range feedRows {
 		row := mustDecode[FeedRow](encoded)
 		row.EnvelopeSuffix, row.LogicalTime = getEnvelopeSuffix(&target.key), m.header.LogicalTime+1
+		if m.isVersionActive(clusterversion.FinalRules) {
+			row.RestoreTimeUnixMicro, row.HasExtendedEventId = m.commandTimeUnixMicro, row.HasExtendedEventId || row.OriginalPosition == 0
+		}
 		m.appendAmendment(target, &Amendment{Kind: AmendmentKind_AMENDMENT_KIND_EVENT, FeedRow: mustEncode(row)})
 	}
 }

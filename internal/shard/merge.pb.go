@@ -372,6 +372,8 @@ type Restoration struct {
 	OriginalPosition uint64 `protobuf:"varint,2,opt,name=original_position,json=originalPosition,proto3" json:"original_position,omitempty"`
 	// For a create: the position that decides the envelope's home.
 	BirthPosition uint64 `protobuf:"varint,3,opt,name=birth_position,json=birthPosition,proto3" json:"birth_position,omitempty"`
+	// Since cluster version 4: when the step got its position in the log of log_site.
+	TimeUnixMicro int64 `protobuf:"varint,4,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *Restoration) GetOriginalPosition() uint64 {
 func (x *Restoration) GetBirthPosition() uint64 {
 	if x != nil {
 		return x.BirthPosition
+	}
+	return 0
+}
+
+func (x *Restoration) GetTimeUnixMicro() int64 {
+	if x != nil {
+		return x.TimeUnixMicro
 	}
 	return 0
 }
@@ -1042,11 +1051,12 @@ const file_internal_shard_merge_proto_rawDesc = "" +
 	"ForkTotals\x12\x1d\n" +
 	"\n" +
 	"open_count\x18\x01 \x01(\x03R\topenCount\x12!\n" +
-	"\fhas_branches\x18\x02 \x01(\bR\vhasBranches\"|\n" +
+	"\fhas_branches\x18\x02 \x01(\bR\vhasBranches\"\xa4\x01\n" +
 	"\vRestoration\x12\x19\n" +
 	"\blog_site\x18\x01 \x01(\rR\alogSite\x12+\n" +
 	"\x11original_position\x18\x02 \x01(\x04R\x10originalPosition\x12%\n" +
-	"\x0ebirth_position\x18\x03 \x01(\x04R\rbirthPosition\"\xdb\x01\n" +
+	"\x0ebirth_position\x18\x03 \x01(\x04R\rbirthPosition\x12&\n" +
+	"\x0ftime_unix_micro\x18\x04 \x01(\x03R\rtimeUnixMicro\"\xdb\x01\n" +
 	"\tAmendment\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.AmendmentKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x18\n" +

@@ -212,6 +212,11 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeUnixMicro != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixMicro))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.BirthPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BirthPosition))
 		i--
@@ -865,6 +870,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.BirthPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BirthPosition))
+	}
+	if m.TimeUnixMicro != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixMicro))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1521,6 +1529,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BirthPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixMicro", wireType)
+			}
+			m.TimeUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixMicro |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3427,6 +3454,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BirthPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixMicro", wireType)
+			}
+			m.TimeUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixMicro |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,9 @@
 package shard
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // proposal is a command that this replica has proposed.
 type proposal struct {
@@ -15,6 +18,8 @@ type proposal struct {
 type proposer struct {
 	consensus Consensus
 	version   versionStamper
+	// readTime returns the time for Command.TimeUnixMicro.
+	readTime  func() time.Time
 	isStopped bool
 	inFlight  []proposal
 	// The callbacks of applied run at the next Flush, when the writes of their commands are readable.
@@ -25,6 +30,9 @@ type proposer struct {
 func (p *proposer) proposeCommand(command *Command, callbacks ...func(*outcome)) {
 	if !p.isStopped {
 		p.version.stampCommand(command)
+		if mayRestoreSteps := command.Merge != nil || command.Ingest != nil || command.Reseed != nil; mayRestoreSteps && command.TimeUnixMicro == 0 {
+			command.TimeUnixMicro = p.readTime().UnixMicro()
+		}
 		added := proposal{command: command}
 		copy(added.callbacks[:len(callbacks)], callbacks)
 		p.inFlight = append(p.inFlight, added)

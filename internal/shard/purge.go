@@ -24,6 +24,7 @@ func (m *machine) appendPurge(key ids.EnvelopeKey, timeUnixMicro int64) (isAppen
 	stored := &StoredStep{
 		Step:     &envelope.Step{Version: target.getVersion() + 1, Site: uint32(m.options.Site), TimeUnixMicro: timeUnixMicro},
 		Position: m.header.Protocol.AppendEntry(), IsPurge: true, LogicalTime: m.header.LogicalTime + 1,
+		HasExtendedEventId: m.isVersionActive(clusterversion.FinalRules),
 	}
 	if m.isVersionActive(clusterversion.Recovery) {
 		stored.PreviousTimeUnixMicro = target.state.GetLastTime()
@@ -39,7 +40,7 @@ func (m *machine) appendPurge(key ids.EnvelopeKey, timeUnixMicro int64) (isAppen
 func newPurgeEvent(purge *StoredStep, status envelope.Status) *FeedRow {
 	return &FeedRow{
 		Version: purge.Step.Version, Status: status, TimeUnixMicro: purge.Step.TimeUnixMicro, PreviousTimeUnixMicro: purge.PreviousTimeUnixMicro,
-		OriginalSite: purge.Step.Site, OriginalPosition: purge.Position,
+		OriginalSite: purge.Step.Site, OriginalPosition: purge.Position, HasExtendedEventId: purge.HasExtendedEventId,
 	}
 }
 

@@ -54,7 +54,7 @@ func (r *Replica) SetLeader(isLeader bool) {
 	r.stopRoles()
 	r.proposer = nil
 	if isLeader {
-		r.proposer = &proposer{consensus: r.environment, version: newVersionStamper(r.machine)}
+		r.proposer = &proposer{consensus: r.environment, version: newVersionStamper(r.machine), readTime: r.readAgreedTime}
 		r.updateRoles()
 	}
 }

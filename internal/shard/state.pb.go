@@ -501,8 +501,10 @@ type StoredStep struct {
 	// For a purge since cluster version 2: the time of the last step, which identifies the purged branch.
 	PreviousTimeUnixMicro int64        `protobuf:"varint,61,opt,name=previous_time_unix_micro,json=previousTimeUnixMicro,proto3" json:"previous_time_unix_micro,omitempty"`
 	Restoration           *Restoration `protobuf:"bytes,60,opt,name=restoration,proto3" json:"restoration,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Since cluster version 4: the event id includes the version and the time, because a log can reuse a position after a cold start.
+	HasExtendedEventId bool `protobuf:"varint,7,opt,name=has_extended_event_id,json=hasExtendedEventId,proto3" json:"has_extended_event_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredStep) Reset() {
@@ -584,6 +586,13 @@ func (x *StoredStep) GetRestoration() *Restoration {
 	return nil
 }
 
+func (x *StoredStep) GetHasExtendedEventId() bool {
+	if x != nil {
+		return x.HasExtendedEventId
+	}
+	return false
+}
+
 // FeedRow describes a step or a purge for the change feed. It holds no personal data and no file
 // references, so it outlives a purge.
 type FeedRow struct {
@@ -605,8 +614,12 @@ type FeedRow struct {
 	// For a restored step: the site that ordered it, and its position in that site's log.
 	OriginalSite     uint32 `protobuf:"varint,60,opt,name=original_site,json=originalSite,proto3" json:"original_site,omitempty"`
 	OriginalPosition uint64 `protobuf:"varint,61,opt,name=original_position,json=originalPosition,proto3" json:"original_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See Restoration.time_unix_micro.
+	RestoreTimeUnixMicro int64 `protobuf:"varint,63,opt,name=restore_time_unix_micro,json=restoreTimeUnixMicro,proto3" json:"restore_time_unix_micro,omitempty"`
+	// See StoredStep.has_extended_event_id.
+	HasExtendedEventId bool `protobuf:"varint,9,opt,name=has_extended_event_id,json=hasExtendedEventId,proto3" json:"has_extended_event_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FeedRow) Reset() {
@@ -714,6 +727,20 @@ func (x *FeedRow) GetOriginalPosition() uint64 {
 		return x.OriginalPosition
 	}
 	return 0
+}
+
+func (x *FeedRow) GetRestoreTimeUnixMicro() int64 {
+	if x != nil {
+		return x.RestoreTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *FeedRow) GetHasExtendedEventId() bool {
+	if x != nil {
+		return x.HasExtendedEventId
+	}
+	return false
 }
 
 // Entry is an entry of a site's log: a marker, a step, or with neither a single_site upload.
@@ -1032,7 +1059,7 @@ type Command struct {
 	Appends              []*Append              `protobuf:"bytes,3,rep,name=appends,proto3" json:"appends,omitempty"`
 	ExpressCopies        []*ExpressCopy         `protobuf:"bytes,4,rep,name=express_copies,json=expressCopies,proto3" json:"express_copies,omitempty"`
 	SettledOwedSequences []uint64               `protobuf:"varint,5,rep,packed,name=settled_owed_sequences,json=settledOwedSequences,proto3" json:"settled_owed_sequences,omitempty"`
-	// The leader's clock, for the steps of appends.
+	// The leader's clock, for the steps of appends and for Restoration.time_unix_micro.
 	TimeUnixMicro int64 `protobuf:"varint,6,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
 	// The kid of the key that seals the steps of appends. Empty means each replica's current key.
 	SealKeyId string `protobuf:"bytes,13,opt,name=seal_key_id,json=sealKeyId,proto3" json:"seal_key_id,omitempty"`
@@ -2129,7 +2156,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\rFileReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x15\n" +
-	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\xae\x02\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\xe1\x02\n" +
 	"\n" +
 	"StoredStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.serafin.envelope.v1.StepR\x04step\x12\x1a\n" +
@@ -2139,7 +2166,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\bis_purge\x18\x04 \x01(\bR\aisPurge\x12!\n" +
 	"\flogical_time\x18\x05 \x01(\x04R\vlogicalTime\x127\n" +
 	"\x18previous_time_unix_micro\x18= \x01(\x03R\x15previousTimeUnixMicro\x12?\n" +
-	"\vrestoration\x18< \x01(\v2\x1d.serafin.shard.v1.RestorationR\vrestoration\"\xe1\x03\n" +
+	"\vrestoration\x18< \x01(\v2\x1d.serafin.shard.v1.RestorationR\vrestoration\x121\n" +
+	"\x15has_extended_event_id\x18\a \x01(\bR\x12hasExtendedEventId\"\xcb\x04\n" +
 	"\aFeedRow\x12'\n" +
 	"\x0fenvelope_suffix\x18\x01 \x01(\fR\x0eenvelopeSuffix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x121\n" +
@@ -2151,7 +2179,9 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x15pending_party_indexes\x18\b \x01(\fR\x13pendingPartyIndexes\x127\n" +
 	"\x18previous_time_unix_micro\x18> \x01(\x03R\x15previousTimeUnixMicro\x12#\n" +
 	"\roriginal_site\x18< \x01(\rR\foriginalSite\x12+\n" +
-	"\x11original_position\x18= \x01(\x04R\x10originalPosition\"\xfb\x02\n" +
+	"\x11original_position\x18= \x01(\x04R\x10originalPosition\x125\n" +
+	"\x17restore_time_unix_micro\x18? \x01(\x03R\x14restoreTimeUnixMicro\x121\n" +
+	"\x15has_extended_event_id\x18\t \x01(\bR\x12hasExtendedEventId\"\xfb\x02\n" +
 	"\x05Entry\x124\n" +
 	"\x06marker\x18\x01 \x01(\v2\x1c.serafin.crosssite.v1.MarkerR\x06marker\x12!\n" +
 	"\fenvelope_key\x18\x02 \x01(\fR\venvelopeKey\x12\x12\n" +

@@ -510,6 +510,16 @@ func (m *StoredStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.HasExtendedEventId {
+		i--
+		if m.HasExtendedEventId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LogicalTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogicalTime))
 		i--
@@ -595,6 +605,13 @@ func (m *FeedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreTimeUnixMicro != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreTimeUnixMicro))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.PreviousTimeUnixMicro != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTimeUnixMicro))
 		i--
@@ -615,6 +632,16 @@ func (m *FeedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.HasExtendedEventId {
+		i--
+		if m.HasExtendedEventId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.PendingPartyIndexes) > 0 {
 		i -= len(m.PendingPartyIndexes)
@@ -2307,6 +2334,9 @@ func (m *StoredStep) SizeVT() (n int) {
 	if m.LogicalTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogicalTime))
 	}
+	if m.HasExtendedEventId {
+		n += 2
+	}
 	if m.Restoration != nil {
 		l = m.Restoration.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2350,6 +2380,9 @@ func (m *FeedRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasExtendedEventId {
+		n += 2
+	}
 	if m.OriginalSite != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginalSite))
 	}
@@ -2358,6 +2391,9 @@ func (m *FeedRow) SizeVT() (n int) {
 	}
 	if m.PreviousTimeUnixMicro != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousTimeUnixMicro))
+	}
+	if m.RestoreTimeUnixMicro != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreTimeUnixMicro))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4183,6 +4219,26 @@ func (m *StoredStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExtendedEventId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExtendedEventId = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restoration", wireType)
@@ -4471,6 +4527,26 @@ func (m *FeedRow) UnmarshalVT(dAtA []byte) error {
 				m.PendingPartyIndexes = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExtendedEventId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExtendedEventId = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OriginalSite", wireType)
@@ -4524,6 +4600,25 @@ func (m *FeedRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousTimeUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTimeUnixMicro", wireType)
+			}
+			m.RestoreTimeUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreTimeUnixMicro |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9279,6 +9374,26 @@ func (m *StoredStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExtendedEventId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExtendedEventId = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restoration", wireType)
@@ -9561,6 +9676,26 @@ func (m *FeedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PendingPartyIndexes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExtendedEventId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExtendedEventId = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OriginalSite", wireType)
@@ -9614,6 +9749,25 @@ func (m *FeedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousTimeUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTimeUnixMicro", wireType)
+			}
+			m.RestoreTimeUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreTimeUnixMicro |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
