@@ -15,6 +15,9 @@ Each read of a record reads its large files again, for about 1 s per node, enoug
 
 **Failed attempt.** The first version made the sender of a forwarded signature call the home too. No test noticed, but `serafin bench` at a round trip of 200 ms showed a median of 410 ms instead of 220 ms.
 
+A later trial reused no check, with reads slowed to 3 s per file. Twelve checks of two intact files then took 84 s instead of 20 s, and one failed (one run each, in one process).
+It was not kept, and was not tried on processes with large files.
+
 **Cost.** One call between the sites and three or four reads of each file per signature. A repeated signature takes one more round trip. The median of a signature was 59 and 63 ms at the two sites, against 55 ms
 (one run each, 100 actions/s, small files, a busy machine). Peak throughput and the read of a large record were not measured.
 

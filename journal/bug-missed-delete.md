@@ -25,6 +25,13 @@ If there is a tombstone and only a silent node could complete such a quorum, it 
 **Cost.** Two small lookups inside the site per download, and per write that names a file without carrying it. If the site lacks the file, and so for each 404 and 422, one more round trip between the sites.
 The tombstones take up to about 11 MB of memory (estimated) and 3.7 MB of disk per node, and up to 500 KB/s of writes during cleanup.
 
+**Two further attempts, not kept.**
+
+| Attempt | Result |
+| --- | --- |
+| A wiped node inherits the tombstone if the other site confirms the delete | It hid a `single_site` upload. `TestWipedHolderOfASingleSiteUploadInheritsNoTombstone` shows that |
+| The only holder adopts a tombstone if its copy's grace period has ended and all other members lack the file | With a wiped deleting node, processes served 7 of 60 files instead of 26 (one run each, on an overloaded machine). The cause of those 7 is unknown. The run that was to show that it hides no upload lost its shard quorum and gave no result |
+
 **Still open.** The file is served again, for one grace period, if repair gives a copy to a second node without a tombstone before the returned node has adopted one: a deleting node has lost its disk, was restored or replaced,
 crashed before its save (0.1 to 7 s), or has forgotten it after 65,536 later deletes. Two holders without a tombstone look like a later upload of which one copy was repaired, and a 404 for that would be the worse error.
 It is also served if a deleting node and the other site are both silent during a request or the repair, because a `single_site` upload must stay readable without one machine.

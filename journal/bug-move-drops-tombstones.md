@@ -17,4 +17,5 @@ A move that meets such doubt, or two nodes that do not answer, still serves the 
 **Tests.** `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas` and `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile` fail without the fix.
 `TestLastPassEndsATombstoneThatWasInheritedBeforeALaterUpload` fails without the second check.
 On processes, the two cases above served 23 and 32 of 60 files without the fix, and none with it (one run each).
-45 files that were uploaded again before, during and after a move, with a node killed, a node wiped and the other site down, never answered 404.
+In a second pair of runs, on an overloaded machine and with an [attempt at K45](bug-missed-delete.md) applied, the return after `replace_after` served 1 of 60, and the added nodes none. The cause of that one is unknown, so TE2 is still open.
+45 files that were uploaded again before, during and after a move, with a node killed, a node wiped and the other site down, never answered 404. Up to 10 of the 15 other, purged files were served in that run.

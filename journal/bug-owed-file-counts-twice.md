@@ -6,7 +6,10 @@
 
 **Cause, read from the code.** The comparison of files then stops waiting for the catch-up, and owes each missing file in the shard of its file group. The catch-up owes it in the shard of its envelope.
 
-**Rejected on paper.** No fix was built.
+**Attempt, not kept.** The shard scanned its owed list before it added a difference. The test below then passed, but each command blocked the shard for 72 to 97 ms per 100,000 owed records (a busy machine).
+And the scan sees only one shard, whereas the catch-up usually owes the file in another.
+
+**Rejected on paper.**
 
 | Option | Why not |
 | --- | --- |
