@@ -74,10 +74,15 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 		}
 	})
 	api := newTestClient(t, Options{DisableRetries: true}, []string{a1.URL}, []string{b1.URL})
+	// The iteration order of the map must not make the requests differ.
+	metadata := map[string]string{}
+	for index := range 50 {
+		metadata[fmt.Sprint("key", index)] = "value"
+	}
 	sendRows := func(site, title string) (envelopeIDs []string, err error) {
 		restricted, err := api.RestrictToSite(site)
 		require.NoError(t, err)
-		err = restricted.SendBulk(t.Context(), BulkRequest{IdempotencyKey: "key", Title: title, Rows: make([]BulkRow, 2)}, func(result BulkResult) error {
+		err = restricted.SendBulk(t.Context(), BulkRequest{IdempotencyKey: "key", Title: title, Metadata: metadata, Rows: make([]BulkRow, 2)}, func(result BulkResult) error {
 			envelopeIDs = append(envelopeIDs, result.Receipt.EnvelopeID)
 			return nil
 		})

@@ -148,6 +148,9 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	watched.Body = body
 	if response.StatusCode >= http.StatusMultipleChoices {
 		problem := readProblem(&watched)
+		if readErr := body.getError(); readErr != nil && !problem.Retryable {
+			return reportNetworkError(parent, ctx, target, readErr)
+		}
 		target.site.observeProblem(problem)
 		return problem
 	}
@@ -256,8 +259,9 @@ func readBody(response *http.Response) ([]byte, error) {
 	return data, err
 }
 
+// newJSONBody sorts map keys, because SendBulk identifies a request by the hash of its body.
 func newJSONBody(value any) (requestBody, error) {
-	data, err := json.Marshal(value)
+	data, err := json.Marshal(value, json.Deterministic(true))
 	if err != nil {
 		return requestBody{}, fmt.Errorf("encode request: %w", err)
 	}

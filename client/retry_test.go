@@ -74,6 +74,20 @@ func TestDefiniteRefusalIsNotRetried(t *testing.T) {
 	require.Len(t, node.getRequests(), 1)
 }
 
+func TestTruncatedRefusalIsRetried(t *testing.T) {
+	node := startNode(t, func(requestIndex int, writer http.ResponseWriter, _ *http.Request) {
+		if requestIndex == 0 {
+			writer.Header().Set("Content-Length", "100")
+			writer.WriteHeader(http.StatusGone)
+			_, _ = writer.Write([]byte(`{"status":`))
+			return
+		}
+		writeProblem(writer, http.StatusGone, CodePurged)
+	})
+	_, err := newTestClient(t, Options{}, []string{node.URL}).GetEnvelope(t.Context(), "e1")
+	require.True(t, HasCode(err, CodePurged), err)
+}
+
 func TestRetriesEnd(t *testing.T) {
 	node := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Retry-After", "2")
