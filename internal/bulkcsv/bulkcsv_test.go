@@ -376,3 +376,19 @@ func TestAddressThatMayBeAPartysIsNotSilentlyMetadata(t *testing.T) {
 		require.Len(t, parseRows(t, text, Options{})[0].Metadata, 1, text)
 	}
 }
+
+func TestColumnThatMayBeAPartysFieldIsNotSilentlyMetadata(t *testing.T) {
+	for _, header := range []string{"Recipient Role", "Recipient Name", "SignerOrder", "Role (optional)", "Name [required]*", "Order #"} {
+		text := "Email," + header + "\nada@example.com,1"
+		_, err := Parse(strings.NewReader(text), Options{})
+		require.ErrorContains(t, err, "or plain data", header)
+		require.Equal(t, map[string]string{"key": "1"}, parseRows(t, text, Options{RenamedColumns: map[string]string{"B": "metadata:key"}})[0].Metadata, header)
+	}
+	for _, header := range []string{"Signer 2 Role (optional)", "Order 1"} {
+		_, err := Parse(strings.NewReader("Signer 1 Email,Signer 2 Email,"+header+"\n"), Options{})
+		require.ErrorContains(t, err, "or plain data", header)
+	}
+	for _, header := range []string{"Company Name", "Job Role", "Purchase Order", "Purchase Order #", "Order Total (USD)", "Company Name (legal)", "Signer Company Name"} {
+		require.Len(t, parseRows(t, "Email,"+header+"\nada@example.com,1", Options{})[0].Metadata, 1, header)
+	}
+}

@@ -51,6 +51,9 @@ var (
 	impliedRoles   = map[string]client.Role{"cc": client.RoleCC, "bcc": client.RoleCC, "approver": client.RoleApprover}
 )
 
+// remarkPattern matches the end of a header such as "Role (optional)".
+var remarkPattern = regexp.MustCompile(`[(\[][^()\[\]]*[)\]][\s*:]*$`)
+
 // These patterns match the result of formatKey.
 var (
 	partyPrefixPattern      = regexp.MustCompile(`^(recipient|signer|signatory|party|p|witness|approver|b?cc|carbon_?copy)_?\d*$`)
@@ -80,6 +83,8 @@ type Column struct {
 	partyIndex     int
 	// separatedKey is the key of the header after separateJoinedWords.
 	separatedKey string
+	// ambiguousField is the party's field that a header such as "Role (optional)" or "Order #" may or may not name.
+	ambiguousField Field
 }
 
 // getImpliedRole returns the role that a header such as "CC::Email" or "approver_2_email" names, or "".
@@ -148,8 +153,27 @@ func newColumn(index int, header string, options Options) Column {
 		if column.Field == fieldMetadata && (secretKeyPattern.MatchString(column.MetadataKey) || secretKeyPattern.MatchString(column.separatedKey)) {
 			column.Field = fieldAuthentication
 		}
+		column.ambiguousField = column.findAmbiguousField(header)
 	}
 	return column
+}
+
+func (c *Column) findAmbiguousField(header string) Field {
+	if c.Field == fieldOrder && c.prefix == "" && formatKey(header) == string(fieldOrder) && strings.Contains(header, "#") {
+		return fieldOrder
+	}
+	if c.Field != fieldMetadata {
+		return ""
+	}
+	var bare Column
+	header = remarkPattern.ReplaceAllString(header, "")
+	bare.matchPartyField(header, splitWords(separateJoinedWords(header)))
+	isOfParty := bare.prefix == "" || bare.isPartyCertain || partyPrefixPattern.MatchString(bare.prefix)
+	// rowParser.checkMetadataAddresses judges a column of addresses by its cells.
+	if !isOfParty || bare.Field == fieldEmail {
+		return ""
+	}
+	return bare.Field
 }
 
 // matchPartyField finds the longest field name at the end of words. A final number, as in "Email 2", joins the prefix.

@@ -32,6 +32,7 @@ var (
 
 	// timestampPattern captures the date without its weekday, the time of day, "UTC" and the UTC offset.
 	timestampPattern = regexp.MustCompile(`^(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? )?(.+?)(?:[ T](\d\d?:[\d:.,]+(?: ?[AP]M)?) ?(UTC|GMT|Z)?([+-][\d:]+)?)?$`)
+	timeRangePattern = regexp.MustCompile(` \d\d?:\d\d ?-\d\d:\d\d$`)
 )
 
 // timestamp is a cell whose field order and time zone may be unknown.
@@ -61,7 +62,16 @@ func parseTimestamp(text string) (timestamp, error) {
 	if match == nil || !parsed.parseDate(match[1]) || !parsed.parseClock(match[2]) || !parsed.parseZone(match[3], match[4]) {
 		return parsed, fmt.Errorf("%.80q is not a valid date such as 2030-01-31, 1/31/2030 17:00 or 2030-01-31T17:00:00+01:00; format the column as one of these", text)
 	}
+	// In "2030-01-31 09:00-17:00", the second time would be read as a UTC offset.
+	if timeRangePattern.MatchString(match[0]) && parsed.timeOfDay < -getUTCOffset(parsed.zone) {
+		return parsed, fmt.Errorf("%.80q may be a range of times or have a UTC offset; give one time, or use the form 2030-01-31T09:00:00-10:00", text)
+	}
 	return parsed, nil
+}
+
+func getUTCOffset(fixedZone *time.Location) time.Duration {
+	_, offsetSeconds := time.Time{}.In(fixedZone).Zone()
+	return time.Duration(offsetSeconds) * time.Second
 }
 
 func (t *timestamp) parseDate(text string) bool {

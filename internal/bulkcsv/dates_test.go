@@ -29,7 +29,7 @@ func TestSpreadsheetDates(t *testing.T) {
 	}
 	for _, cell := range []string{
 		"1/31/2030 17:00", "1/31/30 5:00 PM", "1/31/2030, 5:00:00\u202fpm", "31.01.2030 17:00", "2030/01/31 17:00:00", "2030-01-31T17:00:00.000",
-		"31-Jan-30 17:00", "Thursday, January 31, 2030 5:00 PM", "2030-01-31 16:00 UTC", "2030-01-31 11:00:00 -0500", "2030-01-31 18:00:00+02",
+		"31-Jan-30 17:00", "Thursday, January 31, 2030 5:00 PM", "2030-01-31 16:00 UTC", "2030-01-31 11:00:00 -0500", "2030-01-31 11:00-05:00", "2030-01-31 18:00:00+02",
 	} {
 		requireFirstExpiry("2030-01-31T16:00:00Z", inBerlin, cell)
 	}
@@ -51,6 +51,7 @@ func TestSpreadsheetDates(t *testing.T) {
 	requireRefusal("date order dmy of --date-order", Options{DateOrder: DayFirst}, "1/31/2030")
 	requireRefusal("the clocks change", inBerlin, "2030-03-31 2:30")
 	requireRefusal("the clocks change", inBerlin, "2030-10-27 2:30")
+	requireRefusal("a range of times", inBerlin, "2030-01-31 09:00-17:00")
 	requireRefusal("is in the past", Options{MinExpiryTime: time.Now()}, "2020-01-31T17:00:00Z")
 	for _, cell := range []string{"47514", "2/30/2030", "2030-01-31 25:00", "2030-01-31 17:00 CST", "31-Jan", "17:00"} {
 		requireRefusal("is not a valid date", inBerlin, cell)

@@ -58,6 +58,11 @@ func (l *layout) addError(column *Column, format string, arguments ...any) {
 	l.errors = append(l.errors, CellError{Row: l.headerRow, Column: column.Letter, Header: column.Header, Message: fmt.Sprintf(format, arguments...)})
 }
 
+func (l *layout) addAmbiguityError(column *Column, field Field) {
+	l.addError(column, "this may be a party's %[2]s or plain data; pass --column %[1]s=%[2]s or %[1]s=PARTY::%[2]s for a party, "+
+		"--column %[1]s=metadata:%[3]s for plain data, or --ignore-column %[1]s", column.Letter, field, column.MetadataKey)
+}
+
 // nameParties makes one party of each email column. Among several, each header must say that it is a
 // party's: "Manager Email" in a staff list must not silently become a request to sign.
 func (l *layout) nameParties() {
@@ -115,6 +120,10 @@ func (l *layout) sortNumberedParties() {
 func (l *layout) assignPartyColumns() {
 	for index := range l.columns {
 		column := &l.columns[index]
+		if column.ambiguousField != "" {
+			l.addAmbiguityError(column, column.ambiguousField)
+			continue
+		}
 		if !slices.Contains([]Field{fieldEmail, fieldName, fieldFirstName, fieldLastName, fieldRole, fieldOrder}, column.Field) {
 			continue
 		}
@@ -129,6 +138,8 @@ func (l *layout) assignPartyColumns() {
 			l.addError(column, "party %q has no email column", column.prefix)
 		case column.prefix == "":
 			l.addError(column, "the file has several parties, and the header names none; pass --column %s=PARTY::%s", column.Letter, column.Field)
+		case partyPrefixPattern.MatchString(column.prefix) || len(l.emailIndexes) > 1 && strings.TrimFunc(column.prefix, unicode.IsDigit) == "":
+			l.addAmbiguityError(column, column.Field)
 		default:
 			column.Field, column.partyIndex = fieldMetadata, 0
 		}
