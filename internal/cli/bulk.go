@@ -165,10 +165,15 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	if plan.request.IdempotencyKey, err = s.selectBulkKey(ctx, plan.keys); err != nil {
 		return fmt.Errorf("nothing was sent: look for an earlier bulk send with this title and these documents: %w", err)
 	}
-	earlierCount := s.countEnvelopes(ctx, plan.request.IdempotencyKey)
+	earlierCount, isCountExact := s.countEnvelopes(ctx, plan.request.IdempotencyKey)
 	counts, err := s.sendRows(ctx, plan)
+	isKeyReused := client.HasCode(err, client.CodeIdempotencyKeyReused)
 	switch {
-	case client.HasCode(err, client.CodeIdempotencyKeyReused) && counts.receiptCount == 0:
+	case isKeyReused && isOutcomeUnknown(err):
+		return fmt.Errorf("%w\n%d of %d rows are confirmed, and the others may have been sent too. Another bulk send has the same key, but other rows or options. "+
+			"Before you pass a new --idempotency-key, check 'serafin list --bulk-send-id %s' while both sites are reachable",
+			err, counts.receiptCount, rowCount, deriveBulkSendID(plan.request.IdempotencyKey))
+	case isKeyReused && counts.receiptCount == 0:
 		return fmt.Errorf("nothing was sent: an earlier bulk send had the same key, by default from the title and the documents, but other rows or options, "+
 			"another order of the documents, or another Unicode form of the title.\n"+
 			"To resume it, use its rows, its arguments and the release of serafin that began it. "+
@@ -181,10 +186,13 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	if counts.receiptCount > 0 {
 		s.printNote("%d of %d rows have an envelope. Bulk send %s%s.", counts.receiptCount, rowCount, counts.firstReceipt.BulkSendID, s.describeStart(ctx, counts.firstReceipt))
 	}
-	if earlierCount > 0 && earlierCount >= counts.receiptCount {
+	switch {
+	case earlierCount > 0 && earlierCount >= counts.receiptCount:
 		s.printNote("Nothing new was sent: these envelopes are from an earlier run. To send the rows again, pass a new --idempotency-key.")
-	} else if earlierCount > 0 {
+	case earlierCount > 0:
 		s.printNote("Resumed an earlier run: at least %d of these envelopes existed already, and were not sent again.", earlierCount)
+	case !isCountExact && counts.receiptCount > 0:
+		s.printNote("The list of earlier envelopes was incomplete. If these rows were sent before with this title and these documents, nothing new was sent.")
 	}
 	if counts.singleSiteCount > 0 {
 		s.printNote("%d envelopes are stored at one site only, until the other site is reachable.", counts.singleSiteCount)

@@ -49,16 +49,17 @@ func (s Session) hasEnvelopes(ctx context.Context, idempotencyKey string) (bool,
 }
 
 // countEnvelopes returns a lower bound for the envelopes of a bulk send, which is exact if the list is complete.
-func (s Session) countEnvelopes(ctx context.Context, idempotencyKey string) (count int) {
+func (s Session) countEnvelopes(ctx context.Context, idempotencyKey string) (count int, isExact bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(optionalReadTimeout, cancel)
 	defer timer.Stop()
+	isExact = true
 	for _, err := range s.Client.IterateEnvelopes(ctx, client.ListQuery{BulkSendID: deriveBulkSendID(idempotencyKey)}) {
-		if err == nil {
+		if isExact = isExact && err == nil; err == nil {
 			count++
 			timer.Reset(optionalReadTimeout)
 		}
 	}
-	return count
+	return count, isExact
 }

@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +39,27 @@ func waitForDelivery(ctx context.Context, output io.Writer) error {
 		return waitForEmptySocket(ctx, int(file.Fd()))
 	}
 	return nil
+}
+
+// endsInsideLine reports whether output is a readable regular file whose last line is partial, as after a failed write.
+func endsInsideLine(output io.Writer) bool {
+	file, isFile := output.(outputFile)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return false
+	}
+	// A shell opens the file for writing only.
+	reader, err := os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	var lastByte [1]byte
+	_, err = reader.ReadAt(lastByte[:], info.Size()-1)
+	return err == nil && lastByte[0] != '\n'
 }
 
 func waitForEmptyPipe(ctx context.Context, descriptor int) error {

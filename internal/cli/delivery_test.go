@@ -18,13 +18,33 @@ type failingSyncFile struct{ *os.File }
 
 func (failingSyncFile) Sync() error { return syscall.EIO }
 
-func TestCursorIsSavedOnlyAfterDelivery(t *testing.T) {
+func startFeedServer(t *testing.T) *client.Client {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(response, `{"events": [{"envelope_id": "e1", "version": 1}], "cursor": "next"}`)
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	api, err := client.New(client.Options{Token: "token", Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}})
 	require.NoError(t, err)
+	return api
+}
+
+func TestFeedStartsOnANewLineAfterAPartialOne(t *testing.T) {
+	api := startFeedServer(t)
+	for content, expectedPrefix := range map[string]string{"": "{", "{}\n": "{}\n{", `{"id":"ad`: `{"id":"ad` + "\n{"} {
+		path := filepath.Join(t.TempDir(), "events")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		require.NoError(t, Session{NewPrinter(file, io.Discard, true), api}.PrintFeed(t.Context(), FeedOptions{}))
+		require.NoError(t, file.Close())
+		output, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expectedPrefix, string(output[:len(expectedPrefix)]))
+	}
+}
+
+func TestCursorIsSavedOnlyAfterDelivery(t *testing.T) {
+	api := startFeedServer(t)
 	requireOutcome := func(output io.Writer, expectedErr error) {
 		path := filepath.Join(t.TempDir(), "cursor")
 		require.ErrorIs(t, Session{NewPrinter(output, io.Discard, true), api}.PrintFeed(t.Context(), FeedOptions{CursorPath: path}), expectedErr)

@@ -138,6 +138,9 @@ func (s Session) PrintFeed(ctx context.Context, options FeedOptions) error {
 	if err != nil {
 		return err
 	}
+	if endsInsideLine(s.output) {
+		s.printLine("")
+	}
 	handlePage := func(page client.EventPage) error {
 		for _, event := range page.Events {
 			s.printResult(event, "%s  %s  version %d  %s  %s", formatTime(event.Time), event.EnvelopeID, event.Version, strings.TrimSpace(string(event.Type)+" "+event.PartyID), event.Status)
