@@ -137,6 +137,14 @@ groups:
           summary: "The files that site {{ $labels.site }} lacks are not decreasing."
           runbook: runbook.md#site
 
+      - alert: SerafinFilesUncovered
+        expr: max by (site) (serafin_uncovered_file_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} may lack files, and has not finished comparing them with the other site."
+          runbook: runbook.md#site
+
       - alert: SerafinRecordBacklogStalled
         expr: >-
           sum by (site) (serafin_unconfirmed_log_entries) > 0

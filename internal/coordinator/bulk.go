@@ -36,7 +36,7 @@ func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRow
 
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
-// If its origin is the peer, the other rows may exist there too.
+// If its origin may be the peer, the other rows may exist there too.
 func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
 	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
@@ -102,7 +102,8 @@ func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk 
 	if isSelected {
 		err = emit([]service.RowResult{first})
 	}
-	return c.selectOrigin(bulk.MayExistAtPeer || first.Err == nil && first.Receipt.EnvelopeID.Origin != c.site), err
+	// The answer for a purged row 0 names no origin.
+	return c.selectOrigin(bulk.MayExistAtPeer || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
 }
 
 // batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.

@@ -94,10 +94,25 @@ func (c *Coordinator) CheckReadiness() error {
 		}
 		return err
 	}
+	if c.isMostOfSiteDown() {
+		return problem.Unavailablef(problem.ReasonNoQuorum, "most nodes of site %s are down or not admitted", c.site)
+	}
 	if !c.rejoin.isComplete(c.hasRejoined) {
 		return problem.Unavailablef(problem.ReasonStarting, "site %s is learning which envelopes site %s has taken over", c.site, c.site.GetPeer())
 	}
 	return nil
+}
+
+// isMostOfSiteDown differs from liveness.Monitor.IsIsolated in counting the nodes that answer but are not admitted.
+func (c *Coordinator) isMostOfSiteDown() bool {
+	const minDownTime = 2 * time.Second
+	nodes, downCount := c.options.SiteMap.GetMap().GetNodes(), 0
+	for _, node := range nodes {
+		if !c.options.Liveness.IsUp(node) && !c.options.Liveness.HasFailedWithin(node, minDownTime) {
+			downCount++
+		}
+	}
+	return 2*downCount > len(nodes)
 }
 
 // callSiteNodes calls every live node of this site, and returns the replies of those that answered.

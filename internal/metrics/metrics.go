@@ -2,6 +2,7 @@
 package metrics
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -29,6 +30,8 @@ type Options struct {
 	Admission  *admission.Controller
 	// SampleNode is called once per scrape.
 	SampleNode func() (*diagnostics.NodeSample, error)
+	// CountUncoveredFileGroups is blob.Coverage.CountUncovered.
+	CountUncoveredFileGroups func(context.Context) int
 }
 
 type requestKey struct {

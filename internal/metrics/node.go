@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"context"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"serafin.example/store/internal/diagnostics"
@@ -63,6 +65,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("unconfirmed_log_entries", "Log entries of detached shards that the other site has not confirmed.", float64(shards.UnconfirmedEntries))
 	emitGauge("owed_files", "Files that received records reference and this site has yet to fetch.", float64(owedFileCount))
 	emitGauge("owed_bytes", "Size of the owed files.", float64(owedByteCount))
+	emitGauge("uncovered_file_groups", "File groups of which the site may lack files. Each node reports the site's count.", float64(c.options.CountUncoveredFileGroups(context.Background())))
 	emitGauge("stored_files", "This node's share of the site's distinct files.", float64(sample.FilesStored))
 	emitGauge("lost_files", "Files that this node has found at neither site. Several nodes may count one.", float64(len(sample.LostFiles)))
 	merges := diagnostics.SumMergeReports(sample)

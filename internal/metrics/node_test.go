@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -13,7 +14,10 @@ import (
 )
 
 func scrapeSample(t *testing.T, sample *diagnostics.NodeSample) string {
-	registry := New(Options{Node: ids.NewNodeID(ids.SiteB, 2), Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return sample, nil }})
+	registry := New(Options{
+		Node: ids.NewNodeID(ids.SiteB, 2), Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return sample, nil },
+		CountUncoveredFileGroups: func(context.Context) int { return 7 },
+	})
 	response := httptest.NewRecorder()
 	require.NoError(t, registry.GetRoute().Handlers[http.MethodGet](response, httptest.NewRequest(http.MethodGet, "/metrics", nil)))
 	return response.Body.String()
@@ -27,4 +31,8 @@ func TestNodeWithoutMajorityDoesNotReportPeerSiteAsReachable(t *testing.T) {
 	const metricName = "serafin_peer_site_reachable"
 	require.Contains(t, scrapeSample(t, &diagnostics.NodeSample{SiteNodeCount: 3, SiteNodeUpCount: 2}), metricName)
 	require.NotContains(t, scrapeSample(t, &diagnostics.NodeSample{SiteNodeCount: 3, SiteNodeUpCount: 1}), metricName)
+}
+
+func TestUncoveredFileGroupsAreExported(t *testing.T) {
+	require.Regexp(t, `\nserafin_uncovered_file_groups\{.*\} 7\n`, scrapeSample(t, &diagnostics.NodeSample{}))
 }

@@ -47,7 +47,10 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		GetAgreedTime:         n.clock.GuessTime,
 		Certificates:          n.process.GetCertificates(),
 	})
-	registry := metrics.New(metrics.Options{Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode})
+	registry := metrics.New(metrics.Options{
+		Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode,
+		CountUncoveredFileGroups: n.files.Coverage.CountUncovered,
+	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.CheckDisks = n.checkShardDisks
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), statuspage.NewRoute())

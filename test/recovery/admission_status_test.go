@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -51,4 +52,23 @@ func TestStatusNamesWaitingNodesAndMissingDisks(t *testing.T) {
 	f.requireMissingDisksAdvice("wait for the disks of a3", "a1")
 	f.InjectFaults("remount a3", "start a", "start b", "start witness")
 	f.requireRecovery()
+}
+
+func TestNodeIsNotReadyWhileMostOfItsSiteIsNotAdmitted(t *testing.T) {
+	f := startFixture(t)
+	f.InjectFaults("kill b", "wipe a1", "wipe a2", "start a1", "start a2")
+	f.WaitUntil("a3 fails /readyz", func() error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.GetNode("a3").URL+"/readyz", nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		// The isolation before the start of a1 and a2 has another detail.
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), "not admitted") {
+			return fmt.Errorf("the answer is %d %s", response.StatusCode, body)
+		}
+		return nil
+	})
 }

@@ -43,6 +43,17 @@ tests:
           - {labels: '{alertname="SerafinSiteAlone"}', value: 1}
           - {labels: '{alertname="SerafinWitnessUnavailable"}', value: 1}
 
+  - name: a site that has lost its files and cannot compare them
+    interval: 1m
+    input_series:
+      - {series: 'serafin_uncovered_file_groups{site="a",node="a1"}', values: 1024x40}
+      - {series: 'serafin_uncovered_file_groups{site="b",node="b1"}', values: 0x30 1024x10}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SerafinFilesUncovered",site="a"}', value: 1}
+
   - name: a replacement machine that leads shards and is not yet a target
     interval: 1m
     input_series:
