@@ -31,6 +31,8 @@ type Options struct {
 	// Anchor must stay open until the last write to the Disk.
 	Anchor     *anchor.File
 	ShardCount int
+	// GetMapPosition identifies the site map on the Disk, if that lists storeID. RecordMapPosition requires it.
+	GetMapPosition func(storeID uint64) MapPosition
 	// OnFatal receives a failed write to DB, and errMemoryRestored.
 	OnFatal func(error)
 }
@@ -111,6 +113,7 @@ func (t *Tracker) Start(disk Disk) error {
 	t.updateState(func() {
 		t.disk = disk
 		t.startRunLocked()
+		t.orderAfterPredecessorLocked()
 		_, counter := disk.GetDiskCounter()
 		t.anchor.compareDisk(t.history, counter, t.options.ShardCount)
 	})

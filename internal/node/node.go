@@ -172,7 +172,9 @@ func (n *node) connectToCluster() (err error) {
 	n.closeOnStop(n.transport)
 	anchorFile := process.OpenAnchor()
 	n.cleanups = append(n.cleanups, anchorFile.Close)
-	if n.evidence, err = evidence.Open(evidence.Options{Transport: n.transport, DB: n.records, Anchor: anchorFile, ShardCount: process.ShardCount, OnFatal: stopProcess}); err != nil {
+	if n.evidence, err = evidence.Open(evidence.Options{
+		Transport: n.transport, DB: n.records, Anchor: anchorFile, ShardCount: process.ShardCount, GetMapPosition: n.getMapPosition, OnFatal: stopProcess,
+	}); err != nil {
 		return err
 	}
 	n.cleanups = append(n.cleanups, n.evidence.Close)
@@ -255,6 +257,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 	if err = n.evidence.Start(n.raft); err != nil {
 		return err
 	}
+	n.siteMap.Subscribe(n.evidence.RecordMapPosition)
 	coverage.ServeDetachNumbers(n.transport, diskRecovery{n}.readDetachNumber)
 	n.liveness.Subscribe(n.raft.NotifyLivenessChanged)
 	n.health.Subscribe(n.siteMap.NotifyHealthChanged)
