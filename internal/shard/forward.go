@@ -115,6 +115,9 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
 		forwarded.PinEpoch = 0
+		if o.MergeRequest.canOmitSteps() && !o.needsAllSteps {
+			forwarded.MergeRequest = f.machine.omitCommonSteps(o.key, o.MergeRequest)
+		}
 		if o.isCreateForPeer {
 			key := o.key.WithOrigin(f.machine.getPeerSite())
 			forwarded.EnvelopeKey = key[:]
@@ -166,6 +169,9 @@ func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 	switch {
 	case result.NeedsRetry:
 		f.operations.parkOperation(o)
+	case result.MergeResult.GetNeedsAllSteps():
+		o.needsAllSteps = true
+		f.operations.evaluateOperation(o)
 	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil:
 		o.isKeyFreeAtPeer = true
 		f.operations.evaluateOperation(o)

@@ -596,11 +596,14 @@ func (x *LogPoint) GetIsNextHash() bool {
 type MergeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Action MergeAction            `protobuf:"varint,1,opt,name=action,proto3,enum=serafin.shard.v1.MergeAction" json:"action,omitempty"`
-	// Encoded StoredStep messages from version 1.
-	Steps       [][]byte    `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	StepHashes  [][]byte    `protobuf:"bytes,3,rep,name=step_hashes,json=stepHashes,proto3" json:"step_hashes,omitempty"`
-	LastHash    []byte      `protobuf:"bytes,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
-	Checkpoints []*LogPoint `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Encoded StoredStep messages from version omitted_step_count + 1.
+	Steps [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Since cluster version 4, and only in a forwarded request: the number of first steps that the home takes from its own chain, and the hash of the last.
+	OmittedStepCount uint32      `protobuf:"varint,30,opt,name=omitted_step_count,json=omittedStepCount,proto3" json:"omitted_step_count,omitempty"`
+	LastOmittedHash  []byte      `protobuf:"bytes,31,opt,name=last_omitted_hash,json=lastOmittedHash,proto3" json:"last_omitted_hash,omitempty"`
+	StepHashes       [][]byte    `protobuf:"bytes,3,rep,name=step_hashes,json=stepHashes,proto3" json:"step_hashes,omitempty"`
+	LastHash         []byte      `protobuf:"bytes,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	Checkpoints      []*LogPoint `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// For a purge: the encoded FeedRow messages that the live envelope lacks.
 	FeedRows [][]byte `protobuf:"bytes,7,rep,name=feed_rows,json=feedRows,proto3" json:"feed_rows,omitempty"`
 	// The origin has forwarded the request and lacks the envelope, so its log holds no create of it.
@@ -657,6 +660,20 @@ func (x *MergeRequest) GetAction() MergeAction {
 func (x *MergeRequest) GetSteps() [][]byte {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetOmittedStepCount() uint32 {
+	if x != nil {
+		return x.OmittedStepCount
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetLastOmittedHash() []byte {
+	if x != nil {
+		return x.LastOmittedHash
 	}
 	return nil
 }
@@ -740,7 +757,9 @@ type MergeResult struct {
 	// Encoded StoredStep messages.
 	Steps [][]byte `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The report that was acknowledged.
-	Loss          *LossReport `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss *LossReport `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The home lacks the omitted steps of a forwarded request, and has done nothing.
+	NeedsAllSteps bool `protobuf:"varint,30,opt,name=needs_all_steps,json=needsAllSteps,proto3" json:"needs_all_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +827,13 @@ func (x *MergeResult) GetLoss() *LossReport {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *MergeResult) GetNeedsAllSteps() bool {
+	if x != nil {
+		return x.NeedsAllSteps
+	}
+	return false
 }
 
 type Description struct {
@@ -1069,10 +1095,12 @@ const file_internal_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\x99\x04\n" +
+	"isNextHash\"\xf3\x04\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x1f\n" +
+	"\x05steps\x18\x02 \x03(\fR\x05steps\x12,\n" +
+	"\x12omitted_step_count\x18\x1e \x01(\rR\x10omittedStepCount\x12*\n" +
+	"\x11last_omitted_hash\x18\x1f \x01(\fR\x0flastOmittedHash\x12\x1f\n" +
 	"\vstep_hashes\x18\x03 \x03(\fR\n" +
 	"stepHashes\x12\x1b\n" +
 	"\tlast_hash\x18\x04 \x01(\fR\blastHash\x12<\n" +
@@ -1085,7 +1113,7 @@ const file_internal_shard_merge_proto_rawDesc = "" +
 	"\vsource_node\x18\v \x01(\rR\n" +
 	"sourceNode\x12,\n" +
 	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\x128\n" +
-	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\"\xf5\x01\n" +
+	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\"\x9d\x02\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +
 	"comparison\x18\x01 \x01(\v2\x1c.serafin.shard.v1.ComparisonR\n" +
@@ -1094,7 +1122,8 @@ const file_internal_shard_merge_proto_rawDesc = "" +
 	"\vforked_keys\x18\x03 \x03(\fR\n" +
 	"forkedKeys\x12\x14\n" +
 	"\x05steps\x18\x04 \x03(\fR\x05steps\x120\n" +
-	"\x04loss\x18\x06 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\"\x82\x03\n" +
+	"\x04loss\x18\x06 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12&\n" +
+	"\x0fneeds_all_steps\x18\x1e \x01(\bR\rneedsAllSteps\"\x82\x03\n" +
 	"\vDescription\x120\n" +
 	"\x04loss\x18\x01 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12I\n" +

@@ -14,6 +14,10 @@ func (r *MergeRequest) isValid() bool {
 	if r == nil || MergeAction_name[int32(r.Action)] == "" || len(r.Checkpoints) > 2*maxLogPointCount {
 		return false
 	}
+	if r.OmittedStepCount > 0 {
+		// addOmittedSteps validates the whole chain.
+		return r.canOmitSteps()
+	}
 	chain := &history{}
 	for _, encoded := range r.Steps {
 		if stored, err := decodeUntrustedStep(encoded); err != nil || chain.appendStep(stored, encoded) != nil || stored.IsPurge && !chain.isPurged {
@@ -52,6 +56,8 @@ func (e mergeOperation) evaluateRequest() {
 		}
 	case !m.isVersionActive(clusterversion.Recovery):
 		evaluator.operations.failOperation(o, problem.Unavailablef(problem.ReasonStarting, "a merge needs cluster version %d; finish the upgrade", clusterversion.Recovery))
+	case request.OmittedStepCount > 0:
+		e.addOmittedSteps()
 	case request.Action.isPerformedByHome():
 		e.evaluateAtHome(m.histories.getHistory(o.key))
 	default:

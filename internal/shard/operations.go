@@ -41,6 +41,8 @@ type operation struct {
 	// isCreateForPeer marks a create that is being forwarded for the peer to append.
 	isCreateForPeer bool
 	keyEvidence
+	// needsAllSteps is set once the home has answered a merge with MergeResult.NeedsAllSteps.
+	needsAllSteps bool
 
 	hasBeenProposed       bool
 	hasBeenAppended       bool

@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"slices"
+
+	"serafin.example/store/internal/clusterversion"
+	"serafin.example/store/internal/ids"
+)
+
+// A forwarded merge omits the steps that both sites have. The home's leader adds them before it evaluates
+// the request, so a Raft command always has the chain from version 1.
+
+// canOmitSteps reports whether the action of r takes a chain. r may be nil.
+func (r *MergeRequest) canOmitSteps() bool {
+	return r.GetAction() == MergeAction_MERGE_ACTION_EXTEND || r.GetAction() == MergeAction_MERGE_ACTION_FORK
+}
+
+// omitCommonSteps returns request without the steps that this site's chain of key has. It does not modify request.
+func (m *machine) omitCommonSteps(key ids.EnvelopeKey, request *MergeRequest) *MergeRequest {
+	hashes := getStepHashes(request.Steps)
+	count := m.histories.getHistory(key).countCommonSteps(hashes)
+	if count == 0 || !m.isVersionActive(clusterversion.FinalRules) {
+		return request
+	}
+	shortened := cloneMessage(request)
+	shortened.Steps, shortened.OmittedStepCount, shortened.LastOmittedHash = shortened.Steps[count:], count, hashes[count-1]
+	return shortened
+}
+
+// addOmittedSteps evaluates the request with its whole chain, or answers with NeedsAllSteps.
+func (e mergeOperation) addOmittedSteps() {
+	o := e.operation
+	target, request := e.evaluator.machine.histories.getHistory(o.key), cloneMessage(o.MergeRequest)
+	if count := request.OmittedStepCount; target.hasStep(count, request.LastOmittedHash) {
+		request.Steps, request.OmittedStepCount, request.LastOmittedHash = slices.Concat(getEncodedSteps(target.steps[:count]), request.Steps), 0, nil
+	}
+	if request.OmittedStepCount > 0 || !request.isValid() {
+		e.answerNow(&MergeResult{NeedsAllSteps: true})
+		return
+	}
+	o.Operation = o.NewAttempt(false) // The caller may still read the original.
+	o.MergeRequest = request
+	e.evaluateRequest()
+}
