@@ -164,9 +164,17 @@ func (c *Client) runDownload(ctx context.Context, fileHash Hash, download *downl
 		}
 		byteCount, err := copyWithPooledBuffer(download, response.Body)
 		request.hasAdvanced = byteCount > 0
+		if download.byteCount == download.length && !isCallbackError(err) && !errors.Is(err, ErrVerification) {
+			return nil
+		}
 		return err
 	}
-	return c.send(ctx, request)
+	err := c.send(ctx, request)
+	// A chunked response can break after the file's last byte.
+	if download.byteCount > 0 && HasCode(err, CodeRangeNotSatisfiable) {
+		return nil
+	}
+	return err
 }
 
 // download is the position of a download across attempts.

@@ -123,3 +123,28 @@ func TestDownloadRefusesWrongBytes(t *testing.T) {
 	_, err = api.GetFileSize(t.Context(), hash)
 	require.True(t, HasCode(err, CodeNotFound), err)
 }
+
+func TestDownloadThatBreaksAfterItsLastByteSucceeds(t *testing.T) {
+	const content = "lease"
+	node := startNode(t, func(_ int, writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasPrefix(request.Header.Get("Range")+"bytes=0-", "bytes=0-") {
+			writeProblem(writer, http.StatusRequestedRangeNotSatisfiable, CodeRangeNotSatisfiable)
+			return
+		}
+		writer.Header().Set("Content-Range", "bytes 0-4/5")
+		_, _ = io.WriteString(writer, content)
+		_ = http.NewResponseController(writer).Flush()
+		panic(http.ErrAbortHandler)
+	})
+	api, fileHash := newTestClient(t, Options{}, []string{node.URL}), NewFile("lease", []byte(content)).SHA256
+	var whole strings.Builder
+	_, err := api.DownloadFile(t.Context(), fileHash, &whole)
+	require.NoError(t, err)
+	require.Equal(t, content, whole.String())
+	for _, length := range []int64{5, 6} {
+		var part strings.Builder
+		_, err = api.DownloadRange(t.Context(), fileHash, 0, length, &part)
+		require.NoError(t, err)
+		require.Equal(t, content, part.String())
+	}
+}
