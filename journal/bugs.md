@@ -7,25 +7,34 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
 | K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bug-damaged-file-answers.md) |
-| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp` | [purge-in-flight-at-outage](bug-purge-in-flight-at-outage.md), [purge-waits-for-backlog](bug-purge-waits-for-backlog.md) |
+| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bug-purge-in-flight-at-outage.md), [purge-waits-for-backlog](bug-purge-waits-for-backlog.md) |
 | K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness` | [records-ignore-reserve](bug-records-ignore-reserve.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bug-late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bug-stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bug-snapshots-block-writes.md) |
 | K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain`, `TestRevivedFileCountsAsDeletedAfterARestart`, `TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [missed-delete](bug-missed-delete.md) |
-| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
-| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime` | [time-after-suspension](bug-time-after-suspension.md) |
-| DR2 | open | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bug-restore-without-evidence.md) |
-| TC2 | open | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog` | [repeat-waits-for-catch-up](bug-repeat-waits-for-catch-up.md) |
-| HT5 | open | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteOmitsAMissingFirstRowOnlyAfterAnAttemptAtItsPeer` | [bulk-key-without-first-row](bug-bulk-key-without-first-row.md) |
-| DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles` | [restore-revives-decommission](bug-restore-revives-decommission.md) |
+| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer`, `TestUnacknowledgedStepForksNothingAfterAPowerLoss` | [return-stalls-signing](bug-return-stalls-signing.md), [needless-fork](bug-needless-fork.md), [false-cold-start](bug-false-cold-start.md), [all-clocks-stopped](bug-all-clocks-stopped.md) |
+| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` | [time-after-suspension](bug-time-after-suspension.md) |
+| DR2 | open | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp`, `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` | [restore-without-evidence](bug-restore-without-evidence.md) |
+| DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bug-restore-revives-decommission.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bug-owed-file-counts-twice.md) |
-| TF1 | open | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
-| TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas` | [move-drops-tombstones](bug-move-drops-tombstones.md) |
-| TF3 | open | `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
+| TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile` | [move-drops-tombstones](bug-move-drops-tombstones.md) |
+| EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker` | [store-loss-without-a-sign](bug-store-loss-without-a-sign.md) |
+| EE1 | open | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
+| EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bug-refuting-voter-is-not-counted.md) |
+| EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bug-kept-create-behind-backlog.md) |
+| EE7 | open | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced` | [retired-key-returns](bug-retired-key-returns.md) |
+| EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bug-invited-name-reissued.md) |
+| HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bug-merge-sends-whole-chain.md) |
+| OU3 | open | `TestDiskWithoutHistoryIsBehindUnlessItsSiteMapIsNewer`, `TestSuccessorDiskIsNotBehindAnAnchorOfAnEarlierRelease` | [upgrade-after-going-back](bug-upgrade-after-going-back.md) |
 | U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
+| EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
+| TC2 | fixed | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog`, `TestAbandonedCreateIsRepeatedAtEitherSiteDuringCatchUp`, `TestDestroyedSiteRevivesNoAbandonedCreateThatItHasReplaced` | [repeat-waits-for-catch-up](bug-repeat-waits-for-catch-up.md) |
+| HT5 | fixed | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteCannotOmitAMissingFirstRow`, `TestBulkSendWithoutItsFirstRowWaitsAfterATakeover` | [bulk-key-without-first-row](bug-bulk-key-without-first-row.md) |
+| TF3 | fixed | `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
+| TF1 | fixed | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestPeerSiteReplacesAbsentNodesOnlyIfItKeptItsFilesSinceTheyFailed`, `TestOneAbsentNodeIsNotReplacedIfASecondMayHaveLostCopies`, `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | T3 | fixed | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer`, `TestStallExcusesSingleSiteAnswersThatBeginSoonAfterIt`, `TestOutageExcusesNoSingleSiteAnswerAfterItsProvenEnd` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md), [wide-excuses](bug-wide-excuses.md) |
 | T4 | fixed | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard`, `TestPartitionInsideSiteStopsOnlyTheMinority`, `TestOnlyCutsAffectTrafficInsideSite`, `TestPowerOffMakesLoneSiteWaitForTheOperator`, `TestDestroySiteLosesOnlySingleSiteWrites`, `TestWorkloadReusesBulkKeys` | [faults-without-tests](bug-faults-without-tests.md) |
 | U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
@@ -266,7 +275,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TA1 | fixed | `TestLateVoterRestoresWhatAnOldDiskHasForgotten` | [committed-tail-is-dropped](bug-committed-tail-is-dropped.md) |
 | TA2 | fixed | `TestCountersAndVerdictsTravel` | [refuting-voter-is-not-counted](bug-refuting-voter-is-not-counted.md) |
 | TA3 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bug-csv-signer-with-wrong-address.md) |
-| TA4 | fixed | `TestHomeRestoresNoUnacknowledgedCreateWhoseKeyHasAnotherEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
+| TA4 | fixed | `TestHomeRestoresNoUnacknowledgedCreateWhoseKeyHasAnotherEnvelope`, `TestMergeThatRacesARepeatAtTheHomeMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
 | TB6 | fixed | `TestRoundDoesNotWaitForNodesThatAreDown` | [clock-round-waits-for-dead-nodes](bug-clock-round-waits-for-dead-nodes.md) |
 | TC3 | fixed | `TestLongPollOutlastsTheRestOfItsRequestTimeout` | [long-poll-times-out-after-a-stall](bug-long-poll-times-out-after-a-stall.md) |
 | HT1 | fixed | `TestHomeRestoresNoUnacknowledgedCreateWhoseKeyHasAnotherEnvelope` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
@@ -302,3 +311,21 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource`, `TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | TF4 | fixed | `TestAttemptRequestsALostRowBeforeTheRowsOfThePreviousAttempt` | [resumed-bulk-send-omits-first-row](bug-resumed-bulk-send-omits-first-row.md) |
 | CI22 | fixed | `TestRemovedNodeCommitsNoRegistration` | [removed-node-registers-again](bug-removed-node-registers-again.md) |
+| EA2 | not reproducible | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` | [removal-under-overload](bug-removal-under-overload.md) |
+| EE2 | fixed | `TestRestoredDiskThatIsMountedLateSealsNothingTwice`, `TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk` | [restored-disk-mounted-late](bug-restored-disk-mounted-late.md) |
+| EE6 | not reproducible |  | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
+| EE9 | fixed | `TestDeclarationThatWaitsPrintsANotice` | [restored-site-awaits-removed-nodes](bug-restored-site-awaits-removed-nodes.md) |
+| EF1 | fixed | `TestCursorTimeDoesNotRiseWithRepeatedEncoding` | [cursor-skips-restored-steps](bug-cursor-skips-restored-steps.md) |
+| HU2 | fixed | `TestCursorIsLostIfARestoredRowReusesItsPosition`, `TestCursorStoresTheRestoreTimeOfAnEvent` | [cursor-skips-restored-steps](bug-cursor-skips-restored-steps.md) |
+| HU3 | fixed | `TestStepsAtAReusedPositionHaveDifferentEventIDs`, `TestRestoredStepKeepsTheFormatOfItsEventID` | [event-id-of-reused-position](bug-event-id-of-reused-position.md) |
+| HU5 | fixed | `TestExtensionKeepsAnExtendedEventID` | [event-id-of-reused-position](bug-event-id-of-reused-position.md) |
+| AU1 | fixed | `TestNodeIsNotReadyWhileMostOfItsSiteIsNotAdmitted` | [ready-beside-unadmitted-nodes](bug-ready-beside-unadmitted-nodes.md) |
+| AU2 | fixed | `TestTruncatedRefusalIsRetried` | [truncated-refusal](bug-truncated-refusal.md) |
+| AU3 | fixed | `TestUncoveredFileGroupsAreExported` | [no-alert-for-uncovered-files](bug-no-alert-for-uncovered-files.md) |
+| AU4 | fixed | `TestFeedStartsOnANewLineAfterAPartialOne` | [feed-continues-partial-line](bug-feed-continues-partial-line.md) |
+| AU5 | fixed | `TestColumnThatMayBeAPartysFieldIsNotSilentlyMetadata`, `TestSpreadsheetDates` | [party-field-becomes-metadata](bug-party-field-becomes-metadata.md) |
+| AU6 | fixed | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | [bulk-repeat-in-outage-is-silent](bug-bulk-repeat-in-outage-is-silent.md) |
+| AU7 | fixed | `TestBulkSendThatIsRefusedAfterAnUnansweredAttemptMayHaveBeenSent` | [nothing-sent-after-unanswered-attempt](bug-nothing-sent-after-unanswered-attempt.md) |
+| AU8 | fixed | `TestBulkSendWithAPurgedFirstRowWaitsInACut` | [purged-first-row-has-no-origin](bug-purged-first-row-has-no-origin.md) |
+| AU9 | fixed | `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` | [map-order-hides-receipts](bug-map-order-hides-receipts.md) |
+| AU10 | fixed | `TestDownloadThatBreaksAfterItsLastByteSucceeds` | [download-breaks-after-last-byte](bug-download-breaks-after-last-byte.md) |
