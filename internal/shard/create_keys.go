@@ -108,7 +108,12 @@ func (e *operationEvaluator) bypassAbandonedCreate(o *operation, found *history)
 
 // answerLookup tells the caller that this site does not know the key.
 func (e *operationEvaluator) answerLookup(o *operation) {
-	if o.isForwarded && e.machine.isVersionActive(clusterversion.Recovery) && !e.machine.isDenied(o.key.GetCreateKey()) {
+	if o.isForwarded && !e.operations.ensureLookupFollowsMerges(o) {
+		return
+	}
+	// A merge gets a new denial, which applies after any proposed create whose operation has timed out.
+	needsNewDenial := o.MergeRequest != nil && !o.isDenial
+	if o.isForwarded && e.machine.isVersionActive(clusterversion.Recovery) && (needsNewDenial || !e.machine.isDenied(o.key.GetCreateKey())) {
 		e.queueDenial(o)
 	} else if e.ensureLeadership(o) && (o.isForwarded || e.allowsMissingFirstRow(o)) {
 		e.operations.finishOperation(o, &Result{})

@@ -118,10 +118,13 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		if o.MergeRequest.canOmitSteps() && !o.needsAllSteps {
 			forwarded.MergeRequest = f.machine.omitCommonSteps(o.key, o.MergeRequest)
 		}
-		if o.isCreateForPeer {
+		switch {
+		case o.isMergeLookup:
+			forwarded = o.newMergeLookup()
+		case o.isCreateForPeer:
 			key := o.key.WithOrigin(f.machine.getPeerSite())
 			forwarded.EnvelopeKey = key[:]
-		} else if isCreate(o.Request) {
+		case isCreate(o.Request):
 			forwarded.Kind = OperationKind_OPERATION_KIND_FIND_CREATE
 		}
 		request.Operations = append(request.Operations, forwarded)
@@ -175,6 +178,9 @@ func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil:
 		o.isKeyFreeAtPeer = true
 		f.operations.evaluateOperation(o)
+	case o.isMergeLookup:
+		// The peer is unavailable, or has an envelope with the key that the mirror has yet to reach.
+		f.operations.parkOperation(o)
 	case isCreate(o.Request) && problem.HasCode(result.GetError(), problem.Unavailable):
 		// What the peer has or has not applied says nothing about this site.
 		f.operations.failOperation(o, problem.Unavailablef(problem.Reason(result.Problem.Reason), "%s", result.Problem.Detail))

@@ -1,25 +1,41 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
-	"serafin.example/store/test/knownbug"
 )
 
 // maxEventOffset exceeds the number of events that a sitePair needs for one call.
 const maxEventOffset = 64
 
-// raceMergeWithRepeat restores an unacknowledged create of site a, and repeats its request at repeatSite. The merge starts
+// mergeRace describes an unacknowledged create of origin, whose request the client repeats at repeatSite.
+type mergeRace struct {
+	version            clusterversion.Version
+	origin, repeatSite ids.Site
+	// reportsAttempt means that the repeat names the attempt at origin.
+	reportsAttempt bool
+}
+
+// raceMergeWithRepeat restores the create of race, and repeats its request. The merge starts
 // eventOffset events after the repeat, or before it if eventOffset is negative. It returns each site's count of envelopes for the key.
-func raceMergeWithRepeat(t *testing.T, version clusterversion.Version, repeatSite ids.Site, eventOffset int) (envelopeCounts [2]int) {
-	source, _ := newMemoryPair()
-	restored := source.getFirstEnvelope()
-	pair := newSitePairAtVersion(t, version)
+func raceMergeWithRepeat(t *testing.T, race mergeRace, eventOffset int) (envelopeCounts [2]int) {
+	source := newSitePairAtVersion(t, race.version)
+	source.storesAllRows = true
+	original, key := newCreateCall(race.origin)
+	source.submitCall(race.origin, mustEncode(original))
+	histories := source.groups[race.origin].replicas[0].machine.histories
+	restored := histories.getHistory(histories.listCreated(key)[0].key)
+	pair := newSitePairAtVersion(t, race.version)
 	pair.storesAllRows = true
+	for _, group := range pair.groups {
+		group.frozenTime = time.Now()
+	}
 	// This create gives both sites a lease.
 	pair.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(1, 0)))
 	for _, group := range pair.groups {
@@ -27,7 +43,10 @@ func raceMergeWithRepeat(t *testing.T, version clusterversion.Version, repeatSit
 			replica.machine.advanceIDEpoch()
 		}
 	}
-	repeat, key := newCreateCall(repeatSite)
+	repeat, _ := newCreateCall(race.repeatSite)
+	if race.reportsAttempt {
+		repeat = original
+	}
 	merge := cloneMessage(repeat)
 	merge.Operations.Operations = []*Operation{{
 		Kind: OperationKind_OPERATION_KIND_MERGE, EnvelopeKey: restored.key[:],
@@ -45,10 +64,10 @@ func raceMergeWithRepeat(t *testing.T, version clusterversion.Version, repeatSit
 	}
 	for tick := -maxEventOffset; tick <= maxEventOffset; tick++ {
 		if tick == 0 {
-			postCall(repeatSite, repeat)
+			postCall(race.repeatSite, repeat)
 		}
 		if tick == eventOffset {
-			postCall(ids.SiteA, merge)
+			postCall(race.origin, merge)
 		}
 		if len(pair.events) > 0 {
 			event := pair.events[0]
@@ -57,6 +76,14 @@ func raceMergeWithRepeat(t *testing.T, version clusterversion.Version, repeatSit
 		}
 	}
 	pair.runEvents()
+	// A sitePair has no timers that resume parked operations.
+	for retry := 0; retry < 5 && replyCount < 2; retry++ {
+		for _, group := range pair.groups {
+			group.frozenTime = group.frozenTime.Add(retryDelay)
+			group.postEvent(func() {})
+		}
+		pair.runEvents()
+	}
 	require.Equal(t, 2, replyCount)
 	for site, group := range pair.groups {
 		envelopeCounts[site] = len(group.replicas[0].machine.histories.listCreated(key))
@@ -65,9 +92,9 @@ func raceMergeWithRepeat(t *testing.T, version clusterversion.Version, repeatSit
 }
 
 // findDuplicateOffsets returns each eventOffset of raceMergeWithRepeat that does not leave one envelope at each site.
-func findDuplicateOffsets(t *testing.T, version clusterversion.Version, repeatSite ids.Site) (eventOffsets []int) {
+func findDuplicateOffsets(t *testing.T, race mergeRace) (eventOffsets []int) {
 	for eventOffset := -maxEventOffset; eventOffset <= maxEventOffset; eventOffset++ {
-		if raceMergeWithRepeat(t, version, repeatSite, eventOffset) != [2]int{1, 1} {
+		if raceMergeWithRepeat(t, race, eventOffset) != [2]int{1, 1} {
 			eventOffsets = append(eventOffsets, eventOffset)
 		}
 	}
@@ -75,11 +102,16 @@ func findDuplicateOffsets(t *testing.T, version clusterversion.Version, repeatSi
 }
 
 func TestMergeThatRacesARepeatAtTheHomeMakesOneEnvelope(t *testing.T) {
-	require.Empty(t, findDuplicateOffsets(t, clusterversion.FinalRules, ids.SiteA))
-	require.NotEmpty(t, findDuplicateOffsets(t, clusterversion.RevisedRules, ids.SiteA), "replicas of the earlier release restore the create")
+	require.Empty(t, findDuplicateOffsets(t, mergeRace{version: clusterversion.FinalRules}))
+	require.NotEmpty(t, findDuplicateOffsets(t, mergeRace{version: clusterversion.RevisedRules}), "replicas of the earlier release restore the create")
 }
 
 func TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope(t *testing.T) {
-	knownbug.ExpectFailure(t, "EE1")
-	require.Empty(t, findDuplicateOffsets(t, clusterversion.Current, ids.SiteB))
+	for origin, repeatSite := range map[ids.Site]ids.Site{ids.SiteA: ids.SiteB, ids.SiteB: ids.SiteA} {
+		for _, reportsAttempt := range []bool{false, true} {
+			t.Run(fmt.Sprintf("origin=%s,reportsAttempt=%t", origin, reportsAttempt), func(t *testing.T) {
+				require.Empty(t, findDuplicateOffsets(t, mergeRace{clusterversion.Current, origin, repeatSite, reportsAttempt}))
+			})
+		}
+	}
 }

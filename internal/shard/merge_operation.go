@@ -73,6 +73,7 @@ func (e mergeOperation) readTarget() *history {
 
 func (e mergeOperation) evaluateAtHome(target *history) {
 	evaluator, o, m := e.evaluator, e.operation, e.evaluator.machine
+	o.isMergeLookup = false
 	switch {
 	case evaluator.protocol.GetHome(target.getMergeBirth()) != m.options.Site:
 		o.Operation = o.NewAttempt(false) // The caller may still read the original.
@@ -86,6 +87,7 @@ func (e mergeOperation) evaluateAtHome(target *history) {
 		evaluator.operations.awaitHandoff(o)
 	case o.MergeRequest.Action == MergeAction_MERGE_ACTION_RESOLVE:
 		e.evaluateResolution(target)
+	case !e.ensureKeyIsDeniedAtPeer(target):
 	default:
 		// The caller compares again, which also waits for finality.
 		e.proposeRequest(func() { e.answerNow(&MergeResult{}) })

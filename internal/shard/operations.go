@@ -43,6 +43,8 @@ type operation struct {
 	keyEvidence
 	// needsAllSteps is set once the home has answered a merge with MergeResult.NeedsAllSteps.
 	needsAllSteps bool
+	// isMergeLookup marks a merge that is being forwarded only to look up the key of its create.
+	isMergeLookup bool
 
 	hasBeenProposed       bool
 	hasBeenAppended       bool
@@ -130,6 +132,8 @@ type operationScheduler struct {
 	needsRestart bool
 	// withdrawnCreates holds the removed creates to which waits may still refer.
 	withdrawnCreates []withdrawnCreate
+	// createMerges holds the merges that have asked the peer for a denial.
+	createMerges []*operation
 
 	appendQueue     []*operation
 	finalityWaiters []finalityWaiter

@@ -163,6 +163,10 @@ func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, e
 
 func (*instantGroup) PrefetchPins([]ids.FileInfo) {}
 
+func (g *instantGroup) PushFiles(files []ids.FileInfo, done func(error)) {
+	g.EnsureFiles(files, false, done)
+}
+
 func (g *instantGroup) PinFiles(files []ids.FileInfo, done func(error)) {
 	g.EnsureFiles(files, false, done)
 }
