@@ -222,3 +222,18 @@ func TestSuspendedSiteWithdrawsACreateThatItsPeerHasAcknowledged(t *testing.T) {
 		w.checkEqualRows()
 	})
 }
+
+func TestOracleIgnoresACreateThatALostGroupApplies(t *testing.T) {
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		lost := w.home.group
+		w.workload.sendWrite(w.home, w.workload.newCreateWithoutFiles())
+		hasAppend := func(entry *logEntry) bool { return len(entry.command.Appends) > 0 }
+		for deadline := w.now + operationTimeout; !slices.ContainsFunc(lost.log[lost.view.appliedCount:], hasAppend); w.advanceTime(time.Microsecond) {
+			require.Less(t, w.now, deadline)
+		}
+		appliedCount := lost.view.appliedCount
+		w.home.group = newGroup(w.home)
+		lost.leader.applyEntries()
+		require.Equal(t, appliedCount, lost.view.appliedCount)
+	})
+}

@@ -139,6 +139,10 @@ func (p *process) applyEntries() {
 		encoded := slices.Clone(entry.encoded)
 		p.replica.Apply(&batch, encoded)
 		clear(encoded)
+		if p.site.group != p.group {
+			// The site lost the group during a pause inside Apply.
+			return
+		}
 		p.storage.commitBatch(batch)
 		p.appliedCount++
 		p.recordApply(p, entry, batch)
