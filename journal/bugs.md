@@ -18,7 +18,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bug-restore-revives-decommission.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bug-owed-file-counts-twice.md) |
-| TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile` | [move-drops-tombstones](bug-move-drops-tombstones.md) |
+| TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [move-drops-tombstones](bug-move-drops-tombstones.md), [missed-delete](bug-missed-delete.md) |
 | EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker` | [store-loss-without-a-sign](bug-store-loss-without-a-sign.md) |
 | EE1 | open | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bug-refuting-voter-is-not-counted.md) |
@@ -329,3 +329,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | AU8 | fixed | `TestBulkSendWithAPurgedFirstRowWaitsInACut` | [purged-first-row-has-no-origin](bug-purged-first-row-has-no-origin.md) |
 | AU9 | fixed | `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` | [map-order-hides-receipts](bug-map-order-hides-receipts.md) |
 | AU10 | fixed | `TestDownloadThatBreaksAfterItsLastByteSucceeds` | [download-breaks-after-last-byte](bug-download-breaks-after-last-byte.md) |
+| OU5 | fixed | `TestRestoreOfTheOnlyCopyRevivesNoRevokedToken` | [restore-procedure-drops-revocations](bug-restore-procedure-drops-revocations.md) |
