@@ -157,6 +157,18 @@ func (t *Tracker) GetDiskEvidence(node ids.NodeID) (verdict Verdict, mayLackLast
 	return Unknown, false
 }
 
+// IsComparisonPending is true until the first call to each follower has been answered or has failed.
+func (t *Tracker) IsComparisonPending() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, l := range t.links.listLinks() {
+		if l.isFollower && l.isAwaited {
+			return true
+		}
+	}
+	return false
+}
+
 // MayBeRestored gives Announcement.MayBeRestored of a node of this site.
 func (t *Tracker) MayBeRestored(node ids.NodeID) bool {
 	t.mutex.Lock()

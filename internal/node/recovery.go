@@ -97,6 +97,8 @@ func (r diskRecovery) IsDiskBehind() bool {
 	return r.evidence.GetVerdict(r.process.Self) == evidence.Behind
 }
 
+func (r diskRecovery) IsDiskComparisonPending() bool { return r.evidence.IsComparisonPending() }
+
 func (r diskRecovery) HasDiskLastWrites() bool {
 	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)
 	return verdict != evidence.Behind && !mayLackLastWrites

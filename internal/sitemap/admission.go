@@ -49,6 +49,9 @@ func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err err
 		if err == nil {
 			err = attempt.checkClusterVersion(ctx)
 		}
+		if err == nil {
+			err = attempt.checkDiskVerdict(ctx)
+		}
 		if !errors.Is(err, errNotAdmitted) {
 			return attempt.isDiskNew, err
 		}
@@ -81,6 +84,30 @@ func (a *admission) checkClusterVersion(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: the disk has cluster version 1 and may be a copy from before an upgrade; start or reconnect the witness or site %s, or run `serafin site recover %s`",
 		errNotAdmitted, site.GetPeer(), site)
+}
+
+// checkDiskVerdict keeps a disk with the verdict Behind from voting at cluster version 1, where no replica verifies itself.
+// A recovery request does not override it, because that version can neither hold a shard in doubt nor report a loss.
+func (a *admission) checkDiskVerdict(ctx context.Context) error {
+	recovery := a.options.Recovery
+	if a.isDiskNew || recovery.IsVerificationActive() {
+		return nil
+	}
+	if recovery.IsDiskComparisonPending() {
+		return fmt.Errorf("%w: the first comparison of the disk counter is pending", errNotAdmitted)
+	}
+	if !recovery.IsDiskBehind() {
+		return nil
+	}
+	// The version is read again, because its rise admits the other nodes on old disks too.
+	if replies, _ := a.surveySite(ctx, 0); replies.areOtherNodesAdmitted(a.self) && !recovery.IsVerificationActive() {
+		if err := a.resetDisk("the disk is behind at cluster version 1"); err != nil {
+			return err
+		}
+		return errNotAdmitted
+	}
+	return fmt.Errorf("%w: the disk is an old copy, which cluster version 1 cannot verify; start the node on its newest disk, "+
+		"or finish the upgrade by running this release on the witness and all nodes of both sites", errNotAdmitted)
 }
 
 func (m *Manager) getSurveyInterval() time.Duration {

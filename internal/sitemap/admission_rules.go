@@ -21,6 +21,15 @@ func (s survey) hasAllNodes(nodes []ids.NodeID) bool {
 	return !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node] == nil })
 }
 
+func (s survey) areOtherNodesAdmitted(self ids.NodeID) bool {
+	for node, state := range s.states {
+		if node != self && (state.IsStarting || !state.IsRegistered) {
+			return false
+		}
+	}
+	return s.isComplete() && isMajority(s.nodeCount-1, s.nodeCount)
+}
+
 func (s survey) getHighestMembersVersion() (version uint64) {
 	for _, state := range s.states {
 		version = max(version, state.MembersVersion)

@@ -38,6 +38,8 @@ type Recovery interface {
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool
+	// IsDiskComparisonPending is true until the first call to each observer of the disk counter has been answered or has failed.
+	IsDiskComparisonPending() bool
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
 	// IsPastUnknown gives NodeState.IsPastUnknown.

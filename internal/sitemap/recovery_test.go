@@ -21,6 +21,8 @@ type fakeRecovery struct {
 	// isCutFromOtherSites makes FetchRosters return no responder.
 	isCutFromOtherSites atomic.Bool
 
+	isDiskBehind, isDiskUncompared, isComparisonPending atomic.Bool
+
 	site                          *testSite
 	isMarkerRemoved, needsRestart atomic.Bool
 	hasUnmergedData, hasShardWait atomic.Bool
@@ -40,8 +42,9 @@ func (r *fakeRecovery) IsDiskProvenBySite() bool      { return r.isDiskProvenByS
 func (r *fakeRecovery) HasDiskLastWrites() bool       { return false }
 func (r *fakeRecovery) IsPastUnknown() bool           { return false }
 func (r *fakeRecovery) FindPreviousRun() (bool, bool) { return false, true }
-func (r *fakeRecovery) IsDiskBehind() bool            { return false }
-func (r *fakeRecovery) MarkDiskChecked() bool         { return true }
+func (r *fakeRecovery) IsDiskBehind() bool            { return r.isDiskBehind.Load() }
+func (r *fakeRecovery) IsDiskComparisonPending() bool { return r.isComparisonPending.Load() }
+func (r *fakeRecovery) MarkDiskChecked() bool         { return !r.isDiskUncompared.Load() }
 func (r *fakeRecovery) TrySkipVerification() bool     { return !r.IsVerificationActive() }
 func (r *fakeRecovery) HasQuarantinedRecords() bool   { return false }
 func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData.Load() }
@@ -84,6 +87,7 @@ func (r *fakeRecovery) CopyToQuarantine(id multiraft.GroupID, _ string) error {
 }
 
 func (r *fakeRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error {
+	r.isDiskBehind.Store(false) // The reset of the disk follows.
 	for _, id := range groups {
 		if err := r.CopyToQuarantine(id, reason); err != nil {
 			return err

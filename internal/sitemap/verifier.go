@@ -32,6 +32,10 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 	if v.isDiskChecked {
 		return noTimeout
 	}
+	if !v.options.Recovery.IsVerificationActive() && v.options.Recovery.IsDiskBehind() {
+		v.options.Recovery.RestartNode("an observer has reported after the admission that the disk is behind at cluster version 1")
+		return noTimeout
+	}
 	var unverified []*multiraft.Group
 	areShardsConfirmed := true
 	for group := range v.iterateHostedGroups(v.cache.getRecord()) {
