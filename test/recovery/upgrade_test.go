@@ -290,3 +290,21 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	})
 	f.requireRecovery()
 }
+
+func TestSiteRestoredDuringTheUpgradeSealsNothingTwice(t *testing.T) {
+	f := startPreviousRelease(t)
+	f.startsAtInitialVersion = true
+	f.launcher.SetExecutable(f.current, siteANodes...)
+	f.restartInTurn(siteANodes...)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("snapshot a")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.WaitForRecovery()
+	f.InjectFaults("kill witness", "kill b", "kill a", "rollback a", "start witness", "start a")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
+	f.waitForStatusText("finish the upgrade")
+
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("kill witness", "start b", "start witness")
+	f.requireCompleteUpgrade()
+}
