@@ -20,24 +20,26 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bug-owed-file-counts-twice.md) |
 | TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [move-drops-tombstones](bug-move-drops-tombstones.md), [missed-delete](bug-missed-delete.md) |
 | EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker` | [store-loss-without-a-sign](bug-store-loss-without-a-sign.md) |
-| EE1 | open | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bug-refuting-voter-is-not-counted.md) |
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bug-kept-create-behind-backlog.md) |
 | EE7 | open | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced` | [retired-key-returns](bug-retired-key-returns.md) |
 | EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bug-invited-name-reissued.md) |
 | HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bug-merge-sends-whole-chain.md) |
 | OU3 | open | `TestDiskWithoutHistoryIsBehindUnlessItsSiteMapIsNewer`, `TestSuccessorDiskIsNotBehindAnAnchorOfAnEarlierRelease` | [upgrade-after-going-back](bug-upgrade-after-going-back.md) |
-| U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md) |
+| U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md), [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
 | EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
+| U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
+| CI5 | not reproducible | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` | [declaration-hang-after-empty-start](bug-declaration-hang-after-empty-start.md) |
+| EA2 | not reproducible | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` | [removal-under-overload](bug-removal-under-overload.md) |
+| EE6 | not reproducible |  | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
 | TC2 | fixed | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog`, `TestAbandonedCreateIsRepeatedAtEitherSiteDuringCatchUp`, `TestDestroyedSiteRevivesNoAbandonedCreateThatItHasReplaced` | [repeat-waits-for-catch-up](bug-repeat-waits-for-catch-up.md) |
 | HT5 | fixed | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteCannotOmitAMissingFirstRow`, `TestBulkSendWithoutItsFirstRowWaitsAfterATakeover` | [bulk-key-without-first-row](bug-bulk-key-without-first-row.md) |
 | TF3 | fixed | `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | TF1 | fixed | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestPeerSiteReplacesAbsentNodesOnlyIfItKeptItsFilesSinceTheyFailed`, `TestOneAbsentNodeIsNotReplacedIfASecondMayHaveLostCopies`, `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | T3 | fixed | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer`, `TestStallExcusesSingleSiteAnswersThatBeginSoonAfterIt`, `TestOutageExcusesNoSingleSiteAnswerAfterItsProvenEnd` | [two-site-repeat-after-wipe](bug-two-site-repeat-after-wipe.md), [wide-excuses](bug-wide-excuses.md) |
 | T4 | fixed | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard`, `TestPartitionInsideSiteStopsOnlyTheMinority`, `TestOnlyCutsAffectTrafficInsideSite`, `TestPowerOffMakesLoneSiteWaitForTheOperator`, `TestDestroySiteLosesOnlySingleSiteWrites`, `TestWorkloadReusesBulkKeys` | [faults-without-tests](bug-faults-without-tests.md) |
-| U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
 | RT1 | fixed | `TestOverloadedLinkWithPacketLossGivesNoVerdict`, `TestRepliesOnDataConnectionPreventVerdictUnlessFencedSiteWouldSendThem`, `TestSilentConnectionsAreResetOnlyWithoutOtherTraffic` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
 | CI17 | fixed | `TestDecommissionEndsIfCleanupDeletesTheHandedOffFiles`, `TestHandoffEndsIfCleanupDeletesEachNewCopy`, `TestDecommissionEndsIfACleanupRoundOverlapsEachEvidenceQuery` | [decommission-without-roles-waits](bug-decommission-without-roles-waits.md) |
 | K27 | fixed | `TestSiteStatusCountsNodeThatStallsBriefly`, `TestUnresponsiveNodeIsUpButNotKnownToBeCurrent` | [misleading-status](bug-misleading-status.md) |
@@ -157,7 +159,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | CI2 | fixed | `TestRepairEndsWhileWritesAreLate` | [repair-starved](bug-repair-starved.md) |
 | CI3 | fixed | `TestRepeatedUploadFindsCopiesOutsideItsWriteQuorum` | [repeated-upload-is-new](bug-repeated-upload-is-new.md) |
 | CI4 | fixed | `TestReceiptOfAMirroredBacklogStepCoversDoubtfulEarlierFiles` | [backlog-receipt-without-earlier-file](bug-backlog-receipt-without-earlier-file.md) |
-| CI5 | not reproducible | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` | [declaration-hang-after-empty-start](bug-declaration-hang-after-empty-start.md) |
 | CI6 | fixed | `TestOwedFilesAreAcceptedOnlyIfThePeerHasTheirShard` | [accepted-files-skip-cut-back](bug-accepted-files-skip-cut-back.md) |
 | CI7 | fixed | `TestDeposedLeaderRefusesOpenCallsWhenItStepsDown`, `TestDeposedLeaderOfEmptyGroupRefusesOpenCalls` | [deposed-leader-drops-calls](bug-deposed-leader-drops-calls.md) |
 | CI8 | fixed | `TestOracleTreatsEnvelopeMissingAsFinalOnlyIfNotApplied`, `TestOracleComparesThePeersRunWithTheDeposedLeadersOwnState` | [oracle-envelope-missing](bug-oracle-envelope-missing.md) |
@@ -311,9 +312,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource`, `TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence` | [sites-vouch-for-each-other](bug-sites-vouch-for-each-other.md) |
 | TF4 | fixed | `TestAttemptRequestsALostRowBeforeTheRowsOfThePreviousAttempt` | [resumed-bulk-send-omits-first-row](bug-resumed-bulk-send-omits-first-row.md) |
 | CI22 | fixed | `TestRemovedNodeCommitsNoRegistration` | [removed-node-registers-again](bug-removed-node-registers-again.md) |
-| EA2 | not reproducible | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` | [removal-under-overload](bug-removal-under-overload.md) |
 | EE2 | fixed | `TestRestoredDiskThatIsMountedLateSealsNothingTwice`, `TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk` | [restored-disk-mounted-late](bug-restored-disk-mounted-late.md) |
-| EE6 | not reproducible |  | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |
 | EE9 | fixed | `TestDeclarationThatWaitsPrintsANotice` | [restored-site-awaits-removed-nodes](bug-restored-site-awaits-removed-nodes.md) |
 | EF1 | fixed | `TestCursorTimeDoesNotRiseWithRepeatedEncoding` | [cursor-skips-restored-steps](bug-cursor-skips-restored-steps.md) |
 | HU2 | fixed | `TestCursorIsLostIfARestoredRowReusesItsPosition`, `TestCursorStoresTheRestoreTimeOfAnEvent` | [cursor-skips-restored-steps](bug-cursor-skips-restored-steps.md) |
@@ -330,3 +329,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | AU9 | fixed | `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` | [map-order-hides-receipts](bug-map-order-hides-receipts.md) |
 | AU10 | fixed | `TestDownloadThatBreaksAfterItsLastByteSucceeds` | [download-breaks-after-last-byte](bug-download-breaks-after-last-byte.md) |
 | OU5 | fixed | `TestRestoreOfTheOnlyCopyRevivesNoRevokedToken` | [restore-procedure-drops-revocations](bug-restore-procedure-drops-revocations.md) |
+| EE1 | fixed | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
+| HU4 | fixed | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
+| EK1 | fixed | `TestOracleIgnoresACreateThatALostGroupApplies` | [simulated-lost-group-applies](bug-simulated-lost-group-applies.md) |
+| TH1 | fixed | `TestSiteRestoredDuringTheUpgradeSealsNothingTwice`, `TestLateBehindVerdictDuringUpgradeRestartsAndQuarantinesOneNode` | [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |

@@ -73,13 +73,17 @@ All seven assume behavior that a fix has changed. Copies with these changes pass
 
 ## From `e7c7479` on
 
-The load average was 50 to 680 for the first three rows. Their scripts were not kept.
+The load average was 50 to 680 for the first three rows, and 10 to 130 for the next four. Their scripts were not kept.
 
 | Part, commit | Finds | What held |
 | --- | --- | --- |
 | Records under faults, against every promise, `e7c7479` | HU1 to HU5 | 77 histories of all five profiles, with 1.93 million operations, about 1,470 faults, 189 recoveries and 11 resolved forks, had no loss, stale read or second seal. One of two duplicate creates was not traced. |
 | Recovery and the operator's tools, `e7c7479` | OU1 to OU6 | 34 histories with 407 procedures and about 66,000 receipts lost nothing. They include 16 upgrades, 24 restores of both sites, 16 declarations and a full witness disk. Five more did not finish. |
 | HTTP API, Go client, CLI and alerts, `e7c7479` | AU1 to AU10 | Nine histories with 253,270 envelopes and 187 faults; 48 interrupted bulk sends, 134 forms of CSV files and 19 scenarios for alerts. |
+| Records under faults, against every promise, `64c2c3d` | HV1, HV2 | 21 histories with 328,424 operations and 422 faults had no loss or backward read. They cover the five profiles, partitions inside a site, power loss and an upgrade from `e7c7479`. Five histories were flagged, and none was confirmed as a bug. |
+| Recovery and upgrades, `64c2c3d` | TH1, TH2 | Rolling upgrades under load, with each site killed while versions were mixed, had no violation: from `05315de` with 14,453 operations, 11 faults and 2,822 receipts, and from `e7c7479` with 12,397, 11 and 2,316. Nor had four histories with 40,788 operations and 203 faults. |
+| Creates and purges, `64c2c3d` | TI1 | Four histories with 64 rounds of faults, about 104,000 keys, 64 bulk sends of 1,500 rows through the CLI and 5,800 purges. |
+| Files and members, `4a32a6e` | TG1, TG2 | Three histories with about 158,000 operations and 79 faults had no loss or false 404. |
 
 ## Leads
 
@@ -87,6 +91,7 @@ The load average was 50 to 680 for the first three rows. Their scripts were not 
 - A restore with 256 shards took 70 s to 3 min. A restart of the witness during a rebuild once needed `site recover`.
 - `SendBulk` does not upload its documents again after a failover, and does not remember the rows that follow an error of its callback.
 - Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TD4, TF2, TF4, and RT1 with packet loss.
+- A parked purge may keep an old result of its probe. `isDenialDeferred` was not tried with a site that vanishes.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
