@@ -115,3 +115,16 @@ ran while their process was stopped for 1 to 3 s at random. That showed two race
 and 4 each of five scenarios passed. Starved nodes beside a running recorder can fail the check, as before; an unrelated stall now hides that for 5 s instead of 30 s.
 
 Another model read c10ddb7 and 1adc63f, which remove races from two new tests. Both keep their assertions.
+
+## Later changes
+
+A model that wrote none of these changes read them, and ran the mutations named here.
+
+| Commit | Test | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- | --- |
+| 82e5653 | `TestIsolatedSiteCannotOmitAMissingFirstRow` | Yes. It required the cause of HT5. | Yes. Both requests must now be refused. |
+| 435a4aa | `TestMapThatMayBeAnOldCopyGivesUpNoFiles` | Yes. It required that a ballot resumes a decommission (DM2). | Not quite: for a ballot it checked the confirmation of loss only for a removed node. **Restored** for any other node. |
+| 757b1ef | The delay in the simulation's `voidOrPurgeEnvelope` | Outdated. Its fault now preceded the probe, so most such purges were never appended. | Yes. Of 300 seeds, 22 voided a purge before that commit. At 58715a1, 20 do with the delay and 5 without it. No check changed. |
+| f6787fb | The simulation's `replacesAbandonedCreate` | No, only lenient. | Stricter. It adds an objection to a duplicate and removes none. Only scripted tests are known to reach it. |
+| 13b039f | `raceMergeWithRepeat` | No. It lacked the timer that resumes a parked merge. | Stricter. It keeps the 129 offsets, both replies and one envelope per site, and has four cases instead of one. Three of them fail without `ensureKeyIsDeniedAtPeer`. |
+| 814a517 | The simulation's `applyEntries` | Yes. A dead process reported to the oracle of the group that had replaced its own. | Yes. Only `loseGroup` replaces a group, after it has stopped all its processes. The new test fails without the change. |

@@ -45,6 +45,7 @@ func TestMapThatMayBeAnOldCopyGivesUpNoFiles(t *testing.T) {
 		require.True(t, successor.findMember(4).IsDecommissioning)
 		require.False(t, successor.findMember(4).AreFilesGivenUp)
 	}
+	require.False(t, newRecoveredMap(record, nil, 2, time.Now()).findMember(4).AreFilesGivenUp, "node 4 is not in removedNodes")
 }
 
 // The decommission was canceled in a map that only the lost voters held.
