@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/siteadmin"
 )
 
@@ -59,6 +60,9 @@ func (f *siteFlags) newRecoverCommand() *cobra.Command {
 		operator := siteadmin.Operator{Output: command.OutOrStdout()}
 		if operator.Client, err = client.New(options); err != nil {
 			return err
+		}
+		operator.FetchReport = func(ctx context.Context) (*diagnostics.Report, error) {
+			return fetchDiagnosis[diagnostics.Report](ctx, f.OperatorFlags, diagnostics.StatusPath)
 		}
 		return operator.RecoverSite(command.Context(), arguments[0])
 	}

@@ -45,15 +45,15 @@ type diagnosis[T any] interface {
 	WriteText(io.Writer) error
 }
 
-// printDiagnosis asks any node. If that node cannot reach the other site, it also asks that site directly.
-func printDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *diagnosisFlags, path string, output io.Writer) error {
+// fetchDiagnosis asks any node. If that node cannot reach the other site, it also asks that site directly.
+func fetchDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *clusterclient.OperatorFlags, path string) (*T, error) {
 	cluster, err := f.ReadClusterWithToken()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	client, err := adminclient.New(cluster, cluster.OperatorToken)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	urls := f.GetURLs()
 	if len(urls) == 0 {
@@ -61,12 +61,20 @@ func printDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *diagnos
 	}
 	result, err := adminclient.GetFromAnyNode[T](ctx, client, urls, path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if site, isFound := Pointer(result).FindUnreachableSite(); isFound && len(f.GetURLs()) == 0 {
 		if other, err := adminclient.GetFromAnyNode[T](ctx, client, cluster.GetURLs(site.String()), path); err == nil {
 			Pointer(result).AddPeerView(other)
 		}
+	}
+	return result, nil
+}
+
+func printDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *diagnosisFlags, path string, output io.Writer) error {
+	result, err := fetchDiagnosis[T, Pointer](ctx, f.OperatorFlags, path)
+	if err != nil {
+		return err
 	}
 	if f.isJSON {
 		return printJSONLine(output, result)

@@ -7,19 +7,20 @@ import (
 	"time"
 
 	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/ids"
 )
 
 const (
 	// settledPollCount reports without a wait end a recovery. A single one could fall between two of its stages.
 	settledPollCount = 6
-	// stalledRecoveryTimeout is how long the waits may stay the same. Merging reports its progress in them.
+	// stalledRecoveryTimeout is how long the waits may show no progress. Merging reports its progress in them.
 	stalledRecoveryTimeout = 30 * time.Second
 	waitPrintInterval      = 3 * time.Second
 )
 
 // RecoverSite states that the missing disks of site will not return, until all its shards serve again.
 func (o Operator) RecoverSite(ctx context.Context, site string) error {
-	previousWaits, changeTime, printTime := "", time.Now(), time.Now()
+	progress, changeTime, printTime := recoveryProgress{seenWaits: map[string]bool{}}, time.Now(), time.Now()
 	for settledCount := 0; settledCount < settledPollCount; {
 		list, err := o.Client.RequestRecovery(ctx, site)
 		if err != nil {
@@ -29,13 +30,15 @@ func (o Operator) RecoverSite(ctx context.Context, site string) error {
 		if settledCount++; waits != "" {
 			settledCount = 0
 		}
-		if waits != previousWaits {
-			previousWaits, changeTime = waits, time.Now()
+		if progress.observeWaits(list) {
+			changeTime = time.Now()
 		}
 		switch {
+		case waits == "":
 		case time.Since(changeTime) > stalledRecoveryTimeout:
-			return fmt.Errorf("site %s has made no progress for %s; nothing was discarded, and the command can be repeated. It waits for:\n  %s", site, stalledRecoveryTimeout, waits)
-		case waits != "" && changeTime.After(printTime) && time.Since(printTime) > waitPrintInterval:
+			return fmt.Errorf("site %s has made no progress for %s; nothing was discarded, and the command can be repeated. It waits for:\n  %s%s",
+				site, stalledRecoveryTimeout, waits, o.describePeerRecovery(ctx, site))
+		case changeTime.After(printTime) && time.Since(printTime) > waitPrintInterval:
 			fmt.Fprintf(o.Output, "Waiting for:\n  %s\n", waits)
 			printTime = time.Now()
 		}
@@ -45,4 +48,17 @@ func (o Operator) RecoverSite(ctx context.Context, site string) error {
 	}
 	fmt.Fprintf(o.Output, "Site %s has recovered. `serafin status` reports any fork or loss.\n", site)
 	return nil
+}
+
+// describePeerRecovery returns a line to append if the other site is known to wait for its own recovery, and otherwise "".
+func (o Operator) describePeerRecovery(ctx context.Context, site string) string {
+	parsed, err := ids.ParseSite(site)
+	if err != nil || o.FetchReport == nil {
+		return ""
+	}
+	if report, err := o.FetchReport(ctx); err != nil || !report.Sites[parsed.GetPeer()].AwaitsRecovery() {
+		return ""
+	}
+	return fmt.Sprintf("\nSite %[1]s waits for a recovery too, which can block site %[2]s. Start its nodes on their newest disks or, "+
+		"if those are lost, run `serafin site recover %[1]s`. Then repeat this command", parsed.GetPeer(), site)
 }

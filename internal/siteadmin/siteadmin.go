@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/diagnostics"
 	"serafin.example/store/internal/ids"
 )
 
@@ -27,6 +28,8 @@ type Operator struct {
 	// Client has an operator's token.
 	Client *client.Client
 	Output io.Writer
+	// FetchReport may be nil. It returns the report of `serafin status`.
+	FetchReport func(context.Context) (*diagnostics.Report, error)
 }
 
 // GetPeerSite returns the name of the other site.
