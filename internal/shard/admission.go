@@ -118,5 +118,8 @@ func (c *confirmer) describeWait() string {
 	if doubt := c.describeDoubt(); doubt != "" || l.peer.isGone() || !isUnasked && !c.rounds.isPeerHalted {
 		return doubt
 	}
+	if !l.machine.canRecover() {
+		return fmt.Sprintf("cannot compare its logs with site %s %s", l.machine.getPeerSite(), upgradeAdvice)
+	}
 	return fmt.Sprintf("is comparing its logs with site %s", l.machine.getPeerSite())
 }

@@ -6,6 +6,9 @@ import (
 	"serafin.example/store/internal/ids"
 )
 
+// upgradeAdvice completes a wait that only clusterversion.Recovery can end.
+const upgradeAdvice = "at cluster version 1; finish the upgrade of all nodes and the witness, and repeat the command"
+
 // Condition is a leader's Summary, with the reason why it has no header.
 type Condition struct {
 	Summary *Summary
@@ -26,6 +29,8 @@ func (r *Replica) DescribeRecoveryWait() string {
 		return r.leader.confirmer.describeWait()
 	case r.seeder != nil:
 		return r.seeder.describeWait()
+	case !r.machine.canRecover():
+		return "has halted (" + r.machine.header.HaltReason + "), and cannot be rebuilt " + upgradeAdvice
 	default:
 		return "has halted: " + r.machine.header.HaltReason
 	}
