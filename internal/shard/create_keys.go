@@ -53,9 +53,10 @@ func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 func (e *operationEvaluator) resolveKeyInDoubt(o *operation, isDenied bool) bool {
 	isPeerAbsent, canDeny := e.peer.isAbsent || e.peer.isOutOfService(), e.machine.isVersionActive(clusterversion.Recovery)
 	switch {
-	case !isDenied && !o.isDenialDeferred && isPeerAbsent && e.protocol.VoidsPeerCreates():
+	case !isDenied && !o.isDenialDeferred && isPeerAbsent && e.protocol.VoidsPeerCreates() && !e.peer.hasReturnedSinceTakeover():
+		// A peer that has returned accepts creates after a Detach, which the Takeover does not void.
 		return true
-	case !isDenied && !o.isDenialDeferred && e.mayPeerHoldAbandonedCreates() && !e.protocol.WinsTieBreak():
+	case !isDenied && !o.isDenialDeferred && !isPeerAbsent && e.mayPeerHoldAbandonedCreates() && !e.protocol.WinsTieBreak():
 		// After a denial only the peer could create the key, and an abandoned create would prevent that.
 		o.isDenialDeferred = true
 		e.forwarder.lookUpKey(o)

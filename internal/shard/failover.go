@@ -52,10 +52,13 @@ func (c *failoverController) advanceHandoff() {
 	markerKind, canCommitGrant := c.chooseMarker(), c.grant.Kind != witness.GrantNone && c.isDue(c.lease.issuedExpiry)
 	if !canCommitGrant && markerKind == crosssite.MarkerKind_MARKER_KIND_UNSPECIFIED {
 		c.requestGrant()
-		if c.canCommitPeerGrant() {
+		switch {
+		case c.canCommitPeerGrant():
 			c.proposeTransition(&Transition{GrantDetachNumber: c.protocol.DetachNumber, IsGrantFromPeer: true})
-		} else if c.canCommitPartialGrant() {
+		case c.canCommitPartialGrant():
 			c.proposeTransition(&Transition{GrantDetachNumber: c.protocol.DetachNumber, PartialGrantPosition: c.peer.report.Confirmation.PeerWatermark})
+		case c.mustCommitPeerReturn():
+			c.proposeTransition(&Transition{PeerReturnTakeoverPosition: c.protocol.TakeoverPosition})
 		}
 		return
 	}
@@ -83,6 +86,12 @@ func (c *failoverController) canCommitPartialGrant() bool {
 	report := c.peer.report
 	return c.machine.isVersionActive(clusterversion.RevisedRules) && c.isTakeoverBehindBacklog() && c.protocol.CanCommitPartialGrant(report.GetConfirmation()) &&
 		c.machine.hasLogHash(report.Confirmation.MirrorPosition, report.MirrorHash)
+}
+
+// mustCommitPeerReturn reports whether a later leader would still create keys in doubt, although the peer has returned.
+func (c *failoverController) mustCommitPeerReturn() bool {
+	return c.machine.isVersionActive(clusterversion.FinalRules) && c.protocol.VoidsPeerCreates() &&
+		c.peer.hasReturnedSinceTakeover() && c.machine.header.PeerReturnTakeoverPosition < c.protocol.TakeoverPosition
 }
 
 func (c *failoverController) proposeTransition(transition *Transition) {

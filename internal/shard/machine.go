@@ -201,6 +201,7 @@ func (m *machine) applyTransition(transition *Transition) {
 		// The peer has attached or been replaced since the request. The leader asks the witness again.
 		return
 	}
+	m.header.PeerReturnTakeoverPosition = max(m.header.PeerReturnTakeoverPosition, transition.PeerReturnTakeoverPosition)
 	if transition.PartialGrantPosition != nil {
 		m.applyPartialGrant(transition.GrantDetachNumber, *transition.PartialGrantPosition)
 		return

@@ -32,6 +32,8 @@ type peerView struct {
 	// isAbsent is set from when the peer's site is gone, or its group empty or suspended, until the group reports.
 	// Only then may an answer be single_site.
 	isAbsent bool
+	// returnTakeoverPosition is the position of this site's latest Takeover after which this leader has seen the peer present.
+	returnTakeoverPosition uint64
 	// goneTime is when this leader saw the site's verdict begin, and emptyTime when it first found the
 	// peer's group empty. Each is zero unless the condition still holds.
 	goneTime, emptyTime time.Time
@@ -161,8 +163,16 @@ func (p *peerView) observeReport(report *Report) bool {
 		p.report = report
 	}
 	p.emptyTime, p.suspensionTime, p.isAbsent = time.Time{}, time.Time{}, p.isGone()
+	if !p.isAbsent {
+		p.returnTakeoverPosition = p.protocol.TakeoverPosition
+	}
 	p.failover.isDetachRequested, p.source.grantDeadline = false, time.Time{}
 	return true
+}
+
+// hasReturnedSinceTakeover can be true long before the mirror reaches the peer's Detach and stops skipping.
+func (p *peerView) hasReturnedSinceTakeover() bool {
+	return max(p.returnTakeoverPosition, p.machine.header.PeerReturnTakeoverPosition) >= p.protocol.TakeoverPosition
 }
 
 func (p *peerView) proposeHalt(halt *Halt) {

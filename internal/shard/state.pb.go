@@ -67,9 +67,11 @@ type Header struct {
 	// A running hash of the writes of all commands, except those of the header. 0 at the initial version.
 	EffectsHash uint64 `protobuf:"fixed64,92,opt,name=effects_hash,json=effectsHash,proto3" json:"effects_hash,omitempty"`
 	// Set once a row with prefixDenial exists.
-	HasDenials bool        `protobuf:"varint,101,opt,name=has_denials,json=hasDenials,proto3" json:"has_denials,omitempty"`
-	Loss       *LossReport `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`
-	Forks      *ForkTotals `protobuf:"bytes,61,opt,name=forks,proto3" json:"forks,omitempty"`
+	HasDenials bool `protobuf:"varint,101,opt,name=has_denials,json=hasDenials,proto3" json:"has_denials,omitempty"`
+	// The position of this site's latest Takeover after which the peer's group has reported. 0 before cluster version 4.
+	PeerReturnTakeoverPosition uint64      `protobuf:"varint,102,opt,name=peer_return_takeover_position,json=peerReturnTakeoverPosition,proto3" json:"peer_return_takeover_position,omitempty"`
+	Loss                       *LossReport `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	Forks                      *ForkTotals `protobuf:"bytes,61,opt,name=forks,proto3" json:"forks,omitempty"`
 	// The files without which gated records were ingested, until nothing is owed. See missingFileSet.
 	MissingFiles  []uint64 `protobuf:"fixed64,50,rep,packed,name=missing_files,json=missingFiles,proto3" json:"missing_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -272,6 +274,13 @@ func (x *Header) GetHasDenials() bool {
 		return x.HasDenials
 	}
 	return false
+}
+
+func (x *Header) GetPeerReturnTakeoverPosition() uint64 {
+	if x != nil {
+		return x.PeerReturnTakeoverPosition
+	}
+	return 0
 }
 
 func (x *Header) GetLoss() *LossReport {
@@ -1648,8 +1657,10 @@ type Transition struct {
 	IsGrantFromPeer bool `protobuf:"varint,201,opt,name=is_grant_from_peer,json=isGrantFromPeer,proto3" json:"is_grant_from_peer,omitempty"`
 	// If present, the grant is partial, and this is Confirmation.peer_watermark. See crosssite.State.CommitPartialGrant.
 	PartialGrantPosition *uint64 `protobuf:"varint,210,opt,name=partial_grant_position,json=partialGrantPosition,proto3,oneof" json:"partial_grant_position,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Unless 0, the new Header.peer_return_takeover_position.
+	PeerReturnTakeoverPosition uint64 `protobuf:"varint,220,opt,name=peer_return_takeover_position,json=peerReturnTakeoverPosition,proto3" json:"peer_return_takeover_position,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Transition) Reset() {
@@ -1734,6 +1745,13 @@ func (x *Transition) GetIsGrantFromPeer() bool {
 func (x *Transition) GetPartialGrantPosition() uint64 {
 	if x != nil && x.PartialGrantPosition != nil {
 		return *x.PartialGrantPosition
+	}
+	return 0
+}
+
+func (x *Transition) GetPeerReturnTakeoverPosition() uint64 {
+	if x != nil {
+		return x.PeerReturnTakeoverPosition
 	}
 	return 0
 }
@@ -2104,7 +2122,7 @@ var File_internal_shard_state_proto protoreflect.FileDescriptor
 
 const file_internal_shard_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/merge.proto\"\xff\b\n" +
+	"\x1ainternal/shard/state.proto\x12\x10serafin.shard.v1\x1a\"internal/crosssite/crosssite.proto\x1a internal/envelope/envelope.proto\x1a\x1ainternal/shard/merge.proto\"\xc2\t\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bprotocol\x18\x02 \x01(\v2\x1b.serafin.crosssite.v1.StateR\bprotocol\x12\x19\n" +
@@ -2134,7 +2152,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x06limits\x18[ \x01(\v2\x1b.serafin.envelope.v1.LimitsR\x06limits\x12!\n" +
 	"\feffects_hash\x18\\ \x01(\x06R\veffectsHash\x12\x1f\n" +
 	"\vhas_denials\x18e \x01(\bR\n" +
-	"hasDenials\x120\n" +
+	"hasDenials\x12A\n" +
+	"\x1dpeer_return_takeover_position\x18f \x01(\x04R\x1apeerReturnTakeoverPosition\x120\n" +
 	"\x04loss\x18< \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x122\n" +
 	"\x05forks\x18= \x01(\v2\x1c.serafin.shard.v1.ForkTotalsR\x05forks\x12#\n" +
 	"\rmissing_files\x182 \x03(\x06R\fmissingFiles\"h\n" +
@@ -2263,7 +2282,7 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x10overrides_denial\x18\n" +
 	" \x01(\bR\x0foverridesDenial\x12\"\n" +
 	"\rmust_not_seal\x182 \x01(\bR\vmustNotSealB\x14\n" +
-	"\x12_failover_position\"\xbd\x03\n" +
+	"\x12_failover_position\"\x81\x04\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13grant_detach_number\x18\x01 \x01(\x04R\x11grantDetachNumber\x122\n" +
@@ -2274,7 +2293,8 @@ const file_internal_shard_state_proto_rawDesc = "" +
 	"\x10abandons_creates\x18d \x01(\bR\x0fabandonsCreates\x12/\n" +
 	"\x13grant_barred_number\x18\xc8\x01 \x01(\x04R\x11grantBarredNumber\x12,\n" +
 	"\x12is_grant_from_peer\x18\xc9\x01 \x01(\bR\x0fisGrantFromPeer\x12:\n" +
-	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01B\x19\n" +
+	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01\x12B\n" +
+	"\x1dpeer_return_takeover_position\x18\xdc\x01 \x01(\x04R\x1apeerReturnTakeoverPositionB\x19\n" +
 	"\x17_partial_grant_position\"M\n" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12-\n" +

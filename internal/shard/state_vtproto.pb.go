@@ -96,6 +96,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.PeerReturnTakeoverPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerReturnTakeoverPosition))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HasDenials {
 		i--
 		if m.HasDenials {
@@ -1698,6 +1705,13 @@ func (m *Transition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerReturnTakeoverPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerReturnTakeoverPosition))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PartialGrantPosition != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PartialGrantPosition))
 		i--
@@ -2224,6 +2238,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.HasDenials {
 		n += 3
+	}
+	if m.PeerReturnTakeoverPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerReturnTakeoverPosition))
 	}
 	if m.IdGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdGeneration))
@@ -2808,6 +2825,9 @@ func (m *Transition) SizeVT() (n int) {
 	}
 	if m.PartialGrantPosition != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PartialGrantPosition))
+	}
+	if m.PeerReturnTakeoverPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerReturnTakeoverPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3554,6 +3574,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDenials = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReturnTakeoverPosition", wireType)
+			}
+			m.PeerReturnTakeoverPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReturnTakeoverPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdGeneration", wireType)
@@ -7241,6 +7280,25 @@ func (m *Transition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PartialGrantPosition = &v
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReturnTakeoverPosition", wireType)
+			}
+			m.PeerReturnTakeoverPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReturnTakeoverPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8712,6 +8770,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDenials = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReturnTakeoverPosition", wireType)
+			}
+			m.PeerReturnTakeoverPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReturnTakeoverPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdGeneration", wireType)
@@ -12378,6 +12455,25 @@ func (m *Transition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PartialGrantPosition = &v
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReturnTakeoverPosition", wireType)
+			}
+			m.PeerReturnTakeoverPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReturnTakeoverPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -175,3 +175,32 @@ func TestDestroyedSiteRevivesNoAbandonedCreateThatItHasReplaced(t *testing.T) {
 		require.Equal(t, key, w.requireReceipt(t, w.home, create).GetEnvelopeKey(create.key))
 	})
 }
+
+func TestKeyOfReturnedSiteMakesOneEnvelopeInCutDuringCatchUp(t *testing.T) {
+	for name, injectFault := range map[string]func(w scriptedWorld){
+		"same leader": func(scriptedWorld) {},
+		"new leader":  func(w scriptedWorld) { w.away.group.startElection(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(t *testing.T, w scriptedWorld) {
+				w.restartBehindTakeover(t)
+				cutLink(w.home, time.Hour)
+				injectFault(w)
+				w.advanceTime(2 * operationTimeout)
+				require.True(t, w.away.getView().header.Protocol.VoidsPeerCreates())
+				create := w.workload.newCreateWithoutFiles()
+				create.request.IdempotencyKey = "key"
+				key := w.requireReceipt(t, w.home, create).GetEnvelopeKey(create.key)
+				result := w.awaitResult(w.startCreate(w.away, create, w.home.id))
+				require.EqualValues(t, problem.ReasonKeyInDoubt, result.Problem.GetReason(), "the result is %v", result)
+
+				cutLink(w.home, 0)
+				w.away.dropsCall = nil
+				w.awaitConvergence()
+				require.Equal(t, key, w.requireReceipt(t, w.away, create).GetEnvelopeKey(create.key))
+				_, hasDuplicate := w.away.getView().findDuplicate(key)
+				require.False(t, hasDuplicate)
+			})
+		})
+	}
+}
