@@ -28,7 +28,7 @@ type BulkRequest struct {
 	// IdempotencyKey is random if empty.
 	IdempotencyKey string `json:"-"`
 	Title          string `json:"title"`
-	// Documents with content are uploaded first.
+	// Documents with content are uploaded first, and again after a failover if their receipt was single_site.
 	Documents []File            `json:"documents"`
 	Metadata  map[string]string `json:"metadata,omitempty"`
 	Rows      []BulkRow         `json:"rows"`
@@ -69,11 +69,6 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 	if err != nil {
 		return err
 	}
-	for _, document := range selectInlineFiles(request.Documents) {
-		if _, err := c.UploadFile(ctx, document); err != nil {
-			return fmt.Errorf("upload document %q: %w", document.Name, err)
-		}
-	}
 	id := bulkSendID{c.tenant, idempotencyKey, sha256.Sum256(body.data)}
 	if data := body.data; len(data) > maxBufferedBodySize {
 		// As a stream, the body reports its progress to the watchdog.
@@ -85,6 +80,9 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 		call: call{method: http.MethodPost, path: "/v1/bulk-sends", idempotencyKey: idempotencyKey, body: body, isCreate: true},
 	}
 	send.call.handleResponse, send.call.getRows = send.readResults, send.selectRows
+	if err := c.uploadDocuments(ctx, request.Documents, &send.call); err != nil {
+		return err
+	}
 	return c.trackWrite(&send.call, func() (err error) {
 		earlierResults, _ := c.singleSiteRows.Peek(id)
 		if len(earlierResults) > 0 {

@@ -53,6 +53,8 @@ type call struct {
 	isCreate bool
 	// getRows returns the rowsHeaderName field of the next attempt, or "". It may be nil.
 	getRows func() string
+	// prepareAttempt runs before each attempt, and its error counts as that of the attempt. It may be nil.
+	prepareAttempt func(context.Context, *node) error
 
 	outcome writeOutcome
 	// site receives the current attempt.
@@ -99,6 +101,11 @@ func (c *call) getStallLimits(isRepeatable bool) (minStall, idleTimeout time.Dur
 }
 
 func (c *Client) runAttempt(parent context.Context, target *node, call *call) (err error) {
+	if call.prepareAttempt != nil {
+		if err := call.prepareAttempt(parent, target); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithCancelCause(parent)
 	startTime := time.Now()
 	call.site = target.site
@@ -143,7 +150,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	}
 	defer response.Body.Close()
 	target.recordResponse(response.StatusCode)
-	body := &watchedReader{reader: response.Body, watchdog: watchdog}
+	body := &responseReader{watchedReader{reader: response.Body, watchdog: watchdog}}
 	watched := *response
 	watched.Body = body
 	if response.StatusCode >= http.StatusMultipleChoices {

@@ -77,18 +77,25 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 
 // UploadFile stores the content of file.
 func (c *Client) UploadFile(ctx context.Context, file File) (FileReceipt, error) {
+	receipt, _, err := c.sendUpload(ctx, file)
+	return receipt, err
+}
+
+// sendUpload also returns its call, which can be attempted again at another site.
+func (c *Client) sendUpload(ctx context.Context, file File) (FileReceipt, *call, error) {
 	if file.Content == nil {
-		return FileReceipt{}, fmt.Errorf("upload file %q: Content is nil", file.Name)
+		return FileReceipt{}, nil, fmt.Errorf("upload file %q: Content is nil", file.Name)
 	}
 	body, err := newSegmentedBody("application/octet-stream", []segment{{file: file}})
 	if err != nil {
-		return FileReceipt{}, err
+		return FileReceipt{}, nil, err
 	}
-	receipt, err := sendForJSON[FileReceipt](ctx, c, &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body})
+	upload := &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body}
+	receipt, err := sendForJSON[FileReceipt](ctx, c, upload)
 	if err != nil {
-		return FileReceipt{}, err
+		return FileReceipt{}, nil, err
 	}
-	return receipt, checkFileReceipt(receipt, file.SHA256, file.Size)
+	return receipt, upload, checkFileReceipt(receipt, file.SHA256, file.Size)
 }
 
 // UploadStream stores the bytes of content, whose size and hash are not known in advance. It is

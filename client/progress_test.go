@@ -217,3 +217,26 @@ func TestCanceledUploadStreamReturnsWhileReadBlocks(t *testing.T) {
 	require.NoError(t, readContext.Err(), "UploadStream waited for Read")
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestSlowCallbackIsNoStallOfTheNode(t *testing.T) {
+	t.Parallel()
+	callbackEnd := make(chan struct{})
+	node := startNode(t, func(_ int, writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		fmt.Fprintf(writer, "{\"row\":0,%s}\n", formatReceipt("e1", 1))
+		_ = http.NewResponseController(writer).Flush()
+		select {
+		case <-callbackEnd:
+			fmt.Fprintf(writer, "{\"row\":1,%s}\n", formatReceipt("e2", 1))
+		case <-request.Context().Done():
+		}
+	})
+	client := newTestClient(t, Options{DisableRetries: true}, []string{node.URL})
+	require.NoError(t, client.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 2)}, func(result BulkResult) error {
+		if result.RowIndex == 0 {
+			time.Sleep(baseIdleTimeout + 3*maxCheckInterval)
+			close(callbackEnd)
+		}
+		return nil
+	}))
+}

@@ -43,6 +43,8 @@ type watchdog struct {
 	connection            connectionObserver
 	// sharedProgressTime is when the connection last moved bytes of any request. A probe waits behind those.
 	sharedProgressTime timestamp
+	// isConsuming is set while the caller processes bytes of the response, which is no stall of the node.
+	isConsuming atomic.Bool
 
 	mutex sync.Mutex
 	timer *time.Timer // nil once stopped
@@ -79,6 +81,9 @@ func (w *watchdog) checkProgress() {
 		<-w.node.site.startProbe()
 	}
 	minStall := max(w.minStall, probeLatencyFactor*w.observeConnection())
+	if w.isConsuming.Load() {
+		w.progressTime.setToNow()
+	}
 	stall := w.progressTime.getAge()
 	silence := min(stall, w.node.responseTime.getAge(), w.sharedProgressTime.getAge())
 	w.mutex.Lock()
@@ -127,4 +132,17 @@ func (r *watchedReader) getError() error {
 		return *err
 	}
 	return nil
+}
+
+// responseReader is a watchedReader whose watchdog ignores the time between a read that returned bytes and the next read.
+type responseReader struct{ watchedReader }
+
+func (r *responseReader) Read(buffer []byte) (int, error) {
+	if r.watchdog.isConsuming.Load() {
+		r.watchdog.progressTime.setToNow()
+		r.watchdog.isConsuming.Store(false)
+	}
+	byteCount, err := r.watchedReader.Read(buffer)
+	r.watchdog.isConsuming.Store(byteCount > 0)
+	return byteCount, err
 }

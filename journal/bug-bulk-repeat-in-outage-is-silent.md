@@ -6,7 +6,7 @@
 
 **Cause.** The command counts the earlier envelopes from a list, and took an incomplete list as an empty one.
 
-**Fix.** After an incomplete or failed list without an envelope, the summary says that nothing new was sent if the rows had been sent before. The tester's script requires the unconditional sentence, and so still fails.
+**Fix.** After an incomplete or failed list without an envelope, the summary says that nothing new was sent if the rows had been sent before. The tester's script requires the unconditional sentence, and so still fails. [AV5](bug-summary-denies-duplicates.md) corrected that sentence.
 
 **Test.** `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` fails without the fix.
 

@@ -333,3 +333,10 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HU4 | fixed | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bug-replaced-node-restores-duplicate.md) |
 | EK1 | fixed | `TestOracleIgnoresACreateThatALostGroupApplies` | [simulated-lost-group-applies](bug-simulated-lost-group-applies.md) |
 | TH1 | fixed | `TestSiteRestoredDuringTheUpgradeSealsNothingTwice`, `TestLateBehindVerdictDuringUpgradeRestartsAndQuarantinesOneNode` | [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
+| AV1 | fixed | `TestBulkSendRepeatsASingleSiteUploadAfterAFailover` | [bulk-send-uploads-once](bug-bulk-send-uploads-once.md) |
+| AV2 | fixed | `TestRemarkHidesNoFieldOfANamedPartyOrTheEnvelope` | [remark-hides-field](bug-remark-hides-field.md) |
+| AV4 | fixed | `TestSlowCallbackIsNoStallOfTheNode` | [callback-counts-as-stall](bug-callback-counts-as-stall.md) |
+| AV5 | fixed | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | [summary-denies-duplicates](bug-summary-denies-duplicates.md) |
+| OU4 | fixed | `TestRecoveryEndsIfItsWaitsOnlyAlternate`, `TestStalledRecoveryNamesTheRecoveryOfTheOtherSite` | [recover-waits-without-end](bug-recover-waits-without-end.md) |
+| TH2 | fixed | `TestRecoveryAtTheInitialVersionNamesTheUpgrade` | [recover-hides-unfinished-upgrade](bug-recover-hides-unfinished-upgrade.md) |
+| TI1 | fixed | `TestTakeoverFreesNoKeyInDoubtAfterThePeerHasReturned`, `TestKeyOfReturnedSiteMakesOneEnvelopeInCutDuringCatchUp` | [takeover-outlives-return](bug-takeover-outlives-return.md) |

@@ -89,7 +89,7 @@ The load average was 50 to 680 for the first three rows, and 10 to 130 for the n
 
 - A merge does not protect its files from a running cleanup. The replay of a quarantined log takes quadratic time.
 - A restore with 256 shards took 70 s to 3 min. A restart of the witness during a rebuild once needed `site recover`.
-- `SendBulk` does not upload its documents again after a failover, and does not remember the rows that follow an error of its callback.
+- `SendBulk` does not remember the rows that follow an error of its callback.
 - Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TD4, TF2, TF4, and RT1 with packet loss.
 - A parked purge may keep an old result of its probe. `isDenialDeferred` was not tried with a site that vanishes.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.

@@ -392,3 +392,16 @@ func TestColumnThatMayBeAPartysFieldIsNotSilentlyMetadata(t *testing.T) {
 		require.Len(t, parseRows(t, "Email,"+header+"\nada@example.com,1", Options{})[0].Metadata, 1, header)
 	}
 }
+
+func TestRemarkHidesNoFieldOfANamedPartyOrTheEnvelope(t *testing.T) {
+	for header, field := range map[string]string{
+		"Agent Role (optional)": "role", "Agent Order (1-2)": "order", "Expires At (UTC)": "expires_at", "External ID (optional)": "external_id",
+	} {
+		text := "Tenant::Email,Agent::Email," + header + "\nada@example.com,bo@example.com,1"
+		_, err := Parse(strings.NewReader(text), Options{})
+		require.ErrorContains(t, err, field+" or plain data", header)
+		require.Equal(t, map[string]string{"key": "1"}, parseRows(t, text, Options{RenamedColumns: map[string]string{"C": "metadata:key"}})[0].Metadata, header)
+	}
+	options := Options{RenamedColumns: map[string]string{"B": "external_id"}}
+	require.Equal(t, "7", parseRows(t, "Email,External ID (optional)\nada@example.com,7", options)[0].ExternalID)
+}

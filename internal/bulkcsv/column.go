@@ -83,8 +83,8 @@ type Column struct {
 	partyIndex     int
 	// separatedKey is the key of the header after separateJoinedWords.
 	separatedKey string
-	// ambiguousField is the party's field that a header such as "Role (optional)" or "Order #" may or may not name.
-	ambiguousField Field
+	// effectiveHeader is Header after Options.RenamedColumns. It is empty if the options or the header leave no doubt about Field.
+	effectiveHeader string
 }
 
 // getImpliedRole returns the role that a header such as "CC::Email" or "approver_2_email" names, or "".
@@ -153,12 +153,15 @@ func newColumn(index int, header string, options Options) Column {
 		if column.Field == fieldMetadata && (secretKeyPattern.MatchString(column.MetadataKey) || secretKeyPattern.MatchString(column.separatedKey)) {
 			column.Field = fieldAuthentication
 		}
-		column.ambiguousField = column.findAmbiguousField(header)
+		column.effectiveHeader = header
 	}
 	return column
 }
 
-func (c *Column) findAmbiguousField(header string) Field {
+// findAmbiguousField returns the field that a header such as "Role (optional)" or "Order #" may or may not name, or "".
+// isPartyPrefix reports whether the file has an email column with a prefix.
+func (c *Column) findAmbiguousField(isPartyPrefix func(string) bool) Field {
+	header := c.effectiveHeader
 	if c.Field == fieldOrder && c.prefix == "" && formatKey(header) == string(fieldOrder) && strings.Contains(header, "#") {
 		return fieldOrder
 	}
@@ -167,8 +170,11 @@ func (c *Column) findAmbiguousField(header string) Field {
 	}
 	var bare Column
 	header = remarkPattern.ReplaceAllString(header, "")
+	if field := envelopeFields[strings.Join(splitWords(header), "")]; field != "" {
+		return field
+	}
 	bare.matchPartyField(header, splitWords(separateJoinedWords(header)))
-	isOfParty := bare.prefix == "" || bare.isPartyCertain || partyPrefixPattern.MatchString(bare.prefix)
+	isOfParty := bare.prefix == "" || bare.isPartyCertain || partyPrefixPattern.MatchString(bare.prefix) || isPartyPrefix(bare.prefix)
 	// rowParser.checkMetadataAddresses judges a column of addresses by its cells.
 	if !isOfParty || bare.Field == fieldEmail {
 		return ""

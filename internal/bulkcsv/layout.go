@@ -59,6 +59,11 @@ func (l *layout) addError(column *Column, format string, arguments ...any) {
 }
 
 func (l *layout) addAmbiguityError(column *Column, field Field) {
+	if field == fieldExternalID || field == fieldExpiresAt {
+		l.addError(column, "this may be the envelope's %[2]s or plain data; pass --column %[1]s=%[2]s for the envelope, "+
+			"--column %[1]s=metadata:%[3]s for plain data, or --ignore-column %[1]s", column.Letter, field, column.MetadataKey)
+		return
+	}
 	l.addError(column, "this may be a party's %[2]s or plain data; pass --column %[1]s=%[2]s or %[1]s=PARTY::%[2]s for a party, "+
 		"--column %[1]s=metadata:%[3]s for plain data, or --ignore-column %[1]s", column.Letter, field, column.MetadataKey)
 }
@@ -120,14 +125,14 @@ func (l *layout) sortNumberedParties() {
 func (l *layout) assignPartyColumns() {
 	for index := range l.columns {
 		column := &l.columns[index]
-		if column.ambiguousField != "" {
-			l.addAmbiguityError(column, column.ambiguousField)
+		if field := column.findAmbiguousField(func(prefix string) bool { return l.findParty(prefix) >= 0 }); field != "" {
+			l.addAmbiguityError(column, field)
 			continue
 		}
 		if !slices.Contains([]Field{fieldEmail, fieldName, fieldFirstName, fieldLastName, fieldRole, fieldOrder}, column.Field) {
 			continue
 		}
-		column.partyIndex = slices.IndexFunc(l.emailIndexes, func(emailIndex int) bool { return l.columns[emailIndex].prefix == column.prefix })
+		column.partyIndex = l.findParty(column.prefix)
 		if column.prefix == "" && len(l.emailIndexes) == 1 {
 			column.partyIndex = 0
 		}
@@ -144,6 +149,11 @@ func (l *layout) assignPartyColumns() {
 			column.Field, column.partyIndex = fieldMetadata, 0
 		}
 	}
+}
+
+// findParty returns the index of the party whose email column has prefix, or -1.
+func (l *layout) findParty(prefix string) int {
+	return slices.IndexFunc(l.emailIndexes, func(emailIndex int) bool { return l.columns[emailIndex].prefix == prefix })
 }
 
 // findNameColumn returns the column that has precedence for the name of a party.

@@ -191,8 +191,11 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 		s.printNote("Nothing new was sent: these envelopes are from an earlier run. To send the rows again, pass a new --idempotency-key.")
 	case earlierCount > 0:
 		s.printNote("Resumed an earlier run: at least %d of these envelopes existed already, and were not sent again.", earlierCount)
-	case !isCountExact && counts.receiptCount > 0:
-		s.printNote("The list of earlier envelopes was incomplete. If these rows were sent before with this title and these documents, nothing new was sent.")
+	}
+	if !isCountExact && counts.receiptCount > earlierCount {
+		s.printNote("The list of earlier envelopes was incomplete. If these rows were sent before with this title and these documents, they were not sent again, "+
+			"unless only the other site had them: such rows now have two envelopes. Check 'serafin list --bulk-send-id %s' while both sites are reachable.",
+			counts.firstReceipt.BulkSendID)
 	}
 	if counts.singleSiteCount > 0 {
 		s.printNote("%d envelopes are stored at one site only, until the other site is reachable.", counts.singleSiteCount)

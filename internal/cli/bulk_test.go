@@ -48,6 +48,7 @@ func TestBulkSendSaysIfItCannotRuleOutAnEarlierRun(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Contains(t, notes, "If these rows were sent before")
+	require.Contains(t, notes, "two envelopes")
 }
 
 func TestBulkSendThatIsRefusedAfterAnUnansweredAttemptMayHaveBeenSent(t *testing.T) {
