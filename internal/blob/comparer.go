@@ -70,10 +70,11 @@ type groupComparison struct {
 func (c *Coverage) RunComparisons(ctx context.Context, records Records, gracePeriod time.Duration) {
 	s := c.service
 	s.Doubts.records.Store(&records)
-	viewRefreshed := make(chan struct{}, 1)
+	viewRefreshed, renewalDue := make(chan struct{}, 1), make(chan struct{}, 1)
 	var refreshes sync.WaitGroup
 	defer refreshes.Wait()
-	refreshes.Go(func() { c.runRefreshes(ctx, viewRefreshed) })
+	refreshes.Go(func() { c.runRefreshes(ctx, viewRefreshed, renewalDue) })
+	refreshes.Go(func() { c.runRenewals(ctx, renewalDue) })
 	refreshes.Go(func() { c.runAnnouncements(ctx) })
 	worker := &comparer{Service: s, records: records, gracePeriod: gracePeriod, view: c.view.Load()}
 	for routineTime := time.Now().Add(routineInterval); ctx.Err() == nil; {
@@ -97,11 +98,8 @@ func (c *comparer) runPass(ctx context.Context, isRoutineDue bool) (hasWork bool
 	if !maps.Equal(view.tokens, c.view.tokens) {
 		clear(c.hasRevoked[:])
 	}
-	if c.view = view; view.tokens[uint32(c.self)] == 0 {
+	if c.view = view; view.tokens[uint32(c.self)] == 0 || c.options.IsPeerSiteGone() {
 		return false
-	}
-	if hasWork = c.Coverage.renewExhaustiveCertificates(view); c.options.IsPeerSiteGone() {
-		return hasWork
 	}
 	if c.isWaiting = c.isWaiting && c.records.IsCatchingUp(ctx); c.isWaiting {
 		return true

@@ -186,15 +186,17 @@ func decodeReports(replies map[ids.NodeID][]byte) map[ids.NodeID]*CoverageReport
 	return reports
 }
 
-// runRefreshes keeps the view current, and signals refreshed each time. It polls only while a comparison can change the view.
-func (c *Coverage) runRefreshes(ctx context.Context, refreshed chan struct{}) {
+// runRefreshes keeps the view current, and signals each of subscribers after a refresh. It polls only while a comparison can change the view.
+func (c *Coverage) runRefreshes(ctx context.Context, subscribers ...chan struct{}) {
 	s := c.service
 	s.options.Transport.GetClusterVersion().Subscribe(func() { wakeup.Notify(c.changed) })
 	for reports := map[ids.NodeID]*CoverageReport(nil); ctx.Err() == nil; {
 		isPolling := false
 		if c.isEnabled() {
 			reports = c.refreshView(ctx, reports)
-			wakeup.Notify(refreshed)
+			for _, subscriber := range subscribers {
+				wakeup.Notify(subscriber)
+			}
 			isPolling = c.recordStrayGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
 		}
 		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
@@ -235,6 +237,7 @@ func (c *Coverage) refreshView(ctx context.Context, previous map[ids.NodeID]*Cov
 		}
 	}
 	view := computeCoverage(reports, c.service.options.GetPlacement())
+	view.requestTime = requestTime
 	c.markReturnedNodes(view.tokens)
 	c.view.Store(view)
 	c.gate.setReports(reports, requestTime, func(node ids.NodeID) bool { return reports[node] != previous[node] })

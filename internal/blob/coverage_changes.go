@@ -103,7 +103,7 @@ func (t *certificateTable) markReturnedNodes(tokens tokenMap) {
 	replacements := map[*coverageView]*coverageView{nil: nil}
 	for group, view := range t {
 		if _, isFound := replacements[view]; !isFound {
-			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens), files: view.files}
+			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens), requestTime: view.requestTime, files: view.files}
 			for node, token := range tokens {
 				if token != 0 && view.tokens[node] == 0 {
 					replacements[view].tokens[node] = returnedToken

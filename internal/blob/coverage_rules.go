@@ -2,6 +2,7 @@ package blob
 
 import (
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/placement"
@@ -45,20 +46,30 @@ func countChangedTokens(before, after tokenMap, nodes []ids.NodeID) (count int) 
 	return count
 }
 
+// listWritableMembers returns the members of group that may have been sent writes.
+func listWritableMembers(group *placement.FileGroup) []ids.NodeID {
+	if len(group.Next) == 0 {
+		return group.GetMembers()
+	}
+	return slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return isJoining(group, node) })
+}
+
 // hasLostWriteQuorum reports whether a move has taken a node with a changed token out of a group, and a write
-// quorum of the earlier members has changed. Their files may not have been copied.
+// quorum of the earlier members has changed. Their files may not have been copied. A node that is joining again counts as taken out.
 func hasLostWriteQuorum(certificate *coverageView, tokens tokenMap, files *placement.Files, group ids.FileGroup) bool {
 	before, after := &certificate.files.Groups[group], &files.Groups[group]
 	if before.Version == after.Version {
 		return false
 	}
-	departed := slices.DeleteFunc(slices.Clone(before.GetMembers()), func(node ids.NodeID) bool { return isMember(after, node) })
+	departed := slices.DeleteFunc(slices.Clone(before.GetMembers()), func(node ids.NodeID) bool { return isMember(after, node) && !isJoining(after, node) })
 	return countChangedTokens(certificate.tokens, tokens, departed) > 0 && countChangedTokens(certificate.tokens, tokens, before.GetMembers()) >= writeQuorum
 }
 
 // coverageView is the immutable result of one collection of reports.
 type coverageView struct {
 	tokens tokenMap
+	// requestTime is when the reports were requested. Only refreshView sets it.
+	requestTime time.Time
 	// files is the placement under which the view was computed.
 	files          *placement.Files
 	covered        groupSet
@@ -80,20 +91,22 @@ func computeCoverage(reports map[ids.NodeID]*CoverageReport, files *placement.Fi
 			view.strayHolders[group] = append(view.strayHolders[group], node)
 		}
 	}
-	view.covered = view.findCoveredGroups(reports, (*CoverageReport).GetCertificates)
-	view.exhaustive = view.findCoveredGroups(reports, (*CoverageReport).GetExhaustiveCertificates)
+	view.covered = view.findCoveredGroups(reports, (*CoverageReport).GetCertificates, (*placement.FileGroup).GetMembers)
+	view.exhaustive = view.findCoveredGroups(reports, (*CoverageReport).GetExhaustiveCertificates, listWritableMembers)
 	view.uncoveredCount = ids.FileGroupCount - len(view.covered.listGroups())
 	return view
 }
 
-func (v *coverageView) findCoveredGroups(reports map[ids.NodeID]*CoverageReport, getCertificates func(*CoverageReport) []*Certificate) (covered groupSet) {
+func (v *coverageView) findCoveredGroups(
+	reports map[ids.NodeID]*CoverageReport, getCertificates func(*CoverageReport) []*Certificate, listMembers func(*placement.FileGroup) []ids.NodeID,
+) (covered groupSet) {
 	for node, report := range reports {
 		for _, certificate := range getCertificates(report) {
 			if report.Token == 0 || certificate.Tokens[uint32(node)] != report.Token {
 				continue
 			}
 			for _, group := range new(decodeGroupSet(certificate.Groups)).listGroups() {
-				members := v.files.Groups[group].GetMembers()
+				members := listMembers(&v.files.Groups[group])
 				if slices.Contains(members, node) && countChangedTokens(certificate.Tokens, v.tokens, members) < writeQuorum {
 					covered.addGroup(group)
 				}

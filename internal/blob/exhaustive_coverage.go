@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/clusterversion"
@@ -55,40 +54,27 @@ func (c *Coverage) recordCertificates(group ids.FileGroup, view *coverageView, g
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.certificates[group], c.sourceGaps[group] = view, gap; gap == gapNone {
+		c.setExhaustiveCertificateLocked(group, view)
+	}
+}
+
+// setExhaustiveCertificateLocked keeps a certificate that is newer than view, since renewals run during a comparison.
+func (c *Coverage) setExhaustiveCertificateLocked(group ids.FileGroup, view *coverageView) {
+	if previous := c.exhaustiveCertificates[group]; previous == nil || !previous.requestTime.After(view.requestTime) {
 		c.exhaustiveCertificates[group] = view
 	}
+}
+
+func (c *Coverage) getExhaustiveCertificate(group ids.FileGroup) *coverageView {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.exhaustiveCertificates[group]
 }
 
 func (c *Coverage) dropCertificates(group ids.FileGroup) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.certificates[group], c.exhaustiveCertificates[group] = nil, nil
-}
-
-// renewExhaustiveCertificates issues certificates under the tokens of view for the groups that are exhaustive in view.
-// It reports whether one is still outdated.
-func (c *Coverage) renewExhaustiveCertificates(view *coverageView) (hasWork bool) {
-	s := c.service
-	for _, group := range view.exhaustive.listGroups() {
-		state := s.groups.getState(group)
-		members := state.placement.GetMembers()
-		c.mutex.Lock()
-		certificate := c.exhaustiveCertificates[group]
-		c.mutex.Unlock()
-		if !isReplica(state.list, s.self) || certificate != nil && countChangedTokens(certificate.tokens, view.tokens, members) == 0 {
-			continue
-		}
-		// isCurrent ignores a member that has failed since view, whose files this node may lack.
-		hasFailed := func(node ids.NodeID) bool { return view.tokens[uint32(node)] != 0 && !s.isUp(node) }
-		if !s.groups.isCurrent(&state) || slices.ContainsFunc(members, hasFailed) || countChangedTokens(view.tokens, c.gate.view.Load().tokens, members) > 0 {
-			hasWork = true
-			continue
-		}
-		c.mutex.Lock()
-		c.exhaustiveCertificates[group] = view
-		c.mutex.Unlock()
-	}
-	return hasWork
 }
 
 // needsAbsentPeerNodesLocked reports whether this site is not in sync, because the peer site's absent nodes may have the only

@@ -19,13 +19,17 @@ import (
 
 // changePlacement publishes the next version of site a's placement.
 func (c *testCluster) changePlacement(change func(index int, group *placement.FileGroup)) {
-	previous := c.placement[ids.SiteA].Load()
+	c.changeSitePlacement(ids.SiteA, change)
+}
+
+func (c *testCluster) changeSitePlacement(site ids.Site, change func(index int, group *placement.FileGroup)) {
+	previous := c.placement[site].Load()
 	files := &placement.Files{Version: previous.Version + 1, Groups: slices.Clone(previous.Groups)}
 	for index := range files.Groups {
 		change(index, &files.Groups[index])
 		files.Groups[index].Version = files.Version
 	}
-	c.placement[ids.SiteA].Store(files)
+	c.placement[site].Store(files)
 	for _, node := range c.nodes {
 		node.NotifyPlacementChanged()
 	}

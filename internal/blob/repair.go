@@ -54,6 +54,7 @@ type Repairer struct {
 	backlog    *BacklogFetcher
 	downloader *Downloader
 	losses     *LossTracker
+	coverage   *Coverage
 
 	// placementChanged wakes runMoves.
 	placementChanged chan struct{}

@@ -152,6 +152,7 @@ func New(options Options) (*Service, error) {
 	s.cleanup.losses.loadLosses(options.LossPath)
 	s.Local.loadTombstones()
 	s.Coverage, s.Doubts = newCoverage(s), &Doubts{service: s}
+	s.Repairer.coverage = s.Coverage
 	if err := s.Coverage.loadStoreLoss(); err != nil {
 		s.cancel()
 		return nil, err

@@ -231,6 +231,12 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 			}
 			return n.files.Repairer.GetProgress(isComplete)
 		},
+		CountPendingRenewals: func(ctx context.Context, node ids.NodeID) int {
+			if startServices() != nil {
+				return ids.FileGroupCount
+			}
+			return n.files.Coverage.CountPendingRenewals(ctx, node)
+		},
 	})
 	if err != nil {
 		return err

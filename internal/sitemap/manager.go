@@ -53,6 +53,8 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// GetFileProgress describes this node's file replicas, or only those that move. It is called after admission.
 	GetFileProgress func(isComplete bool) []placement.FileProgress
+	// CountPendingRenewals is blob.Coverage.CountPendingRenewals. It is called after admission.
+	CountPendingRenewals func(context.Context, ids.NodeID) int
 	// CollectFileEvidence queries both sites. It is called after admission.
 	CollectFileEvidence func() placement.FileEvidence
 	Recovery            Recovery

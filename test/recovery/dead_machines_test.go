@@ -55,25 +55,29 @@ func TestDeclarationFinishesWithoutOneNodeOfTheSurvivor(t *testing.T) {
 	}
 }
 
+// decommissionConcurrently returns once lostNodes are removed. It confirms no data loss.
+func (f *fixture) decommissionConcurrently(lostNodes ...ids.NodeID) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
+	defer cancel()
+	var decommissions errgroup.Group
+	for _, node := range lostNodes {
+		admin, err := nodeadmin.NewClient(f.File)
+		require.NoError(f.t, err)
+		decommissions.Go(func() error { return admin.DecommissionNode(ctx, node, false, func(nodeadmin.Progress) {}) })
+	}
+	require.NoError(f.t, decommissions.Wait())
+	for _, node := range lostNodes {
+		require.NoError(f.t, devcluster.RemoveNode(ctx, f.Directory, node))
+	}
+	f.reloadClusterFile()
+}
+
 func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
 	envelopeIDs := f.createEnvelopes("a", 40)
 	f.WaitForRecovery()
 	f.InjectFaults("wipe a4", "wipe a5")
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
-	var decommissions errgroup.Group
-	lostNodes := []ids.NodeID{ids.NewNodeID(ids.SiteA, 4), ids.NewNodeID(ids.SiteA, 5)}
-	for _, node := range lostNodes {
-		admin, err := nodeadmin.NewClient(f.File)
-		require.NoError(t, err)
-		decommissions.Go(func() error { return admin.DecommissionNode(ctx, node, false, func(nodeadmin.Progress) {}) })
-	}
-	require.NoError(t, decommissions.Wait())
-	for _, node := range lostNodes {
-		require.NoError(t, devcluster.RemoveNode(ctx, f.Directory, node))
-	}
-	f.reloadClusterFile()
+	f.decommissionConcurrently(listSiteANodes(4, 5)...)
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.requireRecovery()
 }

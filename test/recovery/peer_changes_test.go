@@ -1,0 +1,64 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+// restartSiteBInTurn holds the comparisons between the sites meanwhile, on which no renewal of a certificate may depend.
+func (f *fixture) restartSiteBInTurn() {
+	f.InjectFaults("hold bulk")
+	admin, err := nodeadmin.NewClient(f.File)
+	require.NoError(f.t, err)
+	for index := range uint16(3) {
+		node := ids.NewNodeID(ids.SiteB, index+1)
+		f.WaitUntil(node.String()+" is safe to stop", func() error {
+			verdict, err := admin.CheckStop(f.t.Context(), node)
+			if err == nil && !verdict.IsSafe {
+				return fmt.Errorf("the reasons are %q", verdict.Reasons)
+			}
+			return err
+		})
+		f.InjectFaults("stop "+node.String(), "start "+node.String())
+	}
+	f.InjectFaults("heal")
+}
+
+func (f *fixture) addTwoNodesToSiteB() {
+	for range 2 {
+		_, err := devcluster.AddNode(f.t.Context(), f.Directory, "b")
+		require.NoError(f.t, err)
+	}
+	f.reloadClusterFile()
+	f.WaitForStatus("b", "has the added nodes", func(status client.SiteStatus) bool { return status.NodesUp == 5 })
+}
+
+func TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite(t *testing.T) {
+	t.Parallel()
+	for name, changeSiteB := range map[string]func(*fixture){
+		"rolling_restart": (*fixture).restartSiteBInTurn,
+		"added_nodes":     (*fixture).addTwoNodesToSiteB,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, func(options *testcluster.Options) { options.ShardCount, options.ReplaceAfter = 1, 2*time.Second })
+			f.addNodes("r4", "r5")
+			files := f.storeFiles(12)
+			f.WaitUntilHealthy()
+			f.InjectFaults("kill a4", "kill a5")
+			changeSiteB(f)
+			f.decommissionConcurrently(listSiteANodes(4, 5)...)
+			f.SendConcurrently("a", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
+			f.requireRecovery()
+		})
+	}
+}
