@@ -104,9 +104,11 @@ type Summary struct {
 	SpaceMarginCount int32 `protobuf:"varint,64,opt,name=space_margin_count,json=spaceMarginCount,proto3" json:"space_margin_count,omitempty"`
 	DrainingCount    int32 `protobuf:"varint,65,opt,name=draining_count,json=drainingCount,proto3" json:"draining_count,omitempty"`
 	// The nodes that are draining or cannot serve.
-	UnreadyCount  int32 `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnreadyCount int32 `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
+	// Older programs omit this.
+	NonvotingReplicas []*Replica `protobuf:"bytes,80,rep,name=nonvoting_replicas,json=nonvotingReplicas,proto3" json:"nonvoting_replicas,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -258,6 +260,66 @@ func (x *Summary) GetUnreadyCount() int32 {
 	return 0
 }
 
+func (x *Summary) GetNonvotingReplicas() []*Replica {
+	if x != nil {
+		return x.NonvotingReplicas
+	}
+	return nil
+}
+
+// Replica identifies the replica of a shard on a node.
+type Replica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_internal_coordinator_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replica) ProtoMessage() {}
+
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Replica) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Replica) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
 var File_internal_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinator_proto_rawDesc = "" +
@@ -265,7 +327,7 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"&internal/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a\x19internal/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
 	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
-	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xf3\x05\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xc3\x06\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -286,7 +348,11 @@ const file_internal_coordinator_coordinator_proto_rawDesc = "" +
 	"\x0fexhausted_nodes\x18? \x03(\rR\x0eexhaustedNodes\x12,\n" +
 	"\x12space_margin_count\x18@ \x01(\x05R\x10spaceMarginCount\x12%\n" +
 	"\x0edraining_count\x18A \x01(\x05R\rdrainingCount\x12#\n" +
-	"\runready_count\x18B \x01(\x05R\funreadyCountB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
+	"\runready_count\x18B \x01(\x05R\funreadyCount\x12N\n" +
+	"\x12nonvoting_replicas\x18P \x03(\v2\x1f.serafin.coordinator.v1.ReplicaR\x11nonvotingReplicas\"3\n" +
+	"\aReplica\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04nodeB,Z*serafin.example/store/internal/coordinatorb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinator_proto_rawDescOnce sync.Once
@@ -300,19 +366,21 @@ func file_internal_coordinator_coordinator_proto_rawDescGZIP() []byte {
 	return file_internal_coordinator_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_coordinator_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_coordinator_coordinator_proto_goTypes = []any{
 	(*SummaryRequest)(nil), // 0: serafin.coordinator.v1.SummaryRequest
 	(*Summary)(nil),        // 1: serafin.coordinator.v1.Summary
-	(*shard.Summary)(nil),  // 2: serafin.shard.v1.Summary
+	(*Replica)(nil),        // 2: serafin.coordinator.v1.Replica
+	(*shard.Summary)(nil),  // 3: serafin.shard.v1.Summary
 }
 var file_internal_coordinator_coordinator_proto_depIdxs = []int32{
-	2, // 0: serafin.coordinator.v1.Summary.shards:type_name -> serafin.shard.v1.Summary
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: serafin.coordinator.v1.Summary.shards:type_name -> serafin.shard.v1.Summary
+	2, // 1: serafin.coordinator.v1.Summary.nonvoting_replicas:type_name -> serafin.coordinator.v1.Replica
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinator_proto_init() }
@@ -326,7 +394,7 @@ func file_internal_coordinator_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

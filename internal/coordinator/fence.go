@@ -53,12 +53,12 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
 	if siteMap.GetSiteMode() == service.ModeFenced {
-		if isFirstLiveNode && siteMap.IsFencedForSpace() && !c.lacksSpace(siteMap, c.collectSiteSummary(false)) {
+		if isFirstLiveNode && siteMap.IsFencedForSpace() && c.canResume(siteMap) {
 			return actionResume
 		}
 		return actionNone
 	}
-	mayLackQuorums := isFirstLiveNode && canJudgeQuorums(len(liveNodes), len(siteMap.GetNodes()))
+	mayLackQuorums := isFirstLiveNode && canJudgeQuorums(len(liveNodes), len(siteMap.GetNodes()), siteMap.HasUnstableShards())
 	if !mayLackQuorums && !c.options.IsDiskFull() {
 		return actionNone
 	}
@@ -66,7 +66,7 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	isFirstFullNode := len(local.FullNodes) > 0 && slices.Min(local.FullNodes) == uint32(self)
 	peerMemberCount := len(c.options.GetPeerNodes())
 	switch {
-	case mayLackQuorums && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
+	case mayLackQuorums && lacksLeaders(local, c.options.ShardCount) && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
 	case (isFirstFullNode || hasBecomeFull) && c.lacksSpace(siteMap, local):
 		// Without a delay, the heartbeats may not have noticed yet that the witness has failed.
@@ -75,6 +75,12 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	default:
 		return actionNone
 	}
+}
+
+// canResume needs leaders too, because a full node that has stopped no longer reports its disk.
+func (c *Coordinator) canResume(siteMap *sitemap.Map) bool {
+	local := c.collectSiteSummary(false)
+	return !c.lacksSpace(siteMap, local) && !lacksLeaders(local, c.options.ShardCount)
 }
 
 func (c *Coordinator) lacksSpace(siteMap *sitemap.Map, local *Summary) bool {

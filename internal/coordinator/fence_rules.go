@@ -69,13 +69,19 @@ func findTakeoverObstacle(peer *Summary, memberCount int) string {
 
 // canJudgeQuorums reports whether enough nodes are down to break a quorum, while this node reaches half of its site.
 // With fewer the fault may be its own. If it is not, the peer finds the site gone without a fence.
-func canJudgeQuorums(liveCount, nodeCount int) bool {
-	return nodeCount-liveCount >= 2 && 2*liveCount >= nodeCount
+// One node suffices if hasUnstableShards, because a new replica is no voter yet.
+func canJudgeQuorums(liveCount, nodeCount int, hasUnstableShards bool) bool {
+	downCount := nodeCount - liveCount
+	return (downCount >= 2 || downCount == 1 && hasUnstableShards) && 2*liveCount >= nodeCount
+}
+
+// lacksLeaders reports whether more than one shard in fenceShardDivisor has no leader.
+func lacksLeaders(site *Summary, shardCount int) bool {
+	return (shardCount-len(site.indexShards()))*fenceShardDivisor > shardCount
 }
 
 func shouldFenceForQuorums(local, peer *Summary, shardCount, peerMemberCount int) bool {
-	leaderlessCount := shardCount - len(local.indexShards())
-	return leaderlessCount*fenceShardDivisor > shardCount && canTakeOver(peer, shardCount, peerMemberCount) && hasPeerCaughtUp(local, peer)
+	return lacksLeaders(local, shardCount) && canTakeOver(peer, shardCount, peerMemberCount) && hasPeerCaughtUp(local, peer)
 }
 
 // hasPeerCaughtUp reports whether peer holds all that this site is known to have acknowledged. A fenced site
@@ -100,10 +106,15 @@ func isOutOfSpace(files *placement.Files, site *Summary) bool {
 }
 
 // hasExhaustedShards reports whether exhausted disks leave a shard without a quorum, which blocks its writes at both sites. Such
-// a shard may still have a leader, and unlike a file group it cannot move to other nodes.
+// a shard may still have a leader, and unlike a file group it cannot move to other nodes. Nor can it promote a new replica.
 func hasExhaustedShards(getVoters func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
-	for index := range shardCount {
-		if voters := getVoters(ids.Shard(index)); lacksWriteQuorum(voters, len(voters)/2+1, site.LiveNodes, site.ExhaustedNodes) {
+	nonvotingNodes := map[ids.Shard][]uint32{}
+	for _, replica := range site.NonvotingReplicas {
+		nonvotingNodes[ids.Shard(replica.Shard)] = append(nonvotingNodes[ids.Shard(replica.Shard)], replica.Node)
+	}
+	for id := range ids.Shard(shardCount) {
+		votingNodes := slices.DeleteFunc(slices.Clone(site.LiveNodes), func(node uint32) bool { return slices.Contains(nonvotingNodes[id], node) })
+		if voters := getVoters(id); lacksWriteQuorum(voters, len(voters)/2+1, votingNodes, site.ExhaustedNodes) {
 			return true
 		}
 	}

@@ -106,11 +106,11 @@ func TestDrainNeedsAPeerThatCanTakeOver(t *testing.T) {
 }
 
 func TestNodeThatReachesAMinorityDoesNotFenceItsSite(t *testing.T) {
-	require.False(t, canJudgeQuorums(1, 3))
-	require.False(t, canJudgeQuorums(2, 5))
-	require.False(t, canJudgeQuorums(4, 5))
-	require.True(t, canJudgeQuorums(2, 4))
-	require.True(t, canJudgeQuorums(3, 5))
+	require.False(t, canJudgeQuorums(1, 3, false))
+	require.False(t, canJudgeQuorums(2, 5, false))
+	require.False(t, canJudgeQuorums(4, 5, false))
+	require.True(t, canJudgeQuorums(2, 4, false))
+	require.True(t, canJudgeQuorums(3, 5, false))
 }
 
 func TestTakeoverNeedsHalfOfAllMembersToReachTheWitness(t *testing.T) {
@@ -134,4 +134,20 @@ func TestAutomaticFenceCountsStoppedMembersOfThePeer(t *testing.T) {
 		require.Equal(t, test.expected, shouldFenceForSpace(newSummary(3, 3), test.peer, 1, test.memberCount), test)
 		require.Equal(t, test.expected, shouldFenceForQuorums(&Summary{}, test.peer, 1, test.memberCount), test)
 	}
+}
+
+func TestNonvotingReplicaDoesNotCountTowardsTheQuorumOfItsShard(t *testing.T) {
+	getShardNodes := func(id ids.Shard) []ids.NodeID { return [][]ids.NodeID{{1, 2, 3}, {1, 2, 4}}[id] }
+	site := &Summary{LiveNodes: []uint32{1, 2, 3, 4}, NonvotingReplicas: []*Replica{{Shard: 0, Node: 1}, {Shard: 1, Node: 1}}}
+	require.False(t, hasExhaustedShards(getShardNodes, site, 2), "a replaced disk alone")
+	site.ExhaustedNodes = []uint32{3}
+	require.True(t, hasExhaustedShards(getShardNodes, site, 2))
+	site.NonvotingReplicas = []*Replica{{Shard: 0, Node: 3}, {Shard: 0, Node: 4}, {Shard: 1, Node: 1}}
+	require.False(t, hasExhaustedShards(getShardNodes, site, 2), "nodes 1 and 2 vote in shard 0")
+}
+
+func TestOneDeadNodeCanBreakTheQuorumOfAnUnstableShard(t *testing.T) {
+	require.True(t, canJudgeQuorums(4, 5, true))
+	require.False(t, canJudgeQuorums(5, 5, true))
+	require.False(t, canJudgeQuorums(2, 5, true))
 }

@@ -198,6 +198,9 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	if c.options.Files.IsSpaceExhausted() {
 		summary.ExhaustedNodes = summary.FullNodes
 	}
+	for _, id := range c.options.SiteMap.ListNonvotingShards(ctx) {
+		summary.NonvotingReplicas = append(summary.NonvotingReplicas, &Replica{Shard: uint32(id), Node: uint32(c.options.Transport.GetSelf())})
+	}
 	if c.options.Files.HasSpaceMargin() {
 		summary.SpaceMarginCount = 1
 	}
