@@ -39,6 +39,9 @@ type GroupInspection struct {
 	LostDetachNumber uint64
 	// IsPastUnknown means that the leader's node has lost its anchor file too, and may have run in isolation before.
 	IsPastUnknown bool
+	// FollowsDeclaration means that the group is the first since this site was declared destroyed, which gave up all earlier
+	// disks. It is false after a cold start, because the group may then be an old copy.
+	FollowsDeclaration bool
 }
 
 // Recovery is the evidence and the actions with which a group recovers from old or lost disks.

@@ -131,7 +131,8 @@ func (s *seeder) startAttempt() {
 	}
 	s.environment.InspectGroup(func(inspection GroupInspection, err error) {
 		if err == nil {
-			s.sources, s.isVoterDown, s.sourcesExpiry = inspection.Sources, inspection.Voters.Down > 0, s.environment.GetTime().Add(sourcesLifetime)
+			s.sources, s.sourcesExpiry = inspection.Sources, s.environment.GetTime().Add(sourcesLifetime)
+			s.isVoterDown = inspection.Voters.Down > 0 && !inspection.FollowsDeclaration
 			s.downNodes, s.lostDetachNumber, s.isPastUnknown = inspection.DownNodes, inspection.LostDetachNumber, inspection.IsPastUnknown
 		}
 		switch {

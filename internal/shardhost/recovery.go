@@ -141,5 +141,6 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	return shard.GroupInspection{
 		Voters: voters, Sources: summary, DownNodes: downNodes,
 		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: hasPreviousRun && recovery.Evidence.IsPastUnknown(),
+		FollowsDeclaration: status.RestartEpoch == 0 && r.host.options.GetMap().FollowsDeclaration(r.shard, r.group.GetGeneration()),
 	}, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/coverage"
 	"serafin.example/store/internal/multiraft"
 )
@@ -93,6 +94,9 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 			return err
 		}
 		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
+		for _, group := range record.Shards {
+			group.FollowsDeclaration = m.isDeclaredDestroyed.Load() && m.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules)
+		}
 		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(roster.Nodes))
 	} else {
 		newest, err := m.fetchMap(ctx, holder)

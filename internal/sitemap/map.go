@@ -55,6 +55,12 @@ func (m *Map) GetShardNodesBeforeMove(shard ids.Shard) []ids.NodeID {
 	return getMemberNodes(members[:len(group.Replicas)])
 }
 
+// FollowsDeclaration reports whether generation is the first group of shard since the site was declared destroyed.
+func (m *Map) FollowsDeclaration(shard ids.Shard, generation uint64) bool {
+	group := m.record.Shards[shard]
+	return group.FollowsDeclaration && group.Generation == generation
+}
+
 // IsShardMoving reports whether a replica of shard is moving to another node.
 func (m *Map) IsShardMoving(shard ids.Shard) bool { return len(m.record.Shards[shard].Departing) > 0 }
 

@@ -422,9 +422,11 @@ type GroupRecord struct {
 	NextIncarnation uint32 `protobuf:"varint,6,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
 	// For a shard, the restart epoch in which it last became stable. For the site map's group, that of the
 	// last map with version_before_restart.
-	RestartEpoch  uint64 `protobuf:"varint,30,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestartEpoch uint64 `protobuf:"varint,30,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
+	// From clusterversion.FinalRules: this generation of a shard is the first since the site was declared destroyed.
+	FollowsDeclaration bool `protobuf:"varint,80,opt,name=follows_declaration,json=followsDeclaration,proto3" json:"follows_declaration,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -504,6 +506,13 @@ func (x *GroupRecord) GetRestartEpoch() uint64 {
 		return x.RestartEpoch
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetFollowsDeclaration() bool {
+	if x != nil {
+		return x.FollowsDeclaration
+	}
+	return false
 }
 
 type ReplicaRecord struct {
@@ -1560,7 +1569,7 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroups\x1a=\n" +
 	"\x0fPeerTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x81\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb2\x03\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1570,7 +1579,8 @@ const file_internal_sitemap_sitemap_proto_rawDesc = "" +
 	"\tdeparting\x18\x04 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\tdeparting\x12L\n" +
 	"\x10initial_replicas\x18\x05 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x0finitialReplicas\x12)\n" +
 	"\x10next_incarnation\x18\x06 \x01(\rR\x0fnextIncarnation\x12#\n" +
-	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\"E\n" +
+	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\x12/\n" +
+	"\x13follows_declaration\x18P \x01(\bR\x12followsDeclaration\"E\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"f\n" +

@@ -373,6 +373,18 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsDeclaration {
+		i--
+		if m.FollowsDeclaration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RestartEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartEpoch))
 		i--
@@ -1653,6 +1665,9 @@ func (m *GroupRecord) SizeVT() (n int) {
 	}
 	if m.RestartEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartEpoch))
+	}
+	if m.FollowsDeclaration {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3196,6 +3211,26 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsDeclaration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsDeclaration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
