@@ -28,6 +28,9 @@ func (c *call) sendBulk() error {
 	if send.SelectedRows, err = parseRowsHeader(c.exchange, send.RowCount); err != nil {
 		return err
 	}
+	if err := c.refuseAbandonedCreate(bulk.shared); err != nil {
+		return err
+	}
 	stream := &rowStream{call: c, idMember: fmt.Sprintf(`,"bulk_send_id":"%x"`, bulk.shared.RequestId), needsResult: make([]bool, send.RowCount)}
 	for rowIndex := range stream.needsResult {
 		stream.needsResult[rowIndex] = send.IsRowSelected(rowIndex)

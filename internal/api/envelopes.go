@@ -23,6 +23,10 @@ func (c *call) createEnvelope() error {
 	if err != nil {
 		return err
 	}
+	if err := c.refuseAbandonedCreate(request); err != nil {
+		service.AbandonFiles(staged)
+		return err
+	}
 	c.hasSubmittedWrite = true
 	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, mayExistAtPeer)
 	if err != nil {

@@ -22,7 +22,12 @@ type ClientState struct {
 // HasDisconnected reports whether the client has closed its side of the connection, or has reset the HTTP/2 stream.
 func (s ClientState) HasDisconnected() bool {
 	info := rawsocket.ReadTCPInfo(s.accepted)
-	return info != nil && info.State != unix.BPF_TCP_ESTABLISHED || s.streamContext != nil && s.streamContext.Err() != nil
+	return info != nil && info.State != unix.BPF_TCP_ESTABLISHED || s.HasResetStream()
+}
+
+// HasResetStream is the part of HasDisconnected that excludes a client which has only half-closed its connection.
+func (s ClientState) HasResetStream() bool {
+	return s.streamContext != nil && s.streamContext.Err() != nil
 }
 
 // GetLastArrivalTime returns when this machine last received data on the connection.

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/httpserver"
+	"serafin.example/store/internal/problem"
+)
+
+func TestCreateWhoseClientLeftDuringAPauseIsNotApplied(t *testing.T) {
+	bodies := map[string]string{"/v1/envelopes": createJSON, "/v1/bulk-sends": newBulkJSON(`{"parties":[{"id":"p1"}]}`, 1)}
+	for path, body := range bodies {
+		for _, isDisconnected := range []bool{false, true} {
+			f, released := newFixture(t), make(chan struct{})
+			finished := f.startGatedServer(func(httpserver.Exchange) {
+				<-released
+				time.Sleep(minAbandonedAge + minChargedWait)
+			})
+			connection := f.openConnection()
+			connection.sendHeader(http.MethodPost, path, len(body), "Idempotency-Key: key")
+			connection.sendText(body)
+			if isDisconnected {
+				require.NoError(t, connection.Conn.(*net.TCPConn).CloseWrite())
+			}
+			close(released)
+			response := connection.receiveResponse()
+			<-finished
+			if isDisconnected {
+				response.requireProblem(http.StatusServiceUnavailable, problem.Unavailable)
+				require.Empty(t, f.store.envelopes, path)
+			} else {
+				require.Len(t, f.store.envelopes, 1, "%s: %s", path, response.body)
+			}
+		}
+	}
+}
