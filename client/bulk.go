@@ -90,8 +90,8 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 		} else if err = c.send(ctx, &send.call); err == nil {
 			err = send.sendMissingRows(ctx)
 		}
-		// CodeInvalidRequest follows the loss of row 0 with its site. The next call must request all rows.
-		if err == nil || HasCode(err, CodeInvalidRequest) {
+		// Without row 0, the next call must request all rows.
+		if err == nil || isFirstRowLost(err) {
 			c.singleSiteRows.Remove(id)
 		} else if len(send.singleSiteResults) > 0 {
 			c.singleSiteRows.Add(id, send.singleSiteResults)

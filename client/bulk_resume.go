@@ -20,7 +20,7 @@ func (s *bulkSend) resumeSend(ctx context.Context, earlierResults []BulkResult) 
 		s.rows.markHandled(result.RowIndex)
 	}
 	// The other rows do not wait for the site of earlierResults. They get CodeInvalidRequest if row 0 is lost.
-	if err := s.sendMissingRows(ctx); err != nil && (isCallbackError(err) || !HasCode(err, CodeInvalidRequest)) {
+	if err := s.sendMissingRows(ctx); err != nil && !isFirstRowLost(err) {
 		return err
 	}
 	problems, err := s.checkReceipts(ctx, earlierResults)
@@ -41,10 +41,15 @@ func (s *bulkSend) resumeSend(ctx context.Context, earlierResults []BulkResult) 
 			result = BulkResult{RowIndex: result.RowIndex, Problem: problem}
 		}
 		if err := s.handleResult(result); err != nil {
-			return err
+			return &callbackError{err}
 		}
 	}
 	return s.sendMissingRows(ctx)
+}
+
+// isFirstRowLost reports whether err is the refusal that follows the loss of row 0 with its site.
+func isFirstRowLost(err error) bool {
+	return HasCode(err, CodeInvalidRequest) && !isCallbackError(err)
 }
 
 func isEnvelopeLost(err error) bool {

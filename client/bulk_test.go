@@ -103,6 +103,23 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 	require.Equal(t, []string{"second", "second"}, envelopeIDs, "another body gets no remembered receipt")
 }
 
+func TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts(t *testing.T) {
+	node := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1))
+	})
+	api := newTestClient(t, Options{DisableRetries: true}, []string{node.URL})
+	callbackErr := &Problem{Status: http.StatusBadRequest, Code: CodeInvalidRequest}
+	for range 3 {
+		err := api.SendBulk(t.Context(), BulkRequest{IdempotencyKey: "key", Rows: make([]BulkRow, 1)}, func(BulkResult) error { return callbackErr })
+		require.ErrorIs(t, err, callbackErr)
+	}
+	var methods []string
+	for _, request := range node.getRequests() {
+		methods = append(methods, request.Method)
+	}
+	require.Equal(t, []string{http.MethodPost, http.MethodGet, http.MethodGet}, methods)
+}
+
 func TestLaterBulkSendRequestsOnlyTheLostRowsAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		readStatus                    int

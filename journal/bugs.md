@@ -341,3 +341,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | OU4 | fixed | `TestRecoveryEndsIfItsWaitsOnlyAlternate`, `TestStalledRecoveryNamesTheRecoveryOfTheOtherSite` | [recover-waits-without-end](bug-recover-waits-without-end.md) |
 | TH2 | fixed | `TestRecoveryAtTheInitialVersionNamesTheUpgrade` | [recover-hides-unfinished-upgrade](bug-recover-hides-unfinished-upgrade.md) |
 | TI1 | fixed | `TestTakeoverFreesNoKeyInDoubtAfterThePeerHasReturned`, `TestKeyOfReturnedSiteMakesOneEnvelopeInCutDuringCatchUp` | [takeover-outlives-return](bug-takeover-outlives-return.md) |
+| AV6 | fixed | `TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts` | [callback-error-drops-receipts](bug-callback-error-drops-receipts.md) |

@@ -84,7 +84,7 @@ The load average was 50 to 680 for the first three rows, and 10 to 130 for the n
 | Recovery and upgrades, `64c2c3d` | TH1, TH2 | Rolling upgrades under load, with each site killed while versions were mixed, had no violation: from `05315de` with 14,453 operations, 11 faults and 2,822 receipts, and from `e7c7479` with 12,397, 11 and 2,316. Nor had four histories with 40,788 operations and 203 faults. |
 | Creates and purges, `64c2c3d` | TI1 | Four histories with 64 rounds of faults, about 104,000 keys, 64 bulk sends of 1,500 rows through the CLI and 5,800 purges. |
 | Files and members, `4a32a6e` | TG1, TG2 | Three histories with about 158,000 operations and 79 faults had no loss or false 404. |
-| Go client, CLI and HTTP API, `58715a1` | AV1 to AV5 | Five runs of the Go client with 81 cluster faults, 17,391 connection faults, 368,713 envelopes, 40,814 actions and 29,902 downloads had no violation but AV3. Nor had the CLI in 11 states of fault, 400 lists, 80 exports and 74 forms of CSV files. |
+| Go client, CLI and HTTP API, `58715a1` | AV1 to AV6 | Five runs of the Go client with 81 cluster faults, 17,391 connection faults, 368,713 envelopes, 40,814 actions and 29,902 downloads had no violation but AV3. Nor had the CLI in 11 states of fault, 400 lists, 80 exports and 74 forms of CSV files. |
 
 ## Leads
 
