@@ -22,15 +22,26 @@ type mergeRace struct {
 	reportsAttempt bool
 }
 
+// newCreateMergeCall returns the merge of an unacknowledged create that newCreateCall(origin) has made.
+func newCreateMergeCall(t *testing.T, version clusterversion.Version, origin ids.Site) *Call {
+	source := newSitePairAtVersion(t, version)
+	source.storesAllRows = true
+	call, key := newCreateCall(origin)
+	source.submitCall(origin, mustEncode(call))
+	histories := source.groups[origin].replicas[0].machine.histories
+	restored := histories.getHistory(histories.listCreated(key)[0].key)
+	call.Operations.Operations = []*Operation{{
+		Kind: OperationKind_OPERATION_KIND_MERGE, EnvelopeKey: restored.key[:],
+		MergeRequest: &MergeRequest{Action: MergeAction_MERGE_ACTION_EXTEND, Steps: getEncodedSteps(restored.steps), IsCreateUnacknowledged: true},
+	}}
+	return call
+}
+
 // raceMergeWithRepeat restores the create of race, and repeats its request. The merge starts
 // eventOffset events after the repeat, or before it if eventOffset is negative. It returns each site's count of envelopes for the key.
 func raceMergeWithRepeat(t *testing.T, race mergeRace, eventOffset int) (envelopeCounts [2]int) {
-	source := newSitePairAtVersion(t, race.version)
-	source.storesAllRows = true
 	original, key := newCreateCall(race.origin)
-	source.submitCall(race.origin, mustEncode(original))
-	histories := source.groups[race.origin].replicas[0].machine.histories
-	restored := histories.getHistory(histories.listCreated(key)[0].key)
+	merge := newCreateMergeCall(t, race.version, race.origin)
 	pair := newSitePairAtVersion(t, race.version)
 	pair.storesAllRows = true
 	for _, group := range pair.groups {
@@ -47,11 +58,6 @@ func raceMergeWithRepeat(t *testing.T, race mergeRace, eventOffset int) (envelop
 	if race.reportsAttempt {
 		repeat = original
 	}
-	merge := cloneMessage(repeat)
-	merge.Operations.Operations = []*Operation{{
-		Kind: OperationKind_OPERATION_KIND_MERGE, EnvelopeKey: restored.key[:],
-		MergeRequest: &MergeRequest{Action: MergeAction_MERGE_ACTION_EXTEND, Steps: getEncodedSteps(restored.steps), IsCreateUnacknowledged: true},
-	}}
 	replyCount := 0
 	postCall := func(site ids.Site, call *Call) {
 		group := pair.groups[site]

@@ -8,6 +8,7 @@ import (
 
 // This file orders the restoration of an unacknowledged create against a repeat of its request at the peer.
 // It only delays a merge. The create is left out only once this site stores another envelope with its key.
+// A held peer answers the lookup of an unknown key. It refuses that of a known key, but still ships the envelope.
 
 // ensureKeyIsDeniedAtPeer reports whether the home may propose the merge. Otherwise the operation is suspended or finished.
 func (e mergeOperation) ensureKeyIsDeniedAtPeer(target *history) bool {
@@ -15,8 +16,7 @@ func (e mergeOperation) ensureKeyIsDeniedAtPeer(target *history) bool {
 	switch key := o.key.GetCreateKey(); {
 	case !o.MergeRequest.IsCreateUnacknowledged || len(o.MergeRequest.Steps) == 0 || target.exists() || !m.isVersionActive(clusterversion.FinalRules):
 		return true
-	case evaluator.protocol.IsHeld() || evaluator.peer.isDestroyed():
-		// During a hold the peer may refuse the lookup until this merge has ended.
+	case evaluator.peer.isDestroyed():
 		return true
 	case o.isKeyFreeAtPeer && o.lookupPosition == evaluator.protocol.GetFailoverPosition():
 		return true
