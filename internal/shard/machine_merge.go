@@ -44,7 +44,11 @@ func (m *machine) applyMerge(merge *Merge) {
 		amendment := &Amendment{Kind: AmendmentKind_AMENDMENT_KIND_VOIDED_CREATE, CreateTimeUnixMicro: request.CreateTimeUnixMicro}
 		m.appendAmendment(m.histories.getHistory(ids.EnvelopeKey(merge.EnvelopeKey)), amendment)
 	default:
-		if target := m.histories.getHistory(ids.EnvelopeKey(merge.EnvelopeKey)); m.canMerge(target, request) && !target.isPurgeOrdered() {
+		target := m.histories.getHistory(ids.EnvelopeKey(merge.EnvelopeKey))
+		if !m.canMerge(target, request) || target.isPurgeOrdered() {
+			return
+		}
+		if request = prependOmittedSteps(target, request); request != nil {
 			m.mergeEnvelope(target, request)
 		}
 	}

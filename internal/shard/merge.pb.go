@@ -598,7 +598,7 @@ type MergeRequest struct {
 	Action MergeAction            `protobuf:"varint,1,opt,name=action,proto3,enum=serafin.shard.v1.MergeAction" json:"action,omitempty"`
 	// Encoded StoredStep messages from version omitted_step_count + 1.
 	Steps [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	// Since cluster version 4, and only in a forwarded request: the number of first steps that the home takes from its own chain, and the hash of the last.
+	// Since cluster version 4, and only in a forwarded request or a command: the number of first steps that the home takes from its own chain, and the hash of the last.
 	OmittedStepCount uint32      `protobuf:"varint,30,opt,name=omitted_step_count,json=omittedStepCount,proto3" json:"omitted_step_count,omitempty"`
 	LastOmittedHash  []byte      `protobuf:"bytes,31,opt,name=last_omitted_hash,json=lastOmittedHash,proto3" json:"last_omitted_hash,omitempty"`
 	StepHashes       [][]byte    `protobuf:"bytes,3,rep,name=step_hashes,json=stepHashes,proto3" json:"step_hashes,omitempty"`

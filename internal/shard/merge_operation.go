@@ -118,7 +118,7 @@ func (e mergeOperation) evaluateResolution(target *history) {
 func (e mergeOperation) proposeRequest(onApplied func()) {
 	o := e.operation
 	o.isProposed, o.hasBeenProposed = true, true
-	merge := &Merge{Request: o.MergeRequest, EnvelopeKey: o.EnvelopeKey, Uploads: o.StagedFiles}
+	merge := &Merge{Request: e.evaluator.machine.omitCommonSteps(o.key, o.MergeRequest), EnvelopeKey: o.EnvelopeKey, Uploads: o.StagedFiles}
 	e.evaluator.proposer.proposeCommand(&Command{Merge: merge}, func(*outcome) {
 		if o.isProposed = false; !o.isFinished {
 			onApplied()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,9 +98,8 @@ func TestForwardedMergeOmitsNoStepBeforeClusterVersion4(t *testing.T) {
 	require.Same(t, request, site.omitCommonSteps(target.key, request))
 }
 
-func TestForwardedMergeSendsManyMissingStepsInPieces(t *testing.T) {
-	knownbug.ExpectFailure(t, "HU1")
-	f := newForwardedMerge(t, func(*MergeRequest) {})
+// addLargeSteps adds 40 steps of 50 KB to the source.
+func (f *forwardedMerge) addLargeSteps() {
 	for index := range byte(40) {
 		command := newLifecycleCommand(0, 1)
 		view := command.Appends[0].Request
@@ -107,6 +107,44 @@ func TestForwardedMergeSendsManyMissingStepsInPieces(t *testing.T) {
 		f.sourceMachine.commitCommand(command)
 	}
 	f.source = f.sourceMachine.getFirstEnvelope()
+}
+
+func TestMergeCommandOmitsTheStepsOfTheLiveChain(t *testing.T) {
+	f := newForwardedMerge(t, func(*MergeRequest) {})
+	f.addLargeSteps()
+	f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND)
+	command := newLifecycleCommand(0, 1)
+	command.Appends[0].Request.RequestId[1]++
+	f.sourceMachine.commitCommand(command)
+	f.source, f.maxCommandSize = f.sourceMachine.getFirstEnvelope(), 0
+	f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND)
+	require.Less(t, f.maxCommandSize, 10_000)
+	require.EqualValues(t, 44, f.getHistory(ids.SiteA).getVersion())
+}
+
+func TestMergeCommandAppliesOnlyAfterItsOmittedSteps(t *testing.T) {
+	source, _ := newMemoryPair()
+	source.commitCommand(newLifecycleCommand(0, 1))
+	shared, _ := newMemoryPair()
+	shared.commitCommand(newLifecycleCommand(0, 1))
+	source.commitCommand(newLifecycleCommand(0, 2))
+	chain := source.getFirstEnvelope()
+	for _, action := range []MergeAction{MergeAction_MERGE_ACTION_EXTEND, MergeAction_MERGE_ACTION_FORK} {
+		request := shared.omitCommonSteps(chain.key, &MergeRequest{Action: action, Steps: getEncodedSteps(chain.steps)})
+		require.Len(t, request.Steps, 1)
+		for _, stepIndexes := range [][]int{{1}, nil, {2}} {
+			live, _ := newMemoryPair()
+			live.commitCommand(newLifecycleCommand(0, stepIndexes...))
+			live.commitMerge(request)
+			require.Equal(t, slices.Contains(stepIndexes, 1), live.isStepStored(live.getFirstEnvelope(), 3, chain.getLastHash()), "%s after steps %v", action, stepIndexes)
+		}
+	}
+}
+
+func TestForwardedMergeSendsManyMissingStepsInPieces(t *testing.T) {
+	knownbug.ExpectFailure(t, "HU1")
+	f := newForwardedMerge(t, func(*MergeRequest) {})
+	f.addLargeSteps()
 	f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND)
 	require.EqualValues(t, 43, f.getHistory(ids.SiteA).getVersion())
 	for _, request := range f.requests {

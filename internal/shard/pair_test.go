@@ -26,6 +26,8 @@ type sitePair struct {
 	storesAllRows bool
 
 	readCount, writeCount, commandCount, messageCount int
+	// maxCommandSize is the size of the largest proposed command, in bytes.
+	maxCommandSize int
 }
 
 // instantGroup is the Environment and the Batch of its replicas. It stores only the header, the log and denials,
@@ -139,6 +141,7 @@ func (g *instantGroup) DeleteRange(_, end []byte) {
 
 func (g *instantGroup) Propose(command []byte) {
 	g.pair.commandCount++
+	g.pair.maxCommandSize = max(g.pair.maxCommandSize, len(command))
 	g.postEvent(func() {
 		for index, replica := range g.replicas {
 			g.isLeaderApplying = index == 0
