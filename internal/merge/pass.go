@@ -56,7 +56,7 @@ type task struct {
 	// createTimeUnixMicro is the time of the first step of stepHashes.
 	createTimeUnixMicro int64
 	// planChange returns nil if the live envelope needs no change.
-	planChange func(*shard.Comparison) (*shard.MergeRequest, error)
+	planChange func(*shard.Comparison) (*shard.Operation, error)
 }
 
 // readLiveSteps runs while the source is opened. After a failure it returns nil, and mergeSource fails.
@@ -166,7 +166,7 @@ func (p *pass) mergeBatch(ctx context.Context, batch []shard.SourceEnvelope) err
 					continue
 				}
 			}
-			added := task{key: read.Key, createTimeUnixMicro: chain.Branch[0].Step.TimeUnixMicro, planChange: func(live *shard.Comparison) (*shard.MergeRequest, error) {
+			added := task{key: read.Key, createTimeUnixMicro: chain.Branch[0].Step.TimeUnixMicro, planChange: func(live *shard.Comparison) (*shard.Operation, error) {
 				return p.planChain(ctx, read.Key, chain, live)
 			}}
 			for _, stored := range chain.Branch {
@@ -176,7 +176,7 @@ func (p *pass) mergeBatch(ctx context.Context, batch []shard.SourceEnvelope) err
 		}
 		if read.Tombstone != nil && (!isFinalOnly || read.PurgeFinality == shard.FinalityFinal) {
 			read.Chains = nil
-			tasks = append(tasks, task{key: read.Key, planChange: func(live *shard.Comparison) (*shard.MergeRequest, error) {
+			tasks = append(tasks, task{key: read.Key, planChange: func(live *shard.Comparison) (*shard.Operation, error) {
 				if decidePurge(read, nil, live, p.changes) != nil {
 					p.missingPurges[read.Key] = read
 				}
@@ -233,40 +233,54 @@ func (p *pass) compareTasks(ctx context.Context, tasks []task) (changes []*shard
 		if err := result.GetError(); err != nil {
 			return nil, nil, err
 		}
-		if request, err := tasks[index].planChange(result.MergeResult.GetComparison()); err != nil {
+		if change, err := tasks[index].planChange(result.MergeResult.GetComparison()); err != nil {
 			p.unmergedCount, p.lastFailure = p.unmergedCount+1, err
-		} else if request != nil {
-			changes, unfinished = append(changes, newOperation(tasks[index].key, request)), append(unfinished, tasks[index])
+		} else if change != nil {
+			changes, unfinished = append(changes, change), append(unfinished, tasks[index])
 		}
 	}
 	return changes, unfinished, err
 }
 
 // planChain verifies only a chain that is needed. An equal hash in the live shard vouches for the others.
-func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.SourceChain, live *shard.Comparison) (*shard.MergeRequest, error) {
+func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.SourceChain, live *shard.Comparison) (*shard.Operation, error) {
 	stepCount, _ := DecideChain(chain, live, p.changes)
 	validCount, damage := envelope.VerifyChain(key.GetID(), chain.Branch[:stepCount].GetSteps(), p.sealKeys.GetSealKeys())
 	p.source.RecordDamage(damage)
 	for index := int(live.StoredVersion); index < validCount; index++ {
-		if finality := chain.Finalities[index]; p.changes.mayBeAcknowledged(finality) || finality == shard.FinalityUnlessVoided {
-			continue // Its files may be on a disk that has not returned yet.
-		}
-		// Cleanup may have deleted the files of a step that never took effect.
-		if isAbsent, err := p.live.isAnyFileAbsent(ctx, chain.Branch[index].Step.Request.GetFileInfos(key.GetTenant())); err != nil {
+		if isAbsent, err := p.live.isAnyFileAbsent(ctx, p.listRequiredFiles(key, chain, index)); err != nil {
 			return nil, err
 		} else if isAbsent {
 			validCount = index
 		}
 	}
 	chain.Branch = chain.Branch[:validCount]
-	switch stepCount, isFork := DecideChain(chain, live, p.changes); {
+	stepCount, isFork := DecideChain(chain, live, p.changes)
+	var change *shard.Operation
+	switch {
 	case stepCount == 0:
 		return nil, nil
 	case isFork:
-		return &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_FORK, Steps: chain.Branch[:stepCount].EncodeSteps()}, nil
+		change = newOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_FORK, Steps: chain.Branch[:stepCount].EncodeSteps()})
 	default:
-		return newExtension(chain, stepCount, p.changes), nil
+		change = newOperation(key, newExtension(chain, stepCount, p.changes))
 	}
+	// The home pins these files, and fails the operation if cleanup has deleted one meanwhile.
+	for index := int(live.StoredVersion); index < stepCount; index++ {
+		for _, file := range p.listRequiredFiles(key, chain, index) {
+			change.StagedFiles = append(change.StagedFiles, shard.NewFileReference(file, false))
+		}
+	}
+	return change, nil
+}
+
+// listRequiredFiles returns the files without which the chain's step at index is not restored.
+func (p *pass) listRequiredFiles(key ids.EnvelopeKey, chain shard.SourceChain, index int) []ids.FileInfo {
+	if finality := chain.Finalities[index]; p.changes.mayBeAcknowledged(finality) || finality == shard.FinalityUnlessVoided {
+		return nil // Its files may be on a disk that has not returned yet.
+	}
+	// Cleanup may have deleted the files of a step that never took effect.
+	return chain.Branch[index].Step.Request.GetFileInfos(key.GetTenant())
 }
 
 func (p *pass) mergePurges(ctx context.Context) error {
@@ -276,8 +290,11 @@ func (p *pass) mergePurges(ctx context.Context) error {
 	var tasks []task
 	for key, events := range p.source.ReadEvents(maps.Keys(p.missingPurges)) {
 		read := p.missingPurges[key]
-		tasks = append(tasks, task{key: key, planChange: func(live *shard.Comparison) (*shard.MergeRequest, error) {
-			return decidePurge(read, events, live, p.changes), nil
+		tasks = append(tasks, task{key: key, planChange: func(live *shard.Comparison) (*shard.Operation, error) {
+			if request := decidePurge(read, events, live, p.changes); request != nil {
+				return newOperation(key, request), nil
+			}
+			return nil, nil
 		}})
 	}
 	clear(p.missingPurges)

@@ -114,9 +114,14 @@ func (e mergeOperation) evaluateResolution(target *history) {
 	}
 }
 
-// proposeRequest calls onApplied unless the operation has timed out.
+// proposeRequest calls onApplied unless the operation has timed out. It first pins the staged files, because a
+// running cleanup round may have found them unreferenced.
 func (e mergeOperation) proposeRequest(onApplied func()) {
 	o := e.operation
+	if len(o.StagedFiles) > 0 && o.pinEpoch < e.evaluator.cleanupEpoch {
+		e.evaluator.pinOperationFiles(o, getDistinctFiles(o.StagedFiles), false)
+		return
+	}
 	o.isProposed, o.hasBeenProposed = true, true
 	merge := &Merge{Request: e.evaluator.machine.omitCommonSteps(o.key, o.MergeRequest), EnvelopeKey: o.EnvelopeKey, Uploads: o.StagedFiles}
 	e.evaluator.proposer.proposeCommand(&Command{Merge: merge}, func(*outcome) {
