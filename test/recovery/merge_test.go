@@ -285,7 +285,8 @@ func TestDamagedReplicasAreKeptWhileLossIsUnacknowledged(t *testing.T) {
 	f.waitForFindings()
 	require.Empty(t, f.findDiskFiles("a1", "quarantine/*/*"))
 
-	f.InjectFaults("kill b")
+	// Without a3, every commit needs the disk of a1, which alone remains.
+	f.InjectFaults("kill b", "stop a3")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.InjectFaults("kill a", "wipe a2", "wipe a3")
 	f.damageDiskFiles("a1", "records/MANIFEST-*", os.Remove)
