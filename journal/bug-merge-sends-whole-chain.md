@@ -7,7 +7,7 @@
 **Cause.** The request had the chain from version 1. It timed out after 3 s and was sent again, while the earlier copies were still queued.
 
 **Fix.** From cluster version 4, the forwarding leader omits the steps that its own chain has. The home's leader adds them from its chain and validates the whole, or asks for all steps if its hash differs.
-The Raft command, and so what is restored, has not changed. In the tester's script the last failure comes 3 s after the seeding, instead of over 100 s.
+What is restored has not changed. [HV2](bug-merge-command-has-whole-chain.md) shortened the Raft command later. In the tester's script the last failure comes 3 s after the seeding, instead of over 100 s.
 
 **Tests.** `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedForkOmitsTheCommonSteps`, `TestForwardedMergeSendsAllStepsIfTheHomeLacksTheOmittedOnes` and `TestForwardedMergeOmitsNoStepBeforeClusterVersion4`.
 

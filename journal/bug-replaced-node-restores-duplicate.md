@@ -41,4 +41,4 @@ If the other site is absent, the merge waits only for a key that the home has de
 
 **Cost.** One round trip and one stored denial for each such create. A quarantined replica with a denied key stays until the other site returns or is declared destroyed.
 
-**Limits.** The home does not ask while the shard is held, because the other site may refuse the lookup until the merge ends. No test covers a repeat during a hold, or the wait for an absent site.
+**Later.** This fix exempted held shards, which still made duplicates. [HV1](bug-merge-ignores-repeat-behind-backlog.md) has that fix, runs on processes and the tests of the wait for an absent site.
