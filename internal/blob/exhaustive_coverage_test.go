@@ -120,7 +120,7 @@ func TestComparisonCountsANodeWithUncopiedFilesUntilItReturns(t *testing.T) {
 	}
 }
 
-// A wiped node of a testCluster has no marker, like one whose bootstrap file was installed again.
+// A wiped node of a testCluster has no marker, like one on an old disk that no other process knows to be old.
 func TestComparisonCountsANodeThatLostItsStoreWithoutAMarker(t *testing.T) {
 	knownbug.ExpectFailure(t, "EA1")
 	c := newTestCluster(t, 3)

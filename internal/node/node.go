@@ -231,6 +231,7 @@ func (n *node) joinSite(ctx context.Context) (err error) {
 			}
 			return n.files.Repairer.GetProgress(isComplete)
 		},
+		RecordStoreLoss: n.writeStoreLossMarker,
 		CountPendingRenewals: func(ctx context.Context, node ids.NodeID) int {
 			if startServices() != nil {
 				return ids.FileGroupCount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,11 +56,21 @@ func (n *node) openStorage() error {
 }
 
 // recordStoreLoss writes the marker if packDirectory holds no file store, except in a new cluster.
+// A bootstrap marker beside a stored site map was installed again.
 func (n *node) recordStoreLoss(packDirectory string) error {
-	if pack.HasIndex(packDirectory) || (diskRecovery{n}).HasBootstrapMarker() {
+	if pack.HasIndex(packDirectory) || (diskRecovery{n}).HasBootstrapMarker() && !sitemap.HasStoredMap(n.records) {
 		return nil
 	}
-	return atomicfile.Write(filepath.Join(n.dataDirectory, storeLossMarkerName), nil, atomicfile.Sync)
+	return n.writeStoreLossMarker()
+}
+
+// writeStoreLossMarker must not be called after startServices, which reads the marker.
+func (n *node) writeStoreLossMarker() error {
+	path := filepath.Join(n.dataDirectory, storeLossMarkerName)
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	return atomicfile.Write(path, nil, atomicfile.Sync)
 }
 
 // stopIfDamaged returns err unless it shows damaged records, which the next start then moves to the quarantine.

@@ -55,6 +55,8 @@ type Options struct {
 	GetFileProgress func(isComplete bool) []placement.FileProgress
 	// CountPendingRenewals is blob.Coverage.CountPendingRenewals. It is called after admission.
 	CountPendingRenewals func(context.Context, ids.NodeID) int
+	// RecordStoreLoss is called during admission if a node with a bootstrap marker replaces a registered disk. It is idempotent.
+	RecordStoreLoss func() error
 	// CollectFileEvidence queries both sites. It is called after admission.
 	CollectFileEvidence func() placement.FileEvidence
 	Recovery            Recovery

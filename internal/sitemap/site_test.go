@@ -133,6 +133,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 			GetFileProgress:     func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
 			CollectFileEvidence: func() placement.FileEvidence { return s.collectFileEvidence(node.manager) },
 			ClusterID:           "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
+			RecordStoreLoss:      func() error { return nil },
 			CountPendingRenewals: func(context.Context, ids.NodeID) int { return int(s.pendingRenewalCount.Load()) },
 		})
 		require.NoError(s.t, err)

@@ -41,8 +41,12 @@ func (f *fixture) reinstallInitialNodes() {
 	for _, node := range initialNodes {
 		directory := filepath.Join(f.Directory, "config", node)
 		require.NoError(f.t, os.RemoveAll(filepath.Join(directory, membership.FileName)))
-		require.NoError(f.t, os.WriteFile(filepath.Join(directory, config.BootstrapMarkerFileName), nil, 0o600))
+		f.installBootstrapMarker(node)
 	}
+}
+
+func (f *fixture) installBootstrapMarker(node string) {
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.Directory, "config", node, config.BootstrapMarkerFileName), nil, 0o600))
 }
 
 // requireNoSecondBootstrap waits until a1 logs expectedReason for its wait.

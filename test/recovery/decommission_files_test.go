@@ -136,6 +136,26 @@ func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 }
 
 func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.T) {
+	requireDecommissionWaitsForStoppedNodes(t, func(*fixture, string) {})
+}
+
+func TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes(t *testing.T) {
+	requireDecommissionWaitsForStoppedNodes(t, (*fixture).installBootstrapMarker)
+}
+
+func TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss(t *testing.T) {
+	f := startFixture(t)
+	require.Empty(t, f.findDiskFiles("a", "file-store-lost"))
+	// Without site b, no comparison ends the loss.
+	f.InjectFaults("kill b", "wipe a2")
+	f.installBootstrapMarker("a2")
+	f.InjectFaults("start a2")
+	f.waitUntilLogContains("a2", "registered an empty disk")
+	require.NotEmpty(t, f.findDiskFiles("a2", "file-store-lost"))
+}
+
+// requireDecommissionWaitsForStoppedNodes calls prepareNode for each node that has lost its file store, before that starts.
+func requireDecommissionWaitsForStoppedNodes(t *testing.T, prepareNode func(*fixture, string)) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
 	files := f.storeFiles(12)
 	f.WaitUntilHealthy()
@@ -146,6 +166,7 @@ func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.
 	var starts []string
 	for _, node := range emptiedNodes {
 		f.removeFileStores(node)
+		prepareNode(f, node)
 		starts = append(starts, "start "+node)
 	}
 	f.InjectFaults(starts...)
