@@ -342,3 +342,11 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TH2 | fixed | `TestRecoveryAtTheInitialVersionNamesTheUpgrade` | [recover-hides-unfinished-upgrade](bug-recover-hides-unfinished-upgrade.md) |
 | TI1 | fixed | `TestTakeoverFreesNoKeyInDoubtAfterThePeerHasReturned`, `TestKeyOfReturnedSiteMakesOneEnvelopeInCutDuringCatchUp` | [takeover-outlives-return](bug-takeover-outlives-return.md) |
 | AV6 | fixed | `TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts` | [callback-error-drops-receipts](bug-callback-error-drops-receipts.md) |
+| HV1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog`, `TestMergeRestoresACreateThatWasNotRepeated` | [merge-ignores-repeat-behind-backlog](bug-merge-ignores-repeat-behind-backlog.md) |
+| HV2 | fixed | `TestMergeCommandOmitsTheStepsOfTheLiveChain`, `TestMergeCommandAppliesOnlyAfterItsOmittedSteps` | [merge-command-has-whole-chain](bug-merge-command-has-whole-chain.md) |
+| EM1 | fixed | `TestMergePinsItsFilesAtTheEpochOfARunningCleanupRound`, `TestMergeRestoresNoStepWhoseStagedFileCleanupHasDeleted`, `TestMergeStagesOnlyTheFilesOfUnacknowledgedSteps` | [cleanup-races-merge](bug-cleanup-races-merge.md) |
+| OU1 | fixed | `TestSiteWithAnExhaustedNodeAndAReplacedDiskFencesItselfUntilThereIsSpace`, `TestNonvotingReplicaDoesNotCountTowardsTheQuorumOfItsShard` | [new-replica-counts-as-voter](bug-new-replica-counts-as-voter.md) |
+| OU2 | fixed | `TestSiteWithADeadNodeAndAReplacedDiskFencesItself`, `TestOneDeadNodeCanBreakTheQuorumOfAnUnstableShard` | [new-replica-counts-as-voter](bug-new-replica-counts-as-voter.md) |
+| OU6 | fixed | `TestDeclaredSiteThatIsRebuiltWithoutANodeDoubtsNoEnvelope`, `TestOnlyTheFirstGenerationFollowsADeclaration` | [partial-rebuild-stays-in-doubt](bug-partial-rebuild-stays-in-doubt.md) |
+| TG1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestStopOfASecondNodeWaitsForTheRenewal`, `TestRestartOfAFormerMemberDoesNotCountAfterTheRenewal` | [planned-changes-end-the-proof](bug-planned-changes-end-the-proof.md) |
+| TG2 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestMoveToTwoNewNodesWaitsForTheRenewal`, `TestMemberThatIsJoiningAgainCountsAsChanged` | [planned-changes-end-the-proof](bug-planned-changes-end-the-proof.md) |
