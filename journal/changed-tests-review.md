@@ -128,3 +128,6 @@ A model that wrote none of these changes read them, and ran the mutations named 
 | f6787fb | The simulation's `replacesAbandonedCreate` | No, only lenient. | Stricter. It adds an objection to a duplicate and removes none. Only scripted tests are known to reach it. |
 | 13b039f | `raceMergeWithRepeat` | No. It lacked the timer that resumes a parked merge. | Stricter. It keeps the 129 offsets, both replies and one envelope per site, and has four cases instead of one. Three of them fail without `ensureKeyIsDeniedAtPeer`. |
 | 814a517 | The simulation's `applyEntries` | Yes. A dead process reported to the oracle of the group that had replaced its own. | Yes. Only `loseGroup` replaces a group, after it has stopped all its processes. The new test fails without the change. |
+| 1b6f616 | `TestNodeThatReachesAMinorityDoesNotFenceItsSite` | No. The function has a new parameter. | Yes. The five results are unchanged, and the other value has its own test. |
+| 9579999 | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | No | Stricter by one assertion |
+| 79ebcfa | `TestDamagedReplicasAreKeptWhileLossIsUnacknowledged` | Yes. It expected `single_site` steps that only the two wiped disks may have had. | Yes. The assertions are the same, and a1 now has every step. |

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -29,10 +28,9 @@ func startWithDeadHolder(t *testing.T, faults ...string) (*fixture, []history.Fi
 	files := f.storeFiles(12)
 	f.WaitUntilRepaired("a")
 	f.InjectFaults("stop a4")
-	for _, file := range files {
-		if len(f.FindCopies("a4", file)) == 0 {
-			continue
-		}
+	storedFiles := f.SelectStoredFiles(files, "a4")
+	require.NotEmpty(t, storedFiles)
+	for _, file := range storedFiles {
 		for _, node := range []string{"a1", "a2", "a3"} {
 			for _, location := range f.FindCopies(node, file) {
 				require.NoError(t, scenario.CorruptCopy(location))
@@ -103,7 +101,7 @@ func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 	f.WaitUntilHealthy()
 	// Only a4 and site b keep their files, and site a cannot fetch any.
 	f.InjectFaults("hold bulk", "stop a")
-	files = slices.DeleteFunc(files, func(file history.File) bool { return len(f.FindCopies("a4", file)) == 0 })
+	files = f.SelectStoredFiles(files, "a4")
 	require.NotEmpty(t, files)
 	for _, node := range allNodeNames[:3] {
 		f.removeFileStores(node)
@@ -160,7 +158,7 @@ func requireDecommissionWaitsForStoppedNodes(t *testing.T, prepareNode func(*fix
 	files := f.storeFiles(12)
 	f.WaitUntilHealthy()
 	f.InjectFaults("stop a", "stop b")
-	files = slices.DeleteFunc(files, func(file history.File) bool { return len(f.FindCopies("a4", file)) == 0 })
+	files = f.SelectStoredFiles(files, "a4")
 	require.NotEmpty(t, files)
 	emptiedNodes := []string{"a1", "a2", "a3", "b1", "b2", "b3"}
 	var starts []string

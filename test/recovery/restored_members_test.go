@@ -171,8 +171,9 @@ func TestRestoredSiteMergesTheDisksOfNodesAddedLater(t *testing.T) {
 		logs.Write(log)
 	}
 	var downloads, reads []scenario.AttemptFunc
+	storedFiles := f.SelectStoredFiles(files, "a4", "a5")
 	for index, file := range files {
-		if f.FindCopies("a4", file) == nil && f.FindCopies("a5", file) == nil {
+		if !slices.Contains(storedFiles, file) {
 			continue
 		}
 		downloads = append(downloads, f.NewDownload(file))

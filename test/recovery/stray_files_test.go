@@ -36,12 +36,8 @@ func TestOldDisksReturnWithTheOnlyCopies(t *testing.T) {
 	f.WaitForRecovery()
 	f.InjectFaults("stop a", "stop b", "remount a")
 	f.removeFileStores("b")
-	var remaining []history.File
-	for _, file := range files {
-		if len(f.FindCopies("a1", file)) > 0 {
-			remaining = append(remaining, file)
-		}
-	}
+	remaining := f.SelectStoredFiles(files, "a1")
+	require.NotEmpty(t, remaining)
 	// One store remains, on another node, so the placement lists its holder for only some of its files.
 	f.keepOneFileStore("a1", "a2")
 	f.InjectFaults("start a", "start b")

@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/pack"
+	"serafin.example/store/test/testcluster"
 )
 
 // prefixLength is the part of a file that identifies it on a disk, whatever the format there.
@@ -23,7 +26,7 @@ type DiskLocation struct {
 	offset int64
 }
 
-// FindCopies returns where the disk of node holds the intact start of file.
+// FindCopies returns where the disk of node holds the intact start of file. That includes the bytes of a deleted copy.
 func (s *Scenario) FindCopies(node string, file history.File) (locations []DiskLocation) {
 	prefix := file.GetContent()[:prefixLength]
 	// Errors are ignored, because the node creates and removes files meanwhile.
@@ -35,6 +38,28 @@ func (s *Scenario) FindCopies(node string, file history.File) (locations []DiskL
 		return nil
 	})
 	return locations
+}
+
+// SelectStoredFiles returns those of files that are in the file index of any of stoppedNodes.
+// Unlike FindCopies it omits a copy that a substitute has deleted after its handoff, whose bytes remain in commit.log.
+func (s *Scenario) SelectStoredFiles(files []history.File, stoppedNodes ...string) []history.File {
+	s.t.Helper()
+	isStored := map[history.File]bool{}
+	for _, node := range stoppedNodes {
+		// pack.Open writes to its directory.
+		directory := s.t.TempDir()
+		require.NoError(s.t, os.CopyFS(directory, os.DirFS(filepath.Join(s.GetNode(node).DataDirectory, "files"))))
+		store, err := pack.Open(pack.Options{Directory: directory, OnFatal: func(err error) { s.t.Error(err) }})
+		require.NoError(s.t, err)
+		for _, file := range files {
+			if _, err := store.Stat(ids.NewFileKey(ids.NewTenant(testcluster.Tenant), ids.Hash(file.Hash))); !errors.Is(err, pack.ErrNotFound) {
+				require.NoError(s.t, err)
+				isStored[file] = true
+			}
+		}
+		require.NoError(s.t, store.Close())
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(file history.File) bool { return !isStored[file] })
 }
 
 func (s *Scenario) WaitForCopy(node string, file history.File, beforeSearch func()) (locations []DiskLocation) {
