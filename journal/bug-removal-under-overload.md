@@ -3,7 +3,7 @@
 **Found by** a model that worked on tombstones, in one run of `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` at a load average of 300. The full log was not kept.
 `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` also failed once at such a load.
 
-**How it showed.** After a4 was removed, a node logged that no intact copy of a file was left. Another model later got a 404 in 1 of 11 runs of the two tests on two shared cores,
+**How it showed.** After a4 was removed, a node logged that no intact copy of a file was left. Another model later got a 404 in 1 of 10 runs of the two tests on two shared cores,
 with processes paused at random and a longer timeout.
 
 **Cause.** The tests were wrong. They destroy all file stores but those of a4 and b4, and expected every file whose bytes they found on the disk of a4.

@@ -5,7 +5,7 @@ No limit of a test was changed, so they can still time out at such a load. The l
 
 ## `TestCrashesDuringMovesLoseNothing` waited for the disks of a4
 
-Starvation alone did not repeat that wait in three runs. They reached the 2 minutes of the `decommission` command, which also cover all the crashes.
+Three starved runs, two of them with random pauses of site b, did not repeat that wait. They reached the 2 minutes of the `decommission` command, which also cover all the crashes.
 Three runs with a longer timeout and random pauses of site b completed the removal. Their only violations were `single_site` answers and handoffs, for pauses that the recorder did not know of.
 
 With site b paused for 3.5 s just before `kill a`, 3 of 3 runs did not recover within 50 s. One waited for the disks of a4, and two reported `shard_in_doubt`.
