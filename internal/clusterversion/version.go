@@ -23,3 +23,6 @@ const (
 	// Current is the highest version that this program supports. A new cluster starts at it.
 	Current = FinalRules
 )
+
+// UpgradeAdvice completes the description of a wait that only Recovery can end.
+const UpgradeAdvice = "at cluster version 1; finish the upgrade of all nodes and the witness, and repeat the command"

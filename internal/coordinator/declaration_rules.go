@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/service"
@@ -76,6 +77,9 @@ func (t *declarationTally) getReport() (service.DeclarationReport, error) {
 		return service.DeclarationReport{}, shard.NewLivePeerError(t.peerSite)
 	case len(pending) == 0, t.canDefer && t.failure == nil && t.replyCount > 0:
 		return service.DeclarationReport{LostSteps: append([]service.LostStep{}, t.lostSteps...), PendingShards: pending}, nil
+	case t.isPeerSilent && !t.canDefer && t.failure == nil:
+		return service.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. "+
+			"A shard that is empty or has lost its majority cannot do so %s", len(pending), t.shardCount, pending[0], clusterversion.UpgradeAdvice)
 	default:
 		return service.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. Cause: %v",
 			len(pending), t.shardCount, pending[0], cmp.Or(t.failure, shard.ErrNotLeader))

@@ -45,3 +45,10 @@ func TestDeclarationReportsOnlyWhatEveryShardHasDone(t *testing.T) {
 		})
 	}
 }
+
+func TestDeclarationAtTheInitialVersionNamesTheUpgrade(t *testing.T) {
+	tally := declarationTally{shardCount: 2, peerSite: ids.SiteB, isPeerSilent: true}
+	require.NoError(t, tally.addRound([][]byte{[]byte("{}")}))
+	_, err := tally.getReport()
+	require.ErrorContains(t, err, "finish the upgrade")
+}

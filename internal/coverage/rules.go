@@ -53,18 +53,18 @@ type Mirror struct {
 	IsDeclaredDestroyed bool `json:"is_declared_destroyed"`
 }
 
-// combineMirrors is decideLevel for all replicas of one shard. It ignores those that lag behind an open mirror.
+// combineMirrors is DecideLevel for all replicas of one shard. It ignores those that lag behind an open mirror.
 func combineMirrors(site ids.Site, mirrors []Mirror, grants *witness.GrantState, detachNumber uint64) (level Level) {
 	for _, mirror := range mirrors {
 		mirror.IsOpen = slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.IsOpen && other.Closed >= mirror.Closed })
-		level = max(level, decideLevel(site, mirror, grants, detachNumber))
+		level = max(level, DecideLevel(site, mirror, grants, detachNumber))
 	}
 	return level
 }
 
-// decideLevel takes the peer's mirror of site. grants is nil if the witness has not answered. detachNumber
+// DecideLevel takes the peer's mirror of site. grants is nil if the witness has not answered. detachNumber
 // is the highest that a replica at site is known to have.
-func decideLevel(site ids.Site, mirror Mirror, grants *witness.GrantState, detachNumber uint64) Level {
+func DecideLevel(site ids.Site, mirror Mirror, grants *witness.GrantState, detachNumber uint64) Level {
 	if mirror.IsDeclaredDestroyed {
 		return LevelDeclared
 	}

@@ -24,15 +24,15 @@ func TestDecideLevel(t *testing.T) {
 		"declared destroyed":           {Mirror{Closed: 2, IsDeclaredDestroyed: true}, nil, LevelDeclared},
 		"takeover":                     {Mirror{Closed: 2, HasTakeover: true}, nil, LevelProven},
 	} {
-		require.Equal(t, test.expected, decideLevel(ids.SiteA, test.mirror, test.grants, 0), name)
+		require.Equal(t, test.expected, DecideLevel(ids.SiteA, test.mirror, test.grants, 0), name)
 	}
 }
 
 func TestUnfinishedDetachmentIsNotCovered(t *testing.T) {
 	grants := &witness.GrantState{Trust: witness.TrustConfirmed}
-	require.Equal(t, LevelProven, decideLevel(ids.SiteA, Mirror{Closed: 2}, grants, 2))
-	require.Equal(t, LevelDetached, decideLevel(ids.SiteA, Mirror{Closed: 2, HasTakeover: true}, grants, 3))
-	require.Equal(t, LevelPartial, decideLevel(ids.SiteA, Mirror{Closed: 2, IsOpen: true}, grants, 0))
+	require.Equal(t, LevelProven, DecideLevel(ids.SiteA, Mirror{Closed: 2}, grants, 2))
+	require.Equal(t, LevelDetached, DecideLevel(ids.SiteA, Mirror{Closed: 2, HasTakeover: true}, grants, 3))
+	require.Equal(t, LevelPartial, DecideLevel(ids.SiteA, Mirror{Closed: 2, IsOpen: true}, grants, 0))
 }
 
 func TestLaggingReplicaDoesNotHideOpenMirror(t *testing.T) {

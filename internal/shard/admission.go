@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/problem"
 )
@@ -119,7 +120,7 @@ func (c *confirmer) describeWait() string {
 		return doubt
 	}
 	if !l.machine.canRecover() {
-		return fmt.Sprintf("cannot compare its logs with site %s %s", l.machine.getPeerSite(), upgradeAdvice)
+		return fmt.Sprintf("cannot compare its logs with site %s %s", l.machine.getPeerSite(), clusterversion.UpgradeAdvice)
 	}
 	return fmt.Sprintf("is comparing its logs with site %s", l.machine.getPeerSite())
 }

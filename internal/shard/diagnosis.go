@@ -1,13 +1,11 @@
 package shard
 
 import (
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
 	"serafin.example/store/internal/ids"
 )
-
-// upgradeAdvice completes a wait that only clusterversion.Recovery can end.
-const upgradeAdvice = "at cluster version 1; finish the upgrade of all nodes and the witness, and repeat the command"
 
 // Condition is a leader's Summary, with the reason why it has no header.
 type Condition struct {
@@ -30,7 +28,7 @@ func (r *Replica) DescribeRecoveryWait() string {
 	case r.seeder != nil:
 		return r.seeder.describeWait()
 	case !r.machine.canRecover():
-		return "has halted (" + r.machine.header.HaltReason + "), and cannot be rebuilt " + upgradeAdvice
+		return "has halted (" + r.machine.header.HaltReason + "), and cannot be rebuilt " + clusterversion.UpgradeAdvice
 	default:
 		return "has halted: " + r.machine.header.HaltReason
 	}

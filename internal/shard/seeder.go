@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/witness"
@@ -51,6 +52,9 @@ type seeder struct {
 	hasLostTakeover, awaitsTakeover bool
 	// hasPeerHold shows an earlier leader's request with sources, which has closed the lost grant.
 	hasPeerHold bool
+	// initialInspection is the last result of inspectQuarantine, or nil.
+	initialInspection       *GroupInspection
+	initialInspectionExpiry time.Time
 }
 
 type seedAttempt struct {
@@ -107,7 +111,7 @@ func (s *seeder) keepSnapshotAlive() {
 func (s *seeder) handleCall(call *Call, reply func(*Reply)) {
 	reply = s.calls.trackCall(reply)
 	s.proposer.runAsLeader(func() {
-		lacksSources := call.SeedRequest != nil && s.sources == nil && s.machine.canRecover()
+		lacksSources := call.SeedRequest != nil && (s.sources == nil && s.machine.canRecover() || s.mayIgnoreSource())
 		if !s.machine.isEmpty() || s.attempt != nil && s.attempt.isCompleting || lacksSources {
 			reply(&Reply{IsRefused: true})
 			return
@@ -125,7 +129,11 @@ func (s *seeder) startAttempt() {
 		return
 	}
 	attempt := &seedAttempt{id: max(s.environment.GetRandom(), 1)}
-	if s.attempt = attempt; s.environment.GetTime().Before(s.sourcesExpiry) || !s.machine.canRecover() {
+	if s.attempt = attempt; !s.machine.canRecover() {
+		s.inspectQuarantine()
+		return
+	}
+	if s.environment.GetTime().Before(s.sourcesExpiry) {
 		s.askPeer()
 		return
 	}
@@ -160,6 +168,8 @@ func (s *seeder) askPeer() {
 	}
 	s.callPeer(&Call{SeedRequest: &SeedRequest{IsRecoveryRequested: s.environment.IsRecoveryRequested()}}, func(reply *Reply) {
 		switch {
+		case s.mayIgnoreSource():
+			s.seedIfCovered(reply.GetReport())
 		case reply.GetReport() != nil:
 			s.hasPeerHold = reply.Report.HasPeerHold
 			s.checkLostGrant(reply.Report, func() { s.startSeeding(reply.Report) })
@@ -275,6 +285,9 @@ func (s *seeder) checkLostGrant(report *Report, next func()) {
 
 // describeWait completes the sentence "The shard ...".
 func (s *seeder) describeWait() string {
+	if !s.machine.canRecover() && (s.pageCount == 0 && s.mayIgnoreSource() || s.environment.IsPeerSiteGone()) {
+		return "is empty, and can neither merge its quarantined replicas nor start without the other site " + clusterversion.UpgradeAdvice
+	}
 	if s.environment.IsPeerSiteGone() {
 		return fmt.Sprintf("is empty, and waits for site %s or `serafin site declare-destroyed %[1]s`", s.machine.getPeerSite())
 	}

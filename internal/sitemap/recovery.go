@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/coverage"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/multiraft"
@@ -136,6 +137,9 @@ func (m *Manager) listGroupWaits() (waits []string) {
 		default:
 			shards[wait] = append(shards[wait], int(id))
 		}
+	}
+	if len(shards) > 0 && !m.options.Recovery.IsVerificationActive() {
+		waits = append(waits, "a shard that has lost its majority keeps its replicas "+clusterversion.UpgradeAdvice)
 	}
 	return append(waits, describeHazards("shards", shards)...)
 }
