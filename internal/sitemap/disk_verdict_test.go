@@ -41,3 +41,14 @@ func TestLateBehindVerdictDuringUpgradeRestartsAndQuarantinesOneNode(t *testing.
 	require.Equal(t, intactStoreID, site.getStoreID(1))
 	site.requireValues()
 }
+
+func TestEmptyDiskIsNotRestartedAsBehindDuringUpgrade(t *testing.T) {
+	site := startHealthySite(t, 3)
+	site.isVerificationInactive.Store(true)
+	recovery := site.getRecovery(2)
+	site.wipeNodes(2)
+	recovery.isDiskUnwritten.Store(true)
+	site.startNodes(2)
+	site.waitUntilHealthy()
+	require.False(t, recovery.needsRestart.Load())
+}

@@ -166,7 +166,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop((&mapGroupMonitor{Manager: m}).recreateStuckGroup)
 	m.startLoop(m.checkBootstrap)
 	m.startLoop(m.replaceStoppedReplicas)
-	m.startLoop((&verifier{Manager: m, startTime: time.Now()}).waiveMissingVoters)
+	m.startLoop((&verifier{Manager: m, startTime: time.Now(), isDiskNew: isDiskNew}).waiveMissingVoters)
 	m.startLoop(m.newNotifier())
 	m.startLoop(m.newMapPoller())
 	m.startLoop(m.completePendingFence)

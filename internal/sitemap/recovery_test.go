@@ -22,6 +22,8 @@ type fakeRecovery struct {
 	isCutFromOtherSites atomic.Bool
 
 	isDiskBehind, isDiskUncompared, isComparisonPending atomic.Bool
+	// isDiskUnwritten gives the verdict Behind also after a reset, as an empty disk has it until its first write.
+	isDiskUnwritten atomic.Bool
 
 	site                          *testSite
 	isMarkerRemoved, needsRestart atomic.Bool
@@ -42,7 +44,7 @@ func (r *fakeRecovery) IsDiskProvenBySite() bool      { return r.isDiskProvenByS
 func (r *fakeRecovery) HasDiskLastWrites() bool       { return false }
 func (r *fakeRecovery) IsPastUnknown() bool           { return false }
 func (r *fakeRecovery) FindPreviousRun() (bool, bool) { return false, true }
-func (r *fakeRecovery) IsDiskBehind() bool            { return r.isDiskBehind.Load() }
+func (r *fakeRecovery) IsDiskBehind() bool            { return r.isDiskBehind.Load() || r.isDiskUnwritten.Load() }
 func (r *fakeRecovery) IsDiskComparisonPending() bool { return r.isComparisonPending.Load() }
 func (r *fakeRecovery) MarkDiskChecked() bool         { return !r.isDiskUncompared.Load() }
 func (r *fakeRecovery) TrySkipVerification() bool     { return !r.IsVerificationActive() }

@@ -25,6 +25,8 @@ type verifier struct {
 	*Manager
 	startTime, lastLogTime time.Time
 	isDiskChecked          bool
+	// isDiskNew means that the node was admitted on an empty disk, which has the verdict Behind until its first write.
+	isDiskNew bool
 }
 
 // waiveMissingVoters is the step of a loop.
@@ -32,7 +34,7 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 	if v.isDiskChecked {
 		return noTimeout
 	}
-	if !v.options.Recovery.IsVerificationActive() && v.options.Recovery.IsDiskBehind() {
+	if !v.isDiskNew && !v.options.Recovery.IsVerificationActive() && v.options.Recovery.IsDiskBehind() {
 		v.options.Recovery.RestartNode("an observer has reported after the admission that the disk is behind at cluster version 1")
 		return noTimeout
 	}
