@@ -13,7 +13,30 @@ The eight commands made 16 envelopes. The Go client's page allowed that only for
 
 **Cost.** One more system call per create. A client that half-closes its connection gets 503 if its request waits for 0.5 s.
 
-**Still open.** A create that had reached its shard before the pause is kept if it has not timed out by the `Detach`. So is one whose proxy keeps its connection open.
-`TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut` is expected to fail. The change feed reports such duplicates.
+## Creates that had reached their shard
 
-**Not tried.** A shard could abandon all unconfirmed creates at a `Detach` that follows a pause of its node. That would also refuse new keys until the cut ends, and a starved machine would trigger it.
+**How it showed.** The same tester saw 66 duplicate rows of one `SendBulk` after a cut and, 1 s later, a pause. A script repeated that on processes: a bulk send of 20,000 rows and 8 creates
+at site a, a cut, a pause of 2.5 or 6 s that began 0.1 to 0.9 s later, and repeats at site b with `Serafin-Tried-Other-Site`. All five rounds duplicated 96 to 704 rows and 7 or 8 creates.
+
+**Cause.** The `Detach` of the resumed site kept all unconfirmed creates if any create was waiting, even a new one. A create that still waited for a lease was appended after the `Detach`. The site did not know of the takeover, although the witness did.
+
+**Fix.** Before a `Detach` keeps creates, the leader reads the shard's grants at the witness, with the query of a cold start. If the peer has a takeover that the mirror lacks, the `Detach` abandons its creates, and the waiting ones get 503.
+Creates are parked during the query. No replicated rule or format has changed: the model already lets any `Detach` abandon its creates.
+
+With the fix the five rounds made no duplicate, and the resumed site accepted 30 new keys in each cut. In a round without the pause, all 8 creates in flight succeeded. The simulation passed 2,500 more seeds.
+
+**Tests.** `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut` and `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys` fail without the query.
+`TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes` covers the plain cut. All three are simulations; only the script ran the pause on processes.
+
+**Cost.** A shard with a waiting create detaches one round trip to the witness later, or up to 1 s later if the witness fails at that moment. A witness that is already silent is not asked.
+At a site that was taken over, a new key that waits at the `Detach` gets one 503.
+
+**Rejected.** A site could abandon its creates after any pause that it has measured. A starved machine would then refuse creates in flight at a plain cut until it heals.
+
+**Still open.** The creates are still kept in these cases, and the change feed reports the duplicates:
+
+- The pause begins between the query and the response to the client. `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` is expected to fail. A second query would shorten that window, but the origin can be paused after any decision to keep.
+- The resumed site gets no answer from the witness.
+- Its mirror is still open from an earlier outage. The witness's answer does not show whether the site has already ingested that takeover.
+
+A request that reaches its shard only after the `Detach`, as through a proxy that keeps its connection open, counts as a new key.

@@ -17,6 +17,7 @@ func (n *node) startHealthMonitor() {
 }
 
 func (n *node) setWitnessSilent(isSilent bool) {
+	n.isWitnessSilent.Store(isSilent)
 	n.evidence.SetWitnessSilent(isSilent)
 	n.health.SetWitnessSilent(isSilent)
 }

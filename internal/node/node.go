@@ -95,6 +95,8 @@ type node struct {
 	declaration *shardhost.PeerDeclaration
 	witness     *witness.Client
 	coordinator atomic.Pointer[coordinator.Coordinator]
+
+	isWitnessSilent atomic.Bool
 }
 
 // Run serves until ctx ends or the node is decommissioned, and then stops gracefully. A storage failure ends the process.
@@ -314,7 +316,8 @@ func (n *node) startServices() (err error) {
 		Replica: getReplicaOptions(process, len(n.members.GetNodeIDs(site)), n.keys, throttle, n.clock), ShardCount: process.ShardCount, GetPeerNodes: n.getPeerNodes, GetMap: n.siteMap.GetMap,
 		GetPeerShardNodes: func(id ids.Shard) []ids.NodeID { return (*peerPlacement.Load())[id] },
 		DB:                n.records, Raft: n.raft, Transport: n.transport, Liveness: n.liveness, Files: n.files, IsSpaceLow: n.newSpaceCheck(pack.SpaceLow), ChargeCommand: n.packs.ChargeCommand,
-		RequestGrant: func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
+		RequestGrant:        func(request witness.GrantRequest, done func(witness.Grant)) { n.witness.RequestGrant(request, done) },
+		IsWitnessResponsive: func() bool { return !n.isWitnessSilent.Load() },
 		Recovery: shardhost.RecoveryOptions{
 			Evidence: n.evidence, Declaration: n.declaration, ListSources: n.merge.ListSources, RetireShard: n.siteMap.RetireShard, IsRecoveryRequested: n.siteMap.IsRecoveryRequested,
 		},

@@ -35,7 +35,7 @@ func (e *operationEvaluator) ensureKeyIsFreeAtPeer(o *operation) bool {
 	case o.Request.IdempotencyKey == "" && !o.Request.IsBulk:
 		// The key derives from a random request id, which only this site has received.
 		return true
-	case e.peer.isAbsent && e.isRecentlyFenced():
+	case e.peer.isAbsent && e.isRecentlyFenced(), e.failover.awaitsTakeoverCheck():
 		e.operations.parkOperation(o)
 	case isDenied || o.mayExistAtPeer:
 		return e.resolveKeyInDoubt(o, isDenied)

@@ -143,6 +143,8 @@ type Options struct {
 	IsNodeActive func() bool
 	// IsRecentlyFenced may be nil. While it returns true, the peer may seem gone only because of this site's fence.
 	IsRecentlyFenced func() bool
+	// IsWitnessResponsive may be nil. While it returns true, a Detach that would keep creates waits for a call of QueryGrants.
+	IsWitnessResponsive func() bool
 	// IsSpaceLow may be nil. While it returns true, the leader stores no new step of either site, except purges and expiries of its own.
 	IsSpaceLow func() bool
 }

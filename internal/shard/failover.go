@@ -42,6 +42,8 @@ type failoverController struct {
 	barredNumber uint64
 	// reportCount counts the answers to the witness's query.
 	reportCount uint64
+	// takeoverCheck is nil before the first query.
+	takeoverCheck *takeoverCheck
 }
 
 func (c *failoverController) advanceHandoff() {
@@ -136,13 +138,18 @@ func (c *failoverController) chooseMarker() crosssite.MarkerKind {
 // peer. A new leader cannot tell, because the requests of its predecessor are still on their way.
 func (c *failoverController) abandonsCreates() bool {
 	return c.machine.isVersionActive(clusterversion.Recovery) &&
-		(c.confirmer.isUnconfirmed() || c.isTakeoverBehindBacklog() || c.now.After(c.peer.firstReportDeadline) && !c.operations.awaitsCreate())
+		(c.confirmer.isUnconfirmed() || c.isTakeoverBehindBacklog() || c.hasWitnessReportedTakeover() ||
+			c.now.After(c.peer.firstReportDeadline) && !c.operations.awaitsCreate())
 }
 
 func (c *failoverController) needsDetach() bool {
 	if c.peer.isGone() && c.isRecentlyFenced() {
 		// A Detach would keep the creates that the fence has interrupted, which their clients repeat at the peer.
 		c.isDue(c.now.Add(probeInterval))
+		return false
+	}
+	if c.awaitsTakeoverCheck() && !c.abandonsCreates() {
+		c.startTakeoverCheck()
 		return false
 	}
 	timeout := emptyPeerTimeout

@@ -303,7 +303,18 @@ func (s *operationScheduler) awaitFinality(o *operation, target *history, versio
 
 // awaitsCreate reports whether a request waits for a create to become final, or is about to.
 func (s *operationScheduler) awaitsCreate() bool {
-	return slices.ContainsFunc(s.all, func(o *operation) bool { return !o.isFinished && isCreate(o.Request) })
+	return slices.ContainsFunc(s.all, (*operation).isActiveCreate)
+}
+
+func (o *operation) isActiveCreate() bool { return !o.isFinished && isCreate(o.Request) }
+
+// failCreates answers every active create as its timeout would.
+func (s *operationScheduler) failCreates() {
+	for _, o := range s.all {
+		if o.isActiveCreate() {
+			s.failOperation(o, s.describeTimeout())
+		}
+	}
 }
 
 func (s *operationScheduler) addFinalityWaiter(waiter finalityWaiter) {

@@ -43,6 +43,8 @@ type Options struct {
 	// RequestGrant is witness.Client.RequestGrant.
 	RequestGrant func(witness.GrantRequest, func(witness.Grant))
 	Recovery     RecoveryOptions
+	// IsWitnessResponsive may be nil. A pause of this node must not make it false.
+	IsWitnessResponsive func() bool
 }
 
 // Host serves the shard replicas of one node.
@@ -66,7 +68,7 @@ func New(ctx context.Context, options Options) *Host {
 	h.router = newRouter(h)
 	h.Announcer = newFileAnnouncer(h.router)
 	h.activity.onActivation, h.options.Replica.IsNodeActive = h.NotifyChange, h.activity.isActive
-	h.options.Replica.IsSpaceLow = options.IsSpaceLow
+	h.options.Replica.IsSpaceLow, h.options.Replica.IsWitnessResponsive = options.IsSpaceLow, options.IsWitnessResponsive
 	h.options.Replica.IsRecentlyFenced = func() bool { return options.Transport.WasIsolatedWithin(verdictRenewalTimeout) }
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
 	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)

@@ -69,6 +69,7 @@ func newProcess(g *group, index int, storage *memoryStorage, appliedCount int) *
 	var err error
 	p.replica, err = shard.NewReplica(shard.Options{
 		Site: g.site.id, Sealer: g.sealer, CacheSize: g.profile.cacheSize, LeaseIdleTimeout: g.profile.leaseIdleTimeout,
+		IsWitnessResponsive: func() bool { return g.witness.isResponsive(g.site) },
 	}, p)
 	mustSucceed(err)
 	return p

@@ -11,7 +11,6 @@ import (
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/problem"
 	"serafin.example/store/internal/shard"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog(t *testing.T) {
@@ -207,16 +206,12 @@ func TestKeyOfReturnedSiteMakesOneEnvelopeInCutDuringCatchUp(t *testing.T) {
 }
 
 func TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut(t *testing.T) {
-	knownbug.ExpectFailure(t, "AV3")
 	runScript(t, func(t *testing.T, w scriptedWorld) {
-		w.home.pauseEndTime = w.now + 3*time.Second
 		cutLink(w.home, time.Hour)
 		create := w.workload.newCreateWithoutFiles()
 		create.request.IdempotencyKey = "key"
 		w.workload.sendWrite(w.home, create)
-		for _, p := range w.home.group.processes {
-			p.extendPause(w.home.pauseEndTime, false)
-		}
+		w.home.pauseSiteFor(3 * time.Second)
 		receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
 		require.NotNil(t, receipt)
 		w.advanceTime(2 * operationTimeout)

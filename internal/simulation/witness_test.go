@@ -84,6 +84,11 @@ func (m *witnessModel) queryShard(queried *site, nonce uint64) {
 	})
 }
 
+// isResponsive stays true for witnessSilenceTimeout after a fault, and through a pause of the site.
+func (m *witnessModel) isResponsive(to *site) bool {
+	return m.now >= max(m.upTime, to.witnessCutEndTime) || m.now-m.lastHeardTime[to.id] < witnessSilenceTimeout
+}
+
 func (m *witnessModel) isRecovering() bool {
 	return m.now < m.upTime || len(m.ledger.ListQueriedShards(ids.SiteA))+len(m.ledger.ListQueriedShards(ids.SiteB)) > 0
 }
