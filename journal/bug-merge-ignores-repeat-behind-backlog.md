@@ -15,7 +15,7 @@ and ships the envelope of a known one.
 
 | Case | `64c2c3d` | With the fix of EE1 | With this fix |
 | --- | --- | --- | --- |
-| As above | 32 rows with two envelopes (1 run) | None (1 run) | No run had such a create |
+| As above | 32 rows with two envelopes (1 run) | None (1 run) | None (2 runs) |
 | b1 returns during a second cut | No run had such a create | None (1 run) | None (1 run) |
 | b2 and b3 lose their disks, and b1 is paused from the seeding until after the repeat | Not run | 32 of 32 keys with two envelopes (1 run) | None (1 run) |
 
