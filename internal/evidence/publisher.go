@@ -111,7 +111,7 @@ func (t *Tracker) handleReply(node ids.NodeID, published *Observation, reply []b
 		if published.StoreId != t.history.StoreId {
 			return
 		}
-		l.isAwaited = false
+		l.isAwaited, l.isOldRelease = false, isOldRelease || l.isOldRelease && err != nil
 		if err == nil {
 			t.recordAnswerLocked(l, published, answer)
 			return

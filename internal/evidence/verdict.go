@@ -39,12 +39,17 @@ type testimony struct {
 	isAwaited bool
 	// answer is nil without an answer, and empty for a process of a release that has no counters.
 	answer *Answer
+	// isOldRelease is true if the process last answered as a release that has no counters.
+	isOldRelease bool
 }
 
 // party sums the testimonies of one site, or of the witness.
 type party struct {
 	memberCount, answerCount, firstHandCount int
 	isAwaited, isRemembered                  bool
+	// replyCount also counts unconfirmed answers, and an old release of the witness.
+	replyCount    int
+	hasOldRelease bool
 	// followed holds the observations of the followers.
 	followed []*Observation
 }
@@ -52,6 +57,10 @@ type party struct {
 func (p *party) addTestimony(history *History, given testimony) {
 	p.memberCount++
 	p.isAwaited = p.isAwaited || given.isAwaited && given.isFollower
+	p.hasOldRelease = p.hasOldRelease || given.isOldRelease
+	if given.answer != nil || given.isOldRelease {
+		p.replyCount++
+	}
 	if given.answer == nil || given.answer.IsUnconfirmed {
 		return
 	}
@@ -70,6 +79,8 @@ func (p *party) hasCompared(isKnown bool) bool {
 	return 2*p.answerCount > p.memberCount && (p.isRemembered || !isKnown)
 }
 
+func (p *party) isSilent() bool { return 2*p.replyCount <= p.memberCount }
+
 // decideVerdict takes a testimony for every other node of site, each follower at the peer site, and the
 // witness. history must have compared their observations.
 func decideVerdict(history *History, site ids.Site, testimonies iter.Seq2[ids.NodeID, testimony]) (verdict Verdict, isProvenBySite bool) {
@@ -86,14 +97,18 @@ func decideVerdict(history *History, site ids.Site, testimonies iter.Seq2[ids.No
 	own, peer, witness := &parties[site], &parties[site.GetPeer()], &parties[ids.SiteWitness]
 	wasHeardToEnd := history.hasAllAncestors(slices.Concat(own.followed, peer.followed, witness.followed), (*Observation).GetHasEnded)
 	isProvenBySite = wasHeardToEnd && 2*own.firstHandCount > own.memberCount+1
+	// A party without counters cannot replace a silent one that may have some. Beside a peer of an old release
+	// the witness may have some even of a disk that was copied before it became known.
+	hasPeerCompared := peer.hasCompared(history.IsKnownToPeer || witness.isSilent() && (history.IsKnownToWitness || peer.hasOldRelease))
+	hasWitnessCompared := witness.hasCompared(history.IsKnownToWitness || peer.isSilent() && history.IsKnownToPeer)
 	switch {
-	case peer.isAwaited, witness.isAwaited, !peer.hasCompared(history.IsKnownToPeer) && !witness.hasCompared(history.IsKnownToWitness):
+	case peer.isAwaited, witness.isAwaited, !hasPeerCompared && !hasWitnessCompared:
 		return Unknown, isProvenBySite
 	case wasHeardToEnd:
 		return Current, isProvenBySite
 	case own.isAwaited:
 		return Unknown, false
-	case peer.hasCompared(history.IsKnownToPeer):
+	case hasPeerCompared:
 		return Compared, false
 	case slices.ContainsFunc(history.Ancestors, (*RunEnd).GetWasWitnessSilent):
 		return Stale, false
