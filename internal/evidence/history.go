@@ -11,7 +11,8 @@ import (
 	"serafin.example/store/internal/ids"
 )
 
-// maxAncestorCount bounds the history of a node that restarts in a loop. Beyond it the disk counts as behind.
+// maxAncestorCount bounds the history of a node that restarts in a loop. Beyond it the history drops
+// the runs without writes. If it has none, the disk counts as behind.
 const maxAncestorCount = 64
 
 // startRun returns the history of a run that finds counter on the disk with storeID. previous is the stored
@@ -21,11 +22,33 @@ func startRun(previous *History, storeID, counter, minimumRun uint64) *History {
 		previous = &History{Replaced: previous.newReplacedHistory()}
 	}
 	ancestors := append(slices.Clone(previous.Ancestors), &RunEnd{Run: previous.Run, Counter: counter, WasWitnessSilent: previous.IsWitnessSilent})
+	if len(ancestors) > maxAncestorCount {
+		ancestors = dropRunWithoutWrites(ancestors)
+	}
 	excessCount := max(len(ancestors)-maxAncestorCount, 0)
 	return &History{
 		StoreId: storeID, Run: max(previous.Run+1, minimumRun), Ancestors: ancestors[excessCount:], IsBehind: previous.IsBehind || excessCount > 0,
 		IsOldCopy: previous.IsOldCopy && previous.IsBehind, IsKnownToPeer: previous.IsKnownToPeer, IsKnownToWitness: previous.IsKnownToWitness, Replaced: previous.Replaced,
 	}
+}
+
+// dropRunWithoutWrites removes the first run that ended at its predecessor's counter, if there is one.
+func dropRunWithoutWrites(ancestors []*RunEnd) []*RunEnd {
+	for index := 1; index < len(ancestors); index++ {
+		if previous, end := ancestors[index-1], ancestors[index]; end.Counter == previous.Counter {
+			merged := &RunEnd{Run: previous.Run, Counter: previous.Counter, WasWitnessSilent: previous.WasWitnessSilent || end.WasWitnessSilent}
+			return slices.Replace(ancestors, index-1, index+1, merged)
+		}
+	}
+	return ancestors
+}
+
+func (h *History) mayHaveDroppedRuns() bool { return len(h.Ancestors) >= maxAncestorCount }
+
+// isDroppedRun reports whether seen lies between two ancestors, and has written nothing after the first.
+func (h *History) isDroppedRun(seen *Observation) bool {
+	index := slices.IndexFunc(h.Ancestors, func(end *RunEnd) bool { return end.Run >= seen.Run })
+	return h.mayHaveDroppedRuns() && index > 0 && h.Ancestors[index-1].Counter == seen.Counter
 }
 
 func (h *History) isChecked() bool { return len(h.Ancestors) == 0 }
@@ -46,7 +69,7 @@ func (h *History) newObservation(node ids.NodeID, counter uint64) *Observation {
 // lacksWrites reports whether seen describes a write since the last checked run that this disk does not hold.
 func (h *History) lacksWrites(seen *Observation) bool {
 	isIncluded := func(end *RunEnd) bool { return end.Run == seen.Run && end.Counter >= seen.Counter }
-	return !h.isChecked() && seen.Run >= h.getCheckedRun() && seen.Run != h.Run && !slices.ContainsFunc(h.Ancestors, isIncluded)
+	return !h.isChecked() && seen.Run >= h.getCheckedRun() && seen.Run != h.Run && !slices.ContainsFunc(h.Ancestors, isIncluded) && !h.isDroppedRun(seen)
 }
 
 // isFollowedBy reports whether seen describes a later write of this run than counter, or a run that follows this checked one.
@@ -94,12 +117,12 @@ func (h *History) isRemembered(answer *Answer) bool {
 	return slices.ContainsFunc(answer.Observations, func(seen *Observation) bool { return seen.Run <= h.getCheckedRun() })
 }
 
-// hasAllAncestors reports whether each ancestor has an observation for which matches is true.
+// hasAllAncestors reports whether each ancestor has an observation for which matches is true. A dropped run has none.
 func (h *History) hasAllAncestors(observations []*Observation, matches func(*Observation) bool) bool {
 	for _, end := range h.Ancestors {
 		if !slices.ContainsFunc(observations, func(seen *Observation) bool { return seen.Run == end.Run && matches(seen) }) {
 			return false
 		}
 	}
-	return true
+	return !h.mayHaveDroppedRuns()
 }
