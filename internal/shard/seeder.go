@@ -297,6 +297,9 @@ func (s *seeder) describeWait() string {
 	if s.awaitsTakeover {
 		return fmt.Sprintf("is empty, and waits for the nodes %v, which are down, or for `serafin site recover`", s.downNodes)
 	}
+	if s.pageCount == 0 && !s.machine.canRecover() {
+		return fmt.Sprintf("is empty, and cannot be rebuilt unless site %s serves it %s", s.machine.getPeerSite(), clusterversion.UpgradeAdvice)
+	}
 	return fmt.Sprintf("is empty, and has received %d pages of the copy from site %s", s.pageCount, s.machine.getPeerSite())
 }
 
