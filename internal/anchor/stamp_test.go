@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/test/knownbug"
 )
 
 // runProcess opens the anchor at path, writes one record, and returns the result of MayBeRestored.
@@ -33,6 +35,14 @@ func TestStampDetectsARestore(t *testing.T) {
 		"overwritten": func(path string, content []byte) error {
 			time.Sleep(2 * maxStampAge)
 			return os.WriteFile(path, content, 0o600)
+		},
+		"overwritten with its times": func(path string, content []byte) error {
+			original, err := os.Stat(path)
+			if err != nil {
+				return err
+			}
+			time.Sleep(2 * maxStampAge)
+			return errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, original.ModTime()))
 		},
 		"damaged stamp": func(path string, content []byte) error {
 			content[slotSize] ^= 1
@@ -73,5 +83,14 @@ func TestAnchorOfAnOlderReleaseIsTrusted(t *testing.T) {
 	file.WriteRecord(0, Record{1, 2, 3})
 	require.False(t, NewStampedFile(file, 1, false).MayBeRestored())
 	file.Close()
+	require.False(t, runProcess(path, false))
+}
+
+func TestChangeOfPermissionsIsNoRestore(t *testing.T) {
+	knownbug.ExpectFailure(t, "TK1")
+	path := filepath.Join(t.TempDir(), "anchor")
+	runProcess(path, true)
+	time.Sleep(2 * maxStampAge)
+	require.NoError(t, os.Chmod(path, 0o600))
 	require.False(t, runProcess(path, false))
 }
