@@ -26,3 +26,8 @@ of the denial or of the express copy fails two cases each. `TestMergeRestoresACr
 until that site returns or is declared destroyed. If that site has restarted on unproven disks and waits for this merge, it needs `site recover`. That last case is from reading the code, and was not run.
 
 **Limits.** Below cluster version 4 the duplicates remain. A create that may have been acknowledged, as after a reported loss, is still restored beside its repeat.
+
+## HW1: the same cause, found again
+
+A second independent tester of the records, a model, found the case of a held shard on `58715a1`: an intact node that returned during a catch-up duplicated 32 to 64 rows in 3 of 3 rounds.
+With the fix, its script found no duplicate in 6 rounds on `c40f478` and 3 on `0d0580e`.

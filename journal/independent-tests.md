@@ -73,7 +73,7 @@ All seven assume behavior that a fix has changed. Copies with these changes pass
 
 ## From `e7c7479` on
 
-The load average was 50 to 680 for the first three rows, and 10 to 130 for the next four. Their scripts were not kept.
+The load average was 50 to 680 for the first three rows, 10 to 130 for the next four, and up to 880 for the next three. Their scripts were not kept.
 
 | Part, commit | Finds | What held |
 | --- | --- | --- |
@@ -85,14 +85,17 @@ The load average was 50 to 680 for the first three rows, and 10 to 130 for the n
 | Creates and purges, `64c2c3d` | TI1 | Four histories with 64 rounds of faults, about 104,000 keys, 64 bulk sends of 1,500 rows through the CLI and 5,800 purges. |
 | Files and members, `4a32a6e` | TG1, TG2 | Three histories with about 158,000 operations and 79 faults had no loss or false 404. |
 | Go client, CLI and HTTP API, `58715a1` | AV1 to AV6 | Five runs of the Go client with 81 cluster faults, 17,391 connection faults, 368,713 envelopes, 40,814 actions and 29,902 downloads had no violation but AV3. Nor had the CLI in 11 states of fault, 400 lists, 80 exports and 74 forms of CSV files. |
+| Records under faults, against every promise, `58715a1` | HW1 | 44 histories, two of them on `c40f478`, with 1,056,392 operations and 1,315 faults had no loss or wrong answer. They include partitions inside a site, restores and 11 runs with power loss. Nine were flagged for an outdated rule of the checker or for documented behavior. Time limits were not judged. |
+| Recovery and upgrades, `58715a1` | TK1 to TK5 | 44 histories with 602,241 operations and 674 faults, with upgrades from all three releases, and 13 full restores with 14,031 receipts had no other loss. One run had 24 answers of 503 in its audit, probably from overload. |
 
 ## Leads
 
-- A merge does not protect its files from a running cleanup. The replay of a quarantined log takes quadratic time.
+- The replay of a quarantined log takes quadratic time.
 - A restore with 256 shards took 70 s to 3 min. A restart of the witness during a rebuild once needed `site recover`.
 - `SendBulk` does not remember the rows that follow an error of its callback.
 - Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TD4, TF2, TF4, and RT1 with packet loss.
 - A parked purge may keep an old result of its probe. `isDenialDeferred` was not tried with a site that vanishes.
+- Not tried: a merge while both sites are held, merges of one key at both sites at once, and power loss during a change of members. `envelope_missing` may block a resumed `SendBulk` for good.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
