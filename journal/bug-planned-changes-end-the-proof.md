@@ -1,4 +1,4 @@
-# TG1, TG2: planned changes at one site block a decommission at the other
+# TG1, TG2, ER1: planned changes at one site block a decommission at the other
 
 **Found by** an independent tester of files and members, a model. Both were caused by the fix of [TF1](bug-sites-vouch-for-each-other.md), and never released.
 
@@ -24,6 +24,17 @@ Before the fix, TG2 repeated at the first attempt. TG1 repeated in none of ten s
 `TestRestartOfAFormerMemberDoesNotCountAfterTheRenewal` and `TestMemberThatIsJoiningAgainCountsAsChanged`.
 Single runs on processes also passed with four rounds of restarts, with five nodes at site b, with three added nodes, and with two nodes of site b decommissioned together.
 
-**Cost.** `safe-to-stop` asks each node once more, and refuses until the renewal, or for as long as a restarted node checks its packs. The first moves to a new node wait for a renewal too. No format changes.
+**Cost.** `safe-to-stop` asks each node once more, and refuses until the renewal, or for as long as a restarted node checks its packs. The first moves to a new node wait for a renewal too.
 
-**Not covered** (from the code, not reproduced). Nothing makes a removal wait for the renewal after its last move. If two running nodes of one group exit before it, the proof ends, and the operator must confirm.
+## ER1
+
+**Found by** the model that fixed TG1, in a test of that fix. With the same two dead nodes, three nodes were added to site b, and its first three were decommissioned together. The decommission at site a then waited in seven of seven runs.
+
+**Cause.** Only a move with a joining node waited for a renewal. Three quick moves that promoted substitutes replaced every replica with a certificate before a new one had its own.
+From the code, two removed nodes could also exit before the renewal that follows their last move, and count as two changes.
+
+**Fix.** A replica without a certificate delays every announced move of its group. A running node is removed only once each group that has a valid certificate has one from after that node's last move.
+
+**Tests.** The case `replaced_nodes` of the process test, and `TestRemovalOfAFormerMemberWaitsForTheRenewal`.
+
+**Cost.** A move that directly follows another, and the removal of a running node, wait for a renewal. An exhaustive certificate lists its members, in a message that no release sends.

@@ -2,14 +2,14 @@ package blob
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/placement"
 )
 
 // While a write quorum of the peer site is absent, no comparison can replace an exhaustive certificate that has become invalid.
-// So the replicas renew theirs after each change of a token, and planned stops and moves wait for that renewal.
+// So the replicas renew theirs after each change of a token, and planned stops, moves and removals wait for that renewal.
 
 // runRenewals makes no calls, so the peer site cannot delay it. viewRefreshed signals each new view.
 func (c *Coverage) runRenewals(ctx context.Context, viewRefreshed <-chan struct{}) {
@@ -44,17 +44,17 @@ func (c *Coverage) renewExhaustiveCertificates(view *coverageView) (hasWork bool
 	return hasWork
 }
 
-// isRenewalPending reports whether this replica has yet to renew its certificate under the token of a live node that is
-// joining group. After the switch, each such node would count as changed.
+// isRenewalPending reports whether the announced move of group must wait for a renewal on this replica. Without any certificate,
+// successive moves could replace all its holders. Without the token of a live joining node, that would count as changed after the switch.
 func (c *Coverage) isRenewalPending(group ids.FileGroup, state *groupState) bool {
 	s, view := c.service, c.view.Load()
-	if !view.exhaustive.hasGroup(group) || view.tokens[uint32(s.self)] == 0 || !isReplica(state.list, s.self) {
+	if len(state.placement.Next) == 0 || !view.exhaustive.hasGroup(group) || view.tokens[uint32(s.self)] == 0 || !isReplica(state.list, s.self) {
 		return false
 	}
 	certificate, tokens := c.getExhaustiveCertificate(group), c.gate.view.Load().tokens
-	return slices.ContainsFunc(state.placement.Next, func(node ids.NodeID) bool {
+	return certificate == nil || slices.ContainsFunc(state.placement.Next, func(node ids.NodeID) bool {
 		token := tokens[uint32(node)]
-		return isJoining(state.placement, node) && s.isUp(node) && (certificate == nil || token == 0 || certificate.tokens[uint32(node)] != token)
+		return isJoining(state.placement, node) && s.isUp(node) && (token == 0 || certificate.tokens[uint32(node)] != token)
 	})
 }
 
@@ -69,16 +69,42 @@ func (c *Coverage) CountPendingRenewals(ctx context.Context, node ids.NodeID) (g
 	if report := reports[node]; report != nil && report.Token == 0 {
 		return 0 // The stop changes no token.
 	}
+	before := computeCoverage(reports, files)
 	// The token of such a member is unknown, or is about to change.
-	lacksToken := func(member ids.NodeID) bool { return s.isUp(member) && reports[member].GetToken() == 0 }
-	before, remainingReports := computeCoverage(reports, files), maps.Clone(reports)
-	delete(remainingReports, node)
-	after := computeCoverage(remainingReports, files)
+	lacksToken := func(member ids.NodeID) bool { return s.isUp(member) && before.tokens[uint32(member)] == 0 }
+	delete(reports, node)
+	if !slices.ContainsFunc(files.Groups, func(group placement.FileGroup) bool { return isMember(&group, node) }) {
+		excludeCertificatesWithMember(reports, node)
+	}
+	after := computeCoverage(reports, files)
 	for group := range ids.FileGroup(ids.FileGroupCount) {
 		members := files.Groups[group].GetMembers()
-		if slices.Contains(members, node) && (slices.ContainsFunc(members, lacksToken) || before.exhaustive.hasGroup(group) && !after.exhaustive.hasGroup(group)) {
+		if slices.Contains(members, node) && slices.ContainsFunc(members, lacksToken) || before.exhaustive.hasGroup(group) && !after.exhaustive.hasGroup(group) {
 			groupCount++
 		}
 	}
 	return groupCount
+}
+
+// excludeCertificatesWithMember removes the exhaustive certificates from before the last move of node, for which
+// hasLostWriteQuorum counts its stop.
+func excludeCertificatesWithMember(reports map[ids.NodeID]*CoverageReport, node ids.NodeID) {
+	for _, report := range reports {
+		report.ExhaustiveCertificates = slices.DeleteFunc(report.ExhaustiveCertificates, func(certificate *Certificate) bool {
+			return slices.Contains(certificate.Members, uint32(node))
+		})
+	}
+}
+
+// addMembers sets Members in the result of encodeCertificates.
+func (t *certificateTable) addMembers(certificates []*Certificate) {
+	for _, certificate := range certificates {
+		for _, group := range new(decodeGroupSet(certificate.Groups)).listGroups() {
+			for _, member := range t[group].files.Groups[group].GetMembers() {
+				if !slices.Contains(certificate.Members, uint32(member)) {
+					certificate.Members = append(certificate.Members, uint32(member))
+				}
+			}
+		}
+	}
 }

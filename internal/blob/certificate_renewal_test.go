@@ -123,6 +123,25 @@ func TestRestartOfAFormerMemberDoesNotCountAfterTheRenewal(t *testing.T) {
 	c.waitForRenewals(replicas)
 }
 
+func TestRemovalOfAFormerMemberWaitsForTheRenewal(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	nodes := c.siteNodes[ids.SiteB]
+	replicas, formerMember := nodes[:3], nodes[3]
+	c.changeSitePlacement(ids.SiteB, func(_ int, group *placement.FileGroup) { group.Nodes = nodes })
+	stop := c.startComparisons(&testRecords{}, time.Hour)
+	c.waitForRenewals(replicas)
+	c.stopPeerWriteQuorum()
+	stop()
+	c.changeSitePlacement(ids.SiteB, func(_ int, group *placement.FileGroup) { group.Nodes = replicas })
+	coverage := c.nodes[formerMember].Coverage
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, ids.FileGroupCount, coverage.CountPendingRenewals(c.ctx, formerMember))
+	})
+	c.startComparisons(&testRecords{}, time.Hour)
+	c.waitUntil(func(t *assert.CollectT) { require.Zero(t, coverage.CountPendingRenewals(c.ctx, formerMember)) })
+}
+
 func TestMemberThatIsJoiningAgainCountsAsChanged(t *testing.T) {
 	t.Parallel()
 	nodes := []ids.NodeID{1, 2, 3, 4}

@@ -154,7 +154,9 @@ type Certificate struct {
 	// The tokens of the site's nodes from before the comparison.
 	Tokens map[uint32]uint64 `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// A bitmap of the compared groups.
-	Groups        []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	Groups []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	// Only in an exhaustive certificate: the members of those groups when it was issued.
+	Members       []uint32 `protobuf:"varint,3,rep,packed,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *Certificate) GetTokens() map[uint32]uint64 {
 func (x *Certificate) GetGroups() []byte {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Certificate) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -548,10 +557,11 @@ const file_internal_blob_comparison_proto_rawDesc = "" +
 	"\x12needs_absent_nodes\x18\t \x01(\bR\x10needsAbsentNodes\x12U\n" +
 	"\x17exhaustive_certificates\x18\n" +
 	" \x03(\v2\x1c.serafin.blob.v1.CertificateR\x16exhaustiveCertificates\x12#\n" +
-	"\ris_exhaustive\x18\v \x01(\bR\fisExhaustive\"\xa2\x01\n" +
+	"\ris_exhaustive\x18\v \x01(\bR\fisExhaustive\"\xbc\x01\n" +
 	"\vCertificate\x12@\n" +
 	"\x06tokens\x18\x01 \x03(\v2(.serafin.blob.v1.Certificate.TokensEntryR\x06tokens\x12\x16\n" +
-	"\x06groups\x18\x02 \x01(\fR\x06groups\x1a9\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groups\x12\x18\n" +
+	"\amembers\x18\x03 \x03(\rR\amembers\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"i\n" +

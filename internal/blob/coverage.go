@@ -135,6 +135,7 @@ func (c *Coverage) buildReport() *CoverageReport {
 	view, files := c.view.Load(), c.service.options.GetPlacement()
 	report.Certificates = c.certificates.encodeCertificates(view.tokens, files)
 	report.ExhaustiveCertificates = c.exhaustiveCertificates.encodeCertificates(view.tokens, files)
+	c.exhaustiveCertificates.addMembers(report.ExhaustiveCertificates)
 	report.NeedsAbsentNodes = report.NeedsAbsentNodes || c.needsAbsentPeerNodesLocked(view, report.HasStoreLoss)
 	return report
 }

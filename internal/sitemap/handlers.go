@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -143,6 +144,10 @@ func (m *Manager) handleGetReplicaStates(ctx context.Context, request *transport
 		return nil, fmt.Errorf("replicas do not match map version %#x", query.MapVersion)
 	}
 	reply := &ReplicaStates{Groups: map[uint32]*ReplicaState{}, HasUnmergedData: m.options.Recovery.HasUnmergedData()}
+	if !reply.HasUnmergedData && slices.Contains(m.cache.getRecord().listVacatedNodes(), m.self) {
+		// A pending renewal delays the removal of this node in the same way.
+		reply.HasUnmergedData = m.options.CountPendingRenewals(ctx, m.self) > 0
+	}
 	reply.HasShardWaits = query.IncludesShardWaits && len(m.options.Recovery.ListShardWaits(ctx)) > 0
 	for _, id := range query.Groups {
 		group := m.host.GetGroup(multiraft.GroupID(id))

@@ -55,18 +55,18 @@ func TestDeclarationFinishesWithoutOneNodeOfTheSurvivor(t *testing.T) {
 	}
 }
 
-// decommissionConcurrently returns once lostNodes are removed. It confirms no data loss.
-func (f *fixture) decommissionConcurrently(lostNodes ...ids.NodeID) {
+// decommissionConcurrently returns once nodes are removed. It confirms no data loss.
+func (f *fixture) decommissionConcurrently(nodes ...ids.NodeID) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
 	defer cancel()
 	var decommissions errgroup.Group
-	for _, node := range lostNodes {
+	for _, node := range nodes {
 		admin, err := nodeadmin.NewClient(f.File)
 		require.NoError(f.t, err)
 		decommissions.Go(func() error { return admin.DecommissionNode(ctx, node, false, func(nodeadmin.Progress) {}) })
 	}
 	require.NoError(f.t, decommissions.Wait())
-	for _, node := range lostNodes {
+	for _, node := range nodes {
 		require.NoError(f.t, devcluster.RemoveNode(ctx, f.Directory, node))
 	}
 	f.reloadClusterFile()

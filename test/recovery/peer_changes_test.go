@@ -2,12 +2,14 @@ package recovery
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/clusterfile"
 	"serafin.example/store/internal/devcluster"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
@@ -34,20 +36,30 @@ func (f *fixture) restartSiteBInTurn() {
 	f.InjectFaults("heal")
 }
 
-func (f *fixture) addTwoNodesToSiteB() {
-	for range 2 {
+func (f *fixture) addNodesToSiteB(nodeCount int) {
+	for range nodeCount {
 		_, err := devcluster.AddNode(f.t.Context(), f.Directory, "b")
 		require.NoError(f.t, err)
 	}
 	f.reloadClusterFile()
-	f.WaitForStatus("b", "has the added nodes", func(status client.SiteStatus) bool { return status.NodesUp == 5 })
+	f.WaitForStatus("b", "has the added nodes", func(status client.SiteStatus) bool { return status.NodesUp == 3+nodeCount })
+}
+
+func (f *fixture) replaceNodesOfSiteB() {
+	f.addNodesToSiteB(3)
+	// The commands need the addresses of the nodes that remain.
+	cluster, err := clusterfile.Read(filepath.Join(f.Directory, clusterfile.Name))
+	require.NoError(f.t, err)
+	f.File = cluster
+	f.decommissionConcurrently(ids.NewNodeID(ids.SiteB, 1), ids.NewNodeID(ids.SiteB, 2), ids.NewNodeID(ids.SiteB, 3))
 }
 
 func TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite(t *testing.T) {
 	t.Parallel()
 	for name, changeSiteB := range map[string]func(*fixture){
 		"rolling_restart": (*fixture).restartSiteBInTurn,
-		"added_nodes":     (*fixture).addTwoNodesToSiteB,
+		"added_nodes":     func(f *fixture) { f.addNodesToSiteB(2) },
+		"replaced_nodes":  (*fixture).replaceNodesOfSiteB,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, func(options *testcluster.Options) { options.ShardCount, options.ReplaceAfter = 1, 2*time.Second })
