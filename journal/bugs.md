@@ -19,7 +19,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bug-uncommitted-tail-is-merged.md) |
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bug-owed-file-counts-twice.md) |
 | TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [move-drops-tombstones](bug-move-drops-tombstones.md), [missed-delete](bug-missed-delete.md) |
-| EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker` | [store-loss-without-a-sign](bug-store-loss-without-a-sign.md) |
+| EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker`, `TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes`, `TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss` | [store-loss-without-a-sign](bug-store-loss-without-a-sign.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bug-refuting-voter-is-not-counted.md) |
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bug-kept-create-behind-backlog.md) |
 | EE7 | open | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced` | [retired-key-returns](bug-retired-key-returns.md) |
@@ -27,6 +27,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bug-merge-sends-whole-chain.md) |
 | OU3 | open | `TestDiskWithoutHistoryIsBehindUnlessItsSiteMapIsNewer`, `TestSuccessorDiskIsNotBehindAnAnchorOfAnEarlierRelease` | [upgrade-after-going-back](bug-upgrade-after-going-back.md) |
 | AV3 | open | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` | [paused-site-keeps-create](bug-paused-site-keeps-create.md) |
+| TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bug-chmod-looks-like-restore.md) |
 | U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md), [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
@@ -351,3 +352,9 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TG2 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestMoveToTwoNewNodesWaitsForTheRenewal`, `TestMemberThatIsJoiningAgainCountsAsChanged` | [planned-changes-end-the-proof](bug-planned-changes-end-the-proof.md) |
 | EA2 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` | [removal-under-overload](bug-removal-under-overload.md) |
 | HW1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog` | [merge-ignores-repeat-behind-backlog](bug-merge-ignores-repeat-behind-backlog.md) |
+| ER1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestRemovalOfAFormerMemberWaitsForTheRenewal` | [planned-changes-end-the-proof](bug-planned-changes-end-the-proof.md) |
+| TK2 | fixed | `TestRecoveryAtTheInitialVersionKeepsTheOnlyCurrentReplica`, `TestQuarantinedReplicaKeepsAGroupEmptyAtTheInitialVersion`, `TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfTheyCanBeMerged` | [recover-replaces-replica-at-version-1](bug-recover-replaces-replica-at-version-1.md) |
+| TK3 | fixed | `TestDeclarationAtTheInitialVersionNamesTheUpgrade`, `TestRecoveryAtTheInitialVersionKeepsTheOnlyCurrentReplica` | [restore-starts-empty-at-version-1](bug-restore-starts-empty-at-version-1.md) |
+| ET1 | fixed | `TestEmptyDiskIsNotRestartedAsBehindDuringUpgrade` | [empty-disk-restarts-at-version-1](bug-empty-disk-restarts-at-version-1.md) |
+| TK4 | fixed | `TestPartyWithoutCountersDoesNotReplaceASilentOne` | [old-peer-marks-disk-checked](bug-old-peer-marks-disk-checked.md) |
+| TK5 | fixed | `TestVerdictAfterARestartLoop` | [failed-starts-mark-disk-behind](bug-failed-starts-mark-disk-behind.md) |

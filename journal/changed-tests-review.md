@@ -131,3 +131,4 @@ A model that wrote none of these changes read them, and ran the mutations named 
 | 1b6f616 | `TestNodeThatReachesAMinorityDoesNotFenceItsSite` | No. The function has a new parameter. | Yes. The five results are unchanged, and the other value has its own test. |
 | 9579999 | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | No | Stricter by one assertion |
 | 79ebcfa | `TestDamagedReplicasAreKeptWhileLossIsUnacknowledged` | Yes. It expected `single_site` steps that only the two wiped disks may have had. | Yes. The assertions are the same, and a1 now has every step. |
+| 494c457 | Seven tests of lost copies, which now use `SelectStoredFiles` | Yes. They took the bytes of a deleted copy for a copy. | Yes. They expect every file that the node stores, and two now fail if it stores none. Read only. |

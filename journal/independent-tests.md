@@ -87,6 +87,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Go client, CLI and HTTP API, `58715a1` | AV1 to AV6 | Five runs of the Go client with 81 cluster faults, 17,391 connection faults, 368,713 envelopes, 40,814 actions and 29,902 downloads had no violation but AV3. Nor had the CLI in 11 states of fault, 400 lists, 80 exports and 74 forms of CSV files. |
 | Records under faults, against every promise, `58715a1` | HW1 | 44 histories, two of them on `c40f478`, with 1,056,392 operations and 1,315 faults had no loss or wrong answer. They include partitions inside a site, restores and 11 runs with power loss. Nine were flagged for an outdated rule of the checker or for documented behavior. Time limits were not judged. |
 | Recovery and upgrades, `58715a1` | TK1 to TK5 | 44 histories with 602,241 operations and 674 faults, with upgrades from all three releases, and 13 full restores with 14,031 receipts had no other loss. One run had 24 answers of 503 in its audit, probably from overload. |
+| Fixes to the automatic fence and to rebuilds, `931f45f` | TL1, TL2 | 46 cluster runs with over 107,000 operations had no lost or wrong step. They had no link cut or pause. |
 
 ## Leads
 
@@ -96,6 +97,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 - Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TD4, TF2, TF4, and RT1 with packet loss.
 - A parked purge may keep an old result of its probe. `isDenialDeferred` was not tried with a site that vanishes.
 - Not tried: a merge while both sites are held, merges of one key at both sites at once, and power loss during a change of members. `envelope_missing` may block a resumed `SendBulk` for good.
+- Seen once each: with a dead node and a replaced disk, `node decommission` waited until `site recover`; and `site recover` during a declared rebuild reported `steps_lost` without a loss.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
