@@ -358,3 +358,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | ET1 | fixed | `TestEmptyDiskIsNotRestartedAsBehindDuringUpgrade` | [empty-disk-restarts-at-version-1](bug-empty-disk-restarts-at-version-1.md) |
 | TK4 | fixed | `TestPartyWithoutCountersDoesNotReplaceASilentOne` | [old-peer-marks-disk-checked](bug-old-peer-marks-disk-checked.md) |
 | TK5 | fixed | `TestVerdictAfterARestartLoop` | [failed-starts-mark-disk-behind](bug-failed-starts-mark-disk-behind.md) |
+| TM1 | fixed | `TestLongCreateOfADisconnectedClientIsNotAppliedAtAnyAge` | [large-create-hides-its-age](bug-large-create-hides-its-age.md) |

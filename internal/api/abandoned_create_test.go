@@ -3,9 +3,11 @@ package api
 import (
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/httpserver"
@@ -38,4 +40,20 @@ func TestCreateWhoseClientLeftDuringAPauseIsNotApplied(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLongCreateOfADisconnectedClientIsNotAppliedAtAnyAge(t *testing.T) {
+	f, released := newFixture(t), make(chan struct{})
+	finished := f.startGatedServer(func(exchange httpserver.Exchange) {
+		<-released
+		assert.Eventually(t, exchange.GetClientState().HasDisconnected, testDeadline, time.Millisecond)
+	})
+	connection, body := f.openConnection(), createJSON+strings.Repeat(" ", maxQueuedBodyLength)
+	connection.sendHeader(http.MethodPost, "/v1/envelopes", len(body), "Idempotency-Key: key")
+	connection.sendText(body)
+	require.NoError(t, connection.Conn.(*net.TCPConn).CloseWrite())
+	close(released)
+	connection.receiveResponse().requireProblem(http.StatusServiceUnavailable, problem.Unavailable)
+	<-finished
+	require.Empty(t, f.store.envelopes)
 }
