@@ -101,6 +101,7 @@ func (c *call) getStallLimits(isRepeatable bool) (minStall, idleTimeout time.Dur
 }
 
 func (c *Client) runAttempt(parent context.Context, target *node, call *call) (err error) {
+	call.uploadDuration = 0
 	if call.prepareAttempt != nil {
 		if err := call.prepareAttempt(parent, target); err != nil {
 			return err
