@@ -132,3 +132,5 @@ A model that wrote none of these changes read them, and ran the mutations named 
 | 9579999 | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | No | Stricter by one assertion |
 | 79ebcfa | `TestDamagedReplicasAreKeptWhileLossIsUnacknowledged` | Yes. It expected `single_site` steps that only the two wiped disks may have had. | Yes. The assertions are the same, and a1 now has every step. |
 | 494c457 | Seven tests of lost copies, which now use `SelectStoredFiles` | Yes. They took the bytes of a deleted copy for a copy. | Yes. They expect every file that the node stores, and two now fail if it stores none. Read only. |
+| ccd7f74 | `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut` | No. It was an expected failure. | Stricter. It is enforced, with the same pause and assertions. |
+| f78d4ab, b5c237b | `TestStopIsSafeOnlyWithTwoOtherCurrentCopies`, `TestTwoLostMachinesOfOneShardAreDecommissioned`, `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` | No | Yes. The first has one more assertion. The code of the others moved into helpers with the same faults and assertions. |
