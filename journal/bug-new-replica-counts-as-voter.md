@@ -11,7 +11,7 @@ In both cases shards lacked a write quorum, and their writes failed at both site
 That fence still needs over a tenth of the shards without a leader for 30 s. A site that is fenced for space does not resume in that state either, since a full node that stops no longer reports its disk.
 
 **Tests.** On processes `TestSiteWithAnExhaustedNodeAndAReplacedDiskFencesItselfUntilThereIsSpace` and `TestSiteWithADeadNodeAndAReplacedDiskFencesItself`.
-`TestNonvotingReplicaDoesNotCountTowardsTheQuorumOfItsShard` and `TestOneDeadNodeCanBreakTheQuorumOfAnUnstableShard` also cover the cases that must not fence. No test stops the full node of a fenced site.
+`TestNonvotingReplicaDoesNotCountTowardsTheQuorumOfItsShard` and `TestOneDeadNodeCanBreakTheQuorumOfAnUnstableShard` also cover the cases that must not fence. `TestSiteResumesOnlyWithSpaceAndLeaders` covers the rule for resuming.
 A first form of the first test passed without the fix, so it now resumes the site once the new disk is admitted.
 
 **Cost.** After a dead node and a replaced disk, the site needs `site resume`, as after two dead nodes. Nodes of earlier releases report no replicas, and count as before.

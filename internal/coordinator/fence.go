@@ -53,7 +53,7 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
 	if siteMap.GetSiteMode() == service.ModeFenced {
-		if isFirstLiveNode && siteMap.IsFencedForSpace() && c.canResume(siteMap) {
+		if isFirstLiveNode && siteMap.IsFencedForSpace() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.collectSiteSummary(false), c.options.ShardCount) {
 			return actionResume
 		}
 		return actionNone
@@ -68,23 +68,13 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	switch {
 	case mayLackQuorums && lacksLeaders(local, c.options.ShardCount) && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
-	case (isFirstFullNode || hasBecomeFull) && c.lacksSpace(siteMap, local):
+	case (isFirstFullNode || hasBecomeFull) && lacksSpace(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, local, c.options.ShardCount):
 		// Without a delay, the heartbeats may not have noticed yet that the witness has failed.
 		peer := c.requestPeerSummary(&SummaryRequest{ProbesWitness: true})
 		return chooseSpaceAction(local, peer, c.options.ShardCount, len(siteMap.GetNodes()), peerMemberCount)
 	default:
 		return actionNone
 	}
-}
-
-// canResume needs leaders too, because a full node that has stopped no longer reports its disk.
-func (c *Coordinator) canResume(siteMap *sitemap.Map) bool {
-	local := c.collectSiteSummary(false)
-	return !c.lacksSpace(siteMap, local) && !lacksLeaders(local, c.options.ShardCount)
-}
-
-func (c *Coordinator) lacksSpace(siteMap *sitemap.Map, local *Summary) bool {
-	return isOutOfSpace(siteMap.GetFilePlacement(), local) || hasExhaustedShards(siteMap.GetShardNodesBeforeMove, local, c.options.ShardCount)
 }
 
 func (c *Coordinator) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {

@@ -97,6 +97,15 @@ func hasPeerCaughtUp(local, peer *Summary) bool {
 	return peer.UncoveredFileGroups == 0
 }
 
+// canResume needs leaders too, because a full node that has stopped no longer reports its disk.
+func canResume(files *placement.Files, getVoters func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
+	return !lacksSpace(files, getVoters, site, shardCount) && !lacksLeaders(site, shardCount)
+}
+
+func lacksSpace(files *placement.Files, getVoters func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
+	return isOutOfSpace(files, site) || hasExhaustedShards(getVoters, site, shardCount)
+}
+
 // isOutOfSpace reports whether full disks leave a file group without a write quorum. One such group
 // suffices: the first of its files that the peer ships blocks that shard's log at the gate.
 func isOutOfSpace(files *placement.Files, site *Summary) bool {

@@ -151,3 +151,21 @@ func TestOneDeadNodeCanBreakTheQuorumOfAnUnstableShard(t *testing.T) {
 	require.False(t, canJudgeQuorums(5, 5, true))
 	require.False(t, canJudgeQuorums(2, 5, true))
 }
+
+func TestSiteResumesOnlyWithSpaceAndLeaders(t *testing.T) {
+	const shardCount = 20
+	nodes := []ids.NodeID{1, 2, 3}
+	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: nodes}}}
+	getVoters := func(ids.Shard) []ids.NodeID { return nodes }
+	// Node 3 has stopped, so it does not report its full disk.
+	newSummary := func(leaderCount uint32, fullNodes ...uint32) *Summary {
+		summary := &Summary{LiveNodes: []uint32{1, 2}, FullNodes: fullNodes}
+		for index := range leaderCount {
+			summary.Shards = append(summary.Shards, &shard.Summary{Shard: index, Header: &shard.Header{Protocol: &crosssite.State{}}})
+		}
+		return summary
+	}
+	require.True(t, canResume(files, getVoters, newSummary(18), shardCount), "exactly a tenth of the shards have no leader")
+	require.False(t, canResume(files, getVoters, newSummary(17), shardCount), "over a tenth of the shards have no leader")
+	require.False(t, canResume(files, getVoters, newSummary(shardCount, 2), shardCount), "node 2 is full")
+}
