@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/coverage"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -37,24 +38,25 @@ func (m *Manager) isBallotRequired(ctx context.Context, newest *MapRecord, repli
 }
 
 // checkDisksAreDispensable fails unless a ballot may give up the former disks of the empty nodes.
-func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) error {
+// isDeclared means that it asked the peer site, which has recorded for every shard that this site is destroyed.
+func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) (isDeclared bool, err error) {
 	nodes, replacedNodes := replies.listUnexplainedDisks(), replies.listNodesWithUnknownPast()
 	if len(nodes) == 0 || m.IsRecoveryRequested() {
-		return nil
+		return false, nil
 	}
 	shards := m.listShards()
 	levels := m.options.Recovery.FindRebuildCoverage(ctx, slices.Collect(maps.Keys(replies.states)), shards)
 	for _, shard := range shards {
 		switch level := levels[shard]; {
 		case level < coverage.LevelPresumed:
-			return fmt.Errorf("nodes %v have no usable disk, and for shard %d %s; put their disks back, or run `serafin site recover %s` if those are lost",
+			return false, fmt.Errorf("nodes %v have no usable disk, and for shard %d %s; put their disks back, or run `serafin site recover %s` if those are lost",
 				nodes, shard, level, m.self.GetSite())
 		case level < coverage.LevelDeclared && len(replacedNodes) > 0:
-			return fmt.Errorf("nodes %v have no usable disk and no anchor file, so %s; put their disks back, or run `serafin site recover %s` if those are lost",
+			return false, fmt.Errorf("nodes %v have no usable disk and no anchor file, so %s; put their disks back, or run `serafin site recover %s` if those are lost",
 				replacedNodes, coverage.LevelDetached, m.self.GetSite())
 		}
 	}
-	return nil
+	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < coverage.LevelDeclared }), nil
 }
 
 // startBallot runs a ballot above all those in replies, unless it could not complete or would give up a disk.
@@ -63,7 +65,7 @@ func (m *Manager) startBallot(ctx context.Context, replies survey) error {
 		return fmt.Errorf("a new site map requires all %d nodes, or most of them and `serafin site recover %s`, and %d replied",
 			replies.nodeCount, m.self.GetSite(), len(replies.states))
 	}
-	if err := m.checkDisksAreDispensable(ctx, replies); err != nil {
+	if _, err := m.checkDisksAreDispensable(ctx, replies); err != nil {
 		return err
 	}
 	return m.runBallot(ctx, replies.chooseBallot(rand.Uint32()))
@@ -90,12 +92,13 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 			return fmt.Errorf("ballot %d: a node has a newer roster than the one that was surveyed", ballot)
 		}
 		// The roster may have grown since the survey.
-		if err := m.checkDisksAreDispensable(ctx, promises); err != nil {
+		isDeclared, err := m.checkDisksAreDispensable(ctx, promises)
+		if err != nil {
 			return err
 		}
 		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
 		for _, group := range record.Shards {
-			group.FollowsDeclaration = m.isDeclaredDestroyed.Load() && m.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules)
+			group.FollowsDeclaration = (isDeclared || m.isDeclaredDestroyed.Load()) && m.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules)
 		}
 		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(roster.Nodes))
 	} else {

@@ -100,10 +100,13 @@ func (r *fakeRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason st
 
 func (r *fakeRecovery) FindCoverage(_ context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level {
 	level, levels := coverage.LevelProven, map[ids.Shard]coverage.Level{}
-	if r.site.isPeerSiteLost.Load() {
+	switch {
+	case r.site.isPeerSiteLost.Load():
 		level = coverage.LevelNone
-	} else if r.site.hasOpenGrant.Load() {
+	case r.site.hasOpenGrant.Load():
 		level = coverage.LevelPartial
+	case r.site.isDeclaredDestroyed.Load():
+		level = coverage.LevelDeclared
 	}
 	for _, shard := range shards {
 		levels[shard] = level

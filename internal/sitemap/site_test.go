@@ -34,6 +34,8 @@ type testSite struct {
 	isPeerSiteLost, hasOpenGrant, isVerificationInactive atomic.Bool
 	recoveries                                           map[ids.NodeID]*fakeRecovery
 
+	isDeclaredDestroyed atomic.Bool
+
 	t            *testing.T
 	network      *transporttest.Network
 	racks        map[ids.NodeID]string
