@@ -244,18 +244,19 @@ func (p *pass) compareTasks(ctx context.Context, tasks []task) (changes []*shard
 
 // planChain verifies only a chain that is needed. An equal hash in the live shard vouches for the others.
 func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.SourceChain, live *shard.Comparison) (*shard.Operation, error) {
-	stepCount, _ := DecideChain(chain, live, p.changes)
+	changes := p.changes.RestrictToChain(chain, live)
+	stepCount, _ := DecideChain(chain, live, changes)
 	validCount, damage := envelope.VerifyChain(key.GetID(), chain.Branch[:stepCount].GetSteps(), p.sealKeys.GetSealKeys())
 	p.source.RecordDamage(damage)
 	for index := int(live.StoredVersion); index < validCount; index++ {
-		if isAbsent, err := p.live.isAnyFileAbsent(ctx, p.listRequiredFiles(key, chain, index)); err != nil {
+		if isAbsent, err := p.live.isAnyFileAbsent(ctx, listRequiredFiles(key, chain, index, changes)); err != nil {
 			return nil, err
 		} else if isAbsent {
 			validCount = index
 		}
 	}
 	chain.Branch = chain.Branch[:validCount]
-	stepCount, isFork := DecideChain(chain, live, p.changes)
+	stepCount, isFork := DecideChain(chain, live, changes)
 	var change *shard.Operation
 	switch {
 	case stepCount == 0:
@@ -263,11 +264,11 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 	case isFork:
 		change = newOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_FORK, Steps: chain.Branch[:stepCount].EncodeSteps()})
 	default:
-		change = newOperation(key, newExtension(chain, stepCount, p.changes))
+		change = newOperation(key, newExtension(chain, stepCount, changes))
 	}
 	// The home pins these files, and fails the operation if cleanup has deleted one meanwhile.
 	for index := int(live.StoredVersion); index < stepCount; index++ {
-		for _, file := range p.listRequiredFiles(key, chain, index) {
+		for _, file := range listRequiredFiles(key, chain, index, changes) {
 			change.StagedFiles = append(change.StagedFiles, shard.NewFileReference(file, false))
 		}
 	}
@@ -275,8 +276,8 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 }
 
 // listRequiredFiles returns the files without which the chain's step at index is not restored.
-func (p *pass) listRequiredFiles(key ids.EnvelopeKey, chain shard.SourceChain, index int) []ids.FileInfo {
-	if finality := chain.Finalities[index]; p.changes.mayBeAcknowledged(finality) || finality == shard.FinalityUnlessVoided {
+func listRequiredFiles(key ids.EnvelopeKey, chain shard.SourceChain, index int, changes ShardChanges) []ids.FileInfo {
+	if finality := chain.Finalities[index]; changes.mayBeAcknowledged(finality) || finality == shard.FinalityUnlessVoided {
 		return nil // Its files may be on a disk that has not returned yet.
 	}
 	// Cleanup may have deleted the files of a step that never took effect.

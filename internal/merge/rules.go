@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/envelope"
+	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/shard"
 )
 
@@ -18,6 +19,9 @@ type ShardChanges struct {
 	HasNewLoss bool
 	// IsReplaced means that the source's Raft group is gone or has resumed on unproven disks, so it has not decided on the source's last entries.
 	IsReplaced bool
+	// IsLossLimitedToPeer is the result of shard.LossReport.IsLimitedToDeclaredPeer for a source of SourceSite.
+	IsLossLimitedToPeer bool
+	SourceSite          ids.Site
 }
 
 func findShardChanges(source *shard.Header, live *shard.Description) ShardChanges {
@@ -25,7 +29,21 @@ func findShardChanges(source *shard.Header, live *shard.Description) ShardChange
 		HasNewLoss: live.Loss.ConcernsSource(source),
 		IsReplaced: source.Protocol == nil || !crosssite.AreOfSameGroup(source.Protocol.LogPosition, live.LogPosition) ||
 			live.UnprovenRunId != source.Protocol.Recovery.GetUnprovenRunId(),
+		IsLossLimitedToPeer: live.Loss.IsLimitedToDeclaredPeer(source), SourceSite: ids.Site(source.Protocol.GetSite()),
 	}
+}
+
+// RestrictToChain clears HasNewLoss if only the peer has lost steps, the source's group is intact, and that group
+// ordered every step of chain that live lacks. The peer receives such a step only after its commit, so it held no last copy.
+func (c ShardChanges) RestrictToChain(chain shard.SourceChain, live *shard.Comparison) ShardChanges {
+	isFromOtherGroup := func(stored *shard.StoredStep) bool {
+		return ids.Site(stored.Step.Site) != c.SourceSite || stored.Restoration != nil
+	}
+	missingSteps := chain.Branch[min(int(live.CommonVersion), len(chain.Branch)):]
+	if c.IsLossLimitedToPeer && !c.IsReplaced && !slices.ContainsFunc(missingSteps, isFromOtherGroup) {
+		c.HasNewLoss = false
+	}
+	return c
 }
 
 // mayBeAcknowledged takes the finality of a step that the live shard lacks. Without loss, the shard has every

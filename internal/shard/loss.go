@@ -25,7 +25,7 @@ func (h *Header) renewLossReport(cause string) *LossReport {
 		h.Loss = &LossReport{}
 	}
 	h.Loss.Id = xxh3.HashStringSeed(cause, h.Loss.Id^h.LogHash^h.MirrorHash^h.IdEpoch) | 1
-	h.Loss.Scope = nil
+	h.Loss.Scope, h.Loss.DeclarationScope = nil, nil
 	return h.Loss
 }
 
@@ -72,6 +72,20 @@ func (h *Header) addPeerGroupLoss(cause string, peerSources *crosssite.Sources) 
 	if peerSources.GetHasDefect() {
 		h.Loss.Scope = scope
 	}
+}
+
+// addDeclaredPeerLoss is addPeerGroupLoss for a peer that is declared destroyed. It needs clusterversion.FinalRules.
+func (h *Header) addDeclaredPeerLoss(cause string) {
+	scope := cmp.Or(h.Loss.GetDeclarationScope(), &LossScope{PreviousId: h.Loss.GetId(), Site: uint32(ids.Site(h.Protocol.Site).GetPeer())})
+	h.addPeerGroupLoss(cause, nil)
+	h.Loss.DeclarationScope = scope
+}
+
+// IsLimitedToDeclaredPeer reports whether each loss since the state of source is that of a group of source's peer site,
+// which was declared destroyed. r may be nil.
+func (r *LossReport) IsLimitedToDeclaredPeer(source *Header) bool {
+	scope := r.GetDeclarationScope()
+	return scope != nil && source.Protocol != nil && source.Protocol.Site != scope.Site && source.Loss.GetId() == scope.PreviousId
 }
 
 // ConcernsSource reports whether the shard may have lost an acknowledged step that source holds. r may be nil.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/crosssite"
 	"serafin.example/store/internal/ids"
 )
@@ -43,5 +44,43 @@ func TestLossConcernsOnlySourcesThatMayHoldLostSteps(t *testing.T) {
 			applyEvent(source, survivor)
 		}
 		require.Equal(t, test.expected, survivor.Loss.ConcernsSource(source), name)
+	}
+}
+
+func TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss(t *testing.T) {
+	declaration, seedRequest := &Command{Reseed: &Reseed{LossCause: "grant"}}, &Command{Reseed: &Reseed{LossCause: "grant", PeerSources: &crosssite.Sources{}}}
+	ownLoss := &Command{Recover: &Recover{Change: &crosssite.RecoveryChange{}, LossCause: "old disks"}}
+	defect := &Command{Recover: &Recover{Change: &crosssite.RecoveryChange{Defect: crosssite.Defect_DEFECT_OUTDATED}}}
+	acknowledgement := &Command{Merge: &Merge{Request: &MergeRequest{Action: MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS}}}
+	for name, test := range map[string]struct {
+		commands []*Command
+		expected bool
+	}{
+		"declaration":           {[]*Command{declaration}, true},
+		"repeated declaration":  {[]*Command{declaration, declaration}, true},
+		"acknowledged report":   {[]*Command{declaration, acknowledgement}, true},
+		"earlier own loss":      {[]*Command{ownLoss, declaration}, false},
+		"acknowledged own loss": {[]*Command{ownLoss, acknowledgement, declaration}, false},
+		"later own loss":        {[]*Command{declaration, ownLoss}, false},
+		"own loss in between":   {[]*Command{declaration, ownLoss, declaration}, false},
+		"survivor has a defect": {[]*Command{defect, declaration}, false},
+		"no declaration":        {[]*Command{seedRequest}, false},
+	} {
+		for _, version := range []clusterversion.Version{clusterversion.RevisedRules, clusterversion.FinalRules} {
+			peer, survivor := newMemoryPair()
+			survivor.header.ClusterVersion = uint32(version)
+			source := cloneMessage(survivor.header)
+			for _, command := range test.commands {
+				if command.Reseed != nil {
+					command.Reseed.ExpectedClosed = survivor.header.Protocol.Closed
+				}
+				survivor.commitCommand(command)
+			}
+			report := survivor.describeShard(nil).Loss
+			require.True(t, report.ConcernsSource(source), name)
+			require.Equal(t, test.expected && version == clusterversion.FinalRules, report.IsLimitedToDeclaredPeer(source), "%s at version %d", name, version)
+			require.False(t, report.IsLimitedToDeclaredPeer(peer.header), "%s: source of the destroyed site", name)
+			require.False(t, report.IsLimitedToDeclaredPeer(&Header{}), "%s: source with an unreadable header", name)
+		}
 	}
 }

@@ -45,7 +45,9 @@ func (m *machine) replacePeer(reseed *Reseed) *crosssite.State {
 	if !m.isVersionActive(clusterversion.Recovery) {
 		return m.header.Protocol.Reseed()
 	}
-	if reseed.LossCause != "" {
+	if reseed.LossCause != "" && reseed.PeerSources == nil && m.isVersionActive(clusterversion.FinalRules) {
+		m.header.addDeclaredPeerLoss(reseed.LossCause)
+	} else if reseed.LossCause != "" {
 		m.header.addPeerGroupLoss(reseed.LossCause, reseed.PeerSources)
 	}
 	if m.header.Protocol.HasDefect() && !reseed.PeerSources.GetIsPending() {

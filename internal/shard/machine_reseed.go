@@ -40,6 +40,9 @@ func (m *machine) applyReseed(reseed *Reseed) {
 		LogTotals: m.header.MirrorTotals, MirrorTotals: m.header.LogTotals, LogicalTime: m.header.LogicalTime,
 		Forks: m.header.Forks, Loss: m.header.Loss, IdGeneration: m.header.PeerIdGeneration, PeerIdGeneration: m.header.IdGeneration,
 	})
+	if loss := m.outcome.seedHeader.Loss; loss != nil {
+		loss.DeclarationScope = nil // It applies only to the surviving group.
+	}
 }
 
 func (m *machine) adoptExpressCopies() (err error) {

@@ -184,9 +184,12 @@ type LossReport struct {
 	LostStepCount      int64    `protobuf:"varint,2,opt,name=lost_step_count,json=lostStepCount,proto3" json:"lost_step_count,omitempty"`
 	PossibleLossCauses []string `protobuf:"bytes,3,rep,name=possible_loss_causes,json=possibleLossCauses,proto3" json:"possible_loss_causes,omitempty"`
 	// Absent unless the latest loss is that of a replaced group.
-	Scope         *LossScope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scope *LossScope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Since cluster version 4: absent unless the latest loss is that of a peer that was declared destroyed. It has no
+	// log_position, and outlives the operator's acknowledgement.
+	DeclarationScope *LossScope `protobuf:"bytes,21,opt,name=declaration_scope,json=declarationScope,proto3" json:"declaration_scope,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LossReport) Reset() {
@@ -243,6 +246,13 @@ func (x *LossReport) GetPossibleLossCauses() []string {
 func (x *LossReport) GetScope() *LossScope {
 	if x != nil {
 		return x.Scope
+	}
+	return nil
+}
+
+func (x *LossReport) GetDeclarationScope() *LossScope {
+	if x != nil {
+		return x.DeclarationScope
 	}
 	return nil
 }
@@ -1061,13 +1071,14 @@ var File_internal_shard_merge_proto protoreflect.FileDescriptor
 
 const file_internal_shard_merge_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/merge.proto\x12\x10serafin.shard.v1\"\xa9\x01\n" +
+	"\x1ainternal/shard/merge.proto\x12\x10serafin.shard.v1\"\xf3\x01\n" +
 	"\n" +
 	"LossReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0flost_step_count\x18\x02 \x01(\x03R\rlostStepCount\x120\n" +
 	"\x14possible_loss_causes\x18\x03 \x03(\tR\x12possibleLossCauses\x121\n" +
-	"\x05scope\x18\x14 \x01(\v2\x1b.serafin.shard.v1.LossScopeR\x05scope\"c\n" +
+	"\x05scope\x18\x14 \x01(\v2\x1b.serafin.shard.v1.LossScopeR\x05scope\x12H\n" +
+	"\x11declaration_scope\x18\x15 \x01(\v2\x1b.serafin.shard.v1.LossScopeR\x10declarationScope\"c\n" +
 	"\tLossScope\x12\x1f\n" +
 	"\vprevious_id\x18\x01 \x01(\x06R\n" +
 	"previousId\x12\x12\n" +
@@ -1198,20 +1209,21 @@ var file_internal_shard_merge_proto_goTypes = []any{
 }
 var file_internal_shard_merge_proto_depIdxs = []int32{
 	3,  // 0: serafin.shard.v1.LossReport.scope:type_name -> serafin.shard.v1.LossScope
-	0,  // 1: serafin.shard.v1.Amendment.kind:type_name -> serafin.shard.v1.AmendmentKind
-	1,  // 2: serafin.shard.v1.MergeRequest.action:type_name -> serafin.shard.v1.MergeAction
-	7,  // 3: serafin.shard.v1.MergeRequest.checkpoints:type_name -> serafin.shard.v1.LogPoint
-	11, // 4: serafin.shard.v1.MergeResult.comparison:type_name -> serafin.shard.v1.Comparison
-	10, // 5: serafin.shard.v1.MergeResult.description:type_name -> serafin.shard.v1.Description
-	2,  // 6: serafin.shard.v1.MergeResult.loss:type_name -> serafin.shard.v1.LossReport
-	2,  // 7: serafin.shard.v1.Description.loss:type_name -> serafin.shard.v1.LossReport
-	7,  // 8: serafin.shard.v1.Description.shared_checkpoints:type_name -> serafin.shard.v1.LogPoint
-	7,  // 9: serafin.shard.v1.Description.takeovers:type_name -> serafin.shard.v1.LogPoint
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 1: serafin.shard.v1.LossReport.declaration_scope:type_name -> serafin.shard.v1.LossScope
+	0,  // 2: serafin.shard.v1.Amendment.kind:type_name -> serafin.shard.v1.AmendmentKind
+	1,  // 3: serafin.shard.v1.MergeRequest.action:type_name -> serafin.shard.v1.MergeAction
+	7,  // 4: serafin.shard.v1.MergeRequest.checkpoints:type_name -> serafin.shard.v1.LogPoint
+	11, // 5: serafin.shard.v1.MergeResult.comparison:type_name -> serafin.shard.v1.Comparison
+	10, // 6: serafin.shard.v1.MergeResult.description:type_name -> serafin.shard.v1.Description
+	2,  // 7: serafin.shard.v1.MergeResult.loss:type_name -> serafin.shard.v1.LossReport
+	2,  // 8: serafin.shard.v1.Description.loss:type_name -> serafin.shard.v1.LossReport
+	7,  // 9: serafin.shard.v1.Description.shared_checkpoints:type_name -> serafin.shard.v1.LogPoint
+	7,  // 10: serafin.shard.v1.Description.takeovers:type_name -> serafin.shard.v1.LogPoint
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_merge_proto_init() }

@@ -12,8 +12,14 @@ import (
 	"serafin.example/store/internal/shard"
 )
 
-// unrepeatedStep stands for every step of a source, since the model repeats no request.
-var unrepeatedStep = &shard.StoredStep{Step: &envelopepb.Step{Request: &envelopepb.Request{}}}
+// newUnrepeatedStep returns a step of a source. It has no request id, since the model repeats no request.
+func newUnrepeatedStep(location crosssite.StepLocation) *shard.StoredStep {
+	stored := &shard.StoredStep{Step: &envelopepb.Step{Site: uint32(location.Site), Request: &envelopepb.Request{}}}
+	if location.IsRestored {
+		stored.Restoration = &shard.Restoration{LogSite: uint32(location.Site)}
+	}
+	return stored
+}
 
 // addSource keeps the newest intact source first. A new source has a node of its own.
 func (w *world) addSource(s *site, added source) {
@@ -104,23 +110,24 @@ func (w *world) findMissingSteps(owner *site, index int) (extension []storedStep
 	merged, live := owner.sources[0], &owner.envelopes[index]
 	kept, stored := &merged.envelopes[index], live.getAncestry()|live.branchSteps
 	if branchSteps = kept.branchSteps; !stored.hasAll(kept.getAncestry()) {
-		chain := shard.SourceChain{Branch: slices.Repeat(shard.Branch{unrepeatedStep}, len(kept.chain)), Finalities: make([]shard.Finality, len(kept.chain))}
+		chain := shard.SourceChain{Branch: make(shard.Branch, len(kept.chain)), Finalities: make([]shard.Finality, len(kept.chain))}
 		chain.IsCreateUnserved = merged.protocol.IsKeptByUnservedDetach(kept.chain[0].location) && w.mutation != unservedDetachKeepsCreate
 		finality := shard.FinalityVoided
 		for stepIndex := range slices.Backward(kept.chain) {
 			finality = max(finality, w.mutation.weakenFinality(w.getFinality(owner, index, stepIndex)))
-			chain.Finalities[stepIndex] = finality
+			chain.Branch[stepIndex], chain.Finalities[stepIndex] = newUnrepeatedStep(kept.chain[stepIndex].location), finality
 		}
 		if w.planPass(owner).IsFinalOnly {
 			chain = merge.SelectFinalSteps(chain)
 		}
+		header := &shard.Header{Protocol: merged.protocol, Loss: merged.loss}
 		comparison, changes := w.compareEnvelope(owner, index, kept.chain), merge.ShardChanges{
-			HasNewLoss: owner.loss.ConcernsSource(&shard.Header{Protocol: merged.protocol, Loss: merged.loss}),
+			HasNewLoss: owner.loss.ConcernsSource(header), IsLossLimitedToPeer: owner.loss.IsLimitedToDeclaredPeer(header), SourceSite: owner.id,
 			IsReplaced: !crosssite.AreOfSameGroup(merged.protocol.LogPosition, owner.protocol.LogPosition) ||
 				merged.protocol.Recovery.UnprovenRunId != owner.protocol.Recovery.UnprovenRunId,
 		}
 		w.mutation.weakenMergeInputs(comparison, &changes)
-		if stepCount, isFork := merge.DecideChain(chain, comparison, changes); isFork {
+		if stepCount, isFork := merge.DecideChain(chain, comparison, changes.RestrictToChain(chain, comparison)); isFork {
 			branchSteps |= kept.chain[stepCount-1].ancestry
 		} else if stepCount > 0 {
 			return kept.chain[len(live.chain):stepCount], 0

@@ -128,7 +128,10 @@ func (w *world) declarePeerDestroyed(s *site) {
 		return
 	}
 	if w.mayHaveGrant(peer, s.protocol, declarationIgnoresPeerGrant) && w.mutation != declarationHidesLoss || s.protocol.HasDefect() {
-		w.reportLoss(s)
+		scope := cmp.Or(s.loss.GetDeclarationScope(), &shard.LossScope{PreviousId: s.loss.GetId(), Site: uint32(peer.id)})
+		if w.reportLoss(s); !s.protocol.HasDefect() {
+			s.loss.DeclarationScope = scope
+		}
 	}
 	// The declaration hides the anchors of the peer, and the operator has confirmed the loss.
 	w.isLossReported = w.isLossReported || peer.lostDetachNumber > s.protocol.Closed
