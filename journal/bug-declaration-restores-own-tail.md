@@ -19,7 +19,7 @@
 The peer receives a step only after its commit, so its loss cannot take such a step. No tail is [dropped](bug-committed-tail-is-dropped.md): a step without a conflict is still restored.
 
 **Tests.** `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup` fails without the rule. `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` covers the scope, and the recovery model uses the rule.
-On processes, the tester's scripts gave 64 duplicates and 4 forks before the fix, and none in 3 and 2 runs with it.
+On processes, the tester's scripts gave 64 duplicates and 4 forks before the fix, and none in 3 and 2 runs with it. That of TM4 left 5 envelopes unreadable in one of 2 runs before, and none in 2 runs after.
 
 **Cost.** One field in the shard's header.
 
