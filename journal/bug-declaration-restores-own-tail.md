@@ -25,3 +25,4 @@ On processes, the tester's scripts gave 64 duplicates and 4 forks before the fix
 
 **Not covered**, by the code and not by a run. The earlier behaviour remains if the declaration precedes cluster version 4, if the shard has another loss (including steps that the declaration
 cuts back for lost files), if the peer's group is replaced with a loss report but without a declaration, and for a purge in the tail.
+`TestPeerLossWithoutADeclarationDoesNotConcernTheSurvivorsTail` is expected to fail, and TM2 stays open for these cases.
