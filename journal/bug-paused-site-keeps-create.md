@@ -40,3 +40,11 @@ At a site that was taken over, a new key that waits at the `Detach` gets one 503
 - Its mirror is still open from an earlier outage. The witness's answer does not show whether the site has already ingested that takeover.
 
 A request that reaches its shard only after the `Detach`, as through a proxy that keeps its connection open, counts as a new key.
+
+## TN3: a witness that has lost its disk
+
+**Found by** an independent tester of that fix, a model, on `99ab8b3`. Site b took over and accepted the repeats, and was killed. The witness was wiped or restored, and site a resumed. In 4 of 4 rounds, 7 to 12 of 12 keys got two envelopes.
+
+**Cause.** No running process knows of the takeover, so this is the case of a silent witness. It shares the test of AV3 that is expected to fail.
+
+**Not fixable** without refusing the creates in flight at every plain cut in which the witness has no state. Those must be accepted.

@@ -33,6 +33,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
 | EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
+| TN3 | not fixable | `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` | [paused-site-keeps-create](bug-paused-site-keeps-create.md) |
 | U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bug-shortfalls-of-unreleased-work.md) |
 | CI5 | not reproducible | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` | [declaration-hang-after-empty-start](bug-declaration-hang-after-empty-start.md) |
 | EE6 | not reproducible |  | [reboot-after-graceful-stop](bug-reboot-after-graceful-stop.md) |

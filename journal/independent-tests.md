@@ -89,6 +89,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Recovery and upgrades, `58715a1` | TK1 to TK5 | 44 histories with 602,241 operations and 674 faults, with upgrades from all three releases, and 13 full restores with 14,031 receipts had no other loss. One run had 24 answers of 503 in its audit, probably from overload. |
 | Fixes to the automatic fence and to rebuilds, `931f45f` | TL1, TL2 | 46 cluster runs with over 107,000 operations had no lost or wrong step. They had no link cut or pause. |
 | Fixes to merges and creates, `60573d8` | TM1 to TM4 | 49 rounds of random faults with 124,537 requests and 443 fault commands had no loss or duplicate, but merged only 10 envelopes. One round was not audited. |
+| Fixes to the `Detach` and to removals, `99ab8b3` | TN1 to TN3 | 34 rounds of cuts with 4,099 creates lost none. Six bulk sends of 30,000 rows in a cut and a pause, 10 sequences of member changes and 40 restarts had no violation. |
 
 ## Leads
 
@@ -100,6 +101,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 - Not tried: a merge while both sites are held, merges of one key at both sites at once, and power loss during a change of members. `envelope_missing` may block a resumed `SendBulk` for good.
 - Seen once each: with a dead node and a replaced disk, `node decommission` waited until `site recover`; and `site recover` during a declared rebuild reported `steps_lost` without a loss.
 - A deleted file was once served again after a node had returned and the other site was rebuilt, perhaps by K45. A held merge may wait for an unconfirmed site that knows its key. TM1 was not tried with TLS or HTTP/2.
+- If one node loses its route to the witness during AV3's pause, keys can be duplicated: two in one of three rounds.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
