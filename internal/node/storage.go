@@ -41,11 +41,7 @@ func (n *node) openStorage() error {
 	}
 	n.directory, n.records, n.log, n.quarantine = directory, directory.DB, directory.Log, directory.Quarantine
 	n.closeOnStop(directory)
-	packDirectory := filepath.Join(n.dataDirectory, "files")
-	if err := n.recordStoreLoss(packDirectory); err != nil {
-		return fmt.Errorf("record that %s is empty: %w", packDirectory, err)
-	}
-	if n.packs, err = pack.Open(pack.Options{FS: vfs.Default, Log: n.log, Directory: packDirectory, OnFatal: stopProcess}); err != nil {
+	if n.packs, err = n.openFileStore(); err != nil {
 		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
 	}
 	n.closeOnStop(n.packs)
@@ -55,10 +51,16 @@ func (n *node) openStorage() error {
 	return nil
 }
 
-// recordStoreLoss writes the marker if packDirectory holds no file store, except in a new cluster.
+func (n *node) openFileStore() (*pack.Store, error) {
+	return pack.Open(pack.Options{
+		FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess, BeforeNewIndex: n.recordStoreLoss,
+	})
+}
+
+// recordStoreLoss writes the marker, except in a new cluster.
 // A bootstrap marker beside a stored site map was installed again.
-func (n *node) recordStoreLoss(packDirectory string) error {
-	if pack.HasIndex(packDirectory) || (diskRecovery{n}).HasBootstrapMarker() && !sitemap.HasStoredMap(n.records) {
+func (n *node) recordStoreLoss() error {
+	if (diskRecovery{n}).HasBootstrapMarker() && !sitemap.HasStoredMap(n.records) {
 		return nil
 	}
 	return n.writeStoreLossMarker()

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -203,10 +201,4 @@ func describeWriteError(path string, err error) error {
 		return fmt.Errorf("%w: write %s: %w", ErrDiskFull, path, err)
 	}
 	return fmt.Errorf("write %s: %w", path, err)
-}
-
-// HasIndex reports whether directory has the index of a store.
-func HasIndex(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, indexDirectory))
-	return err == nil
 }

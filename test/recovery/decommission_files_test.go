@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -139,6 +140,14 @@ func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.
 
 func TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes(t *testing.T) {
 	requireDecommissionWaitsForStoppedNodes(t, (*fixture).installBootstrapMarker)
+}
+
+func TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks(t *testing.T) {
+	requireDecommissionWaitsForStoppedNodes(t, func(f *fixture, node string) {
+		directory := filepath.Join(f.Injector.ListDataDirectories(node)[0], "files")
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, "index"), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "REBUILD"), nil, 0o600))
+	})
 }
 
 func TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss(t *testing.T) {
