@@ -78,10 +78,14 @@ func (c *Coverage) dropCertificates(group ids.FileGroup) {
 }
 
 // needsAbsentPeerNodesLocked reports whether this site is not in sync, because the peer site's absent nodes may have the only
-// copies of files. A gapStoreLoss counts only with hasStoreLoss, since the restart of this site is otherwise no sign of a loss.
+// copies of files. A gapStoreLoss counts only with hasStoreLoss or a lost copy in its group, since the restart of this site is
+// otherwise no sign of a loss.
 func (c *Coverage) needsAbsentPeerNodesLocked(view *coverageView, hasStoreLoss bool) bool {
 	for group, gap := range &c.sourceGaps {
-		if c.certificates[group] != nil && !view.exhaustive.hasGroup(ids.FileGroup(group)) && (gap == gapAbsentQuorum || gap == gapStoreLoss && hasStoreLoss) {
+		if c.certificates[group] == nil || view.exhaustive.hasGroup(ids.FileGroup(group)) {
+			continue
+		}
+		if gap == gapAbsentQuorum || gap == gapStoreLoss && (hasStoreLoss || c.service.groups.hasLostCopy(ids.FileGroup(group))) {
 			return true
 		}
 	}

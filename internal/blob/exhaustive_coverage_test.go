@@ -100,6 +100,21 @@ func TestOneAbsentNodeIsNotReplacedIfASecondMayHaveLostCopies(t *testing.T) {
 	}
 }
 
+func TestSiteIsNotInSyncIfBothSitesLostCopiesOfAGroupWithAnAbsentNode(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	absentNode := c.siteNodes[ids.SiteA][0]
+	c.killNode(absentNode)
+	c.getNode(ids.SiteA, 2).groups.revokeAuthority(0)
+	c.getNode(ids.SiteB, 2).groups.revokeAuthority(1)
+	c.startComparisons(&testRecords{}, time.Hour)
+	c.waitForPeerEvidence(false, true)
+	c.getNode(ids.SiteB, 2).groups.revokeAuthority(0)
+	c.waitForPeerEvidence(false, false)
+	c.startNode(absentNode)
+	c.waitForPeerEvidence(true, true)
+}
+
 func TestComparisonCountsANodeWithUncopiedFilesUntilItReturns(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 4)

@@ -158,6 +158,12 @@ func (t *groupTable) markLostCopy(group ids.FileGroup) {
 	t.states[group].hasLostCopy = true
 }
 
+func (t *groupTable) hasLostCopy(group ids.FileGroup) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.states[group].hasLostCopy
+}
+
 func (t *groupTable) markStale(group ids.FileGroup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
