@@ -10,7 +10,7 @@
 
 **Cause.** The declaration reports possible loss of steps that only site a's group had. The merge applied that report to every step of b1, including those that b's intact group had ordered and overwritten.
 
-**Fix.** From cluster version 4 the report has a `declaration_scope`, which any other loss clears. `RestrictToChain` decides a chain as without the report if all of these hold:
+**Fix.** From cluster version 4 the report has [`declaration_scopes`](bug-second-declaration-restores-own-tail.md), which any other loss clears. `RestrictToChain` decides a chain as without the report if all of these hold:
 
 - every loss since the source's state is that of its declared peer;
 - the source's group is the live one, and has had no run on unproven disks since;

@@ -53,7 +53,7 @@ func TestDeclarationRestoresNoConflictingStepOfAnIntactGroup(t *testing.T) {
 	tenant := ids.NewTenant("demo")
 	key := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(b, tenant, "key", 0))
 	source := &shard.Header{Protocol: &crosssite.State{Site: uint32(b)}}
-	report := &shard.LossReport{Id: 1, DeclarationScope: &shard.LossScope{Site: uint32(a)}}
+	report := &shard.LossReport{Id: 1, DeclarationScopes: []*shard.LossScope{{Site: uint32(a)}}}
 	intact := &shard.Description{Loss: report}
 	repeated := &shard.Comparison{HasOtherId: true}
 	differing := &shard.Comparison{CommonVersion: 1, StoredVersion: 1, LaterRequestIds: [][]byte{newRequestID(9)}}

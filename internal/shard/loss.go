@@ -14,6 +14,9 @@ import (
 // maxLossCauseCount bounds the header, which every command writes.
 const maxLossCauseCount = 4
 
+// maxDeclarationScopeCount bounds LossReport.DeclarationScopes. For an older source, the report applies to every step.
+const maxDeclarationScopeCount = 8
+
 // IsPending reports whether the report awaits the operator's acknowledgement. r may be nil.
 func (r *LossReport) IsPending() bool {
 	return r.GetLostStepCount() > 0 || len(r.GetPossibleLossCauses()) > 0
@@ -25,7 +28,7 @@ func (h *Header) renewLossReport(cause string) *LossReport {
 		h.Loss = &LossReport{}
 	}
 	h.Loss.Id = xxh3.HashStringSeed(cause, h.Loss.Id^h.LogHash^h.MirrorHash^h.IdEpoch) | 1
-	h.Loss.Scope, h.Loss.DeclarationScope = nil, nil
+	h.Loss.Scope, h.Loss.DeclarationScopes = nil, nil
 	return h.Loss
 }
 
@@ -76,16 +79,24 @@ func (h *Header) addPeerGroupLoss(cause string, peerSources *crosssite.Sources) 
 
 // addDeclaredPeerLoss is addPeerGroupLoss for a peer that is declared destroyed. It needs clusterversion.FinalRules.
 func (h *Header) addDeclaredPeerLoss(cause string) {
-	scope := cmp.Or(h.Loss.GetDeclarationScope(), &LossScope{PreviousId: h.Loss.GetId(), Site: uint32(ids.Site(h.Protocol.Site).GetPeer())})
+	scopes := h.Loss.BuildNextDeclarationScopes(ids.Site(h.Protocol.Site).GetPeer())
 	h.addPeerGroupLoss(cause, nil)
-	h.Loss.DeclarationScope = scope
+	h.Loss.DeclarationScopes = scopes
+}
+
+// BuildNextDeclarationScopes returns the DeclarationScopes of the report that follows r when declaredSite is
+// declared destroyed. It does not modify r, which may be nil.
+func (r *LossReport) BuildNextDeclarationScopes(declaredSite ids.Site) []*LossScope {
+	scopes := append(slices.Clone(r.GetDeclarationScopes()), &LossScope{PreviousId: r.GetId(), Site: uint32(declaredSite)})
+	return scopes[max(0, len(scopes)-maxDeclarationScopeCount):]
 }
 
 // IsLimitedToDeclaredPeer reports whether each loss since the state of source is that of a group of source's peer site,
 // which was declared destroyed. r may be nil.
 func (r *LossReport) IsLimitedToDeclaredPeer(source *Header) bool {
-	scope := r.GetDeclarationScope()
-	return scope != nil && source.Protocol != nil && source.Protocol.Site != scope.Site && source.Loss.GetId() == scope.PreviousId
+	return source.Protocol != nil && slices.ContainsFunc(r.GetDeclarationScopes(), func(scope *LossScope) bool {
+		return source.Protocol.Site != scope.Site && source.Loss.GetId() == scope.PreviousId
+	})
 }
 
 // ConcernsSource reports whether the shard may have lost an acknowledged step that source holds. r may be nil.

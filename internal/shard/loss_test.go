@@ -48,6 +48,33 @@ func TestLossConcernsOnlySourcesThatMayHoldLostSteps(t *testing.T) {
 	}
 }
 
+func TestLossIsLimitedToDeclaredPeerForSourcesBetweenDeclarations(t *testing.T) {
+	_, survivor := newMemoryPair()
+	survivor.header.ClusterVersion = uint32(clusterversion.FinalRules)
+	var sources []*Header
+	declarePeerDestroyed := func() {
+		sources = append(sources, cloneMessage(survivor.header))
+		survivor.commitCommand(&Command{Reseed: &Reseed{LossCause: "grant", ExpectedClosed: survivor.header.Protocol.Closed}})
+		survivor.commitCommand(&Command{Merge: &Merge{Request: &MergeRequest{Action: MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS}}})
+	}
+	requireLimitedFrom := func(firstIndex int) {
+		report := survivor.describeShard(nil).Loss
+		for index, source := range sources {
+			require.True(t, report.ConcernsSource(source))
+			require.Equal(t, index >= firstIndex, report.IsLimitedToDeclaredPeer(source), "source %d of %d", index, len(sources))
+		}
+	}
+	for range maxDeclarationScopeCount + 2 {
+		declarePeerDestroyed()
+		requireLimitedFrom(len(sources) - maxDeclarationScopeCount)
+	}
+	sources = append(sources, cloneMessage(survivor.header))
+	survivor.commitCommand(&Command{Recover: &Recover{Change: &crosssite.RecoveryChange{}, LossCause: "old disks"}})
+	requireLimitedFrom(len(sources))
+	declarePeerDestroyed()
+	requireLimitedFrom(len(sources) - 1)
+}
+
 func TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss(t *testing.T) {
 	declaration, seedRequest := &Command{Reseed: &Reseed{LossCause: "grant"}}, &Command{Reseed: &Reseed{LossCause: "grant", PeerSources: &crosssite.Sources{}}}
 	ownLoss := &Command{Recover: &Recover{Change: &crosssite.RecoveryChange{}, LossCause: "old disks"}}

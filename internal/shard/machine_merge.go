@@ -34,7 +34,7 @@ func (m *machine) applyMerge(merge *Merge) {
 	case !m.isVersionActive(clusterversion.Recovery):
 	case request.Action == MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS:
 		m.batch.DeleteRange(getPrefixRange(prefixLostStep))
-		m.header.Loss, m.header.UnmergedNodes = &LossReport{Id: m.header.Loss.GetId(), DeclarationScope: m.header.Loss.GetDeclarationScope()}, nil
+		m.header.Loss, m.header.UnmergedNodes = &LossReport{Id: m.header.Loss.GetId(), DeclarationScopes: m.header.Loss.GetDeclarationScopes()}, nil
 		m.abandonOwnIDs()
 	case request.Action == MergeAction_MERGE_ACTION_MARK_SOURCE:
 		m.header.markSource(request.SourceNode, request.IsSourceUnmerged)

@@ -41,7 +41,7 @@ func (m *machine) applyReseed(reseed *Reseed) {
 		Forks: m.header.Forks, Loss: m.header.Loss, IdGeneration: m.header.PeerIdGeneration, PeerIdGeneration: m.header.IdGeneration,
 	})
 	if loss := m.outcome.seedHeader.Loss; loss != nil {
-		loss.DeclarationScope = nil // It applies only to the surviving group.
+		loss.DeclarationScopes = nil // They apply only to the surviving group.
 	}
 }
 

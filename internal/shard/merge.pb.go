@@ -185,11 +185,11 @@ type LossReport struct {
 	PossibleLossCauses []string `protobuf:"bytes,3,rep,name=possible_loss_causes,json=possibleLossCauses,proto3" json:"possible_loss_causes,omitempty"`
 	// Absent unless the latest loss is that of a replaced group.
 	Scope *LossScope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
-	// Since cluster version 4: absent unless the latest loss is that of a peer that was declared destroyed. It has no
-	// log_position, and outlives the operator's acknowledgement.
-	DeclarationScope *LossScope `protobuf:"bytes,21,opt,name=declaration_scope,json=declarationScope,proto3" json:"declaration_scope,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since cluster version 4: one scope for each of the latest consecutive losses of a peer that was declared destroyed,
+	// oldest first. Any other loss clears them. They have no log_position, and outlive the operator's acknowledgement.
+	DeclarationScopes []*LossScope `protobuf:"bytes,21,rep,name=declaration_scopes,json=declarationScopes,proto3" json:"declaration_scopes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LossReport) Reset() {
@@ -250,9 +250,9 @@ func (x *LossReport) GetScope() *LossScope {
 	return nil
 }
 
-func (x *LossReport) GetDeclarationScope() *LossScope {
+func (x *LossReport) GetDeclarationScopes() []*LossScope {
 	if x != nil {
-		return x.DeclarationScope
+		return x.DeclarationScopes
 	}
 	return nil
 }
@@ -1071,14 +1071,14 @@ var File_internal_shard_merge_proto protoreflect.FileDescriptor
 
 const file_internal_shard_merge_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/shard/merge.proto\x12\x10serafin.shard.v1\"\xf3\x01\n" +
+	"\x1ainternal/shard/merge.proto\x12\x10serafin.shard.v1\"\xf5\x01\n" +
 	"\n" +
 	"LossReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0flost_step_count\x18\x02 \x01(\x03R\rlostStepCount\x120\n" +
 	"\x14possible_loss_causes\x18\x03 \x03(\tR\x12possibleLossCauses\x121\n" +
-	"\x05scope\x18\x14 \x01(\v2\x1b.serafin.shard.v1.LossScopeR\x05scope\x12H\n" +
-	"\x11declaration_scope\x18\x15 \x01(\v2\x1b.serafin.shard.v1.LossScopeR\x10declarationScope\"c\n" +
+	"\x05scope\x18\x14 \x01(\v2\x1b.serafin.shard.v1.LossScopeR\x05scope\x12J\n" +
+	"\x12declaration_scopes\x18\x15 \x03(\v2\x1b.serafin.shard.v1.LossScopeR\x11declarationScopes\"c\n" +
 	"\tLossScope\x12\x1f\n" +
 	"\vprevious_id\x18\x01 \x01(\x06R\n" +
 	"previousId\x12\x12\n" +
@@ -1209,7 +1209,7 @@ var file_internal_shard_merge_proto_goTypes = []any{
 }
 var file_internal_shard_merge_proto_depIdxs = []int32{
 	3,  // 0: serafin.shard.v1.LossReport.scope:type_name -> serafin.shard.v1.LossScope
-	3,  // 1: serafin.shard.v1.LossReport.declaration_scope:type_name -> serafin.shard.v1.LossScope
+	3,  // 1: serafin.shard.v1.LossReport.declaration_scopes:type_name -> serafin.shard.v1.LossScope
 	0,  // 2: serafin.shard.v1.Amendment.kind:type_name -> serafin.shard.v1.AmendmentKind
 	1,  // 3: serafin.shard.v1.MergeRequest.action:type_name -> serafin.shard.v1.MergeAction
 	7,  // 4: serafin.shard.v1.MergeRequest.checkpoints:type_name -> serafin.shard.v1.LogPoint

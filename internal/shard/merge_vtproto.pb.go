@@ -50,17 +50,19 @@ func (m *LossReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DeclarationScope != nil {
-		size, err := m.DeclarationScope.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.DeclarationScopes) > 0 {
+		for iNdEx := len(m.DeclarationScopes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeclarationScopes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
 	}
 	if m.Scope != nil {
 		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
@@ -857,9 +859,11 @@ func (m *LossReport) SizeVT() (n int) {
 		l = m.Scope.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DeclarationScope != nil {
-		l = m.DeclarationScope.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.DeclarationScopes) > 0 {
+		for _, e := range m.DeclarationScopes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1292,7 +1296,7 @@ func (m *LossReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeclarationScope", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclarationScopes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1319,10 +1323,8 @@ func (m *LossReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.DeclarationScope == nil {
-				m.DeclarationScope = &LossScope{}
-			}
-			if err := m.DeclarationScope.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.DeclarationScopes = append(m.DeclarationScopes, &LossScope{})
+			if err := m.DeclarationScopes[len(m.DeclarationScopes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3326,7 +3328,7 @@ func (m *LossReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeclarationScope", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclarationScopes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3353,10 +3355,8 @@ func (m *LossReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.DeclarationScope == nil {
-				m.DeclarationScope = &LossScope{}
-			}
-			if err := m.DeclarationScope.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.DeclarationScopes = append(m.DeclarationScopes, &LossScope{})
+			if err := m.DeclarationScopes[len(m.DeclarationScopes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

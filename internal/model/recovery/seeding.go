@@ -128,9 +128,9 @@ func (w *world) declarePeerDestroyed(s *site) {
 		return
 	}
 	if w.mayHaveGrant(peer, s.protocol, declarationIgnoresPeerGrant) && w.mutation != declarationHidesLoss || s.protocol.HasDefect() {
-		scope := cmp.Or(s.loss.GetDeclarationScope(), &shard.LossScope{PreviousId: s.loss.GetId(), Site: uint32(peer.id)})
+		scopes := s.loss.BuildNextDeclarationScopes(peer.id)
 		if w.reportLoss(s); !s.protocol.HasDefect() {
-			s.loss.DeclarationScope = scope
+			s.loss.DeclarationScopes = scopes
 		}
 	}
 	// The declaration hides the anchors of the peer, and the operator has confirmed the loss.
