@@ -20,3 +20,6 @@ The tester's script now gets only 503. After the last node's upgrade and `site r
 
 **Limit.** A node of `05315de` that leads the site map or the empty group has no such check. `site recover` still bootstraps a site whose running nodes are all empty, and version 1 reports no loss then.
 Refusing that could stop the upgrade for good: a dead node holds the version until its decommission, which needs a site map.
+
+**TP3, the cost as a tester met it.** With all of site b on `05315de` and in sync, two wiped disks at site a gave 503 there until the upgrade was finished, also under `site recover`, which had helped on `e7c7479`. Site b served.
+Nodes of `05315de` cannot confirm that they have every step, and overriding that was the cause of TK2.

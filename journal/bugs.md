@@ -2,7 +2,7 @@
 
 One row per id, open ones first. A bug counts as open while any part of it is. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids
 gaps in the checks. CI ids were found by the test suite. Each other prefix stands for one [tester](independent-tests.md) or one piece of work,
-which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate.
+which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bug-recover-replaces-replica-at-version-1.md) of the fix of TK2.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
@@ -365,3 +365,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TL2 | fixed | `TestBootstrapWithAllNodesFollowsADeclarationOnlyIfThePeerHasOne` | [node-fails-during-declared-rebuild](bug-node-fails-during-declared-rebuild.md) |
 | TM3 | fixed | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bug-declaration-restores-own-tail.md) |
 | TM4 | fixed | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bug-declaration-restores-own-tail.md) |
+| CI23 | fixed | `TestCommandThatFailsWhileItsNodeIsBeingRemovedIsNoError` | [snapshot-of-removed-node](bug-snapshot-of-removed-node.md) |

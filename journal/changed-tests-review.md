@@ -134,3 +134,4 @@ A model that wrote none of these changes read them, and ran the mutations named 
 | 494c457 | Seven tests of lost copies, which now use `SelectStoredFiles` | Yes. They took the bytes of a deleted copy for a copy. | Yes. They expect every file that the node stores, and two now fail if it stores none. Read only. |
 | ccd7f74 | `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut` | No. It was an expected failure. | Stricter. It is enforced, with the same pause and assertions. |
 | f78d4ab, b5c237b | `TestStopIsSafeOnlyWithTwoOtherCurrentCopies`, `TestTwoLostMachinesOfOneShardAreDecommissioned`, `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` | No | Yes. The first has one more assertion. The code of the others moved into helpers with the same faults and assertions. |
+| 8c0a340 | `TestFileStoreWithoutItsIndexCountsAsLost` | Yes. It required that an empty index directory gets no marker, the cause of TN1. | Stricter. It keeps the other two cases, and uses a real store for the one without a marker. Read only. |

@@ -90,6 +90,8 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Fixes to the automatic fence and to rebuilds, `931f45f` | TL1, TL2 | 46 cluster runs with over 107,000 operations had no lost or wrong step. They had no link cut or pause. |
 | Fixes to merges and creates, `60573d8` | TM1 to TM4 | 49 rounds of random faults with 124,537 requests and 443 fault commands had no loss or duplicate, but merged only 10 envelopes. One round was not audited. |
 | Fixes to the `Detach` and to removals, `99ab8b3` | TN1 to TN3 | 34 rounds of cuts with 4,099 creates lost none. Six bulk sends of 30,000 rows in a cut and a pause, 10 sequences of member changes and 40 restarts had no violation. |
+| Fixes at cluster version 1, `88a4078` | TP1 to TP3 | 11 rolling upgrades under load, seven from `05315de` and two from each later release, had 99,067 operations, 167 faults and no violation. Seven had a random order, wiped and dead nodes, a dead witness and site outages. |
+| Fixes to declarations and the automatic fence, `6362dab` | TQ1 | Five merges after a declaration, 11 rebuilds with a node fault and two changes of members beside a full node kept about 10,500 receipts. |
 
 ## Leads
 
@@ -102,6 +104,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 - Seen once each: with a dead node and a replaced disk, `node decommission` waited until `site recover`; and `site recover` during a declared rebuild reported `steps_lost` without a loss.
 - A deleted file was once served again after a node had returned and the other site was rebuilt, perhaps by K45. A held merge may wait for an unconfirmed site that knows its key. TM1 was not tried with TLS or HTTP/2.
 - If one node loses its route to the witness during AV3's pause, keys can be duplicated: two in one of three rounds.
+- By reading: a mirrored tail that a takeover has voided may fork after a declaration, and a wiped departing replica may prevent an automatic fence. A restore followed by 70 failed starts was not tried.
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.

@@ -63,9 +63,10 @@ func New(directory string, recorder *history.Recorder) *Injector {
 func (i *Injector) ApplyCommands(ctx context.Context, commands ...string) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	isRemoved := func(name string) bool { return i.waitForRemoval(ctx, name) }
 	for _, command := range commands {
 		words := strings.Fields(command)
-		if err := i.applyCommand(ctx, words...); err != nil && !slices.ContainsFunc(words[1:], i.isRemovedNode) {
+		if err := i.applyCommand(ctx, words...); err != nil && !slices.ContainsFunc(words[1:], isRemoved) {
 			return fmt.Errorf("%s: %w", command, err)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 const (
 	procedureRetryDelay = 200 * time.Millisecond
 	modeRequestTimeout  = 5 * time.Second
+	removalTimeout      = 10 * time.Second
 )
 
 // retryProcedure repeats attempt, as an operator would during other faults, until it succeeds or ctx ends.
@@ -125,10 +126,22 @@ func (i *Injector) updateMembers(site string) error {
 	return i.recorder.SetCluster(cluster)
 }
 
-// isRemovedNode reports a node whose decommission has begun, and that has left cluster.json.
-func (i *Injector) isRemovedNode(name string) bool {
+// waitForRemoval reports whether the decommission of a node has begun, and the node leaves cluster.json within removalTimeout.
+// The supervisor resumes a removed node so that it can stop, so a command can fail just before it has left.
+func (i *Injector) waitForRemoval(ctx context.Context, name string) bool {
 	isDecommission := func(fault history.Fault) bool { return fault.Kind == history.Decommission && fault.Target == name }
-	cluster, err := i.readCluster()
-	return err == nil && slices.ContainsFunc(i.recorder.ListFaults(), isDecommission) &&
-		!slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.Name == name })
+	if !slices.ContainsFunc(i.recorder.ListFaults(), isDecommission) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	for {
+		cluster, err := i.readCluster()
+		if err == nil && !slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.Name == name }) {
+			return true
+		}
+		if !history.Sleep(ctx, procedureRetryDelay) {
+			return false
+		}
+	}
 }
