@@ -366,3 +366,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TM3 | fixed | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bug-declaration-restores-own-tail.md) |
 | TM4 | fixed | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bug-declaration-restores-own-tail.md) |
 | CI23 | fixed | `TestCommandThatFailsWhileItsNodeIsBeingRemovedIsNoError` | [snapshot-of-removed-node](bug-snapshot-of-removed-node.md) |
+| TN1 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost`, `TestIndexIsUnchangedIfBeforeNewIndexFails`, `TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks` | [new-index-hides-a-loss](bug-new-index-hides-a-loss.md) |
+| TN2 | fixed | `TestSiteIsNotInSyncIfBothSitesLostCopiesOfAGroupWithAnAbsentNode` | [in-sync-despite-known-losses](bug-in-sync-despite-known-losses.md) |
+| TQ1 | fixed | `TestLossIsLimitedToDeclaredPeerForSourcesBetweenDeclarations` | [second-declaration-restores-own-tail](bug-second-declaration-restores-own-tail.md) |
