@@ -15,4 +15,4 @@ The answer of a peer that runs `05315de` always needs a reply from the witness, 
 **Cost.** A disk that only one party knows stays `unknown` while that party is silent.
 
 **Limit.** At version 1 a node still serves while its verdict is `unknown`, as in [TH1](bug-behind-disk-serves-at-version-1.md).
-A copy from before the upgrade is still marked as checked if the witness is silent, and the whole other site was upgraded only after the lost runs.
+A copy from before the upgrade was still marked as checked if the witness was silent, and the whole other site was upgraded only after the lost runs. That is [TP1](bug-upgraded-peer-marks-disk-checked.md).

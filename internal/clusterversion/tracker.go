@@ -24,6 +24,8 @@ type Tracker struct {
 	active  atomic.Uint32
 	// blocker is the ids.NodeID at which the last poll ended.
 	blocker atomic.Uint32
+	// isReadyToUpgrade is the argument of SetUpgradeCondition, or nil.
+	isReadyToUpgrade atomic.Pointer[func() bool]
 
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
@@ -72,6 +74,17 @@ func (t *Tracker) SetAnnouncer(announce func(Version)) {
 	defer t.mutex.Unlock()
 	t.announce = announce
 	announce(t.GetActive())
+}
+
+// SetUpgradeCondition keeps the cluster at Initial while isReady, which must not block, returns false.
+func (t *Tracker) SetUpgradeCondition(isReady func() bool) { t.isReadyToUpgrade.Store(&isReady) }
+
+// GetSupported returns the version with which this process answers the poll of RunUpgrade.
+func (t *Tracker) GetSupported() Version {
+	if isReady := t.isReadyToUpgrade.Load(); isReady != nil && t.GetActive() == Initial && !(*isReady)() {
+		return Initial
+	}
+	return Current
 }
 
 // GuardRaise reports false if version is active. Otherwise each later rise calls check once it is stored, and an

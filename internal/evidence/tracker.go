@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +86,8 @@ func Open(options Options) (*Tracker, error) {
 		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
 		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped)},
 	}
+	// The return of the witness can raise the version. Its objection to a disk must arrive first, because version 1 has not verified the replicas.
+	options.Transport.GetClusterVersion().SetUpgradeCondition(t.hasWitnessReplied)
 	options.Transport.MarkRecoveryMethod(methodPublish)
 	options.Transport.SetEventObserver(t.handleEvent)
 	observer.servePublications(options.Transport, t.completeAnswer)
@@ -169,6 +172,13 @@ func (t *Tracker) IsComparisonPending() bool {
 	return false
 }
 
+// HaveAllFollowersReplied reports whether each follower has compared the counter of this start, or runs a release that has no counters.
+func (t *Tracker) HaveAllFollowersReplied() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !slices.ContainsFunc(t.links.listLinks(), func(l *link) bool { return l.isFollower && !l.hasReplied() })
+}
+
 // MayBeRestored gives Announcement.MayBeRestored of a node of this site.
 func (t *Tracker) MayBeRestored(node ids.NodeID) bool {
 	t.mutex.Lock()
@@ -189,6 +199,13 @@ func (t *Tracker) AwaitsWitness(node ids.NodeID) bool {
 	}
 	found := t.links.findLink(node)
 	return found == nil || found.announcement == nil || found.announcement.AwaitsWitness
+}
+
+func (t *Tracker) hasWitnessReplied() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	witness := t.links.findLink(ids.Witness)
+	return witness != nil && witness.hasReplied()
 }
 
 func (t *Tracker) hasWitnessAnsweredLocked() bool {

@@ -2,12 +2,64 @@ package evidence
 
 import (
 	"maps"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/anchor"
+	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/transport/transporttest"
 )
+
+func TestOneSilentFollowerOfAnyPartyIsReported(t *testing.T) {
+	tracker := &Tracker{}
+	tracker.links.setNodes(self, siteNodes, peerNodes)
+	links := tracker.links.listLinks()
+	for _, tested := range links {
+		for _, l := range links {
+			l.isAwaited, l.answer, l.isOldRelease = false, &Answer{}, false
+		}
+		require.True(t, tracker.HaveAllFollowersReplied())
+		tested.answer = nil
+		require.False(t, tracker.HaveAllFollowersReplied(), "node %s is silent", tested.node)
+		tested.isOldRelease = true
+		require.True(t, tracker.HaveAllFollowersReplied(), "node %s runs an old release", tested.node)
+	}
+}
+
+func TestNodeKeepsClusterVersion1UntilTheWitnessHasReplied(t *testing.T) {
+	network := transporttest.NewNetwork(t)
+	for _, id := range []ids.NodeID{ids.Witness, peerNodes[0]} {
+		require.NoError(t, network.StartTransport(id).Close())
+	}
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), self.String())
+	t.Cleanup(anchorFile.Close)
+	tracker, err := Open(Options{Anchor: anchorFile, Transport: network.StartTransport(self), DB: db, OnFatal: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	tracker.SetNodes(siteNodes[:1], peerNodes[:1])
+	require.NoError(t, tracker.Start(&testNode{}))
+	t.Cleanup(tracker.Close)
+	poller := network.StartTransport(peerNodes[0])
+	var supported clusterversion.Version
+	queryVersion := func() bool {
+		supported, err = poller.QuerySupportedVersion(t.Context(), self)
+		return err == nil
+	}
+	waitUntil(t, queryVersion)
+	require.Equal(t, clusterversion.Initial, supported)
+
+	witness, err := NewObserver(nil)
+	require.NoError(t, err)
+	witness.ServeAsWitness(network.StartTransport(ids.Witness), func() bool { return true })
+	waitUntil(t, func() bool { return queryVersion() && supported == clusterversion.Current })
+}
 
 func TestPartyWithoutCountersDoesNotReplaceASilentOne(t *testing.T) {
 	silent, empty := testimony{}, testimony{answer: &Answer{}}

@@ -43,6 +43,8 @@ type testimony struct {
 	isOldRelease bool
 }
 
+func (t testimony) hasReplied() bool { return t.answer != nil || t.isOldRelease }
+
 // party sums the testimonies of one site, or of the witness.
 type party struct {
 	memberCount, answerCount, firstHandCount int
@@ -58,7 +60,7 @@ func (p *party) addTestimony(history *History, given testimony) {
 	p.memberCount++
 	p.isAwaited = p.isAwaited || given.isAwaited && given.isFollower
 	p.hasOldRelease = p.hasOldRelease || given.isOldRelease
-	if given.answer != nil || given.isOldRelease {
+	if given.hasReplied() {
 		p.replyCount++
 	}
 	if given.answer == nil || given.answer.IsUnconfirmed {

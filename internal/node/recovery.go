@@ -99,6 +99,8 @@ func (r diskRecovery) IsDiskBehind() bool {
 
 func (r diskRecovery) IsDiskComparisonPending() bool { return r.evidence.IsComparisonPending() }
 
+func (r diskRecovery) HaveAllFollowersReplied() bool { return r.evidence.HaveAllFollowersReplied() }
+
 func (r diskRecovery) HasDiskLastWrites() bool {
 	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)
 	return verdict != evidence.Behind && !mayLackLastWrites

@@ -42,6 +42,47 @@ func TestLateBehindVerdictDuringUpgradeRestartsAndQuarantinesOneNode(t *testing.
 	site.requireValues()
 }
 
+func TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply(t *testing.T) {
+	for name, test := range map[string]struct{ hasVersionRisen, isBehind bool }{
+		"objection at version 1":      {false, true},
+		"objection after the rise":    {true, true},
+		"no objection at version 1":   {false, false},
+		"no objection after the rise": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site := startHealthySite(t, 3)
+			site.isVerificationInactive.Store(true)
+			recovery := site.getRecovery(2)
+			site.crashNodes(2)
+			recovery.isDiskChecked.Store(false)
+			recovery.isFollowerSilent.Store(true)
+			site.startNodes(2)
+			site.waitUntilHealthy()
+			site.isVerificationInactive.Store(!test.hasVersionRisen)
+			// The second query follows a whole step of the verifier.
+			expectedQueryCount := recovery.replyQueryCount.Load() + 2
+			site.waitUntil(func() error {
+				if !recovery.isDiskChecked.Load() && recovery.replyQueryCount.Load() < expectedQueryCount {
+					return errors.New("the verifier of node 2 has completed no step")
+				}
+				return nil
+			})
+			require.False(t, recovery.isDiskChecked.Load())
+
+			recovery.isDiskBehind.Store(test.isBehind)
+			recovery.isFollowerSilent.Store(false)
+			site.waitUntil(func() error {
+				if !recovery.isDiskChecked.Load() && !recovery.needsRestart.Load() {
+					return errors.New("node 2 has neither marked its disk as checked nor requested a restart")
+				}
+				return nil
+			})
+			require.Equal(t, test.isBehind, recovery.needsRestart.Load())
+			require.Equal(t, !test.isBehind, recovery.isDiskChecked.Load())
+		})
+	}
+}
+
 func TestEmptyDiskIsNotRestartedAsBehindDuringUpgrade(t *testing.T) {
 	site := startHealthySite(t, 3)
 	site.isVerificationInactive.Store(true)

@@ -152,7 +152,8 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	if err := m.reconcileReplicas(); err != nil {
 		return err
 	}
-	if isDiskNew || m.options.Recovery.TrySkipVerification() {
+	isDiskUnverified := !isDiskNew && m.options.Recovery.TrySkipVerification()
+	if isDiskNew || isDiskUnverified {
 		host.SkipVerification()
 	}
 	if err := host.Start(); err != nil {
@@ -166,7 +167,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop((&mapGroupMonitor{Manager: m}).recreateStuckGroup)
 	m.startLoop(m.checkBootstrap)
 	m.startLoop(m.replaceStoppedReplicas)
-	m.startLoop((&verifier{Manager: m, startTime: time.Now(), isDiskNew: isDiskNew}).waiveMissingVoters)
+	m.startLoop((&verifier{Manager: m, startTime: time.Now(), isDiskUnverified: isDiskUnverified}).waiveMissingVoters)
 	m.startLoop(m.newNotifier())
 	m.startLoop(m.newMapPoller())
 	m.startLoop(m.completePendingFence)

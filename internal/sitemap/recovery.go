@@ -41,6 +41,8 @@ type Recovery interface {
 	IsDiskBehind() bool
 	// IsDiskComparisonPending is true until the first call to each observer of the disk counter has been answered or has failed.
 	IsDiskComparisonPending() bool
+	// HaveAllFollowersReplied is true once each follower of the disk counter has compared it, or has replied as a release without counters.
+	HaveAllFollowersReplied() bool
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
 	// IsPastUnknown gives NodeState.IsPastUnknown.

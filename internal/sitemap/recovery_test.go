@@ -17,6 +17,9 @@ import (
 
 // fakeRecovery is the Recovery of one node across its restarts.
 type fakeRecovery struct {
+	isFollowerSilent, isDiskChecked atomic.Bool
+	replyQueryCount                 atomic.Int64
+
 	isDiskProvenBySite atomic.Bool
 	// isCutFromOtherSites makes FetchRosters return no responder.
 	isCutFromOtherSites atomic.Bool
@@ -46,11 +49,20 @@ func (r *fakeRecovery) IsPastUnknown() bool           { return false }
 func (r *fakeRecovery) FindPreviousRun() (bool, bool) { return false, true }
 func (r *fakeRecovery) IsDiskBehind() bool            { return r.isDiskBehind.Load() || r.isDiskUnwritten.Load() }
 func (r *fakeRecovery) IsDiskComparisonPending() bool { return r.isComparisonPending.Load() }
-func (r *fakeRecovery) MarkDiskChecked() bool         { return !r.isDiskUncompared.Load() }
 func (r *fakeRecovery) TrySkipVerification() bool     { return !r.IsVerificationActive() }
 func (r *fakeRecovery) HasQuarantinedRecords() bool   { return false }
 func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData.Load() }
 func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(true) }
+
+func (r *fakeRecovery) HaveAllFollowersReplied() bool {
+	r.replyQueryCount.Add(1)
+	return !r.isFollowerSilent.Load()
+}
+
+func (r *fakeRecovery) MarkDiskChecked() bool {
+	r.isDiskChecked.Store(!r.isDiskUncompared.Load())
+	return r.isDiskChecked.Load()
+}
 
 func (r *fakeRecovery) ListShardWaits(context.Context) []string {
 	if r.hasShardWait.Load() {

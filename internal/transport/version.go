@@ -75,7 +75,7 @@ func (t *Transport) startVersionExchange() {
 		t.options.ClusterVersion = &clusterversion.Tracker{}
 	}
 	t.options.ClusterVersion.SetAnnouncer(t.announceVersion)
-	t.Handle(methodGetSupportedVersion, ScopeCluster, func(request *Request) { request.Reply(encodeVersion(clusterversion.Current)) })
+	t.Handle(methodGetSupportedVersion, ScopeCluster, func(request *Request) { request.Reply(encodeVersion(t.options.ClusterVersion.GetSupported())) })
 }
 
 // announceVersion queues version on every connection, ahead of any message that depends on it. A program
