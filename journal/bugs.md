@@ -369,3 +369,5 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TN1 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost`, `TestIndexIsUnchangedIfBeforeNewIndexFails`, `TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks` | [new-index-hides-a-loss](bug-new-index-hides-a-loss.md) |
 | TN2 | fixed | `TestSiteIsNotInSyncIfBothSitesLostCopiesOfAGroupWithAnAbsentNode` | [in-sync-despite-known-losses](bug-in-sync-despite-known-losses.md) |
 | TQ1 | fixed | `TestLossIsLimitedToDeclaredPeerForSourcesBetweenDeclarations` | [second-declaration-restores-own-tail](bug-second-declaration-restores-own-tail.md) |
+| TP1 | fixed | `TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply`, `TestNodeKeepsClusterVersion1UntilTheWitnessHasReplied` | [upgraded-peer-marks-disk-checked](bug-upgraded-peer-marks-disk-checked.md) |
+| TP2 | fixed | `TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply`, `TestOneSilentFollowerOfAnyPartyIsReported` | [silent-site-node-ignored-at-version-1](bug-silent-site-node-ignored-at-version-1.md) |
