@@ -92,6 +92,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Fixes to the `Detach` and to removals, `99ab8b3` | TN1 to TN3 | 34 rounds of cuts with 4,099 creates lost none. Six bulk sends of 30,000 rows in a cut and a pause, 10 sequences of member changes and 40 restarts had no violation. |
 | Fixes at cluster version 1, `88a4078` | TP1 to TP3 | 11 rolling upgrades under load, seven from `05315de` and two from each later release, had 99,067 operations, 167 faults and no violation. Seven had a random order, wiped and dead nodes, a dead witness and site outages. |
 | Fixes to declarations and the automatic fence, `6362dab` | TQ1 | Five merges after a declaration, 11 rebuilds with a node fault and two changes of members beside a full node kept about 10,500 receipts. |
+| Fixes to loss markers and abandoned creates, `70d0271` | TR1, TR2 | 14 clusters with over 4,000 envelopes, kills, rotten files, rebuilds, changes of members and upgrades; 13 reached their audit and passed it. A run with four declarations had no fork or duplicate. |
 
 ## Leads
 

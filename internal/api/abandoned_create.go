@@ -23,7 +23,9 @@ func (c *call) refuseAbandonedCreate(request *envelope.Request) error {
 		return nil
 	}
 	client, length := c.exchange.GetClientState(), c.request.ContentLength
-	mayHaveWaited := length == httpserver.UnknownLength || length > maxQueuedBodyLength || time.Since(client.GetLastArrivalTime()) >= minAbandonedAge
+	// The close alert of TLS also counts as an arrival.
+	mayHaveWaited := c.TLSConfig != nil || length == httpserver.UnknownLength || length > maxQueuedBodyLength ||
+		time.Since(client.GetLastArrivalTime()) >= minAbandonedAge
 	if client.HasResetStream() || mayHaveWaited && client.HasDisconnected() {
 		return problem.Unavailablef(problem.ReasonTimeout, "the sender closed its side of the connection before the request ran").WithNotApplied()
 	}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bufio"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"strings"
@@ -52,6 +54,28 @@ func TestLongCreateOfADisconnectedClientIsNotAppliedAtAnyAge(t *testing.T) {
 	connection.sendHeader(http.MethodPost, "/v1/envelopes", len(body), "Idempotency-Key: key")
 	connection.sendText(body)
 	require.NoError(t, connection.Conn.(*net.TCPConn).CloseWrite())
+	close(released)
+	connection.receiveResponse().requireProblem(http.StatusServiceUnavailable, problem.Unavailable)
+	<-finished
+	require.Empty(t, f.store.envelopes)
+}
+
+func TestCreateOfADisconnectedTLSClientIsNotAppliedAtAnyAge(t *testing.T) {
+	f, released := newFixture(t), make(chan struct{})
+	f.startTLSServer()
+	finished := f.startGatedServer(func(exchange httpserver.Exchange) {
+		<-released
+		assert.Eventually(t, exchange.GetClientState().HasDisconnected, testDeadline, time.Millisecond)
+	})
+	config := f.client.Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName, config.NextProtos = "127.0.0.1", []string{"http/1.1"}
+	socket := f.openConnection().Conn
+	secure := tls.Client(socket, config)
+	connection := &rawConnection{secure, f, bufio.NewReader(secure)}
+	connection.sendHeader(http.MethodPost, "/v1/envelopes", len(createJSON), "Idempotency-Key: key")
+	connection.sendText(createJSON)
+	require.NoError(t, secure.CloseWrite())
+	require.NoError(t, socket.(*net.TCPConn).CloseWrite())
 	close(released)
 	connection.receiveResponse().requireProblem(http.StatusServiceUnavailable, problem.Unavailable)
 	<-finished
