@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,10 +86,21 @@ func (r diskRecovery) FindRebuildCoverage(ctx context.Context, nodes []ids.NodeI
 }
 
 // readDetachNumber includes the logged commands, because a replica without a majority cannot learn which are committed.
+// At cluster version 1 an old copy may have voted, and closed a detachment without its steps. No mirror covers the shard then.
 func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
+	if !r.IsVerificationActive() && r.hasQuarantinedOldCopy(id) {
+		return math.MaxUint64
+	}
 	reader := multiraft.NewReplicaReader(multiraft.NewKeyScanner(r.records), multiraft.GroupID(id))
 	options := shard.Options{Site: r.process.Self.GetSite(), Shard: id, ClusterID: r.process.ID, Sealer: r.keys}
 	return max(shard.OpenReplicaCopy(reader, options, nil).GetHeader().GetProtocol().GetDetachNumber(), r.evidence.GetLostDetachNumber(id))
+}
+
+func (r diskRecovery) hasQuarantinedOldCopy(id ids.Shard) bool {
+	return slices.ContainsFunc(r.quarantine.ListReplicas(), func(replica quarantine.Replica) bool {
+		verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID)
+		return replica.Group == multiraft.GroupID(id) && (replica.IsOldCopy || isFound && verdict == evidence.Behind)
+	})
 }
 
 func (r diskRecovery) IsDiskProvenBySite() bool { return r.evidence.IsProvenBySite() }
