@@ -93,6 +93,10 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Fixes at cluster version 1, `88a4078` | TP1 to TP3 | 11 rolling upgrades under load, seven from `05315de` and two from each later release, had 99,067 operations, 167 faults and no violation. Seven had a random order, wiped and dead nodes, a dead witness and site outages. |
 | Fixes to declarations and the automatic fence, `6362dab` | TQ1 | Five merges after a declaration, 11 rebuilds with a node fault and two changes of members beside a full node kept about 10,500 receipts. |
 | Fixes to loss markers and abandoned creates, `70d0271` | TR1, TR2 | 14 clusters with over 4,000 envelopes, kills, rotten files, rebuilds, changes of members and upgrades; 13 reached their audit and passed it. A run with four declarations had no fork or duplicate. |
+| Records under faults, against every promise, `70d0271` and `e3fa373` | HX1, HX2 | On `70d0271`, 13 histories with 206,399 operations and 413 faults had no loss or wrong answer. They cover the five profiles, restores, partitions inside a site and power loss. `two-disks` repeated 469 feed events, as documented, and two runs had untraced warnings about time limits. On `e3fa373`, seven rolling upgrades from `05315de`, with failovers while versions were mixed, had 63,750 operations, 129 faults and no violation. |
+
+`serafin check` ran 22 seeds from 898087405 on `10e08a0`, two at a time for 33 min: 2,326,503 operations, 2,271 faults and no violation. Time limits were not enforced, and 57 were missed for causes that were not traced:
+`creates_accepted` 50 times with seed 898087412, which two more runs did not repeat, and `status_follows_faults` 7 times with seed 898087417.
 
 ## Leads
 
