@@ -87,8 +87,8 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 		earlierResults, _ := c.singleSiteRows.Peek(id)
 		if len(earlierResults) > 0 {
 			err = send.resumeSend(ctx, earlierResults)
-		} else if err = c.send(ctx, &send.call); err == nil {
-			err = send.sendMissingRows(ctx)
+		} else {
+			err = send.sendAllRows(ctx)
 		}
 		// Without row 0, the next call must request all rows.
 		if err == nil || isFirstRowLost(err) {
@@ -113,6 +113,17 @@ type bulkSend struct {
 	isResumed         bool
 }
 
+// sendAllRows also requests the rows whose single_site receipts the client no longer has.
+func (s *bulkSend) sendAllRows(ctx context.Context) error {
+	for _, site := range s.call.outcome.receiptSites {
+		s.call.outcome.addSite(site)
+	}
+	if err := s.client.send(ctx, &s.call); err != nil {
+		return err
+	}
+	return s.sendMissingRows(ctx)
+}
+
 func (s *bulkSend) sendMissingRows(ctx context.Context) (err error) {
 	for err == nil && s.rows.missingCount > 0 {
 		err = s.client.send(ctx, &s.call)
@@ -135,7 +146,13 @@ func (s *bulkSend) selectRows() string {
 	return ranges
 }
 
-func (s *bulkSend) readResults(response *http.Response) error {
+func (s *bulkSend) readResults(response *http.Response) (err error) {
+	earlierReceiptCount := len(s.singleSiteResults)
+	defer func() {
+		if len(s.singleSiteResults) > earlierReceiptCount {
+			s.call.outcome.recordSingleSiteReceipts(s.call.site, err)
+		}
+	}()
 	// retryCause is definite only if the errors of all rows are.
 	var retryCause *Problem
 	lines := bufio.NewScanner(response.Body)
@@ -180,7 +197,6 @@ func (s *bulkSend) deliverResult(result BulkResult) error {
 		}
 		if result.Receipt.Durability == SingleSite {
 			s.singleSiteResults = append(s.singleSiteResults, result)
-			s.call.outcome.addSite(s.call.site)
 		}
 	}
 	s.rows.markHandled(result.RowIndex)

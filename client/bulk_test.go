@@ -103,6 +103,47 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 	require.Equal(t, []string{"second", "second"}, envelopeIDs, "another body gets no remembered receipt")
 }
 
+func TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasEarlierCall, areReceiptsEvicted    bool
+		expectedRows, expectedOtherSiteHeader string
+	}{
+		"same call":                   {false, false, "1", ""},
+		"later call":                  {true, false, "1", ""},
+		"later call without receipts": {true, true, "", "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1))
+				fmt.Fprintln(writer, `{"row":1,"error":{"status":503,"code":"unavailable","reason":"key_in_doubt","retryable":true,"not_applied":true}}`)
+			})
+			b1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+				for rowIndex := range 2 {
+					fmt.Fprintf(writer, "{\"row\":%d,%s}\n", rowIndex, formatReceipt("second", 1))
+				}
+			})
+			api := newTestClient(t, Options{DisableRetries: test.hasEarlierCall}, []string{a1.URL}, []string{b1.URL})
+			request := BulkRequest{IdempotencyKey: "key", Rows: make([]BulkRow, 2)}
+			ignoreResult := func(BulkResult) error { return nil }
+			err := api.SendBulk(t.Context(), request, ignoreResult)
+			if test.hasEarlierCall {
+				require.Error(t, err)
+				if test.areReceiptsEvicted {
+					api.singleSiteRows.Purge()
+				}
+				api, err = api.RestrictToSite("b")
+				require.NoError(t, err)
+				err = api.SendBulk(t.Context(), request, ignoreResult)
+			}
+			require.NoError(t, err)
+			require.NotEmpty(t, a1.getRequests())
+			header := b1.getRequests()[0].Header
+			require.Equal(t, test.expectedRows, header.Get(rowsHeaderName))
+			require.Equal(t, test.expectedOtherSiteHeader, header.Get(otherSiteHeaderName))
+		})
+	}
+}
+
 func TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts(t *testing.T) {
 	node := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1))
