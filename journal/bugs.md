@@ -376,3 +376,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TR1 | fixed | `TestCreateOfADisconnectedTLSClientIsNotAppliedAtAnyAge` | [close-alert-hides-request-age](bug-close-alert-hides-request-age.md) |
 | HX1 | fixed | `TestQuarantinedOldCopyLeavesItsShardUncoveredAtTheInitialVersion` | [old-copies-close-the-grant-at-version-1](bug-old-copies-close-the-grant-at-version-1.md) |
 | AW1 | fixed | `TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite` | [resumed-bulk-send-blocks-both-sites](bug-resumed-bulk-send-blocks-both-sites.md) |
+| AW2 | fixed | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | [bulk-summary-ignores-other-order](bug-bulk-summary-ignores-other-order.md) |

@@ -193,7 +193,7 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 		s.printNote("Resumed an earlier run: at least %d of these envelopes existed already, and were not sent again.", earlierCount)
 	}
 	if !isCountExact && counts.receiptCount > earlierCount {
-		s.printNote("The list of earlier envelopes was incomplete. If these rows were sent before with this title and these documents, they were not sent again, "+
+		s.printNote("The list of earlier envelopes was incomplete. If these rows were sent before with the same arguments, they were not sent again, "+
 			"unless only the other site had them: such rows now have two envelopes. Check 'serafin list --bulk-send-id %s' while both sites are reachable.",
 			counts.firstReceipt.BulkSendID)
 	}

@@ -22,30 +22,40 @@ func (s Session) selectBulkKey(ctx context.Context, keys []string) (string, erro
 	if len(keys) == 1 {
 		return keys[0], nil
 	}
+	isLookupComplete := true
 	for _, key := range keys {
 		isUsed, err := s.hasEnvelopes(ctx, key)
+		if errors.Is(err, client.ErrIncompleteList) {
+			isLookupComplete = false
+			continue
+		}
 		if ctx.Err() == nil && (client.HasCode(err, client.CodeUnavailable) || errors.Is(err, context.DeadlineExceeded)) {
 			// A site that has restarted in isolation accepts new envelopes, but lists none.
-			s.printNote("Lists are unavailable, so an earlier run is recognized only if it had the same arguments.")
+			isLookupComplete = false
 			break
 		}
 		if isUsed || err != nil {
 			return key, err
 		}
 	}
+	if !isLookupComplete {
+		s.printNote("Lists are unavailable or incomplete. If an earlier run had another order of the documents or another Unicode form of the title, " +
+			"its rows are sent again. Check 'serafin list' for the title while both sites are reachable.")
+	}
 	return keys[0], nil
 }
 
-func (s Session) hasEnvelopes(ctx context.Context, idempotencyKey string) (bool, error) {
+// hasEnvelopes returns client.ErrIncompleteList if an empty list may omit envelopes.
+func (s Session) hasEnvelopes(ctx context.Context, idempotencyKey string) (isUsed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, bulkLookupTimeout)
 	defer cancel()
 	query := client.ListQuery{BulkSendID: deriveBulkSendID(idempotencyKey), Limit: 1}
-	for _, err := range s.Client.IterateEnvelopes(ctx, query) {
+	for _, err = range s.Client.IterateEnvelopes(ctx, query) {
 		if !errors.Is(err, client.ErrIncompleteList) {
 			return err == nil, err
 		}
 	}
-	return false, nil
+	return false, err
 }
 
 // countEnvelopes returns a lower bound for the envelopes of a bulk send, which is exact if the list is complete.

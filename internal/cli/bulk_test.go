@@ -33,7 +33,8 @@ func sendOneRow(t *testing.T, isListComplete bool, handleBulkSend http.HandlerFu
 	defer server.Close()
 	api, err := client.New(client.Options{Token: "token", Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}})
 	require.NoError(t, err)
-	path := filepath.Join(t.TempDir(), "lease.txt")
+	// The default title has two Unicode forms, and so two candidate keys.
+	path := filepath.Join(t.TempDir(), "résumé.txt")
 	require.NoError(t, os.WriteFile(path, []byte("lease"), 0o600))
 	options := BulkOptions{CSVPath: "-", Input: strings.NewReader("Email\nada@example.com\n")}
 	options.DocumentPaths = []string{path}
@@ -49,6 +50,8 @@ func TestBulkSendSaysIfItCannotRuleOutAnEarlierRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, notes, "If these rows were sent before")
 	require.Contains(t, notes, "two envelopes")
+	require.Contains(t, notes, "sent before with the same arguments")
+	require.Contains(t, notes, "its rows are sent again")
 }
 
 func TestBulkSendThatIsRefusedAfterAnUnansweredAttemptMayHaveBeenSent(t *testing.T) {
