@@ -15,5 +15,5 @@ The comparison with site b uses the numbers of grants and detachments, so b seem
 
 **Cost.** At version 1 a shard that loses its majority while the site has a quarantined old copy of it answers 503 until the upgrade is finished, even if the other site has all its steps.
 
-**Limit.** The restored nodes still serve until the objection arrives. From the code, and not run: the rule needs a running node with such a copy, so it does not apply once both restored disks are wiped.
+**Limit.** The restored nodes still served until the objection arrived, which caused [HX2](bug-restored-majority-serves-at-version-1.md). From the code, and not run: the rule needs a running node with such a copy, so it does not apply once both restored disks are wiped.
 Nor does it keep an old copy that has yet to restart from replicating to the node that reset first.

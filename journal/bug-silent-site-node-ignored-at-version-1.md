@@ -13,7 +13,4 @@
 
 **Limit.** Only the witness's reply holds the version, because a dead node must not hold it for good. If the witness was upgraded after the lost runs, and the return of the one node with the counters
 completes the upgrade, the rise can precede its objection. In TP1 that order still gave a second seal.
-
-**HX2, open.** An independent tester of the records, a model, ran that case on `e3fa373`: all of site b was upgraded, so the return of a3 completed the upgrade. In 1 of 10 runs with a3 paused,
-24 of 24 reads went backwards and all 24 envelopes were sealed again; the only finding was `under_replicated`. It did not show in 2 runs with a3 killed, 2 with the witness upgraded first, or 2 with a3 present.
-The failing run logged `behind` and both restart reasons, as passing runs do. The cause was not traced, and no test shows it. The fix of [HX1](bug-old-copies-close-the-grant-at-version-1.md) applies only at version 1.
+For a silent node of the same site, that is [HX2](bug-restored-majority-serves-at-version-1.md).

@@ -179,6 +179,21 @@ func (t *Tracker) HaveAllFollowersReplied() bool {
 	return !slices.ContainsFunc(t.links.listLinks(), func(l *link) bool { return l.isFollower && !l.hasReplied() })
 }
 
+// ListAwaitedSiteFollowers returns the followers at this site that have not replied, or nil unless the anchor file may be a restored copy.
+func (t *Tracker) ListAwaitedSiteFollowers() (nodes []ids.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.mayBeRestoredLocked() {
+		return nil
+	}
+	for _, l := range t.links[t.self.GetSite()] {
+		if l.isFollower && !l.hasReplied() {
+			nodes = append(nodes, l.node)
+		}
+	}
+	return nodes
+}
+
 // MayBeRestored gives Announcement.MayBeRestored of a node of this site.
 func (t *Tracker) MayBeRestored(node ids.NodeID) bool {
 	t.mutex.Lock()

@@ -61,6 +61,24 @@ func TestNodeKeepsClusterVersion1UntilTheWitnessHasReplied(t *testing.T) {
 	waitUntil(t, func() bool { return queryVersion() && supported == clusterversion.Current })
 }
 
+func TestSilentSiteFollowersAreAwaitedOnlyIfTheAnchorMayBeRestored(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), self.String())
+	t.Cleanup(anchorFile.Close)
+	tracker, err := Open(Options{Anchor: anchorFile, Transport: transporttest.NewNetwork(t).StartTransport(self), DB: db})
+	require.NoError(t, err)
+	tracker.SetNodes(siteNodes[:3], peerNodes)
+	tracker.history = startRun(nil, 1, 1, 1)
+	tracker.links.findLink(siteNodes[1]).isOldRelease = true
+	require.Equal(t, siteNodes[2:3], tracker.ListAwaitedSiteFollowers())
+
+	// MayBeRestored is false for the zero value.
+	tracker.anchor.file = &anchor.StampedFile{}
+	require.Empty(t, tracker.ListAwaitedSiteFollowers())
+}
+
 func TestPartyWithoutCountersDoesNotReplaceASilentOne(t *testing.T) {
 	silent, empty := testimony{}, testimony{answer: &Answer{}}
 	oldPeer, oldWitness := testimony{answer: &Answer{}, isOldRelease: true}, testimony{isOldRelease: true}

@@ -113,6 +113,10 @@ func (r diskRecovery) IsDiskComparisonPending() bool { return r.evidence.IsCompa
 
 func (r diskRecovery) HaveAllFollowersReplied() bool { return r.evidence.HaveAllFollowersReplied() }
 
+func (r diskRecovery) ListAwaitedSiteFollowers() []ids.NodeID {
+	return r.evidence.ListAwaitedSiteFollowers()
+}
+
 func (r diskRecovery) HasDiskLastWrites() bool {
 	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)
 	return verdict != evidence.Behind && !mayLackLastWrites

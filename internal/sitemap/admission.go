@@ -73,10 +73,8 @@ func (a *admission) checkClusterVersion(ctx context.Context) error {
 		return nil
 	}
 	replies, _ := a.surveySite(ctx, 0) // One reply suffices.
-	for _, state := range replies.states {
-		if !state.IsStarting {
-			return nil
-		}
+	if replies.hasAdmittedNode() {
+		return nil
 	}
 	site := a.self.GetSite()
 	if len(a.options.Recovery.FetchRosters(ctx, append(slices.Clip(a.options.Members.GetNodeIDs(site.GetPeer())), ids.Witness))) > 0 {
@@ -96,8 +94,9 @@ func (a *admission) checkDiskVerdict(ctx context.Context) error {
 	if recovery.IsDiskComparisonPending() {
 		return fmt.Errorf("%w: the first comparison of the disk counter is pending", errNotAdmitted)
 	}
-	if !recovery.IsDiskBehind() {
-		return nil
+	// The verdict is read after the replies, so that it includes them.
+	if awaitedNodes := recovery.ListAwaitedSiteFollowers(); !recovery.IsDiskBehind() {
+		return a.checkAwaitedFollowers(ctx, awaitedNodes)
 	}
 	// The version is read again, because its rise admits the other nodes on old disks too.
 	if replies, _ := a.surveySite(ctx, 0); replies.areOtherNodesAdmitted(a.self) && !recovery.IsVerificationActive() {
@@ -108,6 +107,19 @@ func (a *admission) checkDiskVerdict(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: the disk is an old copy, which cluster version 1 cannot verify; start the node on its newest disk, "+
 		"or finish the upgrade by running this release on the witness and all nodes of both sites", errNotAdmitted)
+}
+
+// checkAwaitedFollowers keeps restored machines from forming a majority at cluster version 1 while awaitedNodes, which may have
+// the only record of their later writes, are silent. A leader on such a disk would overwrite those nodes' replicas at their return.
+func (a *admission) checkAwaitedFollowers(ctx context.Context, awaitedNodes []ids.NodeID) error {
+	if len(awaitedNodes) == 0 || a.IsRecoveryRequested() {
+		return nil
+	}
+	if replies, _ := a.surveySite(ctx, 0); replies.hasAdmittedNode() {
+		return nil
+	}
+	return fmt.Errorf("%w: the disk may be an old copy, which cluster version 1 cannot verify without the nodes %v; start them, or run `serafin site recover %s` if their disks are lost",
+		errNotAdmitted, awaitedNodes, a.self.GetSite())
 }
 
 func (m *Manager) getSurveyInterval() time.Duration {

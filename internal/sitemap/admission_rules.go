@@ -21,6 +21,15 @@ func (s survey) hasAllNodes(nodes []ids.NodeID) bool {
 	return !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node] == nil })
 }
 
+func (s survey) hasAdmittedNode() bool {
+	for _, state := range s.states {
+		if !state.IsStarting {
+			return true
+		}
+	}
+	return false
+}
+
 func (s survey) areOtherNodesAdmitted(self ids.NodeID) bool {
 	for node, state := range s.states {
 		if node != self && (state.IsStarting || !state.IsRegistered) {

@@ -43,6 +43,8 @@ type Recovery interface {
 	IsDiskComparisonPending() bool
 	// HaveAllFollowersReplied is true once each follower of the disk counter has compared it, or has replied as a release without counters.
 	HaveAllFollowersReplied() bool
+	// ListAwaitedSiteFollowers returns the followers at this site that have not replied, or nil unless the anchor file may be a restored copy.
+	ListAwaitedSiteFollowers() []ids.NodeID
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
 	// IsPastUnknown gives NodeState.IsPastUnknown.

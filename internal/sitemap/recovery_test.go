@@ -54,6 +54,8 @@ func (r *fakeRecovery) HasQuarantinedRecords() bool   { return false }
 func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData.Load() }
 func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(true) }
 
+func (r *fakeRecovery) ListAwaitedSiteFollowers() []ids.NodeID { return nil }
+
 func (r *fakeRecovery) HaveAllFollowersReplied() bool {
 	r.replyQueryCount.Add(1)
 	return !r.isFollowerSilent.Load()

@@ -3,6 +3,8 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/clusterversion"
 	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/history"
 	"serafin.example/store/internal/ids"
 	"serafin.example/store/internal/nodeadmin"
 	"serafin.example/store/test/testcluster"
@@ -26,6 +29,17 @@ func TestUpgradeFinishesWithADeadNodeAtEachSite(t *testing.T) {
 	f.InjectFaults("kill a3", "kill b3")
 	f.injectFaultOnEach("stop", survivors)
 	f.injectFaultOnEach("start", survivors)
+	// The survivors have no anchor files yet, so their disks may be copies from before the upgrade.
+	f.waitForStatusText("cannot verify without the nodes")
+	f.WaitUntil("recovery requests have admitted both sites", func() (err error) {
+		for _, site := range history.Sites {
+			waits, requestErr := f.GetOperator().RequestRecovery(t.Context(), site)
+			if text := strings.Join(waits, "\n"); requestErr != nil || strings.Contains(text, "not admitted") || strings.Contains(text, "nodes run") {
+				err = errors.Join(err, requestErr, fmt.Errorf("site %s waits for %q", site, waits))
+			}
+		}
+		return err
+	})
 	for _, site := range []string{"a", "b"} {
 		f.CreateEnvelope(site)
 		_, err := devcluster.AddNode(t.Context(), f.Directory, site)

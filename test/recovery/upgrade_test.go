@@ -308,3 +308,33 @@ func TestSiteRestoredDuringTheUpgradeSealsNothingTwice(t *testing.T) {
 	f.InjectFaults("kill witness", "start b", "start witness")
 	f.requireCompleteUpgrade()
 }
+
+// Only a3 has the lost steps and the disk counters of a1 and a2, and its return completes the upgrade.
+func TestTwoMachinesRestoredDuringTheUpgradeSealNothingTwice(t *testing.T) {
+	f := startPreviousRelease(t)
+	f.startsAtInitialVersion = true
+	f.launcher.SetExecutable(f.current, siteANodes...)
+	f.restartInTurn(siteANodes...)
+	envelopeIDs := f.createEnvelopes("a", 24)
+	f.WaitForRecovery()
+	restoreA1, restoreA2 := f.snapshotSiteMachines("a1"), f.snapshotSiteMachines("a2")
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	restoreA1()
+	restoreA2()
+
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("pause a3", "stop witness", "start witness", "start b", "start a1", "start a2")
+	f.WaitUntil("a1 serves or waits for a3", func() error {
+		if read := f.SendOnce("a1", f.NewRead(envelopeIDs[0])); !read.IsSuccess() && !strings.Contains(read.String(), "without the nodes [a3]") {
+			return fmt.Errorf("the last operation is %s", read)
+		}
+		return nil
+	})
+	f.probeEnvelopes(probeInterval, envelopeIDs, "a1", "a2")
+	f.InjectFaults("resume a3")
+	f.waitForCurrentVersion()
+	f.probeEnvelopes(probeInterval, envelopeIDs, "a", "b")
+	f.requireCommand("site", "recover", "a")
+	f.requireRecovery()
+}
