@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"serafin.example/store/client"
 	"serafin.example/store/internal/ctxtime"
 	"serafin.example/store/internal/ids"
 )
@@ -23,6 +24,9 @@ func (o Operator) RecoverSite(ctx context.Context, site string) error {
 	progress, changeTime, printTime := recoveryProgress{seenWaits: map[string]bool{}}, time.Now(), time.Now()
 	for settledCount := 0; settledCount < settledPollCount; {
 		list, err := o.Client.RequestRecovery(ctx, site)
+		if client.HasCode(err, client.CodeNotFound) {
+			return fmt.Errorf("recover site %s: %w\nRelease 05315de lacks this command. Upgrade all nodes of site %[1]s, and repeat it", site, err)
+		}
 		if err != nil {
 			return fmt.Errorf("recover site %s: %w", site, err)
 		}
