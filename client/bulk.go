@@ -57,7 +57,8 @@ type BulkResult struct {
 
 // SendBulk creates one envelope per row, and calls handleResult once per row, in any order, as
 // results arrive. It repeats the request for the rows that have no result or a retryable error. If it
-// returns nil, every row was handled. An error from handleResult ends the call. After a failed call, the
+// returns nil, every row was handled. An error from handleResult ends the call. If the response has had a single_site
+// receipt, it is first read to its end, which only the cancellation of ctx prevents. After a failed call, the
 // next with the same key and request reads the envelopes of the earlier single_site receipts instead of requesting
 // their rows. It creates those that were lost with a site, and fails while no site can answer for one.
 func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult func(BulkResult) error) error {
@@ -111,6 +112,8 @@ type bulkSend struct {
 	// singleSiteResults includes those of earlier calls, if isResumed is set.
 	singleSiteResults []BulkResult
 	isResumed         bool
+	// callbackErr is the error of handleResult, which is not called again.
+	callbackErr error
 }
 
 // sendAllRows also requests the rows whose single_site receipts the client no longer has.
@@ -149,6 +152,9 @@ func (s *bulkSend) selectRows() string {
 func (s *bulkSend) readResults(response *http.Response) (err error) {
 	earlierReceiptCount := len(s.singleSiteResults)
 	defer func() {
+		if s.callbackErr != nil {
+			err = &callbackError{s.callbackErr}
+		}
 		if len(s.singleSiteResults) > earlierReceiptCount {
 			s.call.outcome.recordSingleSiteReceipts(s.call.site, err)
 		}
@@ -176,6 +182,10 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 			if err := s.deliverResult(BulkResult{RowIndex: *line.Row, Receipt: line.Receipt, Problem: line.Error}); err != nil {
 				return err
 			}
+			// A later call could create the row of an unread single_site receipt again at the other site.
+			if s.callbackErr != nil && len(s.singleSiteResults) == earlierReceiptCount {
+				return s.callbackErr
+			}
 		}
 	}
 	if slices.Contains(s.rows.states, rowRequested) {
@@ -201,8 +211,8 @@ func (s *bulkSend) deliverResult(result BulkResult) error {
 	}
 	s.rows.markHandled(result.RowIndex)
 	s.call.hasAdvanced = true
-	if err := s.handleResult(result); err != nil {
-		return &callbackError{err}
+	if s.callbackErr == nil {
+		s.callbackErr = s.handleResult(result)
 	}
 	return nil
 }

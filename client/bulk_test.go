@@ -144,6 +144,27 @@ func TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite(t *testing.T) {
 	}
 }
 
+func TestSingleSiteReceiptsAfterACallbackErrorAreRemembered(t *testing.T) {
+	node := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		for rowIndex := range 3 {
+			fmt.Fprintf(writer, "{\"row\":%d,%s}\n", rowIndex, strings.Replace(formatReceipt(fmt.Sprint("e", rowIndex), 1), "two_site", "single_site", 1))
+		}
+	})
+	api := newTestClient(t, Options{}, []string{node.URL})
+	request := BulkRequest{IdempotencyKey: "key", Rows: make([]BulkRow, 3)}
+	var rowIndexes []int
+	for _, callbackErr := range []error{http.ErrAbortHandler, nil} {
+		require.ErrorIs(t, api.SendBulk(t.Context(), request, func(result BulkResult) error {
+			rowIndexes = append(rowIndexes, result.RowIndex)
+			return callbackErr
+		}), callbackErr)
+	}
+	require.Equal(t, []int{0, 0, 1, 2}, rowIndexes)
+	for _, laterRequest := range node.getRequests()[1:] {
+		require.Equal(t, http.MethodGet, laterRequest.Method)
+	}
+}
+
 func TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts(t *testing.T) {
 	node := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1))

@@ -10,5 +10,6 @@
 **Fix.** The receipts of a site that answers `key_in_doubt` for the other rows cause no header while the client has them, because it does not request their rows again. A later call without them still sends it.
 
 **Test.** Two of the three cases of `TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite` fail without the fix; the third guards DK2. The tester's script passed twice, with 20,000 envelopes.
+A second script, in which one default command loses its node just after a cut, had failed 2 of 3 rounds and now passed 6 of 6.
 
 **Cost.** None known. An attempt at site a whose outcome is unknown still blocks the remaining rows at both sites during the cut.

@@ -377,3 +377,5 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | AW1 | fixed | `TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite` | [resumed-bulk-send-blocks-both-sites](bug-resumed-bulk-send-blocks-both-sites.md) |
 | AW2 | fixed | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | [bulk-summary-ignores-other-order](bug-bulk-summary-ignores-other-order.md) |
 | HX2 | fixed | `TestTwoMachinesRestoredDuringTheUpgradeSealNothingTwice`, `TestSilentSiteFollowersAreAwaitedOnlyIfTheAnchorMayBeRestored` | [restored-majority-serves-at-version-1](bug-restored-majority-serves-at-version-1.md) |
+| AW3 | fixed | `TestSingleSiteReceiptsAfterACallbackErrorAreRemembered` | [callback-error-drops-receipts](bug-callback-error-drops-receipts.md) |
+| TS4 | fixed | `TestRecoveryAtANodeWithoutTheRouteNamesTheUpgrade` | [recover-at-an-old-node](bug-recover-at-an-old-node.md) |

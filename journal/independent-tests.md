@@ -102,7 +102,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 
 - The replay of a quarantined log takes quadratic time.
 - A restore with 256 shards took 70 s to 3 min. A restart of the witness during a rebuild once needed `site recover`.
-- `SendBulk` does not remember the rows that follow an error of its callback.
+- By reading: a repeated upload counts against `RetryTimeout`, and a failed upload in a resumed `SendBulk` is no `WriteError`.
 - Not attacked on processes: stopped clocks (U4, LE1, LE2), N8, FE5, CM1, FN1, CI16, CI18, CI21, DR2, DR3, DT1, DT2, DT4, DM1 to DM3, OT4, AT5, AT6, TA4, TB3, TD4, TF2, TF4, and RT1 with packet loss.
 - A parked purge may keep an old result of its probe. `isDenialDeferred` was not tried with a site that vanishes.
 - Not tried: a merge while both sites are held, merges of one key at both sites at once, and power loss during a change of members. `envelope_missing` may block a resumed `SendBulk` for good.
