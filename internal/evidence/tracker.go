@@ -179,19 +179,36 @@ func (t *Tracker) HaveAllFollowersReplied() bool {
 	return !slices.ContainsFunc(t.links.listLinks(), func(l *link) bool { return l.isFollower && !l.hasReplied() })
 }
 
-// ListAwaitedSiteFollowers returns the followers at this site that have not replied, or nil unless the anchor file may be a restored copy.
-func (t *Tracker) ListAwaitedSiteFollowers() (nodes []ids.NodeID) {
+// ListAwaitedFollowers returns the followers that have not replied, except those of a peer site that has compared the counter.
+// It returns nil unless the anchor file may have been restored since MarkAdmitted or MarkChecked.
+func (t *Tracker) ListAwaitedFollowers() (nodes []ids.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.mayBeRestoredLocked() {
+	if !t.mayBeRestoredLocked() || t.anchor.file.IsProvisional() {
 		return nil
 	}
-	for _, l := range t.links[t.self.GetSite()] {
-		if l.isFollower && !l.hasReplied() {
+	peerSite, peer := t.self.GetSite().GetPeer(), party{}
+	for _, l := range t.links[peerSite] {
+		peer.addTestimony(t.history, l.testimony)
+	}
+	for _, l := range t.links.listLinks() {
+		if l.isFollower && !l.hasReplied() && (l.node.GetSite() != peerSite || !peer.hasCompared(t.history.IsKnownToPeer)) {
 			nodes = append(nodes, l.node)
 		}
 	}
+	slices.Sort(nodes)
 	return nodes
+}
+
+// MarkAdmitted ends the wait of ListAwaitedFollowers, also for later starts, until the machine is rebooted or restored.
+func (t *Tracker) MarkAdmitted() { t.anchor.file.StartProvisionalStamping() }
+
+// HasCountedWrites is false if only a release without counters has written to the disk.
+func (t *Tracker) HasCountedWrites() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	ancestors := t.history.Ancestors
+	return t.history.isChecked() || ancestors[0].Run != 0 || ancestors[0].Counter != ancestors[len(ancestors)-1].Counter
 }
 
 // MayBeRestored gives Announcement.MayBeRestored of a node of this site.

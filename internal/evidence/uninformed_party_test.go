@@ -3,6 +3,7 @@ package evidence
 import (
 	"maps"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,11 +73,29 @@ func TestSilentSiteFollowersAreAwaitedOnlyIfTheAnchorMayBeRestored(t *testing.T)
 	tracker.SetNodes(siteNodes[:3], peerNodes)
 	tracker.history = startRun(nil, 1, 1, 1)
 	tracker.links.findLink(siteNodes[1]).isOldRelease = true
-	require.Equal(t, siteNodes[2:3], tracker.ListAwaitedSiteFollowers())
+	require.Equal(t, slices.Concat(siteNodes[2:3], peerNodes, []ids.NodeID{ids.Witness}), tracker.ListAwaitedFollowers())
+	for _, node := range []ids.NodeID{peerNodes[0], peerNodes[1], ids.Witness} {
+		tracker.links.findLink(node).answer = &Answer{}
+	}
+	require.Equal(t, siteNodes[2:3], tracker.ListAwaitedFollowers())
+	tracker.history.IsKnownToPeer = true
+	require.Equal(t, []ids.NodeID{siteNodes[2], peerNodes[2]}, tracker.ListAwaitedFollowers(), "only the silent peer node may have counters")
 
 	// MayBeRestored is false for the zero value.
 	tracker.anchor.file = &anchor.StampedFile{}
-	require.Empty(t, tracker.ListAwaitedSiteFollowers())
+	require.Empty(t, tracker.ListAwaitedFollowers())
+}
+
+func TestOnlyWritesAfterTheUpgradeAreCounted(t *testing.T) {
+	tracker := &Tracker{history: startRun(nil, realStoreID, 5, 1)}
+	require.False(t, tracker.HasCountedWrites())
+	tracker.history = startRun(tracker.history, realStoreID, 5, 1)
+	require.False(t, tracker.HasCountedWrites())
+	tracker.history = startRun(tracker.history, realStoreID, 6, 1)
+	require.True(t, tracker.HasCountedWrites())
+	tracker.history.markChecked()
+	tracker.history = startRun(tracker.history, realStoreID, 6, 1)
+	require.True(t, tracker.HasCountedWrites())
 }
 
 func TestPartyWithoutCountersDoesNotReplaceASilentOne(t *testing.T) {

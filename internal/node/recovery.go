@@ -113,9 +113,11 @@ func (r diskRecovery) IsDiskComparisonPending() bool { return r.evidence.IsCompa
 
 func (r diskRecovery) HaveAllFollowersReplied() bool { return r.evidence.HaveAllFollowersReplied() }
 
-func (r diskRecovery) ListAwaitedSiteFollowers() []ids.NodeID {
-	return r.evidence.ListAwaitedSiteFollowers()
-}
+func (r diskRecovery) ListAwaitedFollowers() []ids.NodeID { return r.evidence.ListAwaitedFollowers() }
+
+func (r diskRecovery) HasDiskCountedWrites() bool { return r.evidence.HasCountedWrites() }
+
+func (r diskRecovery) MarkDiskAdmitted() { r.evidence.MarkAdmitted() }
 
 func (r diskRecovery) HasDiskLastWrites() bool {
 	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)

@@ -95,7 +95,7 @@ func (a *admission) checkDiskVerdict(ctx context.Context) error {
 		return fmt.Errorf("%w: the first comparison of the disk counter is pending", errNotAdmitted)
 	}
 	// The verdict is read after the replies, so that it includes them.
-	if awaitedNodes := recovery.ListAwaitedSiteFollowers(); !recovery.IsDiskBehind() {
+	if awaitedNodes := recovery.ListAwaitedFollowers(); !recovery.IsDiskBehind() {
 		return a.checkAwaitedFollowers(ctx, awaitedNodes)
 	}
 	// The version is read again, because its rise admits the other nodes on old disks too.
@@ -110,12 +110,15 @@ func (a *admission) checkDiskVerdict(ctx context.Context) error {
 }
 
 // checkAwaitedFollowers keeps restored machines from forming a majority at cluster version 1 while awaitedNodes, which may have
-// the only record of their later writes, are silent. A leader on such a disk would overwrite those nodes' replicas at their return.
+// the only record of their later writes, are silent. A leader on such a disk would overwrite those nodes' replicas at their return,
+// and its Resync would close the grant that bars a takeover.
 func (a *admission) checkAwaitedFollowers(ctx context.Context, awaitedNodes []ids.NodeID) error {
 	if len(awaitedNodes) == 0 || a.IsRecoveryRequested() {
 		return nil
 	}
-	if replies, _ := a.surveySite(ctx, 0); replies.hasAdmittedNode() {
+	replies, _ := a.surveySite(ctx, 0)
+	// One admitted node may have been down during the later writes. It suffices only at a node's upgrade, which must work beside a dead node.
+	if count := replies.countAdmittedNodes(awaitedNodes); isMajority(count, replies.nodeCount) || count > 0 && !a.options.Recovery.HasDiskCountedWrites() {
 		return nil
 	}
 	return fmt.Errorf("%w: the disk may be an old copy, which cluster version 1 cannot verify without the nodes %v; start them, or run `serafin site recover %s` if their disks are lost",

@@ -30,6 +30,16 @@ func (s survey) hasAdmittedNode() bool {
 	return false
 }
 
+// countAdmittedNodes omits awaitedNodes, whose replies to the survey can precede their objections to the disk counter.
+func (s survey) countAdmittedNodes(awaitedNodes []ids.NodeID) (count int) {
+	for node, state := range s.states {
+		if !state.IsStarting && !slices.Contains(awaitedNodes, node) {
+			count++
+		}
+	}
+	return count
+}
+
 func (s survey) areOtherNodesAdmitted(self ids.NodeID) bool {
 	for node, state := range s.states {
 		if node != self && (state.IsStarting || !state.IsRegistered) {

@@ -156,6 +156,9 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	if isDiskNew || isDiskUnverified {
 		host.SkipVerification()
 	}
+	if !m.options.Recovery.IsVerificationActive() {
+		m.options.Recovery.MarkDiskAdmitted()
+	}
 	if err := host.Start(); err != nil {
 		return err
 	}

@@ -43,8 +43,12 @@ type Recovery interface {
 	IsDiskComparisonPending() bool
 	// HaveAllFollowersReplied is true once each follower of the disk counter has compared it, or has replied as a release without counters.
 	HaveAllFollowersReplied() bool
-	// ListAwaitedSiteFollowers returns the followers at this site that have not replied, or nil unless the anchor file may be a restored copy.
-	ListAwaitedSiteFollowers() []ids.NodeID
+	// ListAwaitedFollowers returns the silent followers that may know later writes, or nil unless the anchor file may be a restored copy.
+	ListAwaitedFollowers() []ids.NodeID
+	// HasDiskCountedWrites is false if only a release without disk counters has written to the disk.
+	HasDiskCountedWrites() bool
+	// MarkDiskAdmitted makes ListAwaitedFollowers return nil until the machine is rebooted or restored.
+	MarkDiskAdmitted()
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
 	// IsPastUnknown gives NodeState.IsPastUnknown.

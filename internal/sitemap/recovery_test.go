@@ -54,7 +54,9 @@ func (r *fakeRecovery) HasQuarantinedRecords() bool   { return false }
 func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData.Load() }
 func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(true) }
 
-func (r *fakeRecovery) ListAwaitedSiteFollowers() []ids.NodeID { return nil }
+func (r *fakeRecovery) ListAwaitedFollowers() []ids.NodeID { return nil }
+func (r *fakeRecovery) HasDiskCountedWrites() bool         { return true }
+func (r *fakeRecovery) MarkDiskAdmitted()                  {}
 
 func (r *fakeRecovery) HaveAllFollowersReplied() bool {
 	r.replyQueryCount.Add(1)

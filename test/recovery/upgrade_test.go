@@ -260,6 +260,18 @@ func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
 	f.InjectFaults("snapshot a")
 	f.launcher.SetExecutable(f.current, "default")
 	f.InjectFaults("kill witness", "kill a", "kill b", "start a", "start b")
+	// The disks have no anchor files yet, so their admission needs the witness or the operator.
+	f.WaitUntil("the recovery requests have admitted all nodes", func() (err error) {
+		for _, site := range history.Sites {
+			_, requestErr := f.GetOperator().RequestRecovery(t.Context(), site)
+			for _, node := range []string{site + "1", site + "2", site + "3"} {
+				if read := f.SendOnce(node, f.NewRead(envelopeIDs[0])); !read.IsSuccess() {
+					err = errors.Join(err, requestErr, fmt.Errorf("the read at %s got %s", node, read))
+				}
+			}
+		}
+		return err
+	})
 	f.WaitForState("a", client.StateInSync)
 	// A witness that ran during the restart could grant site a a detachment, which would bar its later takeover.
 	f.InjectFaults("start witness")
