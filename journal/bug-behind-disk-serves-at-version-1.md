@@ -14,6 +14,6 @@ and rejoins as an empty disk. Otherwise it answers 503 and keeps its replicas un
 **Cost.** A site with several restored disks can be unavailable until the upgrade is finished. At version 1 a silent observer delays a start by the call timeout of 1 s.
 
 **Limit.** If the anchor files were restored too and no observer answers at the start, the verdict is `unknown`, and the node serves until one answers.
-Refusing `unknown` would stop an ordinary upgrade with an old witness while the other site is down. Nodes that run `05315de` have no check.
+Refusing `unknown` would stop an ordinary upgrade with an old witness while the other site is down. Nodes that run `05315de` have no check. The fix of [TS1](bug-old-copies-vote-at-version-1.md) has since narrowed this limit.
 
 **Tests.** `TestSiteRestoredDuringTheUpgradeSealsNothingTwice`, `TestLateBehindVerdictDuringUpgradeRestartsAndQuarantinesOneNode`.

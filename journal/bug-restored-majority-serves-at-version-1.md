@@ -28,6 +28,7 @@ That reported `steps_lost`, although no step was lost. `witness_recovering` last
 
 **Limit.** From the code, and not run: one admitted node that lacks the counters ends the wait, such as one that runs `05315de` or was down during the lost run. So does `site recover`.
 A silent witness or peer site causes no wait. In those cases the restored nodes still serve until the objection, and can still verify each other after the rise.
+The fix of [TS1 and TS2](bug-old-copies-vote-at-version-1.md) has since narrowed this limit.
 
 **What failed.** A first version of the changed test admitted site b only after site a had accepted a create. The decommission then stalled in 3 of 6 runs, with `node_down` as the only finding.
 That is a separate bug, whose cause was not traced: on `831c0a4`, starting site b after that create stalled it in 2 of 4 runs.
