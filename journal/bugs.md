@@ -30,7 +30,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bug-chmod-looks-like-restore.md) |
 | TM2 | open | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss`, `TestPeerLossWithoutADeclarationDoesNotConcernTheSurvivorsTail` | [declaration-restores-own-tail](bug-declaration-restores-own-tail.md) |
 | TR2 | open | `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` | [close-alert-hides-request-age](bug-close-alert-hides-request-age.md) |
-| U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md), [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
+| U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md), [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md), [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
 | EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bug-lossy-link-gives-verdict.md) |
@@ -379,3 +379,5 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HX2 | fixed | `TestTwoMachinesRestoredDuringTheUpgradeSealNothingTwice`, `TestSilentSiteFollowersAreAwaitedOnlyIfTheAnchorMayBeRestored` | [restored-majority-serves-at-version-1](bug-restored-majority-serves-at-version-1.md) |
 | AW3 | fixed | `TestSingleSiteReceiptsAfterACallbackErrorAreRemembered` | [callback-error-drops-receipts](bug-callback-error-drops-receipts.md) |
 | TS4 | fixed | `TestRecoveryAtANodeWithoutTheRouteNamesTheUpgrade` | [recover-at-an-old-node](bug-recover-at-an-old-node.md) |
+| TS1 | fixed | `TestSiteRestoredDuringTheUpgradeWaitsForTheWitness`, `TestSiteWithADeadNodeReturnsUnaidedDuringTheUpgrade` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md) |
+| TS2 | fixed | `TestMachineRestoredDuringTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md) |
