@@ -296,11 +296,28 @@ func (d *owedFileFetcher) findLostFiles(files []ids.FileInfo, done func(absent [
 	})
 }
 
+// updateCutBackCounts adds delta to cutBackCounts for the envelope of each item.
+func (d *owedFileFetcher) updateCutBackCounts(items []owedItem, delta int) {
+	for _, item := range items {
+		if len(item.record.EnvelopeKey) == 0 {
+			continue
+		}
+		key := ids.EnvelopeKey(item.record.EnvelopeKey).GetCreateKey()
+		if d.cutBackCounts[key] += delta; d.cutBackCounts[key] == 0 {
+			delete(d.cutBackCounts, key)
+		}
+	}
+}
+
 // cutBackPage settles the owed list from cursor on, and removes the steps whose files are lost.
+// Writes to the envelopes of a page are parked from its lookup until its CutBack has applied. Otherwise a file
+// that is uploaded in between would let this site acknowledge a step that the CutBack removes.
 func (d *owedFileFetcher) cutBackPage(cursor []byte, lostSteps []service.LostStep, done func([]service.LostStep, error)) {
 	items, nextCursor := d.machine.readOwedPage(cursor, math.MaxInt64)
+	d.updateCutBackCounts(items, 1)
 	d.findLostFiles(getOwedFiles(items), func(absent []ids.FileInfo, err error) {
 		if err != nil {
+			d.updateCutBackCounts(items, -1)
 			done(lostSteps, err)
 			return
 		}
@@ -312,6 +329,7 @@ func (d *owedFileFetcher) cutBackPage(cursor []byte, lostSteps []service.LostSte
 			cutBack.LostFileKeys = append(cutBack.LostFileKeys, file.Key[:])
 		}
 		d.proposer.proposeCommand(&Command{CutBack: cutBack}, func(result *outcome) {
+			d.updateCutBackCounts(items, -1)
 			lostSteps = append(lostSteps, result.lostSteps...)
 			if nextCursor == nil {
 				done(lostSteps, nil)

@@ -32,6 +32,8 @@ type fileStore struct {
 	epoch uint64
 	// No file arrives from the peer before holdEndTime.
 	holdEndTime time.Duration
+	// interceptLookup, if not nil, receives a function that completes a FindAbsentFiles with its original result.
+	interceptLookup func(completeLookup func(error))
 }
 
 func newFileStore(owner *site) *fileStore {

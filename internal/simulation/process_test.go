@@ -287,6 +287,10 @@ func (p *process) DrainFiles(files []ids.FileInfo, done func([]service.DrainFail
 
 func (p *process) FindAbsentFiles(files []ids.FileInfo, done func([]ids.FileInfo, error)) {
 	absent := p.site.files.findAbsent(files)
+	if intercept := p.site.files.interceptLookup; intercept != nil {
+		intercept(func(err error) { p.postTask(func() { done(absent, err) }) })
+		return
+	}
 	p.schedule(p.drawQuorumDelay(), func() { p.postTask(func() { done(absent, nil) }) })
 }
 
