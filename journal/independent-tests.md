@@ -94,6 +94,9 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Fixes to declarations and the automatic fence, `6362dab` | TQ1 | Five merges after a declaration, 11 rebuilds with a node fault and two changes of members beside a full node kept about 10,500 receipts. |
 | Fixes to loss markers and abandoned creates, `70d0271` | TR1, TR2 | 14 clusters with over 4,000 envelopes, kills, rotten files, rebuilds, changes of members and upgrades; 13 reached their audit and passed it. A run with four declarations had no fork or duplicate. |
 | Records under faults, against every promise, `70d0271` and `e3fa373` | HX1, HX2 | On `70d0271`, 13 histories with 206,399 operations and 413 faults had no loss or wrong answer. They cover the five profiles, restores, partitions inside a site and power loss. `two-disks` repeated 469 feed events, as documented, and two runs had untraced warnings about time limits. On `e3fa373`, seven rolling upgrades from `05315de`, with failovers while versions were mixed, had 63,750 operations, 129 faults and no violation. |
+| Records under faults, against every promise, `831c0a4` | HY1 | 26 histories with 619,640 operations, 496 faults and 14 declarations had no `two_site` loss, fork, stale read or wrong bytes. They cover the five profiles, second faults during a catch-up and restores of the witness. Samples of 935 flags on the feed after two lost disks were the documented repeats. Five warnings concerned availability. |
+| Recovery and upgrades, `831c0a4` | TS1 to TS4 | Seven rolling upgrades with failovers while versions were mixed, five from `05315de`, had 124,260 operations, 117 faults and no violation. Nine histories with 70 procedures and 62,084 operations had no loss or wrong answer; one ended with two dead nodes that awaited `--confirm-data-loss`, and one untraced 503 in its audit. |
+| HTTP API, Go client and CLI, `831c0a4` | AW1 to AW3 | The fixes of TR1, AV1, AV4 and AV6. 45 rounds of faults with 540,000 rows had no loss or duplicate. The race of CI23 was not forced. |
 
 `serafin check` ran 22 seeds from 898087405 on `10e08a0`, two at a time for 33 min: 2,326,503 operations, 2,271 faults and no violation. Time limits were not enforced, and 57 were missed for causes that were not traced:
 `creates_accepted` 50 times with seed 898087412, which two more runs did not repeat, and `status_follows_faults` 7 times with seed 898087417.
@@ -113,6 +116,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 - A list was once empty after a site and the witness had been wiped. The files of discarded fork branches once stayed for four grace periods.
 - OT7's fix counts a node of the other site as joined if it was only down. A joined node that dies is in neither list.
 - The grace period may be shorter if, at both sites, one holder of a repeated upload is rolled back and the other is down.
+- By reading: a deferred declaration whose cut-back fails may not be repeated unaided, and a `Transfer` in flight at a cut may leave envelopes without a home until the cut ends.
 - The marker of a lost file store may block the automatic fence.
 - A pause inside a round of the clocks may backdate steps.
 - The decommission of the cleanup's leader may drop postponed candidates.

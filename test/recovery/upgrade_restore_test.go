@@ -3,8 +3,12 @@ package recovery
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/test/knownbug"
 )
@@ -98,4 +102,22 @@ func TestSiteWithADeadNodeReturnsUnaidedDuringTheUpgrade(t *testing.T) {
 	f.InjectFaults("kill a1", "kill a2", "start a1", "start a2")
 	f.createEnvelopes("a", 12)
 	f.requireServed("a", "b")
+}
+
+// The shards wait for the upgrade of a3, and the upgrade procedure waits for `safe-to-stop`.
+func TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, "TS3")
+	f := startPreviousRelease(t)
+	f.startsAtInitialVersion = true
+	upgraded := []string{"witness", "b1", "b2", "b3", "a1", "a2"}
+	f.launcher.SetExecutable(f.current, upgraded...)
+	f.restartInTurn(upgraded...)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("snapshot a1", "snapshot a2")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	f.InjectFaults("stop a1", "stop a2", "rollback a1", "rollback a2", "start a1", "start a2")
+	f.waitForProcessLog("a1", "behind")
+	f.waitForProcessLog("a2", "behind")
+	output, err := exec.CommandContext(t.Context(), f.current, "node", "safe-to-stop", "--dir", filepath.Join(f.Directory, "config", "operator"), "a3").CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
