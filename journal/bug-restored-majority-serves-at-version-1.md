@@ -31,4 +31,4 @@ A silent witness or peer site causes no wait. In those cases the restored nodes 
 The fix of [TS1 and TS2](bug-old-copies-vote-at-version-1.md) has since narrowed this limit.
 
 **What failed.** A first version of the changed test admitted site b only after site a had accepted a create. The decommission then stalled in 3 of 6 runs, with `node_down` as the only finding.
-That is a separate bug, whose cause was not traced: on `831c0a4`, starting site b after that create stalled it in 2 of 4 runs.
+That is a separate bug, [EX1](bug-new-node-counts-as-a-lost-store.md): on `831c0a4`, starting site b after that create stalled it in 2 of 4 runs.

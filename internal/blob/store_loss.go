@@ -75,13 +75,15 @@ func mergeNodeLists(left, right []uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
-// loadStoreLoss reads the marker. It removes that of a node outside all file groups, such as a new member.
+// loadStoreLoss reads the marker. It removes that of a node to which no file group sends writes, such as a new member.
+// The site map can announce moves to a new member before this call, but switches them only after the member has answered.
 func (c *Coverage) loadStoreLoss() error {
 	s := c.service
 	if _, err := os.Stat(s.options.StoreLossPath); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if !slices.ContainsFunc(s.options.GetPlacement().Groups, func(group placement.FileGroup) bool { return isMember(&group, s.self) }) {
+	isWritableMember := func(group placement.FileGroup) bool { return slices.Contains(listWritableMembers(&group), s.self) }
+	if !slices.ContainsFunc(s.options.GetPlacement().Groups, isWritableMember) {
 		return os.Remove(s.options.StoreLossPath)
 	}
 	c.hasStoreLoss.Store(true)

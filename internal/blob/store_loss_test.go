@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -48,5 +50,32 @@ func TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence(t *testing.T) {
 		tokens := placement.FileTokens{3: 3}
 		test.gaps.invalidateTokens(tokens, files)
 		require.Equal(t, test.isExpected, tokens.MayHaveLostFiles(), name)
+	}
+}
+
+func TestStoreLossMarkerIsKeptOnlyByANodeThatReceivesWrites(t *testing.T) {
+	const self ids.NodeID = 4
+	withoutSelf, withSelf := []ids.NodeID{1, 2, 3}, []ids.NodeID{1, 2, self}
+	joining := placement.FileGroup{Nodes: withoutSelf, Next: withSelf}
+	for name, test := range map[string]struct {
+		groups     []placement.FileGroup
+		isExpected bool
+	}{
+		"in no group":         {[]placement.FileGroup{{Nodes: withoutSelf}}, false},
+		"joining":             {[]placement.FileGroup{joining}, false},
+		"joining and replica": {[]placement.FileGroup{joining, {Nodes: withSelf}}, true},
+		"staying in a move":   {[]placement.FileGroup{{Nodes: withSelf, Next: []ids.NodeID{1, 3, self}}}, true},
+		"former member":       {[]placement.FileGroup{{Nodes: withoutSelf, Next: withSelf, Former: []ids.NodeID{self}, IsSwitched: true}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			markerPath := filepath.Join(t.TempDir(), "marker")
+			require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+			options := Options{StoreLossPath: markerPath, GetPlacement: func() *placement.Files { return &placement.Files{Groups: test.groups} }}
+			coverage := newCoverage(&Service{environment: &environment{self: self, options: options}})
+			require.NoError(t, coverage.loadStoreLoss())
+			require.Equal(t, test.isExpected, coverage.hasStoreLoss.Load())
+			_, err := os.Stat(markerPath)
+			require.Equal(t, test.isExpected, err == nil)
+		})
 	}
 }
