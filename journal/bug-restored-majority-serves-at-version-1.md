@@ -21,6 +21,7 @@ A final counter is no exemption, because a copy that was taken after a graceful 
 
 **Tests.** `TestTwoMachinesRestoredDuringTheUpgradeSealNothingTwice` also reads and signs before a3 returns, so it needs no race: it failed 3 of 3 runs without the fix.
 `TestSilentSiteFollowersAreAwaitedOnlyIfTheAnchorMayBeRestored` covers the exemption of an intact anchor. `TestUpgradeFinishesWithADeadNodeAtEachSite` now requires the wait, and ends it with recovery requests.
+An independent reviewer, a model, found its assertions and limits intact, but it no longer shows that the survivors serve without an operator.
 
 **Cost.** At version 1, a site whose nodes all stop answers 503 while one stays down, if the others have rebooted or last ran `05315de`. That includes an upgrade by a full stop with a dead node.
 `site recover` admits the nodes, but can still fail after 30 s with the advice to finish the upgrade. After a restore as above, the shards can answer 503 until the upgrade is finished and `site recover` runs.

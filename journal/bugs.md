@@ -383,3 +383,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TS1 | fixed | `TestSiteRestoredDuringTheUpgradeWaitsForTheWitness`, `TestSiteWithADeadNodeReturnsUnaidedDuringTheUpgrade` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md) |
 | TS2 | fixed | `TestMachineRestoredDuringTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md) |
 | HY1 | fixed | `TestDeclarationRemovesNoStepThatTheSurvivorAcknowledges` | [declaration-removes-new-steps](bug-declaration-removes-new-steps.md) |
+| EX1 | fixed | `TestStoreLossMarkerIsKeptOnlyByANodeThatReceivesWrites` | [new-node-counts-as-a-lost-store](bug-new-node-counts-as-a-lost-store.md) |
