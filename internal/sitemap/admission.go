@@ -118,7 +118,7 @@ func (a *admission) checkAwaitedFollowers(ctx context.Context, awaitedNodes []id
 	}
 	replies, _ := a.surveySite(ctx, 0)
 	// One admitted node may have been down during the later writes. It suffices only at a node's upgrade, which must work beside a dead node.
-	if count := replies.countAdmittedNodes(awaitedNodes); isMajority(count, replies.nodeCount) || count > 0 && !a.options.Recovery.HasDiskCountedWrites() {
+	if replies.hasInformedMajority(awaitedNodes) || replies.countAdmittedNodes(awaitedNodes) > 0 && !a.options.Recovery.HasDiskCountedWrites() {
 		return nil
 	}
 	return fmt.Errorf("%w: the disk may be an old copy, which cluster version 1 cannot verify without the nodes %v; start them, or run `serafin site recover %s` if their disks are lost",

@@ -40,6 +40,20 @@ func (s survey) countAdmittedNodes(awaitedNodes []ids.NodeID) (count int) {
 	return count
 }
 
+// hasInformedMajority reports whether most nodes are admitted and could have objected to the disk. Release 05315de sees only the
+// counters of the nodes in its Raft groups, so it counts only if no node of the site is silent.
+func (s survey) hasInformedMajority(awaitedNodes []ids.NodeID) bool {
+	omittedNodes := slices.Clone(awaitedNodes)
+	if !s.isComplete() || slices.ContainsFunc(awaitedNodes, func(node ids.NodeID) bool { return s.states[node] != nil }) {
+		for node, state := range s.states {
+			if state.PlacementVersion == 0 {
+				omittedNodes = append(omittedNodes, node)
+			}
+		}
+	}
+	return isMajority(s.countAdmittedNodes(omittedNodes), s.nodeCount)
+}
+
 func (s survey) areOtherNodesAdmitted(self ids.NodeID) bool {
 	for node, state := range s.states {
 		if node != self && (state.IsStarting || !state.IsRegistered) {

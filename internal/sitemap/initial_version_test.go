@@ -17,3 +17,19 @@ func TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfTheyCanBeMerged(t *te
 	require.False(t, canRebuildUnaided(survivors, states, coverage.LevelPartial, false))
 	require.True(t, canRebuildUnaided(survivors, states, coverage.LevelPresumed, false))
 }
+
+func TestNodesWithoutCountersFormNoMajorityBesideASilentNode(t *testing.T) {
+	starting, upgraded, oldRelease := &NodeState{IsStarting: true, PlacementVersion: 1}, &NodeState{PlacementVersion: 1}, &NodeState{}
+	for name, test := range map[string]struct {
+		states       map[ids.NodeID]*NodeState
+		awaitedNodes []ids.NodeID
+		isExpected   bool
+	}{
+		"silent node":          {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 4: oldRelease, 5: oldRelease}, []ids.NodeID{3}, false},
+		"pending objection":    {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 3: upgraded, 4: oldRelease, 5: oldRelease}, []ids.NodeID{3}, false},
+		"upgraded majority":    {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 4: upgraded, 5: upgraded}, []ids.NodeID{3}, true},
+		"only witness is down": {map[ids.NodeID]*NodeState{1: starting, 2: oldRelease, 3: oldRelease, 4: oldRelease, 5: oldRelease}, []ids.NodeID{ids.Witness}, true},
+	} {
+		require.Equal(t, test.isExpected, survey{nodeCount: 5, states: test.states}.hasInformedMajority(test.awaitedNodes), name)
+	}
+}
