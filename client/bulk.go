@@ -155,9 +155,6 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 		if s.callbackErr != nil {
 			err = &callbackError{s.callbackErr}
 		}
-		if len(s.singleSiteResults) > earlierReceiptCount {
-			s.call.outcome.recordSingleSiteReceipts(s.call.site, err)
-		}
 	}()
 	// retryCause is definite only if the errors of all rows are.
 	var retryCause *Problem
@@ -194,6 +191,7 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 		}
 		retryCause = &Problem{Status: http.StatusServiceUnavailable, Code: CodeUnavailable, Retryable: true, Detail: "the response ended early"}
 	}
+	s.call.areAllResultsKnown = s.callbackErr != nil && (retryCause == nil || retryCause.isDefinite())
 	if retryCause == nil || s.rows.missingCount == 0 {
 		return nil
 	}
@@ -207,6 +205,7 @@ func (s *bulkSend) deliverResult(result BulkResult) error {
 		}
 		if result.Receipt.Durability == SingleSite {
 			s.singleSiteResults = append(s.singleSiteResults, result)
+			s.call.outcome.addReceiptSite(s.call.site)
 		}
 	}
 	s.rows.markHandled(result.RowIndex)

@@ -94,13 +94,15 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"second", "first"}, envelopeIDs)
 	require.Equal(t, "1", b1.getRequests()[0].Header.Get(rowsHeaderName))
-	require.Equal(t, "true", b1.getRequests()[0].Header.Get(otherSiteHeaderName))
+	require.Empty(t, b1.getRequests()[0].Header.Get(otherSiteHeaderName), "site a has not applied the requested row")
 
 	_, err = sendRows("a", "title")
 	require.Error(t, err)
 	envelopeIDs, err = sendRows("b", "another title")
 	require.NoError(t, err)
 	require.Equal(t, []string{"second", "second"}, envelopeIDs, "another body gets no remembered receipt")
+	requests := b1.getRequests()
+	require.Equal(t, "true", requests[len(requests)-1].Header.Get(otherSiteHeaderName), "site a has applied a requested row")
 }
 
 func TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite(t *testing.T) {
@@ -162,6 +164,34 @@ func TestSingleSiteReceiptsAfterACallbackErrorAreRemembered(t *testing.T) {
 	require.Equal(t, []int{0, 0, 1, 2}, rowIndexes)
 	for _, laterRequest := range node.getRequests()[1:] {
 		require.Equal(t, http.MethodGet, laterRequest.Method)
+	}
+}
+
+func TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite(t *testing.T) {
+	const errorLine = `{"row":1,"error":{"status":503,"code":"unavailable","reason":"peer_unreachable","retryable":true,"not_applied":%t}}` + "\n"
+	for name, test := range map[string]struct{ lastLine, expectedOtherSiteHeader string }{
+		"not applied":     {fmt.Sprintf(errorLine, true), ""},
+		"unknown outcome": {fmt.Sprintf(errorLine, false), "true"},
+		"truncated":       {"", "true"},
+	} {
+		for _, callbackErr := range []error{nil, http.ErrAbortHandler} {
+			t.Run(fmt.Sprint(name, ", callback error ", callbackErr != nil), func(t *testing.T) {
+				a1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+					fmt.Fprintf(writer, "{\"row\":0,%s}\n%s", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1), test.lastLine)
+				})
+				b1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+					fmt.Fprintf(writer, "{\"row\":1,%s}\n", formatReceipt("second", 1))
+				})
+				api := newTestClient(t, Options{DisableRetries: true}, []string{a1.URL}, []string{b1.URL})
+				request := BulkRequest{IdempotencyKey: "key", Rows: make([]BulkRow, 2)}
+				require.Error(t, api.SendBulk(t.Context(), request, func(BulkResult) error { return callbackErr }))
+				restricted, err := api.RestrictToSite("b")
+				require.NoError(t, err)
+				require.NoError(t, restricted.SendBulk(t.Context(), request, func(BulkResult) error { return nil }))
+				require.Equal(t, "1", b1.getRequests()[0].Header.Get(rowsHeaderName))
+				require.Equal(t, test.expectedOtherSiteHeader, b1.getRequests()[0].Header.Get(otherSiteHeaderName))
+			})
+		}
 	}
 }
 

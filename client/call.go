@@ -47,6 +47,8 @@ type call struct {
 	handleResponse func(*http.Response) error
 	// hasAdvanced is set by handleResponse when it delivers new data, and restarts the retry timeout.
 	hasAdvanced bool
+	// areAllResultsKnown means that a bulk send's callback has failed, but each requested row has a definite result.
+	areAllResultsKnown bool
 	// isLongPoll means that a healthy node may wait for extraIdleTimeout before it answers.
 	isLongPoll bool
 	// isCreate is set for a create and a bulk send.
@@ -127,7 +129,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 		if watchdog.connection.isReplayed.Load() {
 			call.outcome.recordFailure(target.site, io.ErrUnexpectedEOF)
 		}
-		if err != nil && watchdog.connection.mayHaveSentRequest() {
+		if err != nil && !call.areAllResultsKnown && watchdog.connection.mayHaveSentRequest() {
 			call.outcome.recordFailure(target.site, err)
 		}
 	}()

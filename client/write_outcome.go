@@ -33,7 +33,8 @@ type writeOutcome struct {
 	unconfirmedAttempt error
 	// sites holds the sites that may have applied an attempt, or may still apply it.
 	sites []*sitePool
-	// receiptSites holds the sites that have applied at most the bulk send's rows with a single_site receipt.
+	// receiptSites holds the sites with single_site receipts for a bulk send. They cause otherSiteHeaderName only if those rows are
+	// requested again, because it would also block the other rows at the site that began the send.
 	receiptSites []*sitePool
 }
 
@@ -51,12 +52,8 @@ func (o *writeOutcome) recordFailure(site *sitePool, err error) {
 	o.addSite(site)
 }
 
-// recordSingleSiteReceipts takes the result of an attempt in which site returned single_site receipts. A site that answers
-// reasonKeyInDoubt for the other rows leaves them to the other site, which otherSiteHeaderName would block too.
-func (o *writeOutcome) recordSingleSiteReceipts(site *sitePool, err error) {
-	if problem, ok := errors.AsType[*Problem](err); !ok || problem.Reason != reasonKeyInDoubt {
-		o.addSite(site)
-	} else if !slices.Contains(o.receiptSites, site) {
+func (o *writeOutcome) addReceiptSite(site *sitePool) {
+	if !slices.Contains(o.receiptSites, site) {
 		o.receiptSites = append(slices.Clip(o.receiptSites), site)
 	}
 }

@@ -8,6 +8,7 @@
 `Serafin-Tried-Other-Site`, so site b denied those rows too.
 
 **Fix.** The receipts of a site that answers `key_in_doubt` for the other rows cause no header while the client has them, because it does not request their rows again. A later call without them still sends it.
+That was too narrow: see [TW1 and TW2](bug-definite-results-block-both-sites.md).
 
 **Test.** Two of the three cases of `TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite` fail without the fix; the third guards DK2. The tester's script passed twice, with 20,000 envelopes.
 A second script, in which one default command loses its node just after a cut, had failed 2 of 3 rounds and now passed 6 of 6.
