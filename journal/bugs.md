@@ -388,3 +388,4 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TU1 | fixed | `TestNodesWithoutCountersFormNoMajorityBesideASilentNode` | [old-nodes-end-the-admission-wait](bug-old-nodes-end-the-admission-wait.md) |
 | TW1 | fixed | `TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
 | TW2 | fixed | `TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
+| CI24 | fixed | `TestLegalHistoriesHaveNoViolation`, `TestEachCheckFindsItsPlantedBugs` | [checker-ignores-lost-expiry](bug-checker-ignores-lost-expiry.md) |

@@ -121,6 +121,20 @@ func rejectAfterLostView(b *builder, viewCode, rejectionCode client.Code, expect
 	b.runDuringFault(history.Fault{Kind: history.Destroy, Target: destroyedSite}, func() { b.auditEnvelope() })
 }
 
+// rejectAfterLostExpiry lets site b report a version conflict after delay, and destroys destroyedSite. The envelope expires only after a further read.
+func rejectAfterLostExpiry(b *builder, create *operation, delay time.Duration, destroyedSite string) {
+	setExpiry(create)
+	b.now += delay
+	request := b.newRequest(client.StepView, "p1")
+	request.ExpectedVersion = 1
+	b.rejectAction(request, client.CodeVersionConflict)
+	b.runDuringFault(history.Fault{Kind: history.Destroy, Target: destroyedSite}, func() {})
+	b.readEnvelope("a")
+	b.now += time.Second
+	b.expireEnvelope()
+	b.auditEnvelope()
+}
+
 // createAtBothSites makes two envelopes from two concurrent attempts of one create.
 func createAtBothSites(b *builder) {
 	request := b.newRequest(client.StepCreate, "")

@@ -151,6 +151,7 @@ var legalHistories = []historyCase{
 	{"rejection by an unanswered step at a destroyed site", func(b *builder, _ *operation) {
 		rejectAfterLostView(b, client.CodeUnavailable, client.CodeVersionConflict, 1, "b")
 	}},
+	{"conflict by an expiry at a destroyed site", func(b *builder, create *operation) { rejectAfterLostExpiry(b, create, time.Second, "b") }},
 	{"handoff that a pause of the survivor has delayed", func(b *builder, _ *operation) {
 		b.runDuringFault(history.Fault{Kind: history.Cut, Target: "a", Peer: history.Witness}, func() {})
 		b.runDuringFault(history.Fault{Kind: history.Pause, Target: "b"}, func() { b.viewEnvelope("a").Durability = client.SingleSite })

@@ -101,9 +101,9 @@ func (l loss) forgetAnswers(recorded *history.History, unlistedEnvelopes map[str
 		hasLostStep[o.EnvelopeID] = hasLostStep[o.EnvelopeID] || isLost[o] && o.Result != nil
 	}
 	// A step may be final at the site, and justify its rejections and items, although no client has its receipt.
-	unansweredActions := l.listUnansweredActions(recorded)
+	unansweredActions, isExpiryConflict := l.listUnansweredActions(recorded), l.listExpiryConflicts(recorded)
 	mayDependOnLostStep := func(o *operation) bool {
-		return hasLostStep[o.EnvelopeID] ||
+		return hasLostStep[o.EnvelopeID] || isExpiryConflict[o] ||
 			o.Site == l.Site && slices.ContainsFunc(unansweredActions[o.EnvelopeID], func(action *operation) bool { return mayCauseRejection(action, o) })
 	}
 	for _, o := range recorded.Operations {
@@ -151,6 +151,24 @@ func (l loss) listUnansweredActions(recorded *history.History) map[string][]*ope
 		}
 	}
 	return actions
+}
+
+// listExpiryConflicts returns the site's version conflicts on overdue envelopes since its last report of in_sync.
+// The step expire has no request, so such a conflict can be its only trace.
+func (l loss) listExpiryConflicts(recorded *history.History) map[*operation]bool {
+	syncTime, expiryTimes, conflicts := recorded.FindLastSync(l.Site, l.Time), map[string]time.Time{}, map[*operation]bool{}
+	for _, o := range recorded.Operations {
+		if o.Kind == history.Create && !o.Request.ExpiresAt.IsZero() {
+			expiryTimes[o.EnvelopeID] = o.Request.ExpiresAt
+		}
+	}
+	for _, o := range recorded.Operations {
+		expiryTime, canExpire := expiryTimes[o.EnvelopeID]
+		if canExpire && o.Kind == history.Action && o.Code == client.CodeVersionConflict && o.Request.ExpectedVersion != 0 && o.Site == l.Site && o.End >= syncTime {
+			conflicts[o] = recorded.FindWallTime(expiryTime.Add(-clockAllowance), syncTime) <= o.End
+		}
+	}
+	return conflicts
 }
 
 // mayCauseRejection reports whether the step of action could be the reason for the answer to rejected.

@@ -112,6 +112,7 @@ var plantedBugs = map[string][]historyCase{
 		{"step after the seal", func(b *builder, _ *operation) { completeEnvelope(b); b.viewEnvelope("a") }},
 	},
 	"no_going_backwards": {
+		{"conflict by an expiry at the site that survives", func(b *builder, create *operation) { rejectAfterLostExpiry(b, create, time.Second, "a") }},
 		{"stale read", func(b *builder, _ *operation) { b.viewEnvelope("a"); b.readVersion("b", 1) }},
 		{"stale 404", func(b *builder, _ *operation) { setError(b.readEnvelope("b"), client.CodeNotFound) }},
 		{"stale list item", func(b *builder, _ *operation) { b.viewEnvelope("a"); b.listEnvelopes(client.ListQuery{}, 1) }},
@@ -145,6 +146,7 @@ var plantedBugs = map[string][]historyCase{
 		{"rejection by a refused step at a destroyed site", func(b *builder, _ *operation) {
 			rejectAfterLostView(b, client.CodeOverloaded, client.CodeVersionConflict, 1, "b")
 		}},
+		{"conflict before expires_at at a destroyed site", func(b *builder, create *operation) { rejectAfterLostExpiry(b, create, 0, "b") }},
 		{"invalid transition by a lost view", func(b *builder, _ *operation) {
 			rejectAfterLostView(b, client.CodeUnavailable, client.CodeInvalidTransition, 0, "b")
 		}},
