@@ -40,18 +40,11 @@ func (s survey) countAdmittedNodes(awaitedNodes []ids.NodeID) (count int) {
 	return count
 }
 
-// hasInformedMajority reports whether most nodes are admitted and could have objected to the disk. Release 05315de sees only the
-// counters of the nodes in its Raft groups, so it counts only if no node of the site is silent.
+// hasInformedMajority reports whether most nodes are admitted, and no node of the site is silent. A majority alone may lack
+// the disk's last counter, because a node sees only the counters of its Raft groups until its upgrade from release 05315de.
 func (s survey) hasInformedMajority(awaitedNodes []ids.NodeID) bool {
-	omittedNodes := slices.Clone(awaitedNodes)
-	if !s.isComplete() || slices.ContainsFunc(awaitedNodes, func(node ids.NodeID) bool { return s.states[node] != nil }) {
-		for node, state := range s.states {
-			if state.PlacementVersion == 0 {
-				omittedNodes = append(omittedNodes, node)
-			}
-		}
-	}
-	return isMajority(s.countAdmittedNodes(omittedNodes), s.nodeCount)
+	isSiteNodeAwaited := slices.ContainsFunc(awaitedNodes, func(node ids.NodeID) bool { return s.states[node] != nil })
+	return s.isComplete() && !isSiteNodeAwaited && isMajority(s.countAdmittedNodes(nil), s.nodeCount)
 }
 
 func (s survey) areOtherNodesAdmitted(self ids.NodeID) bool {

@@ -27,7 +27,7 @@ func TestNodesWithoutCountersFormNoMajorityBesideASilentNode(t *testing.T) {
 	}{
 		"silent node":          {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 4: oldRelease, 5: oldRelease}, []ids.NodeID{3}, false},
 		"pending objection":    {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 3: upgraded, 4: oldRelease, 5: oldRelease}, []ids.NodeID{3}, false},
-		"upgraded majority":    {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 4: upgraded, 5: upgraded}, []ids.NodeID{3}, true},
+		"upgraded majority":    {map[ids.NodeID]*NodeState{1: starting, 2: upgraded, 4: upgraded, 5: upgraded}, []ids.NodeID{3}, false},
 		"only witness is down": {map[ids.NodeID]*NodeState{1: starting, 2: oldRelease, 3: oldRelease, 4: oldRelease, 5: oldRelease}, []ids.NodeID{ids.Witness}, true},
 	} {
 		require.Equal(t, test.isExpected, survey{nodeCount: 5, states: test.states}.hasInformedMajority(test.awaitedNodes), name)
