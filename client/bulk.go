@@ -151,9 +151,15 @@ func (s *bulkSend) selectRows() string {
 
 func (s *bulkSend) readResults(response *http.Response) (err error) {
 	earlierReceiptCount := len(s.singleSiteResults)
+	// Only reasonKeyInDoubt shows that the site lacks a row. After another error, it may hold the row from another process.
+	absentRows := map[int]bool{}
 	defer func() {
+		lacksMissingRows := len(absentRows) == s.rows.missingCount
 		if s.callbackErr != nil {
-			err = &callbackError{s.callbackErr}
+			err, s.call.areAllResultsKnown = &callbackError{s.callbackErr}, lacksMissingRows
+		}
+		if len(s.singleSiteResults) > earlierReceiptCount && !lacksMissingRows {
+			s.call.outcome.addSite(s.call.site)
 		}
 	}()
 	// retryCause is definite only if the errors of all rows are.
@@ -172,6 +178,9 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 		case s.rows.states[*line.Row] == rowHandled:
 		case line.Error != nil && line.Error.Retryable:
 			s.rows.states[*line.Row] = rowMissing
+			if line.Error.Reason == reasonKeyInDoubt && line.Error.isDefinite() {
+				absentRows[*line.Row] = true
+			}
 			if retryCause == nil || retryCause.isDefinite() {
 				retryCause = line.Error
 			}
@@ -191,7 +200,6 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 		}
 		retryCause = &Problem{Status: http.StatusServiceUnavailable, Code: CodeUnavailable, Retryable: true, Detail: "the response ended early"}
 	}
-	s.call.areAllResultsKnown = s.callbackErr != nil && (retryCause == nil || retryCause.isDefinite())
 	if retryCause == nil || s.rows.missingCount == 0 {
 		return nil
 	}

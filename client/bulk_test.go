@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/test/knownbug"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -94,7 +96,7 @@ func TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"second", "first"}, envelopeIDs)
 	require.Equal(t, "1", b1.getRequests()[0].Header.Get(rowsHeaderName))
-	require.Empty(t, b1.getRequests()[0].Header.Get(otherSiteHeaderName), "site a has not applied the requested row")
+	require.Equal(t, "true", b1.getRequests()[0].Header.Get(otherSiteHeaderName))
 
 	_, err = sendRows("a", "title")
 	require.Error(t, err)
@@ -167,11 +169,12 @@ func TestSingleSiteReceiptsAfterACallbackErrorAreRemembered(t *testing.T) {
 	}
 }
 
-func TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite(t *testing.T) {
-	const errorLine = `{"row":1,"error":{"status":503,"code":"unavailable","reason":"peer_unreachable","retryable":true,"not_applied":%t}}` + "\n"
+func TestOnlyRowsThatASiteMayHoldBlockTheOtherSite(t *testing.T) {
+	const errorLine = `{"row":1,"error":{"status":503,"code":"unavailable","reason":%q,"retryable":true,"not_applied":%t}}` + "\n"
 	for name, test := range map[string]struct{ lastLine, expectedOtherSiteHeader string }{
-		"not applied":     {fmt.Sprintf(errorLine, true), ""},
-		"unknown outcome": {fmt.Sprintf(errorLine, false), "true"},
+		"absent":          {fmt.Sprintf(errorLine, reasonKeyInDoubt, true), ""},
+		"not looked up":   {fmt.Sprintf(errorLine, "no_quorum", true), "true"},
+		"unknown outcome": {fmt.Sprintf(errorLine, reasonKeyInDoubt, false), "true"},
 		"truncated":       {"", "true"},
 	} {
 		for _, callbackErr := range []error{nil, http.ErrAbortHandler} {
@@ -193,6 +196,24 @@ func TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite(t *testing.T) {
+	knownbug.ExpectFailure(t, "TW2")
+	a1 := startNode(t, func(requestIndex int, writer http.ResponseWriter, _ *http.Request) {
+		reason := reasonKeyInDoubt
+		if requestIndex == 0 {
+			reason = "peer_unreachable"
+			fmt.Fprintf(writer, "{\"row\":0,%s}\n", strings.Replace(formatReceipt("first", 1), "two_site", "single_site", 1))
+		}
+		fmt.Fprintf(writer, `{"row":1,"error":{"status":503,"code":"unavailable","reason":%q,"retryable":true,"not_applied":true}}`+"\n", reason)
+	})
+	b1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, "{\"row\":1,%s}\n", formatReceipt("second", 1))
+	})
+	api := newTestClient(t, Options{}, []string{a1.URL}, []string{b1.URL})
+	require.NoError(t, api.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 2)}, func(BulkResult) error { return nil }))
+	require.Empty(t, b1.getRequests()[0].Header.Get(otherSiteHeaderName))
 }
 
 func TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts(t *testing.T) {

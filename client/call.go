@@ -47,7 +47,7 @@ type call struct {
 	handleResponse func(*http.Response) error
 	// hasAdvanced is set by handleResponse when it delivers new data, and restarts the retry timeout.
 	hasAdvanced bool
-	// areAllResultsKnown means that a bulk send's callback has failed, but each requested row has a definite result.
+	// areAllResultsKnown means that a bulk send's callback has failed, but the site is known to lack each row without a result.
 	areAllResultsKnown bool
 	// isLongPoll means that a healthy node may wait for extraIdleTimeout before it answers.
 	isLongPoll bool

@@ -33,8 +33,7 @@ type writeOutcome struct {
 	unconfirmedAttempt error
 	// sites holds the sites that may have applied an attempt, or may still apply it.
 	sites []*sitePool
-	// receiptSites holds the sites with single_site receipts for a bulk send. They cause otherSiteHeaderName only if those rows are
-	// requested again, because it would also block the other rows at the site that began the send.
+	// receiptSites holds the sites with single_site receipts for a bulk send. They join sites if those rows are requested again.
 	receiptSites []*sitePool
 }
 

@@ -12,4 +12,5 @@ The checker knew such steps only by their receipts and requests, and an expiry h
 
 **Tests.** A case of `TestLegalHistoriesHaveNoViolation` fails without the fix. Two cases of `TestEachCheckFindsItsPlantedBugs` require a violation if the site survives, or if the conflict precedes `expires_at`.
 
-**Cost.** The checker no longer judges those conflicts.
+**Cost.** The checker no longer judges those conflicts, also if the expiry has survived. An independent reviewer, a model, confirmed that this history is legal,
+and showed that a stale read which follows only such a conflict before the loss now goes unreported.

@@ -32,6 +32,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TR2 | open | `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` | [close-alert-hides-request-age](bug-close-alert-hides-request-age.md) |
 | TS3 | open | `TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks` | [safe-to-stop-blocks-the-upgrade](bug-safe-to-stop-blocks-the-upgrade.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bug-cut-drops-denial-reply.md) |
+| TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
 | U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md), [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md), [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
@@ -386,6 +387,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HY1 | fixed | `TestDeclarationRemovesNoStepThatTheSurvivorAcknowledges` | [declaration-removes-new-steps](bug-declaration-removes-new-steps.md) |
 | EX1 | fixed | `TestStoreLossMarkerIsKeptOnlyByANodeThatReceivesWrites` | [new-node-counts-as-a-lost-store](bug-new-node-counts-as-a-lost-store.md) |
 | TU1 | fixed | `TestNodesWithoutCountersFormNoMajorityBesideASilentNode` | [old-nodes-end-the-admission-wait](bug-old-nodes-end-the-admission-wait.md) |
-| TW1 | fixed | `TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
-| TW2 | fixed | `TestOnlyRowsWithAnUnknownOutcomeBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
 | CI24 | fixed | `TestLegalHistoriesHaveNoViolation`, `TestEachCheckFindsItsPlantedBugs` | [checker-ignores-lost-expiry](bug-checker-ignores-lost-expiry.md) |
+| TW1 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
+| TY2 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
+| TY1 | fixed | `TestNodesWithoutCountersFormNoMajorityBesideASilentNode` | [old-nodes-end-the-admission-wait](bug-old-nodes-end-the-admission-wait.md) |
