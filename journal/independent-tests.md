@@ -97,9 +97,19 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 | Records under faults, against every promise, `831c0a4` | HY1 | 26 histories with 619,640 operations, 496 faults and 14 declarations had no `two_site` loss, fork, stale read or wrong bytes. They cover the five profiles, second faults during a catch-up and restores of the witness. Samples of 935 flags on the feed after two lost disks were the documented repeats. Five warnings concerned availability. |
 | Recovery and upgrades, `831c0a4` | TS1 to TS4 | Seven rolling upgrades with failovers while versions were mixed, five from `05315de`, had 124,260 operations, 117 faults and no violation. Nine histories with 70 procedures and 62,084 operations had no loss or wrong answer; one ended with two dead nodes that awaited `--confirm-data-loss`, and one untraced 503 in its audit. |
 | HTTP API, Go client and CLI, `831c0a4` | AW1 to AW3 | The fixes of TR1, AV1, AV4 and AV6. 45 rounds of faults with 540,000 rows had no loss or duplicate. The race of CI23 was not forced. |
+| Fixes to the admission at version 1, `18f7f50` | TU1 | Six rolling upgrades from all three releases had 106,650 operations, 96 faults and no violation. Nor had three runs with going back, replacements and restores. |
+| Fixes to declarations and bulk sends, `d4f6612` | TW1 to TW3 | 12 histories with declarations and about 15,500 receipts lost nothing; three needed an audit that waits for expiries. 61 bulk histories had no undocumented duplicate. |
+| The fix of EX1, `bdaa5ca` | TX1 | 27 histories with 185,216 operations and 543 faults and changes of members had no lost file or false 404. |
+| The first fixes of TU1, TW1 and TW2, `104365f` | TY1, TY2 | Four rolling upgrades from `05315de`, with failovers while versions were mixed, had 74,750 operations, 68 faults and no violation. The fixes of TY1 and TY2 have had no independent tester. |
 
 `serafin check` ran 22 seeds from 898087405 on `10e08a0`, two at a time for 33 min: 2,326,503 operations, 2,271 faults and no violation. Time limits were not enforced, and 57 were missed for causes that were not traced:
 `creates_accepted` 50 times with seed 898087412, which two more runs did not repeat, and `status_follows_faults` 7 times with seed 898087417.
+
+On `bdaa5ca` it ran 31 seeds from 728753518, two at a time for 31 min beside other clusters: 3,629,910 operations, 1,599 faults and two violations, both [errors of the checker](bug-checker-ignores-lost-expiry.md).
+56 time limits were missed, 55 of them in the first two seeds. One seed with 2 x 40 nodes on the code of `0aed0b1` had 47,325 operations, 39 faults and no violation.
+66% of its requests got 503 or no answer, and 2,711 missed a time limit.
+
+The 114 scripts ran on `bdaa5ca`: 107 passed, `wal-bit-flip` failed and 6 did not finish. Those are the seven of the table above.
 
 ## Leads
 
