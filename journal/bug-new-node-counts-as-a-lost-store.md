@@ -18,9 +18,10 @@ Exhaustive certificates, the count of absent nodes in a comparison and the autho
 
 **Cost.** No format or protocol changes.
 
-**Limits.** From the code, and not run:
+**Limits.**
 
 - A new node still keeps the marker if it stops between its registration and the start of its file service, and a group switches without it after `replace_after`.
-- A node can accept a write just before it installs its first switch. If it then loses its store, and is admitted again before any node that replies has installed that switch, it drops the marker.
+  An independent tester, a model, showed that this stalls a decommission. It is the open bug [TX1](bug-new-node-killed-at-registration.md).
+- From the code, and not run: a node can accept a write just before it installs its first switch. If it then loses its store, and is admitted again before any node that replies has installed that switch, it drops the marker.
 
 **What failed.** No other fix was tried.
