@@ -33,6 +33,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TS3 | open | `TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks` | [safe-to-stop-blocks-the-upgrade](bug-safe-to-stop-blocks-the-upgrade.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bug-cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bug-definite-results-block-both-sites.md) |
+| TX1 | open | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bug-new-node-killed-at-registration.md) |
 | U3 | not fixable | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bug-old-copies-vote-at-version-1.md), [stray-file-404](bug-stray-file-404.md), [damaged-replica-merged-last](bug-damaged-replica-merged-last.md), [restore-without-evidence](bug-restore-without-evidence.md), [behind-disk-serves-at-version-1](bug-behind-disk-serves-at-version-1.md) |
 | FN1 | not fixable | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bug-withdrawn-create-after-site-loss.md) |
 | K43 | not fixable | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bug-verify-without-keys.md), [removed-node-certificate](bug-removed-node-certificate.md) |
