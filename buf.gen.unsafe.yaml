@@ -2,7 +2,7 @@
 version: v2
 inputs:
   - directory: .
-    paths: [internal/crosssite, internal/envelope, internal/shard]
+    paths: [internal/records/crosssite, internal/domain/envelope, internal/records/shard]
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/commanddeadline"
+	"serafin.example/store/internal/base/commanddeadline"
 )
 
 func TestLaterAttemptDoesNotHideUnknownOutcomeOfCommand(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"serafin.example/store/internal/commanddeadline"
+	"serafin.example/store/internal/base/commanddeadline"
 )
 
 const (

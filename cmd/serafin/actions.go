@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli"
-	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/cli/inputfield"
 )
 
 func newActionCommands() []*cobra.Command {

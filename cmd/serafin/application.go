@@ -11,8 +11,8 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/inputfield"
 )
 
 // addApplicationCommands adds the commands that work with a tenant's envelopes.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/bench"
+	"serafin.example/store/internal/dev/bench"
 )
 
 // benchGCPercent trades the generator's small heap for fewer collections, which show up as lag.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/injector"
-	"serafin.example/store/internal/history/trial"
-	"serafin.example/store/internal/version"
+	"serafin.example/store/internal/base/version"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/devcluster"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/injector"
+	"serafin.example/store/internal/dev/history/trial"
 )
 
 // Without --nodes-per-site, the seed selects one of these sizes. The sweep favors 3, where each faulty disk has every shard.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"serafin.example/store/internal/history/trial"
-	"serafin.example/store/internal/version"
+	"serafin.example/store/internal/base/version"
+	"serafin.example/store/internal/dev/history/trial"
 )
 
 // runCheckSeries gives each seed its own process. That process runs its cluster's simulated link, which

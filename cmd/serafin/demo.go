@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/demo"
+	"serafin.example/store/internal/dev/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/provision"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/dev/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

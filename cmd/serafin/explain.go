@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/diagnostics"
+	"serafin.example/store/internal/server/diagnostics"
 )
 
 func newExplainCommand() *cobra.Command {

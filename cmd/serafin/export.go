@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/cli"
-	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/cli/clusterclient"
 )
 
 func newExportCommand() *cobra.Command {

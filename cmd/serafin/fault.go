@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/dev/devcluster"
 )
 
 func newFaultCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/adminclient"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/merge"
+	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/recovery/merge"
 )
 
 func newForkCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/provision"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/cluster/config"
 )
 
 func newInitCommand() *cobra.Command {

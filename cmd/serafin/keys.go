@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/keyadmin"
-	"serafin.example/store/internal/keyring"
-	"serafin.example/store/internal/provision"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/keyadmin"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/server/keyring"
 )
 
 func newKeysCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/keyadmin"
-	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/keyadmin"
+	"serafin.example/store/internal/server/keyring"
 )
 
 func TestKeyListReportsDifferentRevocationsOfEqualCount(t *testing.T) {

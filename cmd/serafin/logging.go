@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/logqueue"
+	"serafin.example/store/internal/base/logqueue"
 )
 
 // The variables supply the defaults of the flags, and reach the processes that `serafin dev` starts.

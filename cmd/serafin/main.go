@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/logqueue"
+	"serafin.example/store/internal/base/logqueue"
 )
 
 func main() {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/internal/provision"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/dev/devcluster"
 )
 
 // nodeFlags holds the flags that the subcommands of `node` share.

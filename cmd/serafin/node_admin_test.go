@@ -13,11 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/sitemap"
 )
 
 func runRootCommand(t *testing.T, arguments ...string) string {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/bulkcsv"
 	"serafin.example/store/internal/cli"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/cli/bulkcsv"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/inputfield"
 )
 
 func addEnvelopeFlags(command *cobra.Command, options *cli.EnvelopeOptions) {

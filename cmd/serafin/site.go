@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/siteadmin"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/siteadmin"
+	"serafin.example/store/internal/server/diagnostics"
 )
 
 // siteFlags holds the flags that locate a site and authenticate the operator.

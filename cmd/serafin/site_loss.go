@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/merge"
+	"serafin.example/store/internal/recovery/merge"
 )
 
 func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {

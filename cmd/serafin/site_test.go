@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/clusterfile"
 )
 
 // fakeSites records operator requests, and answers status requests from a list whose last entry repeats.

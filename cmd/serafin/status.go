@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"serafin.example/store/internal/adminclient"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/ctxtime"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/server/diagnostics"
 )
 
 const clearScreenSequence = "\x1b[H\x1b[2J"

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/auth"
-	"serafin.example/store/internal/keyadmin"
-	"serafin.example/store/internal/provision"
+	"serafin.example/store/internal/cli/keyadmin"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/domain/auth"
 )
 
 const defaultTokenLifetime = 90 * 24 * time.Hour

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/version"
+	"serafin.example/store/internal/base/version"
 )
 
 func newVersionCommand() *cobra.Command {

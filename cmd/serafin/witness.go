@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/clustertime"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/membership"
-	"serafin.example/store/internal/witness"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cluster/clustertime"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership"
+	"serafin.example/store/internal/cluster/witness"
 )
 
 func newWitnessCommand() *cobra.Command {

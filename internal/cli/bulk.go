@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/bulkcsv"
+	"serafin.example/store/internal/cli/bulkcsv"
 )
 
 const (

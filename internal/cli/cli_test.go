@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/cli/inputfield"
 )
 
 func FuzzOutputHasNoControlCharacters(f *testing.F) {

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/archive"
-	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/cli/archive"
 )
 
 func (s Session) newFileProgressBar(files []archive.File) *progressBar {

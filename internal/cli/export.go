@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/archive"
-	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/cli/archive"
 )
 
 // exportResult is the JSON output of ExportEnvelope.

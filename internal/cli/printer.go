@@ -18,7 +18,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/bulkcsv"
+	"serafin.example/store/internal/cli/bulkcsv"
 )
 
 // Printer writes results as text or as one JSON object per line, and notes for people to a second stream.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/problem"
+	"serafin.example/store/internal/base/problem"
 )
 
 func TestOnlyAnUnavailableFileLetsPurgeSkipItsRead(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"strings"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/archive"
-	"serafin.example/store/internal/atomicfile"
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/cli/archive"
 )
 
 // maxPageSize is the API's limit for a page of a list or of the feed.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/inputfield"
+	"serafin.example/store/internal/cli/inputfield"
 )
 
 // ParseKeyValue splits KEY=VALUE at the first equals sign.

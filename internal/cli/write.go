@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/bulkcsv"
-	"serafin.example/store/internal/inputfield"
-	"serafin.example/store/internal/problem"
-	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cli/bulkcsv"
+	"serafin.example/store/internal/cli/inputfield"
+	"serafin.example/store/internal/domain/service"
 )
 
 // Session runs commands against a cluster.

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/monotime"
-	"serafin.example/store/internal/transport/transporttest"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/net/transport/transporttest"
 )
 
 const (

@@ -20,10 +20,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transport"
-	"serafin.example/store/internal/transport/transporttest"
-	"serafin.example/store/internal/wal"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/disk/wal"
+	"serafin.example/store/internal/net/transport"
+	"serafin.example/store/internal/net/transport/transporttest"
 )
 
 const (

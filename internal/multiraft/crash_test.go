@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ids"
 )
 
 var seedCount = flag.Uint64("seeds", 4, "number of seeds for each randomized test")

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"serafin.example/store/internal/admission"
-	"serafin.example/store/internal/logqueue"
+	"serafin.example/store/internal/base/logqueue"
+	"serafin.example/store/internal/flow/admission"
 )
 
 const (

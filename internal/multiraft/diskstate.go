@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/wakeup"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/wakeup"
 )
 
 // DiskState identifies a disk and a point in its history. A disk whose Counter is below one that

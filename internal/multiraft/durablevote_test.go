@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ids"
 )
 
 // stallDisk blocks the syncs of a node's log until resume is called or the test ends.

@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/monotime"
 )
 
 // A fast election runs when there is evidence that the group has no leader. The voters send pre-votes

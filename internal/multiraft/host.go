@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transport"
-	"serafin.example/store/internal/wal"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/disk/wal"
+	"serafin.example/store/internal/net/transport"
 )
 
 const (

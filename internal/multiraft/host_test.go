@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/net/transport"
 )
 
 func TestDiskCounterRevealsRollback(t *testing.T) {

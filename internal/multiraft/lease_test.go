@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/monotime"
 )
 
 // leaseDuration is the lease of a leader of cluster version 1 or 2, which the promises must cover.

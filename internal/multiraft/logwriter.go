@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/eventloop"
-	"serafin.example/store/internal/wal"
+	"serafin.example/store/internal/base/eventloop"
+	"serafin.example/store/internal/disk/wal"
 )
 
 // logWrite is one group's share of a group commit. It may have no data, only responses that must

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/base/monotime"
 )
 
 // history is what all replicas of a group have observed, across restarts.

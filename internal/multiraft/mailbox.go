@@ -3,7 +3,7 @@ package multiraft
 import (
 	"sync"
 
-	"serafin.example/store/internal/eventloop"
+	"serafin.example/store/internal/base/eventloop"
 )
 
 // A mailbox drops Raft messages beyond these limits. Raft repeats them.

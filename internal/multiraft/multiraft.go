@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transport"
-	"serafin.example/store/internal/wal"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/disk/wal"
+	"serafin.example/store/internal/net/transport"
 )
 
 var (

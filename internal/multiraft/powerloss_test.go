@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/wal"
+	"serafin.example/store/internal/disk/wal"
 )
 
 // All nodes lose power at once, after enough bytes that the write-ahead log reuses its segments. Only in

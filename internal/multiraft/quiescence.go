@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"serafin.example/store/internal/monotime"
+	"serafin.example/store/internal/base/monotime"
 )
 
 // A quiescent replica gets no ticks, so it sends no heartbeats and has no election timeout.

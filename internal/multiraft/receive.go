@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ids"
 )
 
 // receiveMessage handles a message of a frame.

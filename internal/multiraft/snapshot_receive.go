@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/net/transport"
 )
 
 // maxIncomingSnapshots bounds a node's memory and temporary files.

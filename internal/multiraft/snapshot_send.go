@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/net/transport"
 )
 
 const (

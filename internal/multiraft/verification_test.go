@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ids"
 )
 
 // stopWithOldDisk commits commandCount commands on node1 and node2 only, stops all nodes, and returns

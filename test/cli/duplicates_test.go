@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/test/testcluster"
 )
 

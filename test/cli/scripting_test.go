@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/test/testcluster"
 )
 

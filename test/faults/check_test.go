@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/trial"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/trial"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

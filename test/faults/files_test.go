@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/scenario"
 )
 

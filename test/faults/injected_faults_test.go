@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/checker"
-	"serafin.example/store/internal/history/injector"
-	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/checker"
+	"serafin.example/store/internal/dev/history/injector"
+	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

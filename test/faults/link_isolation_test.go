@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/ctxtime"
-	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 )
 

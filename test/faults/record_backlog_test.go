@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"

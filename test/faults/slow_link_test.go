@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

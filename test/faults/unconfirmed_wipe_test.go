@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/injector"
-	"serafin.example/store/internal/siteadmin"
+	"serafin.example/store/internal/cli/siteadmin"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/injector"
 )
 
 // Site a has an open grant and loses a voter before its cold start is confirmed. Its shards have leaders,

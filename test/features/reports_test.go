@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/history"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/internal/provision"
-	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/injector"
-	"serafin.example/store/internal/history/trial"
-	"serafin.example/store/internal/history/workload"
-	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/injector"
+	"serafin.example/store/internal/dev/history/trial"
+	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/testcluster"
 )
 

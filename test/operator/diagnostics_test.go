@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/testcluster"
 )
 

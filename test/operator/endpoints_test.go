@@ -16,8 +16,8 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
 

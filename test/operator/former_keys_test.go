@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )

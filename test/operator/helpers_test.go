@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/diagnostics"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/testcluster"
 )
 

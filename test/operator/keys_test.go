@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/keyring"
-	"serafin.example/store/internal/pki"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/net/pki"
+	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
 

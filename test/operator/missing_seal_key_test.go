@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -18,9 +18,9 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/api"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/statuspage"
+	"serafin.example/store/internal/server/api"
+	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/internal/server/statuspage"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -16,11 +16,11 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/api"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/service"
-	"serafin.example/store/internal/statuspage"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/server/api"
+	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/internal/server/statuspage"
 	"serafin.example/store/test/testcluster"
 )
 

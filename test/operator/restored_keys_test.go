@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/injector"
-	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/injector"
+	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
 

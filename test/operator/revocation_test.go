@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/keyring"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/config"
+	"serafin.example/store/internal/cluster/config"
 )
 
 // damageAnchors applies damage to the anchor files of a stopped node, site or witness, or of all if target is "".

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership"
+	"serafin.example/store/internal/dev/devcluster"
 )
 
 var initialNodes = []string{"a1", "a2", "a3"}

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/atomicfile"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -54,8 +54,8 @@ func buildWithClockOffsets(t *testing.T) string {
 		{Path: timePath, Old: ":= runtimeNow()", New: ":= readShiftedClocks()"},
 		{Path: timePath, Old: "subMono(runtimeNano()", New: "subMono(ClockOffsets[1].Load()+runtimeNano()"},
 		{Path: timePath, Old: "subMono(t.ext, runtimeNano()", New: "subMono(t.ext, ClockOffsets[1].Load()+runtimeNano()"},
-		{Path: "internal/monotime/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
-		{Path: "internal/clustertime/clock.go", Old: "time.After(", New: "time.AfterShifted("},
+		{Path: "internal/base/monotime/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
+		{Path: "internal/cluster/clustertime/clock.go", Old: "time.After(", New: "time.AfterShifted("},
 	}...)
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/history/injector"
+	"serafin.example/store/internal/dev/history/injector"
 )
 
 func truncateTo(length int64) func(string) error {

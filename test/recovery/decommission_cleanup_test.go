@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/dev/devcluster"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/commanddeadline"
+	"serafin.example/store/internal/base/commanddeadline"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/datadir"
+	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/recovery/datadir"
 	"serafin.example/store/test/testcluster"
 )
 

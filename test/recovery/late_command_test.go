@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/test/testcluster"
 )
 

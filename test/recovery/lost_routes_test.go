@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/adminclient"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/service"
+	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -32,9 +32,9 @@ func isRouteCut(node string) bool {
 	return startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount = 5, 10
 		options.Executable = testcluster.GetPatchedExecutable(t, "route-cuts", []testcluster.Patch{
-			{Path: "internal/transport/route_check.go", New: routeCheck},
-			{Path: "internal/transport/transport.go", Old: "if t.isBlocked(to, method) {", New: "if t.isBlocked(to, method) || isRouteCut(to.String()) {"},
-			{Path: "internal/coordinator/fence_rules.go", Old: "return quorumFenceDelay", New: "return 4 * time.Second"},
+			{Path: "internal/net/transport/route_check.go", New: routeCheck},
+			{Path: "internal/net/transport/transport.go", Old: "if t.isBlocked(to, method) {", New: "if t.isBlocked(to, method) || isRouteCut(to.String()) {"},
+			{Path: "internal/store/coordinator/fence_rules.go", Old: "return quorumFenceDelay", New: "return 4 * time.Second"},
 		}...)
 	})
 }

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/diagnostics"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/merge"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/recovery/merge"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ids"
 )
 
 func TestUnknownIDsStayInDoubtAfterASecondRestartWithoutANode(t *testing.T) {

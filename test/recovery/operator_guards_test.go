@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history"
+	"serafin.example/store/internal/dev/history"
 )
 
 func TestRunningSiteCannotBeDeclaredDestroyed(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 // lateViewsPatch changes the hash of each view, and so the seal.
 var lateViewsPatch = testcluster.Patch{
-	Path: "internal/envelope/state.go", Old: "\tstep.Site = uint32(site)\n",
+	Path: "internal/domain/envelope/state.go", Old: "\tstep.Site = uint32(site)\n",
 	New: "\tstep.Site = uint32(site)\n\tif request.Type == StepType_STEP_TYPE_VIEW {\n\t\tstep.TimeUnixMicro++\n\t}\n",
 }
 
@@ -58,7 +58,7 @@ func (f *fixture) requireEqualReplicas() {
 }
 
 func TestProgramWithAnotherLimitComputesTheSameSeals(t *testing.T) {
-	f, _ := startWithPatchedNode(t, "low-limit", testcluster.Patch{Path: "internal/envelope/request.go", Old: "MaxViewVersion = 1800", New: "MaxViewVersion = 1"})
+	f, _ := startWithPatchedNode(t, "low-limit", testcluster.Patch{Path: "internal/domain/envelope/request.go", Old: "MaxViewVersion = 1800", New: "MaxViewVersion = 1"})
 	f.sealViewedEnvelopes()
 	f.waitForStatusText("Healthy")
 	f.requireEqualReplicas()

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/history/workload"
+	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"serafin.example/store/internal/ctxtime"
+	"serafin.example/store/internal/base/ctxtime"
 )
 
 func TestRecoveryAtTheInitialVersionNamesTheUpgrade(t *testing.T) {

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/membership"
-	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/internal/sitemap"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cluster/membership"
+	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/dev/devcluster"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"serafin.example/store/internal/clusterversion"
-	"serafin.example/store/internal/devcluster"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/dev/devcluster"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/testcluster"
 )
 

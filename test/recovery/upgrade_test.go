@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/clusterversion"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/history/trial"
-	"serafin.example/store/internal/membership"
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/trial"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -220,7 +220,7 @@ func TestNextVersionBarsThisProgram(t *testing.T) {
 	var launcher *testcluster.Launcher
 	var next string
 	f := startFixture(t, func(options *testcluster.Options) {
-		next = testcluster.GetPatchedExecutable(t, "next-version", testcluster.Patch{Path: "internal/clusterversion/version.go", Old: "\tCurrent = ", New: "\tCurrent = 1 + "})
+		next = testcluster.GetPatchedExecutable(t, "next-version", testcluster.Patch{Path: "internal/base/clusterversion/version.go", Old: "\tCurrent = ", New: "\tCurrent = 1 + "})
 		launcher = testcluster.NewLauncher(t, testcluster.GetExecutable(t))
 		options.Executable = launcher.Path
 	})

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/history"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/pack"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"serafin.example/store/internal/ids"
-	_ "serafin.example/store/internal/node" // Registers the message types of all handlers.
+	"serafin.example/store/internal/base/ids"
+	_ "serafin.example/store/internal/server/node" // Registers the message types of all handlers.
 )
 
 // payloadGenerator produces near misses of the peer protocols: wrong lengths, missing members and extreme numbers.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/test/testcluster"
 )
 

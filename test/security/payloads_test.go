@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/net/transport"
 )
 
 var (

@@ -20,9 +20,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/auth"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/pki"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/auth"
+	"serafin.example/store/internal/net/pki"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/ids"
-	"serafin.example/store/internal/nodeadmin"
-	"serafin.example/store/internal/transport"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )

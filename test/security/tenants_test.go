@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/config"
-	"serafin.example/store/internal/ids"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterclient"
-	"serafin.example/store/internal/clusterfile"
-	"serafin.example/store/internal/devcluster"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/devcluster"
 )
 
 const (

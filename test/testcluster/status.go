@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/adminclient"
-	"serafin.example/store/internal/diagnostics"
+	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/server/diagnostics"
 )
 
 // Sites holds the names of both sites.

@@ -23,7 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/clusterfile"
+	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/test/testcluster"
 )
 

@@ -1,0 +1,62 @@
+package clusterversion
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/atomicfile"
+)
+
+// FileName is the file that holds the cluster version, in a configuration directory and in a data directory.
+const FileName = "cluster-version.json"
+
+type document struct {
+	ClusterID string  `json:"cluster_id"`
+	Version   Version `json:"cluster_version"`
+	// Checksum keeps a damaged file from raising the version of the whole cluster.
+	Checksum uint32 `json:"checksum"`
+}
+
+func newDocument(clusterID string, version Version) document {
+	return document{clusterID, version, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s/%d", clusterID, version))}
+}
+
+// WriteFile stores version in directory.
+func WriteFile(directory, clusterID string, version Version) error {
+	if err := atomicfile.CreateDirectory(vfs.Default, directory); err != nil {
+		return err
+	}
+	return atomicfile.WriteJSON(filepath.Join(directory, FileName), newDocument(clusterID, version), atomicfile.Sync)
+}
+
+func decodeFile(content []byte, clusterID string) (Version, error) {
+	var stored document
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return Initial, err
+	}
+	if stored != newDocument(clusterID, stored.Version) {
+		return Initial, fmt.Errorf("the checksum is wrong, or cluster_id is not %q", clusterID)
+	}
+	return stored.Version, nil
+}
+
+// readFile returns Initial for a missing, damaged or foreign file. The first connection then supplies the version.
+func readFile(directory, clusterID string) Version {
+	path, version := filepath.Join(directory, FileName), Initial
+	content, err := os.ReadFile(path)
+	if err == nil {
+		version, err = decodeFile(content, clusterID)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ignoring an invalid cluster version file", "path", path, "error", err)
+	}
+	return version
+}

@@ -1,0 +1,34 @@
+// Package clusterclient configures the public client from a cluster file.
+package clusterclient
+
+import (
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/clusterfile"
+)
+
+// maxIdleConnections replaces the default of 2, beyond which concurrent requests keep opening connections.
+const maxIdleConnections = 64
+
+// NewOptions returns the cluster's sites, in the order of the file, and a transport that trusts its
+// certificate authority. The caller sets the token.
+func NewOptions(cluster *clusterfile.File) (client.Options, error) {
+	tlsConfig, err := cluster.NewTLSConfig()
+	if err != nil {
+		return client.Options{}, err
+	}
+	options := client.Options{Transport: &http.Transport{
+		TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
+		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, TLSHandshakeTimeout: 10 * time.Second,
+	}}
+	for _, node := range cluster.Nodes {
+		if !slices.ContainsFunc(options.Sites, func(site client.Site) bool { return site.Name == node.Site }) {
+			options.Sites = append(options.Sites, client.Site{Name: node.Site, URLs: cluster.GetURLs(node.Site)})
+		}
+	}
+	return options, nil
+}

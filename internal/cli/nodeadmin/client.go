@@ -1,0 +1,86 @@
+package nodeadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterfile"
+)
+
+const (
+	// retryTimeout covers the election of a new leader of the site map, and several silent nodes.
+	retryTimeout = 30 * time.Second
+	retryDelay   = 100 * time.Millisecond
+)
+
+// Client calls the operator endpoints. Every call is idempotent, so it tries the nodes of a site in
+// turn. It is not safe for concurrent use.
+type Client struct {
+	cluster *clusterfile.File
+	admin   *adminclient.Client
+	// urlIndex stays at the node that last answered, so that answers do not go back to an older map.
+	urlIndex int
+}
+
+// NewClient returns a client of the nodes of cluster, with its operator token.
+func NewClient(cluster *clusterfile.File) (*Client, error) {
+	admin, err := adminclient.New(cluster, cluster.OperatorToken)
+	return &Client{cluster: cluster, admin: admin}, err
+}
+
+// callSite sends a GET, or a POST if body is not nil, to a path below nodesPath.
+func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix string, body any) (*T, error) {
+	urls := c.cluster.GetURLs(site.String())
+	if len(urls) == 0 {
+		return nil, fmt.Errorf("the cluster file lists no node of site %s", site)
+	}
+	var reportedErr error
+	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
+		result, err := adminclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodesPath+suffix, body)
+		if err == nil || adminclient.IsRefusal(err) {
+			return result, err
+		}
+		reportedErr = chooseReportedError(reportedErr, err)
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
+		}
+		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// chooseReportedError prefers an unknown outcome, and then a running node's answer to a dead node's connection error.
+func chooseReportedError(earlier, latest error) error {
+	if errors.Is(earlier, adminclient.ErrOutcomeUnknown) || earlier != nil && !errors.As(earlier, new(*url.Error)) && errors.As(latest, new(*url.Error)) {
+		return earlier
+	}
+	return latest
+}
+
+// ListNodes describes the nodes of site.
+func (c *Client) ListNodes(ctx context.Context, site ids.Site) (*SiteNodes, error) {
+	return callSite[SiteNodes](ctx, c, site, "", nil)
+}
+
+// CancelDecommission makes node an ordinary member again.
+func (c *Client) CancelDecommission(ctx context.Context, node ids.NodeID) error {
+	_, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+cancelSuffix, struct{}{})
+	return err
+}
+
+// ConfirmRemoval asks every process whether it knows that node is removed.
+func (c *Client) ConfirmRemoval(ctx context.Context, node ids.NodeID) (*RemovalReport, error) {
+	return callSite[RemovalReport](ctx, c, node.GetSite(), "/"+node.String()+removalSuffix, nil)
+}
+
+// CheckStop asks node's site whether node can be stopped now.
+func (c *Client) CheckStop(ctx context.Context, node ids.NodeID) (*StopVerdict, error) {
+	return callSite[StopVerdict](ctx, c, node.GetSite(), "/"+node.String()+safeToStopSuffix, nil)
+}

@@ -1,0 +1,68 @@
+package siteadmin
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+)
+
+const (
+	// settledPollCount reports without a wait end a recovery. A single one could fall between two of its stages.
+	settledPollCount = 6
+	// stalledRecoveryTimeout is how long the waits may show no progress. Merging reports its progress in them.
+	stalledRecoveryTimeout = 30 * time.Second
+	waitPrintInterval      = 3 * time.Second
+)
+
+// RecoverSite states that the missing disks of site will not return, until all its shards serve again.
+func (o Operator) RecoverSite(ctx context.Context, site string) error {
+	progress, changeTime, printTime := recoveryProgress{seenWaits: map[string]bool{}}, time.Now(), time.Now()
+	for settledCount := 0; settledCount < settledPollCount; {
+		list, err := o.Client.RequestRecovery(ctx, site)
+		if client.HasCode(err, client.CodeNotFound) {
+			return fmt.Errorf("recover site %s: %w\nRelease 05315de lacks this command. Upgrade all nodes of site %[1]s, and repeat it", site, err)
+		}
+		if err != nil {
+			return fmt.Errorf("recover site %s: %w", site, err)
+		}
+		waits := strings.Join(list, "\n  ")
+		if settledCount++; waits != "" {
+			settledCount = 0
+		}
+		if progress.observeWaits(list) {
+			changeTime = time.Now()
+		}
+		switch {
+		case waits == "":
+		case time.Since(changeTime) > stalledRecoveryTimeout:
+			return fmt.Errorf("site %s has made no progress for %s; nothing was discarded, and the command can be repeated. It waits for:\n  %s%s",
+				site, stalledRecoveryTimeout, waits, o.describePeerRecovery(ctx, site))
+		case changeTime.After(printTime) && time.Since(printTime) > waitPrintInterval:
+			fmt.Fprintf(o.Output, "Waiting for:\n  %s\n", waits)
+			printTime = time.Now()
+		}
+		if err := ctxtime.Sleep(ctx, statusPollInterval); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(o.Output, "Site %s has recovered. `serafin status` reports any fork or loss.\n", site)
+	return nil
+}
+
+// describePeerRecovery returns a line to append if the other site is known to wait for its own recovery, and otherwise "".
+func (o Operator) describePeerRecovery(ctx context.Context, site string) string {
+	parsed, err := ids.ParseSite(site)
+	if err != nil || o.FetchReport == nil {
+		return ""
+	}
+	if report, err := o.FetchReport(ctx); err != nil || !report.Sites[parsed.GetPeer()].AwaitsRecovery() {
+		return ""
+	}
+	return fmt.Sprintf("\nSite %[1]s waits for a recovery too, which can block site %[2]s. Start its nodes on their newest disks or, "+
+		"if those are lost, run `serafin site recover %[1]s`. Then repeat this command", parsed.GetPeer(), site)
+}

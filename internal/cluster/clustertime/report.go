@@ -1,0 +1,61 @@
+package clustertime
+
+import (
+	"encoding/binary"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// The indexes of the 64-bit fields in a reply to methodReadClock. Times are in Unix nanoseconds.
+// The reply to an empty request ends after fieldAgreed, or before it if there is no agreed time.
+const (
+	fieldWall = iota
+	fieldAgreed
+	fieldUptime
+	fieldProcessID
+	fieldIsAfterSuspension
+	fieldCount
+)
+
+const fieldSize = 8
+
+// allFieldsRequest is the payload that asks for fieldCount fields.
+var allFieldsRequest = []byte{1}
+
+func (r *clockReport) encodeReply(hasAllFields bool) (reply []byte) {
+	fields, count := [fieldCount]uint64{fieldWall: uint64(r.wall.latest), fieldUptime: uint64(r.uptime.latest), fieldProcessID: r.processID}, fieldWall+1
+	if r.agreed != nil {
+		fields[fieldAgreed], count = uint64(r.agreed.latest), fieldAgreed+1
+	}
+	if r.isAfterSuspension {
+		fields[fieldIsAfterSuspension] = 1
+	}
+	if hasAllFields {
+		count = fieldCount
+	}
+	for _, field := range fields[:count] {
+		reply = binary.BigEndian.AppendUint64(reply, field)
+	}
+	return reply
+}
+
+// decodeReply takes a reply of node that has arrived elapsed after the start of the round. It returns nil for the empty one of a failed call.
+func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockReport {
+	if len(reply) < fieldSize {
+		return nil
+	}
+	var fields [fieldCount]uint64
+	for index := range min(len(reply)/fieldSize, fieldCount) {
+		fields[index] = binary.BigEndian.Uint64(reply[index*fieldSize:])
+	}
+	getSample := func(index int) sample {
+		value := max(time.Duration(fields[index]), 0)
+		return sample{value - elapsed, value}
+	}
+	report := &clockReport{node: node, processID: fields[fieldProcessID], wall: getSample(fieldWall), uptime: getSample(fieldUptime)}
+	if fields[fieldAgreed] != 0 {
+		report.agreed, report.isAfterSuspension = new(getSample(fieldAgreed)), fields[fieldIsAfterSuspension] != 0
+	}
+	return report
+}

@@ -1,0 +1,142 @@
+package clustertime
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// maxRateErrorDivisor bounds the rate error of a steady clock. A time daemon may slew it by up to a twelfth.
+const maxRateErrorDivisor = 10
+
+// clockReport holds the clocks of one process in one round.
+type clockReport struct {
+	node ids.NodeID
+	// processID is random, and 0 if the process has sent no uptime.
+	processID uint64
+	// uptime is measured by the steady clocks, which cannot be set.
+	wall, uptime sample
+	// agreed is nil if the process has no agreed time.
+	agreed *sample
+	// isAfterSuspension means that agreed includes a suspension which the process's wall clock has missed.
+	isAfterSuspension bool
+}
+
+// baseline is a report, with the time of its round.
+type baseline struct {
+	clockReport
+	time time.Duration
+}
+
+// suspensionDetector finds the time that stopped clocks have missed. A steady clock can stop, but does not jump
+// forward. So if two of them disagree on the time between two rounds, the longer result is a lower bound.
+type suspensionDetector struct {
+	baselines map[ids.NodeID]baseline
+	// leads has a key for each process that has measured a suspension. The value is its lower bound minus the agreed time.
+	leads map[ids.NodeID]time.Duration
+	// hasContradictedLead means that leads has a positive value, which a site and the witness have contradicted in some round.
+	hasContradictedLead bool
+}
+
+// measureLowerBound returns a lower bound of the time by the steady clock of report, and its error. isMeasured is false without a baseline.
+func (d *suspensionDetector) measureLowerBound(report clockReport) (bound, margin time.Duration, isMeasured bool) {
+	base := d.baselines[report.node]
+	elapsed := report.uptime.earliest - base.uptime.latest
+	// The wall clock limits the result, because a baseline can precede a suspension that its round has included.
+	return min(base.time+elapsed, report.wall.earliest), elapsed.Abs() / maxRateErrorDivisor, report.processID != 0 && report.processID == base.processID
+}
+
+// hasNewLead reports whether both clocks of report have advanced beyond agreed and the lead that is known for its process.
+func (d *suspensionDetector) hasNewLead(report clockReport, agreed time.Duration) bool {
+	bound, margin, isMeasured := d.measureLowerBound(report)
+	return isMeasured && bound-margin > agreed+d.leads[report.node]+tolerance
+}
+
+// measureBounds returns a lower bound of the time from each process whose steady clock has outrun another one.
+func (d *suspensionDetector) measureBounds(reports []clockReport) map[ids.NodeID]time.Duration {
+	bounds, margins := map[ids.NodeID]time.Duration{}, map[ids.NodeID]time.Duration{}
+	var upperBounds []time.Duration
+	for _, report := range reports {
+		if bound, margin, isMeasured := d.measureLowerBound(report); isMeasured {
+			base := d.baselines[report.node]
+			bounds[report.node], margins[report.node] = bound, margin
+			upperBounds = append(upperBounds, base.time+report.uptime.latest-base.uptime.earliest+margin)
+		}
+	}
+	maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
+		return bound-margins[node] <= slices.Min(upperBounds)+tolerance
+	})
+	return bounds
+}
+
+// correctTime takes the reports of a round, with this process's first, the result of chooseTime, and the previous agreed time
+// advanced to this round. Two processes can raise the agreed time. disputedLead is by how much a single one would raise it further.
+// Against a majority of one site and the witness, two processes of the other site only dispute the time: either that majority
+// was suspended, or all clocks of the other site have jumped forward.
+func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous time.Duration) (agreed, disputedLead time.Duration) {
+	bounds := d.measureBounds(reports)
+	for node, lead := range d.leads {
+		bounds[node] = max(bounds[node], previous+lead)
+	}
+	for _, report := range reports[1:] {
+		if report.isAfterSuspension {
+			bounds[report.node] = max(bounds[report.node], report.agreed.earliest)
+		}
+	}
+	majoritySites := findMajoritySites(reports, chosen)
+	isConfirmedAcrossSites := len(majoritySites) > 1
+	if isConfirmedAcrossSites {
+		maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
+			return bound > chosen+tolerance && (node == ids.Witness || majoritySites[node.GetSite()])
+		})
+	}
+	agreed = chosen
+	sorted := slices.Sorted(maps.Values(bounds))
+	hasTwoLeads := len(sorted) > 1 && sorted[len(sorted)-2] > chosen+tolerance
+	isContradicted := isConfirmedAcrossSites || d.hasContradictedLead
+	if hasTwoLeads && !isContradicted {
+		agreed = sorted[len(sorted)-2]
+	}
+	d.leads = map[ids.NodeID]time.Duration{}
+	for node, bound := range bounds {
+		switch lead := bound - agreed; {
+		case lead > tolerance:
+			d.leads[node], disputedLead = lead, max(disputedLead, lead)
+		case bound > min(chosen, reports[0].wall.latest)+tolerance:
+			d.leads[node] = 0
+		}
+	}
+	d.hasContradictedLead = isContradicted && disputedLead > 0
+	if isContradicted && !hasTwoLeads {
+		disputedLead = 0
+	}
+	if d.baselines == nil || agreed < previous-tolerance {
+		d.baselines = map[ids.NodeID]baseline{}
+	}
+	for _, report := range reports {
+		d.recordBaseline(report, agreed)
+	}
+	return agreed, disputedLead
+}
+
+// recordBaseline takes the agreed time at the start of the round that requested report.
+func (d *suspensionDetector) recordBaseline(report clockReport, agreed time.Duration) {
+	d.baselines[report.node] = baseline{report, agreed + d.leads[report.node]}
+}
+
+// findMajoritySites returns the sites, including the witness's, of the wall clocks that agree with value, or nil unless most do.
+func findMajoritySites(reports []clockReport, value time.Duration) map[ids.Site]bool {
+	sites, agreeingCount := map[ids.Site]bool{}, 0
+	for _, report := range reports {
+		if report.wall.agreesWith(value) {
+			sites[report.node.GetSite()] = true
+			agreeingCount++
+		}
+	}
+	if agreeingCount <= len(reports)/2 {
+		return nil
+	}
+	return sites
+}

@@ -1,0 +1,97 @@
+package coverage
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/net/transport"
+)
+
+const (
+	// methodListMirrors returns a JSON array of Mirror.
+	methodListMirrors = transport.MethodBaseCoverage
+	callTimeout       = time.Second
+)
+
+// AllowThroughFence must be called on every node, before Serve and FindLevels.
+func AllowThroughFence(endpoint *transport.Transport) { endpoint.MarkRecoveryMethod(methodListMirrors) }
+
+// Serve answers the peer site's queries. listMirrors describes this node's replicas that have a state.
+func Serve(endpoint *transport.Transport, listMirrors func(context.Context) []Mirror) {
+	endpoint.Handle(methodListMirrors, transport.ScopeCluster, func(request *transport.Request) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			defer cancel()
+			request.Answer(json.Marshal(listMirrors(ctx)))
+		}()
+	})
+}
+
+// FindLevels asks the witness and peerNodes about shards. It waits for every node, since the first to answer may lag.
+func FindLevels(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]Level {
+	return compareWithPeer(ctx, endpoint, peerNodes, shards, nil)
+}
+
+// QueryDeclaration reports whether the peer site has recorded, for each of shards, that this site is destroyed.
+func QueryDeclaration(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) bool {
+	return hasLevel(compareWithPeer(ctx, endpoint, peerNodes, shards, nil), shards, LevelDeclared)
+}
+
+func hasLevel(levels map[ids.Shard]Level, shards []ids.Shard, minimum Level) bool {
+	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < minimum })
+}
+
+func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64) map[ids.Shard]Level {
+	replies := make(chan []byte, len(peerNodes))
+	for _, node := range peerNodes {
+		endpoint.StartCall(node, transport.ChannelRequest, methodListMirrors, callTimeout, func(payload []byte, _ error) { replies <- payload })
+	}
+	grants, levels := queryWitness(endpoint, shards), map[ids.Shard]Level{}
+	mirrorsByShard := map[ids.Shard][]Mirror{}
+	for range peerNodes {
+		var mirrors []Mirror
+		select {
+		case payload := <-replies:
+			if json.Unmarshal(payload, &mirrors) != nil {
+				continue
+			}
+		case <-ctx.Done():
+			return levels
+		}
+		for _, mirror := range mirrors {
+			if state, isRequested := grants[mirror.Shard]; isRequested {
+				mirrorsByShard[mirror.Shard] = append(mirrorsByShard[mirror.Shard], mirror)
+				levels[mirror.Shard] = combineMirrors(endpoint.GetSelf().GetSite(), mirrorsByShard[mirror.Shard], state, detachNumbers[mirror.Shard])
+			}
+		}
+		if hasLevel(levels, shards, LevelDeclared) {
+			break
+		}
+	}
+	return levels
+}
+
+// queryWitness returns an entry for each of shards, which is nil if the query failed.
+func queryWitness(endpoint *transport.Transport, shards []ids.Shard) map[ids.Shard]*witness.GrantState {
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	grants := map[ids.Shard]*witness.GrantState{}
+	queries.Add(len(shards))
+	for _, shard := range shards {
+		witness.QueryGrants(endpoint, shard, func(state witness.GrantState, err error) {
+			defer queries.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if grants[shard] = nil; err == nil {
+				grants[shard] = &state
+			}
+		})
+	}
+	queries.Wait()
+	return grants
+}

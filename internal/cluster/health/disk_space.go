@@ -1,0 +1,32 @@
+package health
+
+import (
+	"context"
+	"time"
+
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/monotime"
+)
+
+const spaceCheckInterval = 250 * time.Millisecond
+
+// WatchDiskSpace votes against this node while isDiskFull returns true, so that nodes with space lead its shards.
+func (m *Monitor) WatchDiskSpace(isDiskFull func() bool) { m.voteWhile(ReasonDiskFull, isDiskFull) }
+
+// voteWhile votes against this node for reason while hasFault returns true.
+func (m *Monitor) voteWhile(reason Reason, hasFault func() bool) {
+	m.shared.startTask(func(ctx context.Context) {
+		var backoff voteBackoff
+		for ctxtime.Sleep(ctx, spaceCheckInterval) == nil {
+			if !hasFault() {
+				continue
+			}
+			withdraw := m.votes.castVote(reason)
+			for delay := backoff.startVote(monotime.ReadClock()); ctxtime.Sleep(ctx, delay) == nil && hasFault(); {
+				delay = spaceCheckInterval
+			}
+			backoff.endVote(monotime.ReadClock())
+			withdraw()
+		}
+	})
+}

@@ -1,0 +1,70 @@
+package membership
+
+import (
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/cluster/config"
+)
+
+// FileName is the file in which a process stores the rosters.
+const FileName = "members.json"
+
+// storedDocument is the format of the file. Its own fields appear from clusterversion.Recovery on. Older programs
+// have no check of the cluster version, but they refuse to start when this file has an unknown field, and name it.
+type storedDocument struct {
+	RequiredVersion clusterversion.Version `json:"requires_a_program_with_cluster_version,omitempty"`
+	Checksum        uint32                 `json:"checksum,omitempty"`
+	document
+}
+
+func (d *document) computeChecksum() uint32 { return crc32.ChecksumIEEE(encodeDocument(d)) }
+
+// readFile returns the zero value for a missing, damaged or foreign file. The other processes then supply the rosters.
+func readFile(path, clusterID string) (stored storedDocument) {
+	err := config.ReadJSON(path, &stored)
+	if err == nil {
+		err = stored.validate(clusterID)
+	}
+	if err == nil && stored.RequiredVersion != 0 && stored.Checksum != stored.computeChecksum() {
+		err = errors.New("the checksum is wrong")
+	}
+	if err == nil {
+		return stored
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ignoring an invalid roster file", "path", path, "error", err)
+	}
+	return storedDocument{}
+}
+
+// storeRosters only logs a failure, because the other processes repeat a roster to one that has restarted.
+func (d *Directory) storeRosters() {
+	stored := storedDocument{RequiredVersion: d.requiredVersion, document: *d.newDocument(versions{})}
+	if stored.RequiredVersion != 0 {
+		stored.Checksum = stored.computeChecksum()
+	}
+	for _, path := range d.paths {
+		if existing := readFile(path, d.cluster.ID); existing.RequiredVersion != 0 && existing.Checksum == stored.Checksum {
+			continue
+		}
+		if err := errors.Join(atomicfile.CreateDirectory(vfs.Default, filepath.Dir(path)), atomicfile.WriteJSON(path, stored, atomicfile.Sync)); err != nil {
+			slog.Warn("cannot store the rosters", "error", err)
+		}
+	}
+}
+
+// barInitialPrograms makes the programs of clusterversion.Initial refuse this process's directories.
+func (d *Directory) barInitialPrograms() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.requiredVersion = clusterversion.Recovery
+	d.storeRosters()
+}

@@ -1,0 +1,268 @@
+package sitemap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+const (
+	// fullSurveyTimeout is how long after its start a node requires a reply from every other node.
+	fullSurveyTimeout = time.Second
+	// surveyIntervalPerNode bounds a waiting node to 100 queries per second at any site size.
+	surveyIntervalPerNode = 10 * time.Millisecond
+	admissionLogInterval  = 5 * time.Second
+	// promiseTimeout allows for a slow fsync on any one of the nodes, since a ballot requires them all.
+	promiseTimeout = 5 * time.Second
+)
+
+const reasonUnregistered = "the site map lists another disk for this node"
+
+var errNotAdmitted = errors.New("not admitted yet")
+
+// admission is the state of a node between its start and its first vote.
+type admission struct {
+	*Manager
+	startTime time.Time
+	isDiskNew bool
+}
+
+// waitForAdmission returns once the cached map lists this node's disk.
+func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err error) {
+	attempt := &admission{Manager: m, startTime: time.Now()}
+	// An unregistered disk is empty or obsolete. It gets its new store id before a ballot can record the old one.
+	if m.options.Recovery.HasBootstrapMarker() && len(m.host.ListGroups()) == 0 {
+		attempt.isDiskNew = true
+	} else if !m.cache.getRecord().isRegistered(m.self, m.host.GetDiskState().StoreID) {
+		if err := attempt.resetDisk(reasonUnregistered); err != nil {
+			return false, err
+		}
+	}
+	m.registerHandlers()
+	wake, lastLogTime := m.newWakeChannel(), attempt.startTime
+	for {
+		err := attempt.requestAdmission(ctx)
+		if err == nil {
+			err = attempt.checkClusterVersion(ctx)
+		}
+		if err == nil {
+			err = attempt.checkDiskVerdict(ctx)
+		}
+		if !errors.Is(err, errNotAdmitted) {
+			return attempt.isDiskNew, err
+		}
+		m.admissionWait.Store(new(err.Error()))
+		if time.Since(lastLogTime) >= admissionLogInterval {
+			m.logger.Warn("waiting for admission to the site", "reason", err)
+			lastLogTime = time.Now()
+		}
+		if !waitForWake(ctx, wake, m.getSurveyInterval()) {
+			return false, fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
+}
+
+// checkClusterVersion keeps a site that was restored from before an upgrade from serving without the verification of its replicas.
+// Every process that answers passes its cluster version on.
+func (a *admission) checkClusterVersion(ctx context.Context) error {
+	if a.options.Recovery.IsVerificationActive() || a.IsRecoveryRequested() {
+		return nil
+	}
+	replies, _ := a.surveySite(ctx, 0) // One reply suffices.
+	if replies.hasAdmittedNode() {
+		return nil
+	}
+	site := a.self.GetSite()
+	if len(a.options.Recovery.FetchRosters(ctx, append(slices.Clip(a.options.Members.GetNodeIDs(site.GetPeer())), ids.Witness))) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the disk has cluster version 1 and may be a copy from before an upgrade; start or reconnect the witness or site %s, or run `serafin site recover %s`",
+		errNotAdmitted, site.GetPeer(), site)
+}
+
+// checkDiskVerdict keeps a disk with the verdict Behind from voting at cluster version 1, where no replica verifies itself.
+// A recovery request does not override it, because that version can neither hold a shard in doubt nor report a loss.
+func (a *admission) checkDiskVerdict(ctx context.Context) error {
+	recovery := a.options.Recovery
+	if a.isDiskNew || recovery.IsVerificationActive() {
+		return nil
+	}
+	if recovery.IsDiskComparisonPending() {
+		return fmt.Errorf("%w: the first comparison of the disk counter is pending", errNotAdmitted)
+	}
+	// The verdict is read after the replies, so that it includes them.
+	if awaitedNodes := recovery.ListAwaitedFollowers(); !recovery.IsDiskBehind() {
+		return a.checkAwaitedFollowers(ctx, awaitedNodes)
+	}
+	// The version is read again, because its rise admits the other nodes on old disks too.
+	if replies, _ := a.surveySite(ctx, 0); replies.areOtherNodesAdmitted(a.self) && !recovery.IsVerificationActive() {
+		if err := a.resetDisk("the disk is behind at cluster version 1"); err != nil {
+			return err
+		}
+		return errNotAdmitted
+	}
+	return fmt.Errorf("%w: the disk is an old copy, which cluster version 1 cannot verify; start the node on its newest disk, "+
+		"or finish the upgrade by running this release on the witness and all nodes of both sites", errNotAdmitted)
+}
+
+// checkAwaitedFollowers keeps restored machines from forming a majority at cluster version 1 while awaitedNodes, which may have
+// the only record of their later writes, are silent. A leader on such a disk would overwrite those nodes' replicas at their return,
+// and its Resync would close the grant that bars a takeover.
+func (a *admission) checkAwaitedFollowers(ctx context.Context, awaitedNodes []ids.NodeID) error {
+	if len(awaitedNodes) == 0 || a.IsRecoveryRequested() {
+		return nil
+	}
+	replies, _ := a.surveySite(ctx, 0)
+	// One admitted node may have been down during the later writes. It suffices only at a node's upgrade, which must work beside a dead node.
+	if replies.hasInformedMajority(awaitedNodes) || replies.countAdmittedNodes(awaitedNodes) > 0 && !a.options.Recovery.HasDiskCountedWrites() {
+		return nil
+	}
+	return fmt.Errorf("%w: the disk may be an old copy, which cluster version 1 cannot verify without the nodes %v; start them, or run `serafin site recover %s` if their disks are lost",
+		errNotAdmitted, awaitedNodes, a.self.GetSite())
+}
+
+func (m *Manager) getSurveyInterval() time.Duration {
+	return time.Duration(len(m.getSurveyedNodes())) * surveyIntervalPerNode
+}
+
+// resetDisk moves all replicas of shards to the quarantine, and gives the disk a new store id.
+func (a *admission) resetDisk(reason string) error {
+	groups := a.host.ListGroups()
+	if len(groups) > 0 {
+		a.logger.Warn("quarantining this disk's replicas and rejoining as an empty disk", "reason", reason, "replica_count", len(groups))
+	}
+	if err := a.options.Recovery.CopyAllToQuarantine(groups, reason); err != nil {
+		return err
+	}
+	if err := a.host.ResetDisk(); err != nil {
+		return fmt.Errorf("reset the disk of node %s: %w", a.self, err)
+	}
+	a.isDiskNew = true
+	return nil
+}
+
+// requestAdmission makes one attempt. Its error wraps errNotAdmitted if another attempt can succeed.
+func (a *admission) requestAdmission(ctx context.Context) error {
+	surveyedNodes := a.getSurveyedNodes()
+	replies, surveyErr := a.surveySite(ctx, 0)
+	hasWaitExpired := time.Since(a.startTime) >= fullSurveyTimeout
+	ownID := a.cache.getRecord().GetBootstrapId()
+	bootstrapID := replies.chooseBootstrap(ownID)
+	if ownID != 0 && ownID != bootstrapID {
+		if err := errors.Join(a.resetDisk("the other nodes follow another bootstrap of the site"), a.cache.discardMap()); err != nil {
+			return err
+		}
+		return errNotAdmitted
+	}
+	replies = replies.selectBootstrap(bootstrapID)
+	if replies.hasAbandonedMap(a.self) {
+		if err := a.replaceAbandonedMap(ctx, replies); err != nil {
+			return fmt.Errorf("%w: the site was restored to a state before this disk's site map: %w", errNotAdmitted, err)
+		}
+		return errNotAdmitted
+	}
+	if err := a.installNewestMap(ctx, replies); err != nil {
+		return fmt.Errorf("%w: %w", errNotAdmitted, err)
+	}
+	newest := a.cache.getRecord()
+	if newest != nil && newest.findMember(a.self) == nil && findNode(newest.Invited, a.self) == nil {
+		return fmt.Errorf("%w: %w", errNotAdmitted, a.restoreMembership(ctx, newest, replies))
+	}
+	if !slices.Equal(surveyedNodes, a.getSurveyedNodes()) {
+		return fmt.Errorf("%w: the members have changed since the survey began", errNotAdmitted)
+	}
+
+	a.isDeclaredDestroyed.Store(newest == nil && a.needsDeclaration(replies) && a.options.Recovery.QueryDeclaration(ctx, a.listShards()))
+	disk := a.host.GetDiskState()
+	if registeredID := newest.findMember(a.self).GetStoreId(); registeredID != 0 && registeredID != disk.StoreID && a.options.Recovery.HasBootstrapMarker() {
+		// The marker was installed again, so the node took its empty file store for that of a new cluster.
+		if err := a.options.RecordStoreLoss(); err != nil {
+			return fmt.Errorf("record the loss of the disk with store id %d: %w", registeredID, err)
+		}
+	}
+	switch decideAdmission(admissionInput{
+		self: a.self, disk: disk, isDiskNew: a.isDiskNew, newest: newest, survey: replies, hasWaitExpired: hasWaitExpired,
+		isOldDiskAllowed: a.options.Recovery.IsVerificationActive(), isRecoveryRequested: a.IsRecoveryRequested(),
+	}) {
+	case admissionAdmit:
+		return nil
+	case admissionResetDisk:
+		if err := a.resetDisk("the site has seen another disk of this node, or a newer state of this one"); err != nil {
+			return err
+		}
+		return errNotAdmitted
+	case admissionRegister:
+		if err := a.registerOrRecover(ctx, replies); err != nil {
+			a.updateBootstrapRank(ctx, replies)
+			return fmt.Errorf("%w: %w", errNotAdmitted, errors.Join(err, surveyErr))
+		}
+		return nil
+	default:
+		return errors.Join(fmt.Errorf("%w: %d of %d nodes replied, and no majority has a registered disk",
+			errNotAdmitted, len(replies.states), replies.nodeCount), surveyErr)
+	}
+}
+
+// restoreMembership is for a node that newest does not list, and returns the reason for its wait. The site map's group
+// adopts a member that a map from old disks lacks. If no replica of that group runs, the member needs a ballot of its own.
+func (a *admission) restoreMembership(ctx context.Context, newest *MapRecord, replies survey) error {
+	if roster := a.getRoster(); roster.Version <= newest.MembersVersion || !slices.Contains(roster.GetNodeIDs(), a.self) {
+		return fmt.Errorf("node %s has not been added to its site, whose members are %v", a.self, a.cache.getMap().GetNodes())
+	}
+	err := fmt.Errorf("the site map is from before the addition of node %s; start the other nodes on their newest disks, or run `serafin site recover %s` if those are lost",
+		a.self, a.self.GetSite())
+	isRegistered := func(node ids.NodeID) bool { return replies.states[node].GetIsRegistered() }
+	if a.IsRecoveryRequested() && replies.findBallotLeader() == a.self && !slices.ContainsFunc(newest.MapGroup.getNodes(), isRegistered) {
+		return errors.Join(err, a.startBallot(ctx, replies))
+	}
+	return err
+}
+
+// replaceAbandonedMap needs a ballot, because the version of a node's map never decreases.
+func (a *admission) replaceAbandonedMap(ctx context.Context, replies survey) error {
+	if !replies.allowsBallot(a.IsRecoveryRequested()) {
+		return fmt.Errorf("a new site map %s", a.describeMissingReplies(replies))
+	}
+	holder, _ := replies.findNewestMap()
+	newest, err := a.fetchMap(ctx, holder)
+	if err == nil && !a.isDiskNew && !newest.isRegistered(a.self, a.host.GetDiskState().StoreID) {
+		err = a.resetDisk(reasonUnregistered)
+	}
+	if err != nil {
+		return err
+	}
+	return a.startBallot(ctx, replies)
+}
+
+// registerOrRecover returns nil once the cached map lists this node's disk. It bootstraps the site
+// or re-creates the site map's group if that is necessary and this node's turn.
+func (m *Manager) registerOrRecover(ctx context.Context, replies survey) error {
+	newest := m.cache.getRecord()
+	if slices.Contains(newest.GetRemovedNodes(), uint32(m.self)) {
+		return fmt.Errorf("node %s was decommissioned", m.self)
+	}
+	if replies.allowsBallot(m.IsRecoveryRequested()) && replies.findBallotLeader() == m.self && m.isBallotRequired(ctx, newest, replies) {
+		return m.startBallot(ctx, replies)
+	}
+	storeID := m.host.GetDiskState().StoreID
+	if newest.isRegistered(m.self, storeID) {
+		return nil
+	}
+	if newest == nil && replies.allowsBallot(m.IsRecoveryRequested()) {
+		return fmt.Errorf("node %s has not bootstrapped the site yet, and reports the reason in its log and its answers", replies.findBallotLeader())
+	}
+	if newest == nil {
+		return fmt.Errorf("no node has a site map; a bootstrap %s", m.describeMissingReplies(replies))
+	}
+	successor := newest.newSuccessor()
+	successor.replaceStores(map[ids.NodeID]uint64{m.self: storeID})
+	if err := m.commitMap(ctx, successor); err != nil {
+		return fmt.Errorf("register the empty disk (if the site map has lost its majority, recovery %s): %w", m.describeMissingReplies(replies), err)
+	}
+	m.logger.Info("registered an empty disk", "store_id", storeID)
+	return nil
+}

@@ -1,0 +1,191 @@
+package sitemap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/coverage"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/net/transport"
+)
+
+// recoveryRequestLifetime is how long one request of the operator lasts. The command repeats it until
+// the site has recovered, so that its authority ends with the command.
+const recoveryRequestLifetime = 3 * time.Second
+
+// Recovery is what a Manager needs from its node to judge disks. Only the methods with a context or an error may block.
+type Recovery interface {
+	// IsVerificationActive is false while a node may run a program that answers no query of a restarted replica.
+	IsVerificationActive() bool
+	// TrySkipVerification reports false if verification is active. Otherwise the node may restart when it becomes so.
+	TrySkipVerification() bool
+	// HasBootstrapMarker reports whether the node belongs to a new cluster and has never been admitted.
+	HasBootstrapMarker() bool
+	RemoveBootstrapMarker() error
+	// FetchRosters updates Options.Members from processes, and returns those that have answered.
+	FetchRosters(ctx context.Context, processes []ids.NodeID) []ids.NodeID
+	// QueryDeclaration reports whether the peer site has recorded that this site is destroyed.
+	QueryDeclaration(ctx context.Context, shards []ids.Shard) bool
+	// FindCoverage tells how much of this site's shards the peer site holds.
+	FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level
+	// FindRebuildCoverage is FindCoverage for shards without a majority, whose surviving replicas are on nodes.
+	FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]coverage.Level
+	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
+	IsDiskProvenBySite() bool
+	IsDiskBehind() bool
+	// IsDiskComparisonPending is true until the first call to each observer of the disk counter has been answered or has failed.
+	IsDiskComparisonPending() bool
+	// HaveAllFollowersReplied is true once each follower of the disk counter has compared it, or has replied as a release without counters.
+	HaveAllFollowersReplied() bool
+	// ListAwaitedFollowers returns the silent followers that may know later writes, or nil unless the anchor file may be a restored copy.
+	ListAwaitedFollowers() []ids.NodeID
+	// HasDiskCountedWrites is false if only a release without disk counters has written to the disk.
+	HasDiskCountedWrites() bool
+	// MarkDiskAdmitted makes ListAwaitedFollowers return nil until the machine is rebooted or restored.
+	MarkDiskAdmitted()
+	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
+	HasDiskLastWrites() bool
+	// IsPastUnknown gives NodeState.IsPastUnknown.
+	IsPastUnknown() bool
+	// FindPreviousRun reports whether another process has seen this node write to a disk other than its present, empty one.
+	FindPreviousRun() (isFound, hasWitnessAnswered bool)
+	// MarkDiskChecked is called once all replicas of the node are verified and confirmed, until it reports true.
+	MarkDiskChecked() (isMarked bool)
+	// CopyAllToQuarantine makes one copy for all groups except GroupID. A copy per group would keep the tables of every compaction in between.
+	CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error
+	HasQuarantinedRecords() bool
+	HasUnmergedData() bool
+	ListIntactQuarantined(id multiraft.GroupID, generation uint64) []multiraft.Member
+	// ListShardWaits describes the shards of an admitted node that have not recovered yet.
+	ListShardWaits(ctx context.Context) []string
+	// RestartNode is called if the node needs a new admission.
+	RestartNode(reason string)
+}
+
+// IsRecoveryRequested reports whether the operator is stating that the site's missing disks will not return.
+// A declaration that the site is destroyed states that too, until the node has a new map.
+func (m *Manager) IsRecoveryRequested() bool {
+	deadline := m.recoveryDeadline.Load()
+	return deadline != nil && time.Now().Before(*deadline) || m.isDeclaredDestroyed.Load() && m.cache.getRecord() == nil
+}
+
+// RecoveryProgress is the state of a site during `serafin site recover`.
+type RecoveryProgress struct {
+	Site string `json:"site"`
+	// Waits is empty once the site has recovered.
+	Waits []string `json:"waits"`
+}
+
+// RequestRecovery makes IsRecoveryRequested true on all nodes of the site, for recoveryRequestLifetime.
+// It may be called before admission.
+func (m *Manager) RequestRecovery(ctx context.Context) RecoveryProgress {
+	nodes, replyCount := m.getSurveyedNodes(), 0
+	progress := RecoveryProgress{Site: m.self.GetSite().String(), Waits: []string{}}
+	for reply := range m.callNodes(ctx, nodes, methodRequestRecovery, fullSurveyTimeout, func(ids.NodeID) []byte { return nil }) {
+		var report RecoveryReport
+		if err := errors.Join(reply.err, report.UnmarshalVT(reply.payload)); err == nil {
+			replyCount++
+		} else if m.isUp(reply.node) {
+			report.Waits = []string{err.Error()}
+		}
+		for _, wait := range report.Waits {
+			progress.Waits = append(progress.Waits, fmt.Sprintf("%s: %s", reply.node, wait))
+		}
+	}
+	if !isMajority(replyCount, len(nodes)) {
+		progress.Waits = append(progress.Waits, fmt.Sprintf("only %d of %d nodes run; start the others, on empty data directories if their disks are lost", replyCount, len(nodes)))
+	}
+	slices.Sort(progress.Waits)
+	return progress
+}
+
+// GetAdmissionWait returns the reason why the node is not admitted yet.
+func (m *Manager) GetAdmissionWait() string {
+	if wait := m.admissionWait.Load(); wait != nil {
+		return *wait
+	}
+	return errNotAdmitted.Error()
+}
+
+func (m *Manager) handleRequestRecovery(ctx context.Context, _ *transport.Request) ([]byte, error) {
+	m.recoveryDeadline.Store(new(time.Now().Add(recoveryRequestLifetime)))
+	m.wakeLoops()
+	if !m.isAdmitted.Load() {
+		return encodeMessage(&RecoveryReport{Waits: []string{m.GetAdmissionWait()}}), nil
+	}
+	shardWaits := m.options.Recovery.ListShardWaits(ctx)
+	if len(shardWaits) > 0 && m.cache.getMap().GetSiteMode() == service.ModeFenced {
+		// Behind a fence the shards take the peer site for gone, and would advise declaring it destroyed.
+		shardWaits = []string{fmt.Sprintf("shards cannot recover while the site is fenced; if the fence stays, run `serafin site resume %s`", m.self.GetSite())}
+	}
+	return encodeMessage(&RecoveryReport{Waits: append(m.listGroupWaits(), shardWaits...)}), nil
+}
+
+func (m *Manager) listGroupWaits() (waits []string) {
+	current := m.cache.getMap()
+	record, shards := current.record, map[string][]int{}
+	if record.IsFencedForQuorums || current.pendingFence != nil {
+		waits = append(waits, "the site has fenced itself")
+	}
+	if wait := findFileQuorumWait(current.files, m.selectLiveNodes(current.GetNodes())); wait != "" {
+		waits = append(waits, wait)
+	}
+	for id, target := range record.iterateGroups() {
+		wait := m.findGroupWait(id, target)
+		switch {
+		case wait == "":
+		case id == GroupID:
+			waits = append(waits, "the site map "+wait)
+		default:
+			shards[wait] = append(shards[wait], int(id))
+		}
+	}
+	if len(shards) > 0 && !m.options.Recovery.IsVerificationActive() {
+		waits = append(waits, "a shard that has lost its majority keeps its replicas "+clusterversion.UpgradeAdvice)
+	}
+	return append(waits, describeHazards("shards", shards)...)
+}
+
+const waitNoMajority = "had no majority"
+
+// findGroupWait returns "" if this node sees nothing that keeps the group from serving.
+func (m *Manager) findGroupWait(id multiraft.GroupID, target *GroupRecord) string {
+	group, nodes := m.host.GetGroup(id), target.getNodes()
+	switch upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !m.isUp(node) }); {
+	case target.State == GroupState_GROUP_STATE_LOST || !isMajority(len(upNodes), len(target.Replicas)):
+		return waitNoMajority
+	case !slices.Contains(target.getTargetNodes(), m.self):
+		return ""
+	case group == nil || !isReplicaListed(group, target) || !group.IsVerified():
+		return "had no verified replica on this node"
+	case group.GetLeader() == 0:
+		return "had no leader"
+	default:
+		return ""
+	}
+}
+
+// RetireShard quarantines all replicas of a shard and replaces them by an empty group, unless the shard
+// has another generation already. It retries until ctx ends.
+func (m *Manager) RetireShard(ctx context.Context, shard ids.Shard, generation uint64) error {
+	return m.changeMap(ctx, fmt.Sprintf("retire shard %d", shard), func(successor *MapRecord) error {
+		if group := successor.Shards[shard]; group.Generation == generation {
+			group.State = GroupState_GROUP_STATE_LOST
+		}
+		return nil
+	})
+}
+
+// endQuorumFence reports whether it has resumed a site that had fenced itself with CauseLostQuorums.
+func (r *MapRecord) endQuorumFence() (hasChanged bool) {
+	if hasChanged = r.IsFencedForQuorums; hasChanged {
+		r.setMode(service.ModeActive)
+	}
+	return hasChanged
+}

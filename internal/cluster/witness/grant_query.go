@@ -1,0 +1,77 @@
+package witness
+
+import (
+	"fmt"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/net/transport"
+)
+
+// Trust says how far the numbers of a shard can be relied on.
+type Trust uint8
+
+const (
+	// TrustNone means that the disk was empty or is known to be old.
+	TrustNone Trust = iota
+	// TrustDisk means that the ledger is intact, but may be an old copy.
+	TrustDisk
+	// TrustConfirmed means that no grant exceeds the numbers.
+	TrustConfirmed
+)
+
+// GrantState is what the witness holds for one shard. The arrays are indexed by ids.Site.
+type GrantState struct {
+	Granted, Takeover [2]uint64
+	Trust             Trust
+}
+
+// QueryGrants reads the state of a shard, also from a fenced site, and does not make this node count as up.
+// done is called exactly once, within a second and possibly before QueryGrants returns, and must not block.
+// With a witness of an older release the error wraps transport.ErrNoHandler.
+func QueryGrants(network *transport.Transport, shard ids.Shard, done func(GrantState, error)) {
+	payload, err := (&GrantQuery{Shard: uint32(shard)}).MarshalVT()
+	if err != nil {
+		done(GrantState{}, err)
+		return
+	}
+	network.MarkRecoveryMethod(methodQueryGrants)
+	network.StartCall(ids.Witness, transport.ChannelControl, methodQueryGrants, callTimeout, func(encoded []byte, err error) {
+		reply := &GrantQueryReply{}
+		if err == nil {
+			err = reply.UnmarshalVT(encoded)
+		}
+		if err != nil {
+			done(GrantState{}, fmt.Errorf("query the witness for the grants of shard %d: %w", shard, err))
+			return
+		}
+		done(reply.getGrantState(), nil)
+	}, payload)
+}
+
+func (r *GrantQueryReply) getGrantState() GrantState {
+	return GrantState{
+		Granted: [2]uint64{r.State.GetGrantedA(), r.State.GetGrantedB()}, Takeover: [2]uint64{r.State.GetTakeoverA(), r.State.GetTakeoverB()},
+		Trust: Trust(min(r.Trust, uint32(TrustConfirmed))),
+	}
+}
+
+// GetGrantState returns what QueryGrants would.
+func (l *Ledger) GetGrantState(shard ids.Shard) GrantState {
+	return l.newGrantQueryReply(shard).getGrantState()
+}
+
+func (l *Ledger) newGrantQueryReply(id ids.Shard) *GrantQueryReply {
+	shard := &l.shards[id]
+	return &GrantQueryReply{State: shard.getState(), Trust: uint32(l.getShardTrust(shard))}
+}
+
+func answerGrantQuery(a *arbiter, request *transport.Request) ([]byte, error) {
+	query := &GrantQuery{}
+	if err := query.UnmarshalVT(request.Payload); err != nil {
+		return nil, fmt.Errorf("decode grant query: %w", err)
+	}
+	if int(query.Shard) >= len(a.ledger.shards) {
+		return nil, fmt.Errorf("shard %d is not below the shard count %d", query.Shard, len(a.ledger.shards))
+	}
+	return a.ledger.newGrantQueryReply(ids.Shard(query.Shard)).MarshalVT()
+}

@@ -1,0 +1,103 @@
+package checker
+
+import (
+	"slices"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+)
+
+// listPasses returns the pages of each chain of cursors of one kind.
+func (x *index) listPasses(kind history.Kind) (passes [][]*operation) {
+	positions := map[string]int{}
+	for _, o := range x.Operations {
+		if o.Kind != kind {
+			continue
+		}
+		if _, isKnown := positions[o.Page.PassID]; !isKnown {
+			positions[o.Page.PassID], passes = len(passes), append(passes, nil)
+		}
+		passes[positions[o.Page.PassID]] = append(passes[positions[o.Page.PassID]], o)
+	}
+	return passes
+}
+
+// checkFeed demands that each chain of cursors delivers each final step of the workload's envelopes once, in version order.
+func checkFeed(x *index, report reportFunc) {
+	var chainEnds []*operation
+	for _, pages := range x.listPasses(history.Feed) {
+		if last := pages[len(pages)-1]; last.IsAudit && last.Page.IsLast {
+			chainEnds = append(chainEnds, last)
+		}
+	}
+	for _, e := range x.envelopes {
+		if e.create == nil {
+			continue
+		}
+		lastEvents := x.checkEvents(e, report)
+		for _, end := range chainEnds {
+			if end.Tenant != e.tenant || x.mayShowLostStep(e, end) {
+				continue
+			}
+			last := lastEvents[end.Page.PassID]
+			isPurged := slices.ContainsFunc(e.timeline, func(placed placement) bool { return placed.version == purgedVersion && placed.End < end.Start })
+			if seenVersion := e.getSeenVersion(end.Start); last.Version < seenVersion || isPurged && last.Type != client.StepPurge {
+				report("%s ends a feed that has envelope %s up to version %d; clients had version %d, purged: %t", end, e.id, last.Version, seenVersion, isPurged)
+			}
+		}
+	}
+}
+
+// checkEvents returns the last event of the envelope in each chain.
+func (x *index) checkEvents(e *envelope, report reportFunc) (lastEvents map[string]history.Item) {
+	lastEvents = map[string]history.Item{}
+	type delivery struct {
+		passID  string
+		version int
+	}
+	eventIDs, isRecovered := map[int]string{}, map[delivery]bool{}
+	for _, o := range e.operations {
+		if o.Kind != history.Feed || x.mayShowLostStep(e, o) {
+			continue
+		}
+		event, previous := getItem(o), lastEvents[o.Page.PassID]
+		firstID, isRepeated := eventIDs[event.Version]
+		switch {
+		case event.Version <= previous.Version && firstID == event.EventID && x.mayFollowMerge(o.End) && !isRecovered[delivery{o.Page.PassID, event.Version}]:
+			// A recovered step has a new position and its old id.
+			isRecovered[delivery{o.Page.PassID, event.Version}] = true
+			continue
+		case event.Version != previous.Version+1 || previous.Type == client.StepPurge:
+			report("%s follows version %d (%s) in its chain of cursors", o, previous.Version, previous.Type)
+		case isRepeated && firstID != event.EventID:
+			report("%s has the id %s, and an earlier delivery %s", o, event.EventID, firstID)
+		case event.Type == client.StepPurge:
+			if e.purgeStart > o.End || !history.IsTerminal(previous.Status) {
+				report("%s is a purge that was not requested, or of an open envelope", o)
+			}
+		case !x.matchesState(e, o):
+			report("%s, %+v, is not a step of the envelope", o, event)
+		case event.Version <= len(e.steps) && (event.Type != e.steps[event.Version-1].Type || event.Site != e.steps[event.Version-1].Site):
+			report("%s, %+v, differs from the step %+v", o, event, e.steps[event.Version-1])
+		}
+		lastEvents[o.Page.PassID], eventIDs[event.Version] = event, event.EventID
+	}
+	return lastEvents
+}
+
+// matchesState reports whether an event or a summary agrees with what is known about its version.
+func (x *index) matchesState(e *envelope, o *operation) bool {
+	item := getItem(o)
+	if item.Version < 1 || item.Version >= len(e.states) {
+		return item.Version >= 1 && !e.isComplete
+	}
+	expected := e.states[item.Version]
+	isRedacted := o.Kind == history.Feed && e.purgeStart <= o.End && item.ExternalID == "" && len(item.PendingPartyIDs) == 0
+	hasDetails := item.ExternalID == e.create.ID && slices.Equal(item.PendingPartyIDs, expected.listPendingPartyIDs())
+	return item.Status == expected.status && (hasDetails || isRedacted) && x.getStepStart(e, item.Version) <= o.End
+}
+
+// isRevokedCursor reports the refusal of a cursor whose chain may have passed events that a site then lost.
+func (x *index) isRevokedCursor(o *operation) bool {
+	return o.Kind == history.Feed && o.Code == client.CodeInvalidRequest && x.followsDiskLoss(o.End) && x.precedesLoss(o)
+}

@@ -1,0 +1,107 @@
+// Package anchor keeps a few numbers about a process's data directory in a file outside it, so that a start on an old or
+// empty directory is detected without any other process. journal/anchor-file.md gives the reasons and the limits.
+//
+// An anchor can only show that a directory is old. So no failure of the file is fatal, and a record that is missing, damaged
+// or another process's reads as zeros.
+package anchor
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/wakeup"
+)
+
+const (
+	// The file is an array of slots: a Record and its checksum, in little-endian order. No slot spans two sectors.
+	recordSize = 24
+	slotSize   = recordSize + 8
+	// syncInterval is the least time between two syncs, and bounds the writes that a power loss can undo.
+	syncInterval = time.Second
+)
+
+// Record is the unit that is written and verified.
+type Record [3]uint64
+
+// File is safe for concurrent use.
+type File struct {
+	// file is nil if it could not be opened. Its methods then return errors.
+	file       *os.File
+	ownerHash  uint64
+	wakeSyncer chan struct{}
+	stop       context.CancelFunc
+	syncer     sync.WaitGroup
+	warning    sync.Once
+}
+
+// Open creates the file if necessary. owner identifies the process among those of all clusters.
+func Open(path, owner string) *File {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	ctx, stop := context.WithCancel(context.Background())
+	f := &File{file: file, ownerHash: xxh3.HashString(owner), wakeSyncer: make(chan struct{}, 1), stop: stop}
+	f.logFirstError(err)
+	f.syncer.Go(func() { f.runSyncer(ctx) })
+	return f
+}
+
+// Close makes all records durable.
+func (f *File) Close() {
+	f.stop()
+	f.syncer.Wait()
+	f.logFirstError(f.file.Sync())
+	f.logFirstError(f.file.Close())
+}
+
+// ReadRecord returns zeros unless the slot at index is intact.
+func (f *File) ReadRecord(index int) (record Record) {
+	var slot [slotSize]byte
+	if _, err := f.file.ReadAt(slot[:], int64(index)*slotSize); err != nil || binary.LittleEndian.Uint64(slot[recordSize:]) != f.computeChecksum(index, &slot) {
+		return Record{}
+	}
+	for field := range record {
+		record[field] = binary.LittleEndian.Uint64(slot[8*field:])
+	}
+	return record
+}
+
+// WriteRecord does not wait for the disk. The record survives the end of the process at once.
+func (f *File) WriteRecord(index int, record Record) {
+	var slot [slotSize]byte
+	for field, value := range record {
+		binary.LittleEndian.PutUint64(slot[8*field:], value)
+	}
+	binary.LittleEndian.PutUint64(slot[recordSize:], f.computeChecksum(index, &slot))
+	_, err := f.file.WriteAt(slot[:], int64(index)*slotSize)
+	f.logFirstError(err)
+	wakeup.Notify(f.wakeSyncer)
+}
+
+func (f *File) computeChecksum(index int, slot *[slotSize]byte) uint64 {
+	return xxh3.HashSeed(slot[:recordSize], f.ownerHash+uint64(index))
+}
+
+func (f *File) runSyncer(ctx context.Context) {
+	for ; ; _ = ctxtime.Sleep(ctx, syncInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wakeSyncer:
+			f.logFirstError(f.file.Sync())
+		}
+	}
+}
+
+func (f *File) logFirstError(err error) {
+	if err != nil {
+		f.warning.Do(func() {
+			slog.Warn("cannot write the anchor file, so only other processes can detect an old data directory", "error", err)
+		})
+	}
+}

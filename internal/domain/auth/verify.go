@@ -1,0 +1,150 @@
+package auth
+
+import (
+	"crypto"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+const (
+	// cacheCapacity bounds the cache to about 10 MB of typical tokens.
+	cacheCapacity  = 16384
+	maxTokenLength = 4096
+)
+
+// Identity is the bearer of a valid token. An operator is not a tenant: its Tenant is zero.
+type Identity struct {
+	Tenant     ids.Tenant
+	IsOperator bool
+	// IsReadOnly restricts an operator to monitoring, and IsAuthority to the changes of keys.
+	IsReadOnly, IsAuthority bool
+}
+
+type verifiedToken struct {
+	identity  Identity
+	expiresAt time.Time
+}
+
+// Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
+type Verifier struct {
+	policy        atomic.Pointer[policy]
+	hasPassed     func(deadline time.Time) bool
+	authorityKeys []crypto.PublicKey
+}
+
+// policy is replaced together with its cache, so a cache hit needs no check for revocation.
+type policy struct {
+	keys       jose.JSONWebKeySet
+	revokedIDs map[string]bool
+	// cache holds only tokens with a valid signature, so invalid tokens evict nothing.
+	cache *lru.Cache[string, verifiedToken]
+}
+
+// NewVerifier returns a Verifier that accepts tokens signed by any of keys, and those of IssueAuthorityToken by any of authorityKeys.
+func NewVerifier(keys jose.JSONWebKeySet, authorityKeys ...crypto.PublicKey) *Verifier {
+	v := &Verifier{hasPassed: func(deadline time.Time) bool { return !time.Now().Before(deadline) }, authorityKeys: authorityKeys}
+	v.SetPolicy(keys, nil)
+	return v
+}
+
+// SetClock replaces the clock by which tokens expire. It must precede the first call of VerifyToken.
+func (v *Verifier) SetClock(hasPassed func(deadline time.Time) bool) { v.hasPassed = hasPassed }
+
+// SetPolicy replaces the accepted keys and the ids of revoked tokens. The caller must not modify either afterwards.
+func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revokedIDs map[string]bool) {
+	cache, _ := lru.New[string, verifiedToken](cacheCapacity) // Fails only for a capacity below 1.
+	v.policy.Store(&policy{keys: keys, revokedIDs: revokedIDs, cache: cache})
+}
+
+// VerifyToken returns the identity in token. The error never contains the token.
+func (v *Verifier) VerifyToken(token string) (Identity, error) {
+	current := v.policy.Load()
+	// Get would take an exclusive lock. With Peek a busy token is verified again once per cacheCapacity new ones.
+	verified, isCached := current.cache.Peek(token)
+	if !isCached {
+		var err error
+		if verified, err = current.checkToken(token, v.authorityKeys); err != nil {
+			return Identity{}, err
+		}
+		current.cache.Add(strings.Clone(token), verified)
+	}
+	if v.hasPassed(verified.expiresAt) {
+		return Identity{}, fmt.Errorf("token expired at %s", verified.expiresAt.UTC().Format(time.RFC3339))
+	}
+	return verified.identity, nil
+}
+
+func parseToken(token string) (*jwt.JSONWebToken, error) {
+	if len(token) > maxTokenLength {
+		return nil, fmt.Errorf("token length %d exceeds %d", len(token), maxTokenLength)
+	}
+	parsed, err := jwt.ParseSigned(token, []jose.SignatureAlgorithm{jose.EdDSA, jose.ES256})
+	if err != nil {
+		return nil, errors.New("token is not a JWT signed with EdDSA")
+	}
+	return parsed, nil
+}
+
+// checkToken checks everything except the expiry time.
+func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (verifiedToken, error) {
+	parsed, err := parseToken(token)
+	if err != nil {
+		return verifiedToken{}, err
+	}
+	isAuthority, publicKeys := parsed.Headers[0].Algorithm == string(jose.ES256), authorityKeys
+	if !isAuthority {
+		keys := p.keys.Key(parsed.Headers[0].KeyID)
+		if len(keys) == 0 {
+			return verifiedToken{}, errors.New("token was signed with a key that this cluster does not have, or has retired")
+		}
+		publicKeys = []crypto.PublicKey{keys[0].Public()}
+	}
+	var content payload
+	if !slices.ContainsFunc(publicKeys, func(key crypto.PublicKey) bool { return parsed.Claims(key, &content) == nil }) {
+		return verifiedToken{}, errors.New("token has an invalid signature or claims set")
+	}
+	claims := content.getClaims()
+	if !content.Audience.Contains(audience) || content.Role != claims.getRole() {
+		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q, %q or %q", audience, roleTenant, roleOperator, roleReadOnly)
+	}
+	if p.revokedIDs[content.ID] {
+		return verifiedToken{}, fmt.Errorf("token with id %s is revoked", content.ID)
+	}
+	if err := claims.validate(); err != nil {
+		return verifiedToken{}, err
+	}
+	identity := Identity{IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority}
+	if !claims.IsOperator {
+		identity.Tenant = ids.NewTenant(claims.TenantName)
+	}
+	return verifiedToken{identity: identity, expiresAt: claims.ExpiresAt}, nil
+}
+
+// TokenInfo is what a token states about itself.
+type TokenInfo struct {
+	Claims
+	ID, KeyID string
+}
+
+// InspectToken decodes token without verifying it.
+func InspectToken(token string) (TokenInfo, error) {
+	parsed, err := parseToken(token)
+	if err != nil {
+		return TokenInfo{}, err
+	}
+	var content payload
+	if err := parsed.UnsafeClaimsWithoutVerification(&content); err != nil {
+		return TokenInfo{}, errors.New("token has an invalid claims set")
+	}
+	return TokenInfo{Claims: content.getClaims(), ID: content.ID, KeyID: parsed.Headers[0].KeyID}, nil
+}

@@ -1,0 +1,197 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// Site is the state of a site's nodes that a plan depends on.
+type Site struct {
+	Racks map[ids.NodeID]string
+	// Candidates can receive replicas. They are in ascending order.
+	Candidates []ids.NodeID
+	// Failed nodes have been down for too long, and Leaving nodes are being decommissioned. Both are
+	// evicted: they must give up their replicas. No node is in two lists.
+	Failed, Leaving []ids.NodeID
+	// Full nodes have no space for files. They receive a replica only in an eviction that has no other candidate.
+	Full []ids.NodeID
+}
+
+// IsEvicted reports whether node is failed or leaving.
+func (s Site) IsEvicted(node ids.NodeID) bool {
+	return slices.Contains(s.Failed, node) || slices.Contains(s.Leaving, node)
+}
+
+// IsFull reports whether node is in Full.
+func (s Site) IsFull(node ids.NodeID) bool { return slices.Contains(s.Full, node) }
+
+// ListCandidatesWithSpace returns a new slice.
+func (s Site) ListCandidatesWithSpace() []ids.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.Candidates), s.IsFull)
+}
+
+// IsSettled reports whether every node is a candidate or evicted. Any other node is down and may
+// return, so a plan that balanced without it would have to be undone.
+func (s Site) IsSettled() bool { return len(s.Candidates)+len(s.Failed)+len(s.Leaving) == len(s.Racks) }
+
+// Move replaces the replica at Index of Group by one on Node.
+type Move struct {
+	Group, Index int
+	Node         ids.NodeID
+}
+
+// PlanMoves returns at most limit moves, each in another group for which isMovable is true. groups
+// holds the replicas of each group after the moves that are in progress.
+//
+// Evictions come first, from failed nodes before leaving ones. In a settled site, moves that separate replicas by rack follow, and then
+// moves from the fullest to the emptiest nodes. Only an eviction can put more replicas in one rack.
+func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool, limit int) []Move {
+	p := &planner{site: site, groups: groups, limit: limit, replicaCounts: map[ids.NodeID]int{}, movableGroups: map[ids.NodeID][]int{}}
+	p.isOpen = make([]bool, len(groups))
+	for group, nodes := range groups {
+		p.isOpen[group] = isMovable(group)
+		for _, node := range nodes {
+			p.replicaCounts[node]++
+			if p.isOpen[group] {
+				p.movableGroups[node] = append(p.movableGroups[node], group)
+			}
+		}
+	}
+	for _, evicted := range [][]ids.NodeID{site.Failed, site.Leaving} {
+		p.replaceReplicas(func(group, index int) bool { return slices.Contains(evicted, groups[group][index]) })
+	}
+	if site.IsSettled() {
+		p.replaceReplicas(p.canImproveRackSpread)
+		for hasMoved := true; hasMoved && len(p.moves) < limit; {
+			hasMoved = p.balanceOneReplica()
+		}
+	}
+	return p.moves
+}
+
+type planner struct {
+	site          Site
+	groups        [][]ids.NodeID
+	limit         int
+	replicaCounts map[ids.NodeID]int
+	// movableGroups lists the groups of each node that were open at the start.
+	movableGroups map[ids.NodeID][]int
+	// isOpen is true for a movable group that has no move yet.
+	isOpen []bool
+	moves  []Move
+}
+
+func (p *planner) addMove(group, index int, node ids.NodeID) {
+	p.replicaCounts[p.groups[group][index]]--
+	p.replicaCounts[node]++
+	p.isOpen[group] = false
+	p.moves = append(p.moves, Move{group, index, node})
+}
+
+// countReplicasInRack returns how many replicas of group, other than the one at index, are in the rack of node.
+func (p *planner) countReplicasInRack(group, index int, node ids.NodeID) (count int) {
+	rack := getRackKey(p.site.Racks, node)
+	for otherIndex, other := range p.groups[group] {
+		if otherIndex != index && getRackKey(p.site.Racks, other) == rack {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseSuccessor returns the best node for the replica at index of group, or 0.
+func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
+	nodes := p.groups[group]
+	chooseAmong := func(candidates []ids.NodeID) ids.NodeID {
+		candidates = slices.DeleteFunc(candidates, func(node ids.NodeID) bool { return node == nodes[index] })
+		return ChooseAdditionalNode(p.site.Racks, slices.Delete(slices.Clone(nodes), index, index+1), candidates, p.replicaCounts)
+	}
+	if successor := chooseAmong(p.site.ListCandidatesWithSpace()); successor != 0 || !p.site.IsEvicted(nodes[index]) {
+		return successor
+	}
+	return chooseAmong(slices.Clone(p.site.Candidates))
+}
+
+func (p *planner) canImproveRackSpread(group, index int) bool {
+	sameRackCount := p.countReplicasInRack(group, index, p.groups[group][index])
+	if sameRackCount == 0 {
+		return false
+	}
+	successor := p.chooseSuccessor(group, index)
+	return successor != 0 && p.countReplicasInRack(group, index, successor) < sameRackCount
+}
+
+// replaceReplicas moves, in each open group, the selected replica on the fullest node.
+func (p *planner) replaceReplicas(isSelected func(group, index int) bool) {
+	for group, nodes := range p.groups {
+		if !p.isOpen[group] || len(p.moves) >= p.limit {
+			continue
+		}
+		chosen := -1
+		for index, node := range nodes {
+			if isSelected(group, index) && (chosen < 0 || p.replicaCounts[node] > p.replicaCounts[nodes[chosen]]) {
+				chosen = index
+			}
+		}
+		if chosen < 0 {
+			continue
+		}
+		if successor := p.chooseSuccessor(group, chosen); successor != 0 {
+			p.addMove(group, chosen, successor)
+		}
+	}
+}
+
+// balanceOneReplica moves a replica between the most unequal pair of nodes that allows it.
+func (p *planner) balanceOneReplica() (hasMoved bool) {
+	nodes := slices.Clone(p.site.Candidates)
+	slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(p.replicaCounts[a], p.replicaCounts[b]) })
+	targets := slices.DeleteFunc(slices.Clone(nodes), p.site.IsFull)
+	for _, source := range slices.Backward(nodes) {
+		for _, target := range targets {
+			if p.replicaCounts[source] <= p.replicaCounts[target]+1 {
+				break
+			}
+			for _, group := range p.movableGroups[source] {
+				index := slices.Index(p.groups[group], source)
+				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.countReplicasInRack(group, index, target) <= p.countReplicasInRack(group, index, source) {
+					p.addMove(group, index, target)
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// ChooseFileNodes returns the preference list of a file group with the given replicas. It keeps the
+// substitutes of the list previous that are not evicted, and adds the least used candidates.
+// substituteCounts is updated for the added nodes.
+func ChooseFileNodes(site Site, replicas, previous []ids.NodeID, substituteCounts map[ids.NodeID]int) []ids.NodeID {
+	nodes := slices.Clone(replicas)
+	for _, node := range previous[len(GetReplicas(previous)):] {
+		if !slices.Contains(nodes, node) && !site.IsEvicted(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	for len(nodes) < FileNodeCount {
+		node := ChooseAdditionalNode(site.Racks, nodes, site.Candidates, substituteCounts)
+		if node == 0 {
+			break
+		}
+		nodes = append(nodes, node)
+		substituteCounts[node]++
+	}
+	return nodes
+}
+
+// CountUsableRacks returns in how many racks the replicas of a group can be placed on nodes.
+func CountUsableRacks(racks map[ids.NodeID]string, nodes []ids.NodeID) int {
+	isUsed := map[rackKey]bool{}
+	for _, node := range nodes {
+		isUsed[getRackKey(racks, node)] = true
+	}
+	return min(len(isUsed), ReplicaCount)
+}

@@ -1,0 +1,166 @@
+package blob
+
+// A node that holds files of a group without being its replica, as a substitute or a former member,
+// copies them to the replicas and then deletes its own copies.
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/net/transport"
+)
+
+// evictionDelay lies between the first sight of a file on all replicas and the deletion of a surplus
+// copy. It exceeds queryTimeout, so no query can miss the file first on a replica and then here.
+const evictionDelay = queryTimeout + 500*time.Millisecond
+
+// handoff holds the files of one group that were seen on all replicas.
+type handoff struct {
+	replicas         []ids.NodeID
+	files            []ids.FileInfo
+	confirmationTime time.Time
+}
+
+// handOffGroups reports whether this node holds surplus copies. While a replica is down they are the
+// third copy, and stay. So do the copies of a group that moves.
+func (r *Repairer) handOffGroups(ctx context.Context) (hasWork bool) {
+	var groups []ids.FileGroup
+	var handoffs []handoff
+	sent, current := r.getStamp()
+	for group := range ids.FileGroup(ids.FileGroupCount) {
+		replicas := placement.GetReplicas(current.Groups[group].Nodes)
+		if current.Groups[group].IsMoving() || slices.Contains(replicas, r.self) || r.options.Packs.GetGroupSummary(group).FileCount == 0 {
+			delete(r.handoffs, group)
+			continue
+		}
+		hasWork = true
+		previous := r.handoffs[group]
+		if !slices.Equal(previous.replicas, replicas) {
+			previous = handoff{replicas: replicas}
+		}
+		isWaiting := len(previous.files) > 0 && time.Since(previous.confirmationTime) < evictionDelay
+		if !isWaiting && !slices.ContainsFunc(replicas, r.links.IsSuspect) {
+			groups, handoffs = append(groups, group), append(handoffs, previous)
+		}
+	}
+	forEachGroup(ctx, len(groups), func(index int) {
+		if err := r.handOffGroup(ctx, groups[index], &handoffs[index], sent); err != nil {
+			slog.Debug("file handoff failed", "group", groups[index], "error", err)
+		}
+	})
+	for index, group := range groups {
+		r.handoffs[group] = handoffs[index]
+	}
+	return hasWork
+}
+
+// handOffGroup deletes the files of state that the replicas still hold, and hands off the next batch.
+func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff, sent stamp) error {
+	candidates := state.files
+	state.files = nil
+	for _, batch := range splitBatches(candidates) {
+		// An index entry is no proof of a copy. A copy that fails this check then fails the pin.
+		if _, err := r.quorum.callLookup(ctx, state.replicas[0], transport.ChannelBulkBacklog, lookup{mode: modeVerify, stamp: sent, keys: getKeys(batch)}); err != nil {
+			return err
+		}
+	}
+	deletions, err := r.findRevivedFiles(ctx, candidates)
+	if err != nil {
+		return err
+	}
+	pushTime := r.options.Packs.GetTime()
+	if err := r.pushUploadTimes(ctx, state.replicas, removeDeletedFiles(candidates, deletions)); err != nil {
+		return err
+	}
+	// The pins come second, because a replica ignores the upload time of a file that it has just deleted.
+	evictable, vanished, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
+	if err != nil {
+		return err
+	}
+	for _, file := range slices.Concat(evictable, r.selectCollectedStrays(ctx, state.replicas, vanished)) {
+		if deletions[file.Key] == deletionSuperseded {
+			continue // A running query may have seen the tombstones that the renewal has just ended.
+		}
+		// A pin at a later epoch or a later upload has not been passed on to the replicas, and keeps the copy for now.
+		if err := r.local.deleteLocal(file.Key, sent.epoch+1, pushTime); err != nil {
+			return err
+		}
+	}
+	keys := getGroupRange(group)
+	files, err := r.options.Packs.List(keys.start, keys.end, maxBatchFiles)
+	if err != nil {
+		return err
+	}
+	confirmed, missing, err := r.pinOnReplicas(ctx, state.replicas, files, sent)
+	if err != nil {
+		return err
+	}
+	if len(missing) == 0 {
+		state.files, state.confirmationTime = confirmed, time.Now()
+	}
+	selected, err := r.selectHandoffFiles(ctx, group, state.replicas, missing)
+	if err != nil {
+		return err
+	}
+	if selected, err = r.handOffDeletedFiles(ctx, state.replicas, selected); err != nil {
+		return err
+	}
+	for _, batch := range splitBatches(selected) {
+		// The next round finds the files that failed.
+		err = runThrottled(ctx, func() error {
+			r.backlog.copyBatchToSite(ctx, batch, r.pullFromSelf)
+			return nil
+		})
+	}
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	// With a short grace period, cleanup can delete the new copies before the next round.
+	if _, missing, err = r.pinOnReplicas(ctx, state.replicas, missing, sent); err == nil && len(missing) == 0 {
+		state.files, state.confirmationTime = files, time.Now()
+	}
+	return err
+}
+
+// selectCollectedStrays takes files that were seen on all replicas, and returns those that cleanup has since deleted on all of
+// them. A further handoff would only be deleted again. A member keeps its copies, which count for a pin and which cleanup deletes itself.
+func (r *Repairer) selectCollectedStrays(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) []ids.FileInfo {
+	return slices.DeleteFunc(files, func(file ids.FileInfo) bool {
+		return !r.downloader.wasCollectedOn(ctx, replicas, len(replicas), file.Key) || isMember(&r.options.GetPlacement().Groups[file.Key.GetGroup()], r.self)
+	})
+}
+
+func (r *Repairer) pullFromSelf(ctx context.Context, reads []*chunkRead) error {
+	return r.quorum.readFromNode(ctx, r.self, transport.ChannelBulkBacklog, reads)
+}
+
+// pinOnReplicas splits files into those that all replicas hold, and the others.
+func (r *Repairer) pinOnReplicas(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, sent stamp) (confirmed, missing []ids.FileInfo, err error) {
+	confirmed = files
+	for _, node := range replicas {
+		if len(confirmed) == 0 {
+			break
+		}
+		answers, err := r.quorum.callLookup(ctx, node, transport.ChannelBulkBacklog, lookup{mode: modePin, stamp: sent, keys: getKeys(confirmed)})
+		if err != nil {
+			return nil, nil, err
+		}
+		if slices.Contains(answers, answerOtherPlacement) {
+			return nil, nil, errPlacementChanged
+		}
+		candidates := confirmed
+		confirmed = nil
+		for index, file := range candidates {
+			if answers[index].isHeld() {
+				confirmed = append(confirmed, file)
+			} else {
+				missing = append(missing, file)
+			}
+		}
+	}
+	return confirmed, missing, nil
+}

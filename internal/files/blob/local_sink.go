@@ -1,0 +1,68 @@
+package blob
+
+import (
+	"context"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/files/pack"
+)
+
+// localSink is the transfer.Sink that writes to this node's pack store. A file of one chunk joins a group commit.
+type localSink struct {
+	local *LocalReplica
+	writeHeader
+	pending iobuffer.Sequence
+	// writer is nil until the file exceeds one chunk.
+	writer *pack.Writer
+}
+
+func (r *LocalReplica) newLocalSink(key ids.FileKey, sent stamp) *localSink {
+	return &localSink{local: r, writeHeader: writeHeader{key: key, stamp: sent}}
+}
+
+func (l *localSink) WriteSegment(_ context.Context, segment iobuffer.Shared) (err error) {
+	for l.pending.AppendPart(segment); l.pending.Size > pack.ChunkSize && err == nil; {
+		err = l.writeChunk(pack.ChunkSize)
+	}
+	return err
+}
+
+func (l *localSink) writeChunk(length int) error {
+	if l.writer == nil {
+		l.writer = l.local.options.Packs.NewWriter(l.key)
+	}
+	chunk := l.pending.TakePrefix(length)
+	defer chunk.Release()
+	return l.writer.Write(chunk.Data)
+}
+
+func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
+	defer l.Abort()
+	err := l.WriteSegment(ctx, last)
+	if err == nil && l.writer == nil {
+		file := l.pending.TakePrefix(l.pending.Size)
+		l.local.putLocal(l.key, file.Data, l.stamp, func(isNew bool, err error) {
+			file.Release()
+			done(encodeWriteResult(isNew, err))
+		})
+		return
+	}
+	if err == nil {
+		err = l.writeChunk(l.pending.Size)
+	}
+	var isNew bool
+	if err == nil {
+		isNew, err = l.writer.Commit(l.local.options.Packs.GetTime())
+	}
+	if err == nil {
+		err = l.local.checkPlacement(l.key, l.stamp, l.local.recordArrival(l.key, l.stamp))
+	}
+	done(encodeWriteResult(isNew, err))
+}
+
+func (l *localSink) Abort() {
+	if l.pending.Release(); l.writer != nil {
+		l.writer.Abort()
+	}
+}

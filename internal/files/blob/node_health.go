@@ -1,0 +1,28 @@
+package blob
+
+import (
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// NodeHealth is the part of health.Monitor that the file service uses. Its methods do not block.
+type NodeHealth interface {
+	IsDegraded(ids.NodeID) bool
+	IsCutFromPeerSite() bool
+}
+
+// isDegraded is false for this node, which is on the path of its own requests anyway.
+func (e *environment) isDegraded(node ids.NodeID) bool {
+	return node != e.self && e.options.Health != nil && e.options.Health.IsDegraded(node)
+}
+
+func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
+	if node.GetSite() == e.self.GetSite() {
+		e.options.Throttle.RecordLiveCall(latency, time.Now)
+	}
+}
+
+func (e *environment) isCutFromPeerSite() bool {
+	return e.options.Health != nil && e.options.Health.IsCutFromPeerSite()
+}

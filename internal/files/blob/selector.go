@@ -1,0 +1,119 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/files/transfer"
+)
+
+// NodeSelector chooses the nodes that a transfer uses, at this site and at the peer site.
+type NodeSelector struct {
+	*environment
+	readLoad readLoad
+}
+
+// orderNodes puts healthy replicas before healthy substitutes, and this node first among the
+// replicas. Other nodes start at different replicas, which spreads the reads of a popular file.
+// Degraded nodes follow the substitutes.
+func (s *NodeSelector) orderNodes(list []ids.NodeID) (order nodeOrder) {
+	replicas := placement.GetReplicas(list)
+	firstIndex := slices.Index(replicas, s.self)
+	if firstIndex < 0 {
+		firstIndex = int(s.self.GetNumber())
+	}
+	for index, node := range list[:min(len(list), len(order.nodes))] {
+		if index < len(replicas) {
+			node = replicas[(firstIndex+index)%len(replicas)]
+		}
+		position := order.length
+		switch isSuspect := s.links.IsSuspect(node); {
+		case !isSuspect && !s.isDegraded(node):
+			position = order.preferredCount
+			order.preferredCount++
+			order.healthyCount++
+			order.upCount++
+		case !isSuspect:
+			position = order.healthyCount
+			order.healthyCount++
+			order.upCount++
+		case s.isUp(node):
+			position = order.upCount
+			order.upCount++
+		}
+		copy(order.nodes[position+1:], order.nodes[position:order.length])
+		order.nodes[position] = node
+		order.length++
+	}
+	return order
+}
+
+// isPreferred reports whether node answers and is not degraded.
+func (s *NodeSelector) isPreferred(node ids.NodeID) bool {
+	return !s.links.IsSuspect(node) && !s.isDegraded(node)
+}
+
+// getPartnerAt returns the peer node offset positions after the one with this node's number.
+func (e *environment) getPartnerAt(partners []ids.NodeID, offset int) ids.NodeID {
+	return partners[(int(e.self.GetNumber())-1+offset)%len(partners)]
+}
+
+// selectPartner returns the first preferred partner that is not excluded, or else the first other one.
+// It starts at the peer node with this node's number, so that partners are spread evenly.
+func (s *NodeSelector) selectPartner(excluded []ids.NodeID) (ids.NodeID, error) {
+	if s.options.IsPeerSiteGone() {
+		return 0, ErrPeerGone
+	}
+	if s.isCutFromPeerSite() {
+		return 0, errCutFromPeerSite
+	}
+	var fallback ids.NodeID
+	partners := s.options.GetPeerNodes()
+	for offset := range partners {
+		node := s.getPartnerAt(partners, offset)
+		switch {
+		case slices.Contains(excluded, node):
+		case s.isPreferred(node):
+			return node, nil
+		case fallback == 0 || !s.isUp(fallback) && s.isUp(node) || s.links.IsSuspect(fallback) && !s.links.IsSuspect(node):
+			fallback = node
+		}
+	}
+	if fallback == 0 {
+		return 0, errors.New("no node of the peer site is configured")
+	}
+	return fallback, nil
+}
+
+// tryPartners runs attempt with one partner after another until it succeeds. Silent partners are tried
+// again until peerSilenceTimeout, by when the peer site has either recovered or is gone.
+func (s *NodeSelector) tryPartners(ctx context.Context, attempt func(ids.NodeID) error) (failure error) {
+	var tried []ids.NodeID
+	for startTime := time.Now(); ; {
+		partner, err := s.selectPartner(tried)
+		if err != nil {
+			failure = err
+			break
+		}
+		if failure = attempt(partner); failure == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if tried = append(tried, partner); len(tried) >= min(maxPartnerAttempts, len(s.options.GetPeerNodes())) {
+			if !errors.Is(failure, transfer.ErrUnresponsive) || time.Since(startTime) > peerSilenceTimeout {
+				break
+			}
+			tried = nil
+			_ = ctxtime.Sleep(ctx, transfer.CheckInterval)
+		}
+	}
+	return newUnavailableError(problem.ReasonPeerUnreachable, "the other site did not complete a file transfer", failure)
+}

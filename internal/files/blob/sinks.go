@@ -1,0 +1,83 @@
+package blob
+
+import (
+	"context"
+	"io"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/files/transfer"
+	"serafin.example/store/internal/net/transport"
+)
+
+// writeLeadingSegments passes all segments of source but the last to write. The caller releases the last.
+func (e *environment) writeLeadingSegments(ctx context.Context, source io.Reader, write func(iobuffer.Shared) error) (last iobuffer.Shared, err error) {
+	for offset := int64(0); err == nil; {
+		size := e.links.GetSegmentSize(offset)
+		segment := iobuffer.NewShared(iobuffer.Allocate(size))
+		if segment.Data, err = iobuffer.AppendToCapacity(segment.Data[:0:size], source); err == nil {
+			err = ctx.Err()
+		}
+		if err == nil && len(segment.Data) < size {
+			return segment, nil
+		}
+		if offset += int64(size); err == nil {
+			progress.ReportFile(ctx, offset)
+			err = write(segment)
+		}
+		segment.Release()
+	}
+	return iobuffer.Shared{}, err
+}
+
+// commitSink is the blocking form of Commit, for a sink that replies with a writeStatus.
+func commitSink(ctx context.Context, sink transfer.Sink, last iobuffer.Shared) (isNew bool, err error) {
+	if stream, isRemote := sink.(*transfer.Stream); isRemote {
+		return decodeWriteResult(stream.BeginCommit(ctx, last).WaitForReply(ctx))
+	}
+	var reply []byte
+	results := make(chan error, 1)
+	sink.Commit(ctx, last, func(received []byte, err error) {
+		reply = received
+		results <- err
+	})
+	select {
+	case err := <-results:
+		return decodeWriteResult(reply, err)
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+// verifyingSink commits to its target only a stream that matches its key and is within service.MaxFileSize.
+type verifyingSink struct {
+	*siteWrite
+	digest fileDigest
+}
+
+// openVerifiedSiteWrite is openSiteWrite for bytes from a client or from the peer site.
+func (c *QuorumClient) openVerifiedSiteWrite(channel transport.Channel, key ids.FileKey) transfer.Sink {
+	return &verifyingSink{c.openSiteWrite(channel, key), newFileDigest()}
+}
+
+func (v *verifyingSink) WriteSegment(ctx context.Context, segment iobuffer.Shared) error {
+	// The segment travels while it is hashed.
+	if err := v.siteWrite.WriteSegment(ctx, segment); err != nil {
+		return err
+	}
+	return v.digest.addChunk(segment.Data)
+}
+
+func (v *verifyingSink) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
+	err := v.digest.addChunk(last.Data)
+	if err == nil {
+		err = checkHash(v.key.GetHash(), v.digest.getHash())
+	}
+	if err != nil {
+		v.Abort()
+		done(nil, err)
+		return
+	}
+	v.siteWrite.Commit(ctx, last, done)
+}

@@ -1,0 +1,127 @@
+package pack
+
+// The log is also the queue of cleanup candidates: every upload, renewal and repair appends a record,
+// in order of time, so a cursor finds them all at no cost to the write.
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// recordsPerCandidate bounds the records that a page reads, relative to its limit.
+const recordsPerCandidate = 4
+
+var errScanStopped = errors.New("scan stopped")
+
+// CandidatePage holds keys that cleanup has not examined since they were written.
+type CandidatePage struct {
+	Keys []ids.FileKey
+	// Cursor is the argument of AdvanceCandidates that removes Keys from the queue. It is valid until Close.
+	Cursor  []byte
+	HasMore bool
+}
+
+// ListCandidates returns the first limit candidates. It stops at the first record whose time is not
+// before queuedBefore, and reads only record headers.
+func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page CandidatePage, err error) {
+	if err := s.index.packs.loadStates(); err != nil {
+		return page, err
+	}
+	cursor := s.index.progress.getCleanupCursor()
+	for recordCount := 0; ; recordCount++ {
+		if page.HasMore = len(page.Keys) >= limit || recordCount >= recordsPerCandidate*limit; page.HasMore {
+			break
+		}
+		var h *header
+		if h, cursor, err = s.findNextRecord(cursor); err != nil {
+			return CandidatePage{}, err
+		}
+		isQueued := h != nil && !h.isExamined && h.kind != kindDelete && h.kind != kindObsolete
+		if h == nil || isQueued && h.uploadUnixMicro >= queuedBefore.UnixMicro() {
+			break
+		}
+		if isQueued {
+			current, err := s.index.getEntry(h.key)
+			if err != nil {
+				return CandidatePage{}, err
+			}
+			if current.hasCopy() || h.kind == kindCandidate {
+				page.Keys = append(page.Keys, h.key)
+			}
+		}
+		cursor.offset += uint32(h.getRecordLength())
+	}
+	page.Cursor = appendLocation(nil, cursor)
+	return page, nil
+}
+
+// findNextRecord returns the first intact header at or after start and its location, or nil and the end of the log.
+func (s *Store) findNextRecord(start location) (*header, location, error) {
+	for {
+		state, _ := s.index.packs.getState(start.pack)
+		if int64(start.offset) < state.length {
+			h, offset, err := s.findHeader(start)
+			if err != nil || h != nil && offset < state.length {
+				return h, location{pack: start.pack, offset: uint32(offset)}, err
+			}
+			start.offset = uint32(state.length)
+		}
+		later := s.index.packs.listPacks(start.pack)
+		if len(later) == 0 {
+			return nil, start, nil
+		}
+		// The pack may have grown before its successor was created.
+		if state, _ = s.index.packs.getState(start.pack); int64(start.offset) >= state.length {
+			start = location{pack: later[0], offset: preambleLength}
+		}
+	}
+}
+
+func (s *Store) readHeader(start location) (h header, isValid bool) {
+	offset := int64(start.offset)
+	data, err := s.files.readBytes(start.pack, ids.FileKey{}, offset, headerLength)
+	if err != nil {
+		return h, false
+	}
+	return parseHeader(data.Data, start.pack.marker, offset)
+}
+
+// findHeader returns nil if the pack is missing or has no intact record from start on.
+func (s *Store) findHeader(start location) (found *header, foundOffset int64, err error) {
+	if h, isValid := s.readHeader(start); isValid {
+		return &h, int64(start.offset), nil
+	}
+	file, err := s.disk.openFile(s.disk.getPackPath(start.pack, ids.FileKey{}))
+	if err == nil {
+		defer file.Close()
+		_, err = scanRecords(file, start.pack.marker, int64(start.offset), func(h *header, offset int64, _ []byte) error {
+			found, foundOffset = h, offset
+			return errScanStopped
+		})
+	}
+	if errors.Is(err, errScanStopped) || isDamage(err) {
+		err = nil
+	}
+	return found, foundOffset, err
+}
+
+// AdvanceCandidates removes the candidates before cursor from the queue. A crash may bring them back.
+func (s *Store) AdvanceCandidates(cursor []byte) error {
+	if len(cursor) != locationLength {
+		return fmt.Errorf("candidate cursor has %d bytes, expected %d", len(cursor), locationLength)
+	}
+	s.index.progress.advanceCleanupCursor(parseLocation(cursor))
+	return nil
+}
+
+// AddCandidates durably appends keys to the queue, whether or not their files are held.
+func (s *Store) AddCandidates(keys []ids.FileKey, queueTime time.Time) error {
+	records := make([]*logRecord, len(keys))
+	for index, key := range keys {
+		records[index] = &logRecord{header: header{kind: kindCandidate, key: key, uploadUnixMicro: queueTime.UnixMicro()}}
+	}
+	return s.runTask(func(c *committer) error { return c.appendRecords(records, func(*logRecord) error { return nil }) })
+}

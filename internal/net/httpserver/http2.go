@@ -1,0 +1,170 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/net/connlimit"
+)
+
+// A connection's flow-control window is the sum of its streams' windows, so a body that is not being read blocks no other.
+const (
+	maxStreamCount   = 250
+	streamWindowSize = 256 << 10
+)
+
+// http2Server passes connections that have negotiated HTTP/2 to net/http, for which it is the net.Listener.
+type http2Server struct {
+	server   *http.Server
+	pending  chan net.Conn
+	stopping <-chan struct{}
+	entries  sync.Map // *tls.Conn to *connlimit.Entry
+}
+
+type arrivalObserverKey struct{}
+
+func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		exchange := &http2Exchange{options: options, writer: writer, controller: http.NewResponseController(writer), request: request}
+		exchange.arrivals, _ = request.Context().Value(arrivalObserverKey{}).(arrivalObserver)
+		defer exchange.stopWatch()
+		options.Handler(exchange)
+	}
+	s := &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
+		Handler: http.HandlerFunc(serve), ReadHeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
+		MaxHeaderBytes: options.MaxHeaderLength, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamCount, MaxReceiveBufferPerStream: streamWindowSize, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowSize,
+			// A stream's write deadline only queues a reset, behind the blocked write to the socket.
+			WriteByteTimeout: options.WriteTimeout,
+		},
+	}}
+	s.server.ConnState = s.updateEntry
+	s.server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
+		return context.WithValue(ctx, arrivalObserverKey{}, arrivalObserver{accepted: secured.(*tls.Conn).NetConn(), isShared: true})
+	}
+	return s
+}
+
+func (s *http2Server) updateEntry(secured net.Conn, state http.ConnState) {
+	found, isFound := s.entries.Load(secured)
+	switch entry, _ := found.(*connlimit.Entry); {
+	case !isFound:
+	case state == http.StateActive:
+		entry.SetState(connlimit.StateActive)
+	case state == http.StateIdle:
+		entry.SetState(connlimit.StateIdle)
+	case state == http.StateClosed:
+		entry.Remove()
+		s.entries.Delete(secured)
+	}
+}
+
+func (s *http2Server) serveConnections() {
+	_ = s.server.Serve(s) // Accept fails only at shutdown.
+}
+
+func (s *http2Server) addConnection(secured *tls.Conn, entry *connlimit.Entry) {
+	s.entries.Store(secured, entry)
+	select {
+	case s.pending <- secured:
+	case <-s.stopping:
+		secured.Close()
+	}
+}
+
+func (s *http2Server) Accept() (net.Conn, error) {
+	select {
+	case secured := <-s.pending:
+		return secured, nil
+	case <-s.stopping:
+		return nil, net.ErrClosed
+	}
+}
+
+func (*http2Server) Close() error   { return nil }
+func (*http2Server) Addr() net.Addr { return &net.TCPAddr{} }
+
+// http2Exchange implements Exchange for one stream.
+type http2Exchange struct {
+	options    *Options
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	request    *http.Request
+	arrivals   arrivalObserver
+	// cancelWatch is nil before WatchDisconnect.
+	cancelWatch func() bool
+}
+
+func (e *http2Exchange) GetRequest() Request {
+	r := e.request
+	return Request{Method: r.Method, Path: getPath(r.URL), RawQuery: r.URL.RawQuery, ContentLength: r.ContentLength}
+}
+
+func (e *http2Exchange) GetHeader(name string) []byte { return []byte(e.request.Header.Get(name)) }
+func (e *http2Exchange) CountHeaders(name string) int { return len(e.request.Header[name]) }
+func (e *http2Exchange) CopyHeaders() http.Header     { return e.request.Header.Clone() }
+func (e *http2Exchange) AddHeader(name, value string) { e.writer.Header().Add(name, value) }
+func (e *http2Exchange) Flush() error                 { return e.controller.Flush() }
+
+func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
+	// A stream's deadline cannot be extended once it has expired, so a timer sets it only when it is due.
+	var mutex sync.Mutex
+	var timer *time.Timer // nil once Read has returned
+	startTime := time.Now()
+	mutex.Lock()
+	timer = time.AfterFunc(e.options.BodyTimeout, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer == nil {
+			return
+		}
+		if extension := e.arrivals.computeExtension(startTime, e.options.BodyTimeout); extension > 0 {
+			timer.Reset(extension)
+		} else {
+			_ = e.controller.SetReadDeadline(startTime) // Read reports a closed stream.
+		}
+	})
+	mutex.Unlock()
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}()
+	return e.request.Body.Read(buffer)
+}
+
+func (e *http2Exchange) WatchDisconnect(onDisconnect func()) {
+	e.cancelWatch = context.AfterFunc(e.request.Context(), onDisconnect)
+}
+
+func (e *http2Exchange) stopWatch() {
+	if e.cancelWatch != nil {
+		e.cancelWatch()
+	}
+}
+
+func (e *http2Exchange) WriteHeader(status int, contentLength int64) {
+	if contentLength >= 0 && status != http.StatusNoContent && status != http.StatusNotModified {
+		e.writer.Header().Set("Content-Length", strconv.FormatInt(contentLength, 10))
+	}
+	e.writer.WriteHeader(status)
+}
+
+func (e *http2Exchange) WriteBody(data []byte) error {
+	for chunk := range slices.Chunk(data, maxWriteSize) {
+		_ = e.controller.SetWriteDeadline(time.Now().Add(e.options.WriteTimeout)) // Write reports a closed stream.
+		if _, err := e.writer.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}

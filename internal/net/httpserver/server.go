@@ -1,0 +1,201 @@
+// Package httpserver serves HTTP/1 with no goroutine, timer or header map per request, and HTTP/2 through
+// net/http. journal/http-server.md compares it with the servers of net/http and fasthttp.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/rawsocket"
+)
+
+const (
+	acceptRetryDelay = 100 * time.Millisecond
+	http2Protocol    = "h2"
+)
+
+// Options configures a Server.
+type Options struct {
+	Handler Handler
+	// TLSConfig is nil for plain HTTP/1.
+	TLSConfig *tls.Config
+	// HeaderTimeout limits the TLS handshake, the wait for the first request, and the head of each request.
+	HeaderTimeout time.Duration
+	// BodyTimeout limits one read of a request body, and the discarding of an unread one.
+	BodyTimeout time.Duration
+	// WriteTimeout limits the write of up to 512 KiB.
+	WriteTimeout time.Duration
+	// IdleTimeout limits the wait between requests.
+	IdleTimeout     time.Duration
+	MaxHeaderLength int
+	// GetConnectionLimit returns the number of connections at which idle ones are closed.
+	GetConnectionLimit func() int
+}
+
+// Server serves one listener.
+type Server struct {
+	options Options
+	http2   *http2Server
+	date    dateCache
+	tracker *connlimit.Tracker
+	// warnings limits the log lines that clients can cause.
+	warnings rate.Sometimes
+
+	isStopping atomic.Bool
+	stopping   chan struct{}
+	running    sync.WaitGroup
+
+	mutex       sync.Mutex
+	listener    net.Listener
+	connections map[*connection]struct{}
+}
+
+// New returns a Server. The caller runs Serve, and Shutdown or Close.
+func New(options Options) *Server {
+	s := &Server{options: options, stopping: make(chan struct{}), connections: map[*connection]struct{}{}}
+	s.tracker, s.warnings.Interval = connlimit.NewTracker("api", options.GetConnectionLimit), connlimit.LogInterval
+	if options.TLSConfig != nil {
+		s.options.TLSConfig = options.TLSConfig.Clone()
+		s.options.TLSConfig.NextProtos = []string{http2Protocol, "http/1.1"}
+	}
+	s.http2 = newHTTP2Server(&s.options, s.stopping)
+	return s
+}
+
+// GetStopping returns a channel that is closed when Shutdown or Close is called.
+func (s *Server) GetStopping() <-chan struct{} { return s.stopping }
+
+// Serve accepts connections. After Shutdown or Close it returns http.ErrServerClosed.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listener = listener
+	s.mutex.Unlock()
+	if s.options.TLSConfig != nil {
+		go s.http2.serveConnections()
+	}
+	for !s.isStopping.Load() {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(accepted)
+		case s.isStopping.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// The usual cause is the limit of open files, which passes.
+			s.warnings.Do(func() { slog.Warn("accepting an API connection failed", "error", err) })
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return http.ErrServerClosed
+}
+
+func (s *Server) startConnection(accepted net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopping.Load() {
+		accepted.Close()
+		return
+	}
+	c := &connection{server: s, accepted: accepted, entry: s.tracker.AddConnection(accepted)}
+	s.connections[c] = struct{}{}
+	s.running.Go(func() {
+		if isHTTP2 := s.serveConnection(c); !isHTTP2 {
+			c.entry.Remove()
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+func (s *Server) serveConnection(c *connection) (isHTTP2 bool) {
+	stream := c.accepted
+	if s.options.TLSConfig != nil {
+		rawsocket.EnableReadAhead(stream)
+		secured := tls.Server(stream, s.options.TLSConfig)
+		if !s.completeHandshake(secured) {
+			stream.Close()
+			return false
+		}
+		if secured.ConnectionState().NegotiatedProtocol == http2Protocol {
+			s.http2.addConnection(secured, c.entry)
+			return true
+		}
+		stream = secured
+	}
+	defer stream.Close()
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it like this.
+			slog.Error("an API handler panicked", "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	c.serveRequests(stream)
+	return false
+}
+
+func (s *Server) completeHandshake(secured *tls.Conn) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), s.options.HeaderTimeout)
+	defer cancel()
+	err := secured.HandshakeContext(ctx)
+	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && record.Conn != nil {
+		writeRefusal(record.Conn, http.StatusBadRequest, "this port requires HTTPS")
+	}
+	if err != nil {
+		s.warnings.Do(func() {
+			slog.Warn("the TLS handshake of an API connection failed", "address", secured.RemoteAddr(), "error", err)
+		})
+	}
+	return err == nil
+}
+
+// Shutdown closes the listener and the idle connections, and waits for the running requests.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopAccepting((*connection).closeIfIdle)
+	finished := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(finished)
+	}()
+	if err := s.http2.server.Shutdown(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close closes the listener and all connections.
+func (s *Server) Close() error {
+	s.stopAccepting(func(c *connection) { c.accepted.Close() })
+	return s.http2.server.Close()
+}
+
+func (s *Server) stopAccepting(stopConnection func(*connection)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopping.Swap(true) {
+		close(s.stopping)
+	}
+	if s.listener != nil {
+		s.listener.Close()
+	}
+	for c := range s.connections {
+		stopConnection(c)
+	}
+}

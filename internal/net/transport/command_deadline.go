@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/monotime"
+)
+
+const (
+	// methodGetCommandDeadline returns a random id of the process, and a reading of its monotime.ReadClock.
+	methodGetCommandDeadline Method = 0x0c
+	commandDeadlineSize             = 16
+	commandTimeout                  = 3 * time.Second
+)
+
+// MarkOperatorMethod keeps a call of method from taking effect long after it was sent, as at a node that was paused.
+// Call and StartCall first obtain a deadline from the receiver, and send it as the payload. So method must have no payload
+// of its own. The mark must precede Handle.
+func (t *Transport) MarkOperatorMethod(method Method) { t.isOperatorMethod[method].Store(true) }
+
+func (t *Transport) serveCommandDeadlines() {
+	t.commandDeadlineID = rand.Uint64()
+	t.Handle(methodGetCommandDeadline, ScopeSite, func(request *Request) {
+		request.Reply(binary.BigEndian.AppendUint64(nil, t.commandDeadlineID), binary.BigEndian.AppendUint64(nil, uint64(monotime.ReadClock()+commandTimeout)))
+	})
+}
+
+// fetchCommandDeadline returns nil for a node of a release that has no deadlines.
+func (t *Transport) fetchCommandDeadline(ctx context.Context, node ids.NodeID, channel Channel) ([]byte, error) {
+	deadline, err := t.Call(ctx, node, channel, methodGetCommandDeadline)
+	if errors.Is(err, ErrNoHandler) {
+		return nil, nil
+	}
+	return deadline, err
+}
+
+// enforceCommandDeadline accepts the empty payload of a release that has no deadlines.
+func (t *Transport) enforceCommandDeadline(handler Handler) Handler {
+	return func(request *Request) {
+		payload := request.Payload
+		isInTime := len(payload) == commandDeadlineSize && binary.BigEndian.Uint64(payload) == t.commandDeadlineID &&
+			uint64(monotime.ReadClock()) < binary.BigEndian.Uint64(payload[commandDeadlineSize/2:])
+		if len(payload) > 0 && !isInTime {
+			request.Fail(fmt.Errorf("the operator's command took over %s to reach node %s", commandTimeout, t.options.Self))
+			return
+		}
+		handler(request)
+	}
+}
+
+func (t *Transport) callWithTimeout(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	done(t.Call(ctx, to, channel, method))
+}

@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+var errReset = errors.New("connection was reset after an outage of the node")
+
+// ResetConnections closes the established connections to node on the selected channels, and fails their
+// pending calls. It is for connections that predate an outage, whose silence would otherwise be noticed
+// only after several seconds. A dial in progress continues until handshakeTimeout.
+func (t *Transport) ResetConnections(node ids.NodeID, isSelected func(Channel) bool) {
+	t.ResetOldConnections(node, 0, isSelected)
+}
+
+// ResetOldConnections is ResetConnections, except for connections that were established within minAge.
+func (t *Transport) ResetOldConnections(node ids.NodeID, minAge time.Duration, isSelected func(Channel) bool) {
+	for channel := range channelCount {
+		t.mutex.RLock()
+		outbound := t.outbound[route{node, channel}]
+		t.mutex.RUnlock()
+		if outbound != nil && isSelected(channel) && outbound.isEstablishedFor(minAge) {
+			outbound.fail(errReset)
+		}
+	}
+}
+
+// resetConnectionsWithDroppedCalls fails the dropped calls at their callers, where they would otherwise count as
+// pending until their timeout.
+func (t *Transport) resetConnectionsWithDroppedCalls() {
+	t.mutex.RLock()
+	connections := slices.Collect(maps.Keys(t.inbound))
+	t.mutex.RUnlock()
+	for _, inbound := range connections {
+		if inbound.hasDroppedCall.Load() {
+			inbound.fail(errReset)
+		}
+	}
+}
+
+// WatchConnection returns a function that reports whether the current connection to node on channel is still open.
+func (t *Transport) WatchConnection(node ids.NodeID, channel Channel) (isOpen func() bool) {
+	t.mutex.RLock()
+	outbound := t.outbound[route{node, channel}]
+	t.mutex.RUnlock()
+	return func() bool { return outbound != nil && !outbound.hasFailed() }
+}
+
+func (c *connection) isEstablishedFor(minAge time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.wakeWriter != nil && time.Since(c.establishmentTime) >= minAge
+}

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"fmt"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/records/crosssite"
+)
+
+// admitOperation reports whether no forgotten or quarantined step can contradict the operation's answer.
+// If one can, it has parked or finished the operation.
+func (c *confirmer) admitOperation(o *operation) bool {
+	l := c.leader
+	switch {
+	case !c.isRestarting && (!l.protocol.IsRecovering() || !c.isInDoubt(o)):
+		return true
+	case o.isForwarded && isCreate(o.Request):
+		l.operations.abortOperation(o)
+	case l.now.Sub(c.doubtTime) <= handoffTimeout || l.peer.isGone() && !l.failover.isHandoffOverdue():
+		l.operations.parkOperation(o)
+	default:
+		l.operations.failOperation(o, problem.Unavailablef(problem.ReasonStarting, "shard %d at site %s is recovering, and may lack steps that the answer depends on",
+			l.machine.options.Shard, l.machine.options.Site))
+	}
+	return false
+}
+
+func (c *confirmer) isInDoubt(o *operation) bool {
+	l, protocol := c.leader, c.leader.protocol
+	var target *history
+	switch {
+	case o.Kind == OperationKind_OPERATION_KIND_MERGE:
+		return protocol.IsUnconfirmed()
+	case o.Kind == OperationKind_OPERATION_KIND_RECORD_UPLOAD:
+		return protocol.HasDefect()
+	case o.Kind == OperationKind_OPERATION_KIND_LIST, o.Kind == OperationKind_OPERATION_KIND_FIND_FEED_END:
+		return protocol.HasDoubtfulSteps()
+	case isCreate(o.Request):
+		target = l.machine.decideWrite(o.key, o.Request, 0).history
+	default:
+		target = l.machine.histories.getCompactHistory(o.key)
+	}
+	if target != nil {
+		return protocol.IsInDoubt(target.getBirth(), target.state.IsTerminal() || target.isPurged)
+	}
+	canCreate := !protocol.HasDefect() && !protocol.AreNewEnvelopesHeld() && (!protocol.IsUnconfirmed() || protocol.IsDetached && l.peer.isGone())
+	return !canCreate && o.Kind != OperationKind_OPERATION_KIND_FIND_CREATE
+}
+
+// canServe is false while no answer about an old envelope, and no feed event, can be trusted.
+func (c *confirmer) canServe() bool { return !c.isRestarting && !c.leader.protocol.HasDoubtfulSteps() }
+
+// describeDoubt completes the sentence "The shard ...", or returns "" if no envelope is in doubt.
+func (c *confirmer) describeDoubt() string {
+	protocol, findings, peerSite := c.leader.protocol, c.rounds.findings, c.leader.machine.getPeerSite()
+	// The peer has not seen the steps under an open grant, so its return would not end the wait.
+	needsOperator := findings.Grant == crosssite.GrantOpen && protocol.MayLackLastSteps(findings) && findings.Voters.CanRecoverWithoutPeer()
+	switch recovery := protocol.Recovery; {
+	case protocol.IsUnconfirmed() && findings.MayLackBacklog:
+		return "has restarted on disks that lack steps which it accepted alone, and waits for the newest disks or `serafin site recover`"
+	case protocol.HasDefect():
+		return fmt.Sprintf("disagrees with site %s (%s), and waits for that site", peerSite, recovery.DefectReason)
+	case c.isRestarting || c.decided != nil || protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerAwaited:
+		return fmt.Sprintf("has restarted, and is comparing its logs with site %s", peerSite)
+	case protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerSilent && !protocol.IsPeerKnownDestroyed(findings) && !needsOperator:
+		return fmt.Sprintf("may have restarted on old disks, and waits for site %s or %s", peerSite, c.describeAlternativeToPeer())
+	case protocol.NeedsStartDisks() && protocol.MayLackLastSteps(findings):
+		return "has lost power or was restored from a copy, may lack its last single_site steps, and waits for " + c.describeProofOfLastSteps()
+	case protocol.IsUnconfirmed() && findings.MayBothSitesBeRestored():
+		return "has rebooted or was restored from a copy together with the other site, and waits for the witness or `serafin site recover`"
+	case protocol.IsUnconfirmed():
+		return "may have restarted on old disks that lack single_site steps, and waits for the newest disks, the witness or `serafin site recover`"
+	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE && len(c.rounds.downSources.nodes) > 0:
+		return fmt.Sprintf("waits for the quarantined replicas on the nodes %v, which are down, or for `serafin site recover`", c.rounds.downSources.nodes)
+	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE:
+		return "waits for the merge of this site's quarantined replicas"
+	case recovery.GetPeerHold() != crosssite.Hold_HOLD_NONE:
+		return fmt.Sprintf("waits for the merge of the quarantined replicas of site %s", peerSite)
+	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL:
+		return "may lack envelopes that were created in isolation, and waits for the newest disks or `serafin site recover`"
+	default:
+		return ""
+	}
+}
+
+// describeAlternativeToPeer names the next step toward a confirmation without the peer site.
+func (c *confirmer) describeAlternativeToPeer() string {
+	findings, declaration := c.rounds.findings, fmt.Sprintf("`serafin site declare-destroyed %s`", c.leader.machine.getPeerSite())
+	switch {
+	case findings.Voters.Behind > 1 || findings.Grant == crosssite.GrantForgotten:
+		return declaration
+	case findings.Voters.Stale > 0:
+		return "`serafin site recover`, because it had lost the witness before it stopped"
+	case c.rounds.canConfirmWitness:
+		return "`serafin witness confirm-disk`"
+	case findings.Grant == crosssite.GrantUnknown:
+		return "the witness, or else " + declaration
+	case findings.Voters.CanRecoverWithoutPeer():
+		return fmt.Sprintf("`serafin site recover %s`, because the witness did not observe its last writes", c.leader.machine.options.Site)
+	default:
+		return declaration
+	}
+}
+
+// describeProofOfLastSteps names what ends the wait for crosssite.State.MayLackLastSteps.
+func (c *confirmer) describeProofOfLastSteps() string {
+	command := fmt.Sprintf("`serafin site recover %s`", c.leader.machine.options.Site)
+	if c.rounds.findings.Grant == crosssite.GrantUnknown && c.leader.protocol.IsUnconfirmed() {
+		return "the witness or " + command
+	}
+	return command
+}
+
+// describeWait is describeDoubt, extended by a halt at the peer that this site's recovery must end.
+func (c *confirmer) describeWait() string {
+	l := c.leader
+	isUnasked := l.environment.IsRecoveryRequested() && !c.isRecoveryRequested || c.rounds.isRequested || c.rounds.current != nil
+	if doubt := c.describeDoubt(); doubt != "" || l.peer.isGone() || !isUnasked && !c.rounds.isPeerHalted {
+		return doubt
+	}
+	if !l.machine.canRecover() {
+		return fmt.Sprintf("cannot compare its logs with site %s %s", l.machine.getPeerSite(), clusterversion.UpgradeAdvice)
+	}
+	return fmt.Sprintf("is comparing its logs with site %s", l.machine.getPeerSite())
+}

@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+)
+
+// handleFileRequest serves a node of this site.
+func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
+	switch {
+	case len(request.Files) > MaxCleanupKeys || !areValidReferences(request.Files):
+		reply(&Reply{IsRefused: true})
+	case !request.IsDifference:
+		l.proposer.runAsLeader(func() { reply(findReferences(l, request.Files)) })
+	case !l.machine.isVersionActive(clusterversion.Recovery):
+		reply(&Reply{IsRefused: true})
+	default:
+		differences := newFileReferences(getDistinctFiles(request.Files), true)
+		l.proposer.proposeCommand(&Command{FileDifferences: differences}, func(*outcome) { reply(&Reply{FileReply: &FileReply{}}) })
+	}
+}
+
+// HasAllReferences reports whether this replica leads and, given a leader's lease, would answer a FileRequest.
+func (r *Replica) HasAllReferences() bool { return r.leader != nil && hasAllReferences(r.leader) }
+
+func hasAllReferences(l *leader) bool { return !l.isStopped && l.confirmer.canServe() }
+
+func findReferences(l *leader, files []*FileReference) *Reply {
+	if !hasAllReferences(l) {
+		return &Reply{IsRefused: true}
+	}
+	result := &FileReply{IsReferenced: make([]bool, len(files))}
+	for index, file := range files {
+		result.IsReferenced[index] = l.machine.isReferenced(ids.FileKey(file.Key))
+	}
+	return &Reply{FileReply: result}
+}

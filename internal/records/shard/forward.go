@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/envelope"
+)
+
+// maxForwardBatch bounds the operations of one forwarded call.
+const maxForwardBatch = 64
+
+// watchKey identifies the step for which a forwarded action waits in the mirror.
+type watchKey struct {
+	envelope  ids.EnvelopeKey
+	requestID requestDigest
+}
+
+// forwarder sends operations to their home at the peer site, and watches the mirror for their steps.
+type forwarder struct {
+	*leadership
+	peer       *peerView
+	operations *operationScheduler
+
+	forwardQueue   []suspension
+	mirrorWatchers map[watchKey]*operation
+	sharedReads    map[pageKey]*sharedRead
+}
+
+// newWatchKey uses only the CreateKey of a create, because the peer's id epoch is unknown.
+func newWatchKey(key ids.EnvelopeKey, request *envelope.Request) watchKey {
+	if isCreate(request) {
+		clear(key[len(ids.CreateKey{}):])
+	}
+	return watchKey{key, newRequestDigest(request.GetRequestId())}
+}
+
+func (o *operation) getWatchKey() watchKey { return newWatchKey(o.key, o.Request) }
+
+// mayWriteAtPeer is false for a create that is forwarded only to look up its key.
+func (o *operation) mayWriteAtPeer() bool {
+	return o.changesEnvelope() && (!isCreate(o.Request) || o.isCreateForPeer)
+}
+
+// forwardOperation sends an operation to the peer, unless it came from there.
+func (f *forwarder) forwardOperation(o *operation) {
+	switch {
+	case o.isForwarded:
+		f.operations.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous})
+	case f.peer.isOutOfService():
+		f.operations.awaitHandoff(o)
+	case !f.operations.evaluator.ensureLeadership(o):
+		// The call's report then replaces a probe of the home.
+	default:
+		f.forwardQueue = append(f.forwardQueue, o.suspend())
+		if o.mayWriteAtPeer() {
+			// The step reaches the mirror one round trip before the home's reply.
+			if f.mirrorWatchers == nil {
+				f.mirrorWatchers = map[watchKey]*operation{}
+			}
+			f.mirrorWatchers[o.getWatchKey()], o.isMirrorWatching = o, true
+			f.environment.PrefetchPins(o.Request.GetFileInfos(o.key.GetTenant()))
+		}
+	}
+}
+
+func (f *forwarder) stopWatchingMirror(o *operation) {
+	if o.isMirrorWatching {
+		o.isMirrorWatching = false
+		if key := o.getWatchKey(); f.mirrorWatchers[key] == o {
+			delete(f.mirrorWatchers, key)
+		}
+	}
+}
+
+// wakeMirrorWatchers resumes the forwarded actions whose steps were just mirrored.
+func (f *forwarder) wakeMirrorWatchers(mirrored []watchKey) {
+	for _, key := range mirrored {
+		if o := f.mirrorWatchers[key]; o != nil {
+			o.awaitsPeer = true
+			f.operations.evaluateOperation(o)
+		}
+	}
+}
+
+// sendForwards batches the queued operations. Reads go apart from writes, because a call is answered
+// only when all its operations are, and a write takes the home a round trip.
+func (f *forwarder) sendForwards() {
+	var writes, reads []suspension
+	for _, waiter := range f.forwardQueue {
+		switch {
+		case !waiter.isCurrent():
+		case waiter.operation.mayWriteAtPeer():
+			writes = append(writes, waiter)
+		case !f.joinSharedRead(waiter):
+			reads = append(reads, waiter)
+		}
+	}
+	f.forwardQueue = nil
+	for _, waiters := range [...][]suspension{writes, reads} {
+		for batch := range slices.Chunk(waiters, maxForwardBatch) {
+			f.sendForwardBatch(batch)
+		}
+	}
+}
+
+func (f *forwarder) sendForwardBatch(waiters []suspension) {
+	request, timeout := &Operations{}, time.Duration(0)
+	var finishReads []func(*Result)
+	for _, waiter := range waiters {
+		o := waiter.operation
+		finishReads = append(finishReads, f.startSharedRead(o))
+		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
+		forwarded := o.NewAttempt(o.isAmbiguous)
+		forwarded.PinEpoch = 0
+		if o.MergeRequest.canOmitSteps() && !o.needsAllSteps {
+			forwarded.MergeRequest = f.machine.omitCommonSteps(o.key, o.MergeRequest)
+		}
+		switch {
+		case o.isMergeLookup:
+			forwarded = o.newMergeLookup()
+		case o.isCreateForPeer:
+			key := o.key.WithOrigin(f.machine.getPeerSite())
+			forwarded.EnvelopeKey = key[:]
+		case isCreate(o.Request):
+			forwarded.Kind = OperationKind_OPERATION_KIND_FIND_CREATE
+		}
+		request.Operations = append(request.Operations, forwarded)
+	}
+	request.TimeoutMilliseconds = uint32(timeout.Milliseconds())
+	call := &Call{Operations: request}
+	acceptReply := f.peer.preparePeerCall(call)
+	f.environment.CallPeer(call, timeout+sweepInterval, func(reply *Reply, err error) {
+		results := reply.GetResults()
+		if len(results) != len(waiters) {
+			results = make([]*Result, len(waiters))
+		}
+		isAccepted := !f.isStopped && acceptReply(reply, err) == nil
+		for index, waiter := range waiters {
+			if !waiter.isCurrent() {
+				continue
+			}
+			o, result := waiter.operation, results[index]
+			o.endForwarding(result)
+			switch {
+			case f.isStopped:
+				f.operations.abortOperation(o)
+			case isAccepted && result != nil:
+				f.handleForwardResult(o, result)
+			default:
+				f.operations.parkOperation(o)
+			}
+		}
+		for index, finishRead := range finishReads {
+			if isAccepted {
+				finishRead(results[index])
+			} else if !f.isStopped {
+				finishRead(nil)
+			}
+		}
+	})
+}
+
+// endForwarding records the peer's result for the forwarded copy, which is nil if it is unknown.
+func (o *operation) endForwarding(result *Result) {
+	o.isAtPeer, o.isAmbiguous = false, o.isAmbiguous || o.mayWriteAtPeer() && !result.isNotApplied()
+}
+
+func (f *forwarder) handleForwardResult(o *operation, result *Result) {
+	switch {
+	case result.NeedsRetry:
+		f.operations.parkOperation(o)
+	case result.MergeResult.GetNeedsAllSteps():
+		o.needsAllSteps = true
+		f.operations.evaluateOperation(o)
+	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil:
+		o.isKeyFreeAtPeer = true
+		f.operations.evaluateOperation(o)
+	case o.isMergeLookup:
+		// The peer is unavailable, or has an envelope with the key that the mirror has yet to reach.
+		f.operations.parkOperation(o)
+	case isCreate(o.Request) && problem.HasCode(result.GetError(), problem.Unavailable):
+		// What the peer has or has not applied says nothing about this site.
+		f.operations.failOperation(o, problem.Unavailablef(problem.Reason(result.Problem.Reason), "%s", result.Problem.Detail))
+	default:
+		f.operations.finishOperation(o, result)
+	}
+}

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/records/crosssite"
+)
+
+// ungrantedGroup has a confirmed witness that has given no grant.
+type ungrantedGroup struct{ *cutOffGroup }
+
+func (ungrantedGroup) QueryGrants(done func(witness.GrantState, error)) {
+	done(witness.GrantState{Trust: witness.TrustConfirmed}, nil)
+}
+
+func TestOpenMirrorIsEvidenceOfGrant(t *testing.T) {
+	for _, isMirrorOpen := range []bool{false, true} {
+		pair := newSitePair(t)
+		group := ungrantedGroup{&cutOffGroup{instantGroup: pair.groups[ids.SiteA]}}
+		for _, replica := range group.replicas {
+			replica.machine.header.Protocol.IsMirrorOpen = isMirrorOpen
+		}
+		survivor, peer := group.replicas[0].leader, pair.groups[ids.SiteB].replicas[0].leader
+
+		peer.protocol.Recovery = &crosssite.Recovery{}
+		answers := &round{reply: &Reply{Comparison: survivor.confirmer.newComparison()}, grants: &witness.GrantState{Trust: witness.TrustConfirmed}}
+		answers.reply.Comparison.Protocol.HasTakeoverGrant = true
+		assert.Equal(t, isMirrorOpen, peer.confirmer.judgeGrants(answers, crosssite.PeerConfirmed) == crosssite.GrantOpen, "cold start")
+
+		replacement := &seeder{environment: group, machine: peer.machine}
+		replacement.checkLostGrant(survivor.peer.newReport(), func() {})
+		assert.Equal(t, isMirrorOpen, replacement.lossCause != "", "seeding")
+
+		survivor.environment = group
+		group.postEvent(func() {})
+		pair.runEvents()
+		group.replicas[0].DeclarePeerDestroyed(func([]service.LostStep, error) {})
+		assert.Equal(t, isMirrorOpen, survivor.proposer.inFlight[0].command.Reseed.LossCause != "", "declaration")
+	}
+}

@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/records/crosssite"
+)
+
+// ListPositionLength is the length of a ListPosition in bytes.
+const ListPositionLength = 8 + envelopeSuffixLength
+
+// maxTentativeScanLength bounds the tentative steps that a list examines. Beyond it, it waits for all.
+const maxTentativeScanLength = 512
+
+// ListPosition orders the envelopes of a list, newest first: the complement of the creation time, then
+// the envelope's id. It is the same at both sites and never changes.
+type ListPosition [ListPositionLength]byte
+
+func newListPosition(createTimeUnixMicro int64, envelopeSuffix []byte) (position ListPosition) {
+	binary.BigEndian.PutUint64(position[:], ^uint64(max(createTimeUnixMicro, 0)))
+	copy(position[8:], envelopeSuffix)
+	return position
+}
+
+// GetListBoundary returns the position between the envelopes that were created at or after the time, and
+// those that were created before it.
+func GetListBoundary(timeUnixMicro int64) ListPosition {
+	return newListPosition(timeUnixMicro, bytes.Repeat([]byte{0xff}, envelopeSuffixLength))
+}
+
+// GetEnvelopeID returns the envelope at the position.
+func (p ListPosition) GetEnvelopeID() ids.EnvelopeID { return p.getEnvelopeKey(ids.Tenant{}).GetID() }
+
+func (p ListPosition) getEnvelopeKey(tenant ids.Tenant) ids.EnvelopeKey {
+	return joinEnvelopeKey(tenant, p[8:])
+}
+
+// listedStatuses ends with the statuses that envelopes leave. The rows of the others then bound the scan
+// of those ranges, which hold many deleted rows.
+var listedStatuses = []envelope.Status{
+	envelope.Status_STATUS_COMPLETED, envelope.Status_STATUS_DECLINED, envelope.Status_STATUS_VOIDED, envelope.Status_STATUS_EXPIRED,
+	envelope.Status_STATUS_AWAITING_SEAL, envelope.Status_STATUS_SENT,
+}
+
+func (q *ListQuery) isValid() bool {
+	return len(q.GetTenant()) == len(ids.Tenant{}) && len(q.Term) == len(envelope.Term{}) && q.Limit >= 1 && q.Limit <= MaxPageLength &&
+		len(q.AfterPosition) == ListPositionLength && len(q.BeforePosition) == ListPositionLength
+}
+
+// evaluateList answers with a complete page under the peer's lease. Without one, the peer may have
+// acknowledged steps that this site lacks, so the page is marked and has only envelopes that are fresh.
+func (e *operationEvaluator) evaluateList(o *operation) {
+	switch {
+	case !e.ensureLeadership(o):
+	case e.pages.isPaused(ids.Tenant(o.ListQuery.Tenant), e.now):
+		e.operations.parkOperation(o)
+	case e.lease.hasCompleteLease(o):
+		page, _ := e.readListPage(o.ListQuery, func(*history) bool { return true })
+		// An envelope may have entered or left the page through a tentative step.
+		location := crosssite.StepLocation{Site: e.machine.options.Site, Position: e.findLastTentativeStep(o.ListQuery, page)}
+		e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, page: page, onFinal: func() { e.operations.finishOperation(o, &Result{ListPage: page}) }})
+	case o.probeResult == nil && !e.peer.isAbsent && !e.lease.hasLease(o):
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
+	default:
+		page, hasOmission := e.readListPage(o.ListQuery, func(source *history) bool { return e.isFreshWithoutLease(o, source) })
+		if hasOmission && e.peer.isGone() && !e.failover.isHandoffOverdue() {
+			e.operations.parkOperation(o)
+			return
+		}
+		page.IsIncomplete = true
+		e.operations.finishOperation(o, &Result{ListPage: page})
+	}
+}
+
+func (e *operationEvaluator) isFreshWithoutLease(o *operation, source *history) bool {
+	return (source.state.IsTerminal() || e.isAuthoritative(o, source.getBirth()) || e.lease.hasLease(o) && !e.protocol.IsInDoubt(source.getBirth(), false)) &&
+		e.protocol.IsFinal(source.getBirth(), source.getLastStep().location, e.peer.getEvidence())
+}
+
+// readListPage leaves out the envelopes that isShown refuses, and reports whether there were any.
+func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*history) bool) (page *ListPage, hasOmission bool) {
+	positions, isTruncated := scanListRows(e.machine.storage, query)
+	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain.
+	page, reader := &ListPage{IsIncomplete: e.machine.hasForkWithPrefix(query.Tenant)}, pageReader{histories: e.machine.histories}
+	defer e.pages.recordPage(ids.Tenant(query.Tenant), &reader, e.environment.GetTime)
+	summarySize := 0
+	for index := range positions {
+		source := reader.getCompactHistory(positions[index].getEnvelopeKey(ids.Tenant(query.Tenant)))
+		switch {
+		case !source.exists() || source.isPurgeOrdered():
+			// Only a collision between the terms of two tenants leads here.
+		case e.machine.isForked(source.key):
+		case isShown(source):
+			summary := source.buildSummary()
+			page.Items, summarySize = append(page.Items, &ListItem{Position: positions[index][:], Summary: summary}), summarySize+source.estimateSummarySize()
+			reader.loadedSize = max(reader.loadedSize, summarySize)
+		default:
+			hasOmission = true
+		}
+		if isLast := index == len(positions)-1; isLast && isTruncated || !isLast && reader.isExhausted() {
+			page.LastPosition = positions[index][:]
+			break
+		}
+	}
+	return page, hasOmission
+}
+
+// scanListRows returns the first query.Limit positions, and whether there are more.
+func scanListRows(storage Reader, query *ListQuery) (positions []ListPosition, isTruncated bool) {
+	statuses, before, limit := listedStatuses, query.BeforePosition, int(query.Limit)
+	if query.Status != nil {
+		statuses = []envelope.Status{*query.Status}
+	}
+	for _, status := range statuses {
+		prefix := appendListPrefix(nil, ids.Tenant(query.Tenant), envelope.Term(query.Term), status)
+		start, end := slices.Concat(prefix, query.AfterPosition, []byte{0}), slices.Concat(prefix, before)
+		if bytes.Compare(start, end) >= 0 {
+			break
+		}
+		rowCount := 0
+		storage.Scan(start, end, func(key, _ []byte) bool {
+			positions, rowCount = append(positions, ListPosition(key[len(prefix):])), rowCount+1
+			return rowCount <= limit
+		})
+		slices.SortFunc(positions, func(a, b ListPosition) int { return bytes.Compare(a[:], b[:]) })
+		if len(positions) > limit {
+			before, positions, isTruncated = bytes.Clone(positions[limit][:]), positions[:limit], true
+		}
+	}
+	return positions, isTruncated
+}
+
+// findLastTentativeStep returns the log position of the last tentative step on which page may depend,
+// or 0. Most lists then wait for no confirmation, although their tenant is busy.
+func (e *operationEvaluator) findLastTentativeStep(query *ListQuery, page *ListPage) (position uint64) {
+	tenant, lastPosition := ids.Tenant(query.Tenant), e.protocol.LogPosition
+	if e.protocol.IsDetached && e.peer.getEvidence().HaveIssuedLeasesExpired {
+		// Later steps are private or granted.
+		lastPosition = e.protocol.DetachPosition
+	}
+	if e.protocol.HasSoloGrant || lastPosition <= e.peer.confirmedPosition {
+		return 0
+	}
+	end := query.BeforePosition
+	if page.LastPosition != nil {
+		end = page.LastPosition
+	}
+	events := scanFeedRows(e.machine.storage, tenant, e.machine.options.Site, e.peer.confirmedPosition, maxTentativeScanLength)
+	for _, event := range events {
+		if event.Position > lastPosition {
+			return position
+		}
+		state := &e.machine.histories.getCompactHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix)).state
+		listed := newListPosition(state.GetCreateTime(), event.Row.EnvelopeSuffix)
+		if bytes.Compare(listed[:], query.AfterPosition) > 0 && bytes.Compare(listed[:], end) <= 0 && state.MayHaveMatched(envelope.Term(query.Term)) {
+			position = event.Position
+		}
+	}
+	if len(events) == maxTentativeScanLength {
+		return lastPosition
+	}
+	return position
+}
+
+func (h *history) buildSummary() *envelope.Summary {
+	var reassignments []*envelope.Request
+	for index := range h.steps {
+		if h.steps[index].stepDetails != nil && h.steps[index].stepType == envelope.StepType_STEP_TYPE_REASSIGN {
+			reassignments = append(reassignments, h.steps[index].decodeRequest())
+		}
+	}
+	return h.state.BuildSummary(h.steps[0].decodeRequest(), reassignments)
+}
+
+// estimateSummarySize returns the size of the steps that buildSummary decodes.
+func (h *history) estimateSummarySize() (size int) {
+	for index := range h.steps {
+		if step := &h.steps[index]; index == 0 || step.stepDetails != nil && step.stepType == envelope.StepType_STEP_TYPE_REASSIGN {
+			size += step.estimateSize()
+		}
+	}
+	return size
+}

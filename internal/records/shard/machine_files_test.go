@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/test/knownbug"
+)
+
+func TestUnverifiedRequestNeverSeals(t *testing.T) {
+	p := newKeyedMachine(t, newSealKey("key"))
+	var step *Append
+	for stepIndex := range lifecycleLength {
+		step = newLifecycleAppend(0, stepIndex)
+		step.MustNotSeal = stepIndex > 0
+		p.applyCommand(&Command{TimeUnixMicro: 1, Appends: []*Append{step}})
+		require.True(t, p.machine.isOpenEnvelope(step.EnvelopeKey))
+	}
+	step.MustNotSeal = false
+	p.applyCommand(&Command{TimeUnixMicro: 1, Appends: []*Append{step}})
+	require.False(t, p.machine.isOpenEnvelope(step.EnvelopeKey))
+}
+
+func TestDifferenceIsOwedOnceAtATime(t *testing.T) {
+	p := newKeyedMachine(t, newSealKey("key"))
+	command := &Command{FileDifferences: []*FileReference{NewFileReference(ids.FileInfo{Size: 7}, true)}}
+	for sequence := uint64(1); sequence <= 2; sequence++ {
+		p.applyCommand(command)
+		p.applyCommand(command)
+		require.EqualValues(t, 7, p.machine.header.Owed.ByteCount)
+		p.applyCommand(&Command{SettledOwedSequences: []uint64{sequence}})
+		require.False(t, p.machine.owesFiles())
+	}
+}
+
+func TestDifferenceThatIsAlreadyOwedCountsOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "DF1")
+	p := newKeyedMachine(t, newSealKey("key"))
+	files := []*FileReference{NewFileReference(ids.FileInfo{Size: 7}, true)}
+	p.batch = p.db.NewBatch()
+	p.machine.batch = p
+	p.machine.addOwedRecord(&OwedRecord{Files: files})
+	require.NoError(t, p.batch.Commit(nil))
+	p.applyCommand(&Command{FileDifferences: files})
+	require.EqualValues(t, 1, p.machine.header.Owed.FileCount)
+}

@@ -1,0 +1,160 @@
+package merge
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"iter"
+	"net/http"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	// PurgedBranchID names the branch in which the envelope was purged.
+	PurgedBranchID = "purged"
+	// maxListedForkCount bounds a ForkList.
+	maxListedForkCount = 1000
+	maxResolutionSize  = 1 << 10
+)
+
+// ForkList holds open forks without their records.
+type ForkList struct {
+	Forks []*Fork `json:"forks"`
+	// HasMore means that further forks are listed once these are resolved.
+	HasMore bool `json:"has_more"`
+}
+
+// Fork is an envelope with conflicting histories.
+type Fork struct {
+	// Tenant is the hexadecimal ids.Tenant.
+	Tenant     string       `json:"tenant"`
+	EnvelopeID string       `json:"envelope_id"`
+	Branches   []ForkBranch `json:"branches"`
+}
+
+// ForkBranch describes one history by its last step. A purged branch has only ID.
+type ForkBranch struct {
+	// ID is the hash of the last step, or PurgedBranchID.
+	ID      string    `json:"id"`
+	Version uint32    `json:"version,omitempty"`
+	Status  string    `json:"status,omitempty"`
+	Site    string    `json:"site,omitempty"`
+	Time    time.Time `json:"time,omitzero"`
+	// Record is the envelope as the API would return it.
+	Record json.RawMessage `json:"record,omitempty"`
+}
+
+// Resolution is the operator's choice.
+type Resolution struct {
+	BranchID string `json:"branch_id"`
+}
+
+// forkAdmin serves the operator's requests on forks.
+type forkAdmin struct {
+	live       *LiveSite
+	shardCount int
+}
+
+// scanForks ends after the first error.
+func (a forkAdmin) scanForks(ctx context.Context, id ids.Shard) iter.Seq2[ids.EnvelopeKey, error] {
+	return func(yield func(ids.EnvelopeKey, error) bool) {
+		for key, hasMore := (ids.EnvelopeKey{}), true; hasMore; {
+			result, err := a.live.submitOperation(ctx, id, newOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_LIST_FORKS}))
+			if hasMore = len(result.GetForkedKeys()) > 0; err != nil {
+				yield(key, err)
+			}
+			for _, encoded := range result.GetForkedKeys() {
+				if copy(key[:], encoded); !yield(key, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (a forkAdmin) listForks(request *http.Request) (*ForkList, error) {
+	list := &ForkList{Forks: []*Fork{}}
+	for id := range ids.Shard(a.shardCount) {
+		for key, err := range a.scanForks(request.Context(), id) {
+			if list.HasMore = len(list.Forks) == maxListedForkCount; list.HasMore || err != nil {
+				return list, err
+			}
+			fork, err := a.readFork(request.Context(), key, false)
+			if err != nil {
+				return nil, err
+			}
+			list.Forks = append(list.Forks, fork)
+		}
+	}
+	return list, nil
+}
+
+func (a forkAdmin) readFork(ctx context.Context, key ids.EnvelopeKey, includesRecords bool) (*Fork, error) {
+	id, tenant := key.GetID(), key.GetTenant()
+	result, err := a.live.submitOperation(ctx, id.GetShard(a.shardCount), newOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_READ_STEPS}))
+	if err != nil {
+		return nil, err
+	}
+	fork := &Fork{Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: id.String(), Branches: []ForkBranch{}}
+	branches, err := shard.ListBranches(result.GetSteps())
+	for _, branch := range branches {
+		described, last := ForkBranch{ID: PurgedBranchID}, branch.GetLastStep()
+		if !branch.IsPurge() {
+			described = ForkBranch{
+				ID: hex.EncodeToString(last.Hash), Version: last.Version, Status: last.Status.GetName(), Site: ids.Site(last.Site).String(), Time: time.UnixMicro(last.TimeUnixMicro).UTC(),
+			}
+		}
+		if includesRecords && branch.IsComplete() && !branch.IsPurge() {
+			described.Record = envelope.AppendRecordJSON(nil, id, ids.Site(last.Site), branch.GetSteps())
+		}
+		fork.Branches = append(fork.Branches, described)
+	}
+	return fork, err
+}
+
+// findFork returns the forked envelope that the request's path names. Its id is a hash of the tenant, so no other tenant has it.
+func (a forkAdmin) findFork(request *http.Request) (ids.EnvelopeKey, error) {
+	id, err := ids.ParseEnvelopeID(request.PathValue("id"))
+	if err != nil {
+		return ids.EnvelopeKey{}, problem.Errorf(problem.InvalidRequest, "%v", err)
+	}
+	for key, err := range a.scanForks(request.Context(), id.GetShard(a.shardCount)) {
+		if err != nil || key.GetID() == id {
+			return key, err
+		}
+	}
+	return ids.EnvelopeKey{}, problem.Errorf(problem.NotFound, "envelope %s has no open fork", id)
+}
+
+func (a forkAdmin) exportFork(request *http.Request) (*Fork, error) {
+	key, err := a.findFork(request)
+	if err != nil {
+		return nil, err
+	}
+	return a.readFork(request.Context(), key, true)
+}
+
+func (a forkAdmin) resolveFork(request *http.Request) (*Resolution, error) {
+	resolution, merge := &Resolution{}, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_RESOLVE}
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxResolutionSize)).Decode(resolution); err != nil {
+		return nil, problem.Errorf(problem.InvalidRequest, "the body must be a JSON object with branch_id: %v", err)
+	}
+	if resolution.BranchID != PurgedBranchID {
+		hash, err := ids.ParseHash(resolution.BranchID)
+		if err != nil {
+			return nil, problem.Errorf(problem.InvalidRequest, "branch_id: %v, nor %q", err, PurgedBranchID)
+		}
+		merge.LastHash = hash[:]
+	}
+	key, err := a.findFork(request)
+	if err == nil {
+		_, err = a.live.submitOperation(request.Context(), key.GetID().GetShard(a.shardCount), newOperation(key, merge))
+	}
+	return resolution, err
+}

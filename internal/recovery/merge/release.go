@@ -1,0 +1,69 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// This file releases the damaged sources, of which a merge cannot show that the live shard has everything.
+
+func (s *Service) countUnderReplicated() (int, error) {
+	live := s.live.Load()
+	if live == nil {
+		return 0, errors.New("the node has not joined its site")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	return live.CountUnderReplicated(ctx), nil
+}
+
+// releaseCoveredSources releases the merged sources of the shards that are confirmed and fully replicated, and
+// have no loss that the operator has yet to acknowledge. Only the operator gives up bytes that an I/O error hides.
+func (s *Service) releaseCoveredSources(ctx context.Context) {
+	if s.GetInventory().DamagedCount == 0 {
+		return
+	}
+	counts, err := callLiveNodes[int](ctx, s, methodCountUnderReplicated)
+	if err != nil || slices.ContainsFunc(counts, func(count int) bool { return count > 0 }) {
+		return
+	}
+	_, err = s.releaseSources(func(id ids.Shard) bool {
+		if int(id) >= s.options.ShardCount || s.options.Quarantine.HasFailedReads() {
+			return false
+		}
+		description, err := s.live.Load().describeShard(ctx, id, nil)
+		return err == nil && !description.IsRecovering && !description.Loss.IsPending()
+	})
+	if err != nil {
+		slog.Warn("cannot release a damaged replica", "error", err)
+	}
+}
+
+// releaseDamagedSources follows the operator's acknowledgement of the loss.
+func (s *Service) releaseDamagedSources() (releasedCount int, err error) {
+	if err := s.options.Quarantine.RetryFailedReads(); err != nil {
+		return 0, err
+	}
+	return s.releaseSources(func(ids.Shard) bool { return true })
+}
+
+// releaseSources releases the merged sources for whose shards isCovered holds. An unreadable disk needs all shards.
+func (s *Service) releaseSources(isCovered func(ids.Shard) bool) (releasedCount int, err error) {
+	store := s.options.Quarantine
+	for _, state := range s.listStates() {
+		if state.isMerged.Load() && isCovered(state.getShard()) {
+			slog.Info("releasing a damaged replica", "shard", state.Group, "source", state.Source)
+			releasedCount, err = releasedCount+1, errors.Join(err, store.ReleaseReplica(state.Replica))
+		}
+	}
+	for id := range ids.Shard(s.options.ShardCount) {
+		if !store.HasUnreadableDisk() || !isCovered(id) {
+			return releasedCount, err
+		}
+	}
+	return releasedCount + 1, errors.Join(err, store.ReleaseUnreadableDisks())
+}

@@ -1,0 +1,157 @@
+package api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strconv"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/service"
+)
+
+// requestParser is parseCreate or parseAction.
+type requestParser func(data []byte) (*envelope.Request, error)
+
+func (c *call) createEnvelope() error {
+	mayExistAtPeer, err := parseOtherSiteHeader(c.exchange)
+	if err != nil {
+		return err
+	}
+	request, staged, err := c.readEnvelopeRequest(ids.EnvelopeKey{}, parseCreate)
+	if err != nil {
+		return err
+	}
+	if err := c.refuseAbandonedCreate(request); err != nil {
+		service.AbandonFiles(staged)
+		return err
+	}
+	c.hasSubmittedWrite = true
+	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, mayExistAtPeer)
+	if err != nil {
+		return err
+	}
+	c.exchange.AddHeader("Location", "/v1/envelopes/"+receipt.EnvelopeID.String())
+	c.writeReceipt(http.StatusCreated, receipt)
+	return nil
+}
+
+func (c *call) applyAction() error {
+	key, err := c.getEnvelopeKey()
+	if err != nil {
+		return err
+	}
+	request, staged, err := c.readEnvelopeRequest(key, parseAction)
+	if err != nil {
+		return err
+	}
+	c.hasSubmittedWrite = true
+	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged)
+	if err != nil {
+		return err
+	}
+	c.writeReceipt(http.StatusOK, receipt)
+	return nil
+}
+
+func (c *call) getEnvelope() error {
+	key, err := c.getEnvelopeKey()
+	if err != nil {
+		return err
+	}
+	minVersion, err := parseMinVersion(c.request.RawQuery)
+	if err != nil {
+		return err
+	}
+	record, err := c.Store.GetEnvelope(c.ctx, key, minVersion)
+	if err != nil {
+		return err
+	}
+	// The response stays in memory for as long as the client takes to read it.
+	if record.EncodedSize > maxUnchargedRecordSize {
+		if err := c.reserveRecordMemory(record.EncodedSize); err != nil {
+			return err
+		}
+	}
+	if record.LoadSteps != nil {
+		return c.streamRecord(key.GetID(), record)
+	}
+	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
+		return envelope.AppendRecordJSON(buffer, key.GetID(), record.HomeSite, record.Steps)
+	})
+	return nil
+}
+
+func (c *call) purgeEnvelope() error {
+	key, err := c.getEnvelopeKey()
+	if err != nil {
+		return err
+	}
+	if err := c.Store.PurgeEnvelope(c.ctx, key); err != nil {
+		return err
+	}
+	c.writeHeader(http.StatusNoContent, 0)
+	return nil
+}
+
+// getEnvelopeKey treats a malformed id as an unknown one, because ids are opaque to clients.
+func (c *call) getEnvelopeKey() (ids.EnvelopeKey, error) {
+	id, err := ids.ParseEnvelopeID(c.pathValue)
+	if err != nil {
+		return ids.EnvelopeKey{}, problem.Errorf(problem.NotFound, "envelope %.80q does not exist", c.pathValue)
+	}
+	return ids.NewEnvelopeKey(c.identity.Tenant, id), nil
+}
+
+// readEnvelopeRequest reads a multipart body, or a JSON body under any other Content-Type.
+func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
+	key, err := parseIdempotencyKey(c.exchange)
+	if err != nil {
+		return nil, nil, err
+	}
+	var jsonLength int
+	parseWithKey := func(data []byte) (*envelope.Request, error) {
+		request, err := parse(data)
+		if err == nil {
+			setIdempotencyKey(request, key)
+		}
+		jsonLength = len(data)
+		return request, err
+	}
+	if request, staged, err = c.readEnvelopeBody(envelopeKey, parseWithKey); err != nil {
+		return nil, nil, err
+	}
+	if err = c.ticket.AdmitRecord(c.ctx, int64(jsonLength)); err != nil {
+		service.AbandonFiles(staged)
+	}
+	return request, staged, err
+}
+
+func (c *call) readEnvelopeBody(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
+	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
+		return c.readMultipart(contentType, envelopeKey, parse)
+	}
+	data, err := c.readJSONBody(maxJSONLength)
+	if err == nil {
+		request, err = parse(data)
+	}
+	return request, nil, err
+}
+
+func (c *call) writeReceipt(status int, receipt service.Receipt) {
+	c.hasStoredData = true
+	c.writeAppended(status, func(buffer []byte) []byte {
+		return append(appendReceiptMembers(append(buffer, '{'), receipt), '}')
+	})
+}
+
+// appendReceiptMembers appends the members without braces. None of the values needs escaping.
+func appendReceiptMembers(buffer []byte, receipt service.Receipt) []byte {
+	buffer = append(append(buffer, `"envelope_id":"`...), receipt.EnvelopeID.String()...)
+	buffer = strconv.AppendUint(append(buffer, `","version":`...), uint64(receipt.Version), 10)
+	buffer = append(append(buffer, `,"status":"`...), receipt.Status.GetName()...)
+	buffer = hex.AppendEncode(append(buffer, `","step_hash":"`...), receipt.StepHash[:])
+	buffer = append(append(buffer, `","durability":"`...), receipt.Durability...)
+	return append(buffer, '"')
+}

@@ -1,0 +1,239 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/service"
+)
+
+// fakeStore is a service.Store in memory. Tests embed it to replace single methods.
+type fakeStore struct {
+	sealer *envelope.Sealer
+	// intercept, if set, runs first in each method that has a context. Its error is the method's result.
+	intercept func(context.Context) error
+
+	mutex     sync.Mutex
+	files     map[ids.FileKey][]byte
+	envelopes map[ids.EnvelopeKey]*fakeEnvelope
+	staged    []service.StagedFile
+	mode      service.SiteMode
+}
+
+type fakeEnvelope struct {
+	state envelope.State
+	steps []*envelope.Step
+}
+
+type fakeFile struct{ io.ReadSeeker }
+
+func (f fakeFile) ReadSlice(maxLength int64) ([]byte, error) {
+	buffer := make([]byte, min(maxLength, transferBufferSize))
+	length, err := io.ReadAtLeast(f, buffer, 1)
+	return buffer[:length], err
+}
+
+func (fakeFile) Close() error { return nil }
+
+func (s *fakeStore) runLocked(ctx context.Context, operation func() error) error {
+	if s.intercept != nil {
+		if err := s.intercept(ctx); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return operation()
+}
+
+func (s *fakeStore) getCounts() (fileCount, envelopeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.files), len(s.envelopes)
+}
+
+func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file service.FileContent) (receipt service.FileReceipt, err error) {
+	content, err := io.ReadAll(file.Body)
+	if err != nil {
+		return receipt, err
+	}
+	hash := ids.Hash(sha256.Sum256(content))
+	if file.ExpectedHash != nil && *file.ExpectedHash != hash {
+		return receipt, problem.Errorf(problem.HashMismatch, "the content has the SHA-256 %s", hash)
+	}
+	receipt = service.FileReceipt{FileInfo: ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: int64(len(content))}, Durability: service.TwoSite}
+	err = s.runLocked(ctx, func() error {
+		receipt.IsNew = s.files[receipt.Key] == nil
+		s.files[receipt.Key] = content
+		return nil
+	})
+	return receipt, err
+}
+
+func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ service.StageTarget, file service.FileContent) (service.StagedFile, error) {
+	receipt, err := s.PutFile(ctx, tenant, file)
+	return service.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
+}
+
+func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
+	var content []byte
+	err := s.runLocked(ctx, func() error {
+		if content = s.files[key]; content == nil {
+			return problem.Errorf(problem.NotFound, "the file does not exist")
+		}
+		return nil
+	})
+	return fakeFile{bytes.NewReader(content)}, int64(len(content)), err
+}
+
+func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile, _ bool) (service.Receipt, error) {
+	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged)
+}
+
+func newFakeKey(tenant ids.Tenant, request *envelope.Request, rowIndex int) ids.EnvelopeKey {
+	return ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, string(request.RequestId), rowIndex))
+}
+
+func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (receipt service.Receipt, err error) {
+	err = s.runLocked(ctx, func() error {
+		s.staged = staged
+		step, err := s.appendStep(key, request)
+		if err == nil {
+			receipt = service.Receipt{
+				EnvelopeID: key.GetID(), Version: step.Version, Status: step.Status, StepHash: ids.Hash(step.Hash), Durability: service.TwoSite,
+			}
+		}
+		return err
+	})
+	return receipt, err
+}
+
+func (s *fakeStore) appendStep(key ids.EnvelopeKey, request *envelope.Request) (*envelope.Step, error) {
+	stored := s.envelopes[key]
+	if stored == nil {
+		stored = &fakeEnvelope{}
+	}
+	for _, step := range stored.steps {
+		if !bytes.Equal(step.Request.RequestId, request.RequestId) {
+			continue
+		}
+		if !bytes.Equal(step.Request.Fingerprint, request.Fingerprint) {
+			return nil, problem.Errorf(problem.IdempotencyKeyReused, "the key belongs to another request")
+		}
+		return step, nil
+	}
+	if err := stored.state.CheckRequest(request, nil); err != nil {
+		return nil, err
+	}
+	for index, info := range request.GetFileInfos(key.GetTenant()) {
+		if s.files[info.Key] == nil {
+			return nil, problem.Errorf(problem.FileNotFound, "file %s does not exist", info.Key.GetHash())
+		}
+		request.Files[index].Size = int64(len(s.files[info.Key]))
+	}
+	step := stored.state.BuildStep(key.GetID(), request, ids.SiteA, time.Now().UnixMicro(), s.sealer)
+	stored.steps = append(stored.steps, step)
+	s.envelopes[key] = stored
+	return step, stored.state.ApplyStep(step)
+}
+
+func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
+	for rowIndex := range bulk.RowCount {
+		request := bulk.GetRow(rowIndex)
+		receipt, err := s.ApplyAction(ctx, newFakeKey(tenant, request, rowIndex), request, nil)
+		if err != nil {
+			return err
+		}
+		if err := emit([]service.RowResult{{RowIndex: rowIndex, Receipt: receipt}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (record service.Record, err error) {
+	err = s.runLocked(ctx, func() error {
+		stored := s.envelopes[key]
+		if stored == nil {
+			return problem.Errorf(problem.NotFound, "the envelope does not exist")
+		}
+		if stored.state.GetVersion() < minVersion {
+			return problem.Unavailablef(problem.ReasonVersionUnavailable, "the version is below %d", minVersion)
+		}
+		record.Steps = stored.steps
+		for _, step := range stored.steps {
+			record.EncodedSize += int64(step.SizeVT())
+		}
+		return nil
+	})
+	return record, err
+}
+
+func (s *fakeStore) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error {
+	return s.runLocked(ctx, func() error {
+		if stored := s.envelopes[key]; stored != nil && !stored.state.IsTerminal() {
+			return problem.Errorf(problem.InvalidTransition, "the envelope is not terminal")
+		}
+		return nil
+	})
+}
+
+// ListEnvelopes ignores the query.
+func (s *fakeStore) ListEnvelopes(ctx context.Context, _ ids.Tenant, _ service.ListQuery) (service.ListPage, error) {
+	page := service.ListPage{NextCursor: "next"}
+	err := s.runLocked(ctx, func() error {
+		for key, stored := range s.envelopes {
+			page.Items = append(page.Items, service.ListItem{EnvelopeID: key.GetID(), Summary: stored.state.BuildSummary(stored.steps[0].Request, nil)})
+		}
+		return nil
+	})
+	return page, err
+}
+
+// ReadFeed returns a constant event, after the wait.
+func (s *fakeStore) ReadFeed(ctx context.Context, _ ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
+	err := s.runLocked(ctx, func() error { return nil })
+	select {
+	case <-time.After(query.Wait):
+	case <-query.StopWaiting:
+	}
+	return service.FeedPage{Cursor: "next", Events: []service.Event{{
+		ID: "event", EnvelopeID: "id", Version: 2, Type: "sign", Status: "sent", Time: exampleTime, Site: "a",
+		PartyID: "p1", PendingPartyIDs: []string{"p2"}, ExternalID: "order-17",
+	}}}, err
+}
+
+func (s *fakeStore) GetStatus(ctx context.Context) (status service.Status, err error) {
+	err = s.runLocked(ctx, func() error {
+		status = service.Status{Site: "a", Node: "a1", State: service.InSync, Mode: s.mode}
+		return nil
+	})
+	return status, err
+}
+
+func (s *fakeStore) CheckReadiness() error {
+	_, err := s.GetStatus(context.Background())
+	return err
+}
+
+func (s *fakeStore) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+	return s.runLocked(ctx, func() error {
+		s.mode = mode
+		return nil
+	})
+}
+
+func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) (service.DeclarationReport, error) {
+	return service.DeclarationReport{LostSteps: []service.LostStep{}}, s.runLocked(ctx, func() error { return nil })
+}
+
+func (s *fakeStore) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {
+	return []ids.Hash{{1}}, s.runLocked(ctx, func() error { return nil })
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/service"
+)
+
+func (c *call) listEnvelopes() error {
+	query, err := parseListQuery(c.request.RawQuery)
+	if err != nil {
+		return err
+	}
+	page, err := c.Store.ListEnvelopes(c.ctx, c.identity.Tenant, query)
+	if err != nil {
+		return err
+	}
+	size := 0
+	for _, item := range page.Items {
+		size += item.Summary.SizeVT()
+	}
+	return c.writePage(size, func() ([]byte, error) { return appendListPage(make([]byte, 0, size), page), nil })
+}
+
+func appendListPage(buffer []byte, page service.ListPage) []byte {
+	buffer = append(buffer, `{"envelopes":[`...)
+	for index, item := range page.Items {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = envelope.AppendSummaryJSON(buffer, item.EnvelopeID, item.Summary)
+	}
+	buffer = strconv.AppendBool(append(buffer, `],"complete":`...), page.IsComplete)
+	if page.NextCursor != "" {
+		buffer = append(append(append(buffer, `,"next_cursor":"`...), page.NextCursor...), '"')
+	}
+	return append(buffer, '}')
+}
+
+// writePage charges a large page, which stays in memory for as long as the client takes to read it:
+// minSize before encodeBody runs, and the rest afterwards.
+func (c *call) writePage(minSize int, encodeBody func() ([]byte, error)) error {
+	chargedSize := max(minSize, maxUnchargedRecordSize)
+	if err := c.reserveRecordMemory(int64(chargedSize - maxUnchargedRecordSize)); err != nil {
+		return err
+	}
+	body, err := encodeBody()
+	if err != nil {
+		return fmt.Errorf("encode a page: %w", err)
+	}
+	body = append(body, '\n')
+	if err := c.reserveRecordMemory(int64(max(cap(body)-chargedSize, 0))); err != nil {
+		return err
+	}
+	c.writeResponse(http.StatusOK, contentTypeJSON, body)
+	return nil
+}
+
+func (c *call) listEvents() error {
+	query, err := parseFeedQuery(c.request.RawQuery)
+	if err != nil {
+		return err
+	}
+	if query.Wait > 0 {
+		// A long poll exchanges its slot among the requests for one of its own budget.
+		c.releaseReservations()
+		if err := c.reserveSlot(c.slots.polls); err != nil {
+			return err
+		}
+		query.StopWaiting = c.http.GetStopping()
+		// A client that has only half-closed its connection still reads the page, so c.ctx stays valid.
+		disconnected := make(chan struct{})
+		query.Disconnected, c.trace.isLongRunning = disconnected, true
+		c.exchange.WatchDisconnect(func() { close(disconnected) })
+	}
+	page, err := c.Store.ReadFeed(c.ctx, c.identity.Tenant, query)
+	if err != nil {
+		return err
+	}
+	size := 0
+	for index := range page.Events {
+		size += page.Events[index].CountIDBytes()
+	}
+	return c.writePage(size, func() ([]byte, error) { return json.Marshal(page) })
+}

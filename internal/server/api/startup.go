@@ -1,0 +1,41 @@
+package api
+
+import (
+	"crypto/tls"
+	"net/http"
+	"slices"
+
+	"serafin.example/store/internal/net/httpserver"
+)
+
+// NewStartupServer returns the server of a node that has no Store yet. It serves options.Routes, and
+// answers every other operation that needs the Store with the result of getError.
+func NewStartupServer(options Options, getError func() error) *httpserver.Server {
+	s := newServer(options, defaultLimits)
+	for index, documented := range documentedRoutes {
+		if documented.access == AccessPublic && documented.pattern != "/readyz" {
+			continue
+		}
+		refusals := operations{}
+		for method := range documented.operations {
+			refusals[method] = func(*call) error { return getError() }
+		}
+		s.routes[index].operations = refusals
+		for _, extra := range options.Routes {
+			if extra.Pattern == documented.pattern {
+				s.routes[index].route = extra.toInternalRoute()
+			}
+		}
+	}
+	return s.http
+}
+
+// NewHealthServer returns the server of a node that cannot verify tokens yet. It serves /healthz, and answers
+// every other path with refusal.
+func NewHealthServer(tlsConfig *tls.Config, refusal error) *httpserver.Server {
+	refuse := func(http.ResponseWriter, *http.Request) error { return refusal }
+	anyPath := Route{"/{path...}", AccessPublic, map[string]Handler{http.MethodGet: refuse, http.MethodPost: refuse, http.MethodPut: refuse, http.MethodDelete: refuse}}
+	s := newServer(Options{TLSConfig: tlsConfig, Routes: []Route{anyPath}}, defaultLimits)
+	s.routes = slices.DeleteFunc(s.routes, func(r compiledRoute) bool { return r.pattern != "/healthz" && r.pattern != anyPath.Pattern })
+	return s.http
+}

@@ -1,0 +1,64 @@
+package diagnostics
+
+import (
+	"fmt"
+	"strings"
+
+	"serafin.example/store/internal/records/shard"
+	"serafin.example/store/internal/recovery/merge"
+)
+
+const actionResolveFork = `Run 'serafin fork list', and follow "Fork" in the runbook.`
+
+// MergeReport is the part of a SiteReport that describes the aftermath of old and damaged disks.
+type MergeReport struct {
+	Quarantine merge.Inventory `json:"quarantine,omitzero"`
+	// Loss stays until the operator acknowledges it.
+	Loss            shard.LossTotals `json:"loss,omitzero"`
+	ForkedEnvelopes int64            `json:"forked_envelopes,omitempty"`
+}
+
+// SumMergeReports counts a shard once, also if a deposed leader reports it too.
+func SumMergeReports(nodes ...*NodeSample) (report MergeReport) {
+	isCounted := map[uint32]bool{}
+	for _, node := range nodes {
+		report.Quarantine.UnmergedCount += node.Quarantine.UnmergedCount
+		report.Quarantine.DamagedCount += node.Quarantine.DamagedCount
+		for _, condition := range node.Conditions {
+			if summary := condition.Summary; !isCounted[summary.Shard] {
+				isCounted[summary.Shard] = true
+				report.Loss.AddReport(summary.Header.GetLoss())
+				report.ForkedEnvelopes += summary.Header.GetForks().GetOpenCount()
+			}
+		}
+	}
+	return report
+}
+
+func (l *findingList) addMergeFindings(report *Report) {
+	var forkCount int64
+	for index := range report.Sites {
+		site := &report.Sites[index]
+		forkCount = max(forkCount, site.ForkedEnvelopes)
+		acknowledgement := fmt.Sprintf("'serafin site acknowledge-loss %s'", site.Site)
+		if count := site.Quarantine.UnmergedCount; count > 0 {
+			l.addFinding(SeverityWarning, "quarantine_unmerged", "The merge runs by itself once the shards serve. Wipe no node of the site until it ends.",
+				"%d quarantined replicas at site %s may hold steps that the live shards lack.", count, site.Site)
+		}
+		if count := site.Quarantine.DamagedCount; count > 0 {
+			l.addFinding(SeverityWarning, "quarantine_damaged", "They are deleted once the site is repaired without loss, or by "+acknowledgement+".",
+				"%d damaged replicas are kept in quarantine at site %s. Their readable steps are merged.", count, site.Site)
+		}
+		lossAction := "Start the nodes on any earlier disks that are left. If there are none, run " + acknowledgement + "."
+		if count := site.Loss.LostStepCount; count > 0 {
+			l.addFinding(SeverityCritical, "steps_lost", lossAction, "Site %s has lost %d acknowledged steps. Its nodes have logged them.", site.Site, count)
+		}
+		if count := site.Loss.PossibleShardCount; count > 0 {
+			l.addFinding(SeverityCritical, "steps_lost", lossAction, "%d of %d shards at site %s may lack acknowledged steps: %s.",
+				count, report.ShardCount, site.Site, strings.Join(site.Loss.Causes, "; "))
+		}
+	}
+	if forkCount > 0 {
+		l.addFinding(SeverityCritical, "envelopes_forked", actionResolveFork, "%d envelopes have conflicting histories, and answer 503.", forkCount)
+	}
+}

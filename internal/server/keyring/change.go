@@ -1,0 +1,122 @@
+// Package keyring keeps the token keys, seal keys and revoked tokens of a running cluster equal on all nodes.
+//
+// The state is the keys of the configuration directory plus a grow-only set of changes, each signed
+// with the key of the cluster's certificate authority. Nodes store the set and exchange it with each
+// other. The result does not depend on the order of the changes, so merging is a set union, and no
+// outdated copy can undo a revocation or drop a seal key.
+package keyring
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/domain/auth"
+)
+
+const (
+	// changeType is the JWS `typ` header, which carries the format version.
+	changeType = "serafin-key-change-v1"
+	// maxChangeLength is several times the length of the largest change, which has a private key.
+	maxChangeLength = 4 << 10
+)
+
+// Kind selects the effect of a Change.
+type Kind string
+
+// The kinds of change.
+const (
+	// AddTokenKey makes nodes accept tokens signed with the public key Key. The highest Sequence is the newest key.
+	AddTokenKey Kind = "add_token_key"
+	// RetireTokenKey permanently rejects all tokens signed with the key whose kid is ID.
+	RetireTokenKey Kind = "retire_token_key"
+	// RevokeToken permanently rejects the token whose id is ID.
+	RevokeToken Kind = "revoke_token"
+	// AddSealKey distributes the private key Key and publishes its public part.
+	AddSealKey Kind = "add_seal_key"
+	// ActivateSealKey selects the key whose kid is ID for new seals. The highest Sequence wins.
+	ActivateSealKey Kind = "activate_seal_key"
+)
+
+// Change is one operation of an operator. It is idempotent.
+type Change struct {
+	Kind     Kind             `json:"kind"`
+	Key      *jose.JSONWebKey `json:"key,omitempty"`
+	ID       string           `json:"id,omitempty"`
+	Sequence int              `json:"sequence,omitempty"`
+}
+
+func (c Change) validate() error {
+	var key any
+	if c.Key != nil && c.Key.KeyID != "" {
+		key = c.Key.Key
+	}
+	var isValid bool
+	switch c.Kind {
+	case AddTokenKey:
+		_, isValid = key.(ed25519.PublicKey)
+	case AddSealKey:
+		_, isValid = key.(ed25519.PrivateKey)
+	case RetireTokenKey:
+		isValid = c.ID != ""
+	case RevokeToken:
+		isValid = auth.IsTokenID(c.ID)
+	case ActivateSealKey:
+		isValid = c.ID != "" && c.Sequence > 0
+	}
+	if !isValid {
+		return fmt.Errorf("change of kind %.40q is unknown, or has an invalid key, id or sequence", c.Kind)
+	}
+	return nil
+}
+
+// SignChange returns change as a compact JWS. authorityKey is the P-256 key of the certificate authority.
+func SignChange(authorityKey crypto.PrivateKey, change Change) (string, error) {
+	payload, err := json.Marshal(change)
+	if err = errors.Join(err, change.validate()); err != nil {
+		return "", err
+	}
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: authorityKey}, new(jose.SignerOptions).WithType(changeType))
+	if err != nil {
+		return "", fmt.Errorf("sign with the key of the certificate authority: %w", err)
+	}
+	signature, err := signer.Sign(payload)
+	if err != nil {
+		return "", err
+	}
+	return signature.CompactSerialize()
+}
+
+// digest identifies a change by its payload, or a set of changes.
+type digest [sha256.Size]byte
+
+type signedChange struct {
+	Change
+	encoded string
+}
+
+// verifyChange accepts a signature by any of authorityKeys. Its errors never quote encoded, which may hold a private key.
+func verifyChange(authorityKeys []crypto.PublicKey, encoded string) (digest, signedChange, error) {
+	signature, err := jose.ParseSignedCompact(encoded, []jose.SignatureAlgorithm{jose.ES256})
+	if err != nil || len(encoded) > maxChangeLength || signature.Signatures[0].Protected.ExtraHeaders[jose.HeaderType] != changeType {
+		return digest{}, signedChange{}, fmt.Errorf("change is not a compact JWS with alg ES256 and typ %s", changeType)
+	}
+	for _, key := range authorityKeys {
+		payload, err := signature.Verify(key)
+		if err != nil {
+			continue
+		}
+		// Serializing again removes characters that the parser ignores, such as line breaks.
+		verified := signedChange{}
+		if verified.encoded, err = signature.CompactSerialize(); err != nil || json.Unmarshal(payload, &verified.Change) != nil {
+			return digest{}, signedChange{}, errors.New("change has a malformed payload")
+		}
+		return sha256.Sum256(payload), verified, verified.validate()
+	}
+	return digest{}, signedChange{}, errors.New("change is not signed by the certificate authority of this cluster")
+}

@@ -1,0 +1,77 @@
+package keyring
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/domain/envelope"
+)
+
+// InitialKeys are the keys of the configuration directory.
+type InitialKeys struct {
+	// TokenKeys and SealKeys are public. SealKey is private.
+	TokenKeys, SealKeys jose.JSONWebKeySet
+	SealKey             jose.JSONWebKey
+}
+
+// state is the immutable result of a set of changes.
+type state struct {
+	changes map[digest]signedChange
+	digest  digest
+	// encoded holds the changes, one per line. It is the format of the file and of the messages.
+	encoded []byte
+
+	tokenKeys, sealKeys            jose.JSONWebKeySet
+	retiredTokenKeyIDs, revokedIDs map[string]bool
+	// newestTokenKeyID is empty until the first rotation.
+	newestTokenKeyID string
+	sealer           *envelope.Sealer
+}
+
+func computeState(initial InitialKeys, changes map[digest]signedChange) (_ *state, err error) {
+	s := &state{changes: changes, retiredTokenKeyIDs: map[string]bool{}, revokedIDs: map[string]bool{}}
+	tokenKeys, sealKeys := slices.Clone(initial.TokenKeys.Keys), slices.Clone(initial.SealKeys.Keys)
+	privateSealKeys := map[string]jose.JSONWebKey{initial.SealKey.KeyID: initial.SealKey}
+	activations := []Change{{ID: initial.SealKey.KeyID}}
+	newestTokenKeySequence, hash := 0, sha256.New()
+	for _, id := range slices.SortedFunc(maps.Keys(changes), func(a, b digest) int { return bytes.Compare(a[:], b[:]) }) {
+		change := changes[id]
+		hash.Write(id[:])
+		s.encoded = append(append(s.encoded, change.encoded...), '\n')
+		switch change.Kind {
+		case AddTokenKey:
+			tokenKeys = append(tokenKeys, *change.Key)
+			if change.Sequence > newestTokenKeySequence {
+				s.newestTokenKeyID, newestTokenKeySequence = change.Key.KeyID, change.Sequence
+			}
+		case RetireTokenKey:
+			s.retiredTokenKeyIDs[change.ID] = true
+		case RevokeToken:
+			s.revokedIDs[change.ID] = true
+		case AddSealKey:
+			sealKeys, privateSealKeys[change.Key.KeyID] = append(sealKeys, change.Key.Public()), *change.Key
+		case ActivateSealKey:
+			activations = append(activations, change.Change)
+		}
+	}
+	hash.Sum(s.digest[:0])
+	s.tokenKeys = newKeySet(slices.DeleteFunc(tokenKeys, func(key jose.JSONWebKey) bool { return s.retiredTokenKeyIDs[key.KeyID] }))
+	s.sealKeys = newKeySet(sealKeys)
+	// An activation has no effect until its key has arrived.
+	activations = slices.DeleteFunc(activations, func(change Change) bool { return privateSealKeys[change.ID].Key == nil })
+	latest := slices.MaxFunc(activations, func(a, b Change) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), strings.Compare(a.ID, b.ID)) })
+	s.sealer, err = envelope.NewSealer(privateSealKeys[latest.ID], slices.Collect(maps.Values(privateSealKeys))...)
+	return s, err
+}
+
+// newKeySet sorts keys by id and removes duplicates.
+func newKeySet(keys []jose.JSONWebKey) jose.JSONWebKeySet {
+	slices.SortStableFunc(keys, func(a, b jose.JSONWebKey) int { return strings.Compare(a.KeyID, b.KeyID) })
+	return jose.JSONWebKeySet{Keys: slices.CompactFunc(keys, func(a, b jose.JSONWebKey) bool { return a.KeyID == b.KeyID })}
+}

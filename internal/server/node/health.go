@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cluster/health"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/files/pack"
+)
+
+func (n *node) startHealthMonitor() {
+	n.health = health.New(health.Options{Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs, IsDiskSlow: n.isDiskSlow.Load})
+	n.health.WatchDiskSpace(n.newSpaceCheck(pack.SpaceInReserve))
+	n.cleanups = append(n.cleanups, n.health.Close)
+}
+
+func (n *node) setWitnessSilent(isSilent bool) {
+	n.isWitnessSilent.Store(isSilent)
+	n.evidence.SetWitnessSilent(isSilent)
+	n.health.SetWitnessSilent(isSilent)
+}
+
+// healthStore adds the verdicts on degraded nodes to the answers about a node.
+type healthStore struct {
+	service.Store
+	self    ids.NodeID
+	monitor *health.Monitor
+}
+
+// CheckReadiness fails on a degraded node, which still serves the requests that reach it.
+func (s healthStore) CheckReadiness() error {
+	err := s.Store.CheckReadiness()
+	if reason := s.monitor.GetReason(s.self); err == nil && reason != "" {
+		return problem.Unavailablef(problem.ReasonDegraded, "node %s is degraded (%s); use another node", s.self, reason)
+	}
+	return err
+}
+
+// GetStatus implements service.Store.
+func (s healthStore) GetStatus(ctx context.Context) (service.Status, error) {
+	status, err := s.Store.GetStatus(ctx)
+	status.DegradedNodes = s.monitor.ListDegraded(s.self.GetSite())
+	status.NodesDegraded = len(status.DegradedNodes)
+	return status, err
+}

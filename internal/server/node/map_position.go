@@ -1,0 +1,14 @@
+package node
+
+import (
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/cluster/evidence"
+)
+
+// getMapPosition implements evidence.Options.GetMapPosition. A release without disk counters cannot run after clusterversion.Initial.
+func (n *node) getMapPosition(storeID uint64) (position evidence.MapPosition) {
+	if !n.process.ClusterVersion.IsActive(clusterversion.Recovery) {
+		position.BootstrapID, position.Version = n.siteMap.FindRegistration(storeID)
+	}
+	return position
+}

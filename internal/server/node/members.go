@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/server/api"
+)
+
+func (n *node) getMembershipRoutes() []api.Route {
+	server := &nodeadmin.Server{Site: n.process.Self.GetSite(), Cluster: n.process.Cluster, SiteMap: n.siteMap, Members: n.members, IsUp: n.liveness.IsUp, Transport: n.transport}
+	return server.GetRoutes()
+}
+
+// HasUnmergedData is true until the node is up, because r.files may not exist before.
+func (r diskRecovery) HasUnmergedData() bool {
+	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedStrays()
+}
+
+// collectFileEvidence has no evidence until the node serves.
+func (n *node) collectFileEvidence() placement.FileEvidence {
+	if store := n.coordinator.Load(); store != nil {
+		return store.CollectFileEvidence()
+	}
+	return placement.FileEvidence{}
+}
+
+// memberStore adapts the answers about a node to its decommission.
+type memberStore struct {
+	service.Store
+	self                         ids.NodeID
+	isDecommissioning, isRemoved func(ids.NodeID) bool
+}
+
+func (n *node) newMemberStore(store service.Store) memberStore {
+	isDecommissioning := func(node ids.NodeID) bool { return n.siteMap.GetMap().IsDecommissioning(node) }
+	return memberStore{Store: store, self: n.process.Self, isDecommissioning: isDecommissioning, isRemoved: n.members.IsRemoved}
+}
+
+// CheckReadiness fails during a decommission, so that load balancers have stopped using the node when it exits.
+func (s memberStore) CheckReadiness() error {
+	if s.isDecommissioning(s.self) {
+		return problem.Unavailablef(problem.ReasonDraining, "node %s is being decommissioned", s.self)
+	}
+	return s.Store.CheckReadiness()
+}
+
+// GetStatus fails if the node is removed meanwhile. The other nodes then refuse its queries, which looks like an outage.
+func (s memberStore) GetStatus(ctx context.Context) (service.Status, error) {
+	status, err := s.Store.GetStatus(ctx)
+	if s.isRemoved(s.self) {
+		return service.Status{}, problem.Unavailablef(problem.ReasonDraining, "node %s has been decommissioned", s.self)
+	}
+	return status, err
+}

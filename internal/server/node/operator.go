@@ -1,0 +1,58 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+
+	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/server/api"
+	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/internal/server/keyring"
+	"serafin.example/store/internal/server/metrics"
+	"serafin.example/store/internal/server/statuspage"
+)
+
+// openKeys loads the token and seal keys, and starts to exchange their changes with the other nodes.
+func (n *node) openKeys(stopping <-chan struct{}) error {
+	process := n.process
+	authorityPEM, err := os.ReadFile(filepath.Join(process.Directory, config.AuthorityFileName))
+	if err != nil {
+		return err
+	}
+	ring, err := keyring.Open(keyring.Options{
+		InitialKeys:  keyring.InitialKeys{TokenKeys: process.TokenKeys, SealKeys: process.SealKeys, SealKey: process.SealKey},
+		AuthorityPEM: authorityPEM, Certificate: process.Certificate, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
+	})
+	if err != nil {
+		return err
+	}
+	n.keys = keyring.StartExchanger(ring, keyring.ExchangeOptions{
+		Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
+		Stopping: stopping, OnFatal: stopProcess,
+	})
+	ring.GetVerifier().SetClock(n.clock.HasDeadlinePassed)
+	n.liveness.Subscribe(n.keys.NotifyLivenessChanged)
+	n.cleanups = append(n.cleanups, n.keys.Close)
+	return nil
+}
+
+// addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
+func (n *node) addOperatorFeatures(options api.Options) api.Options {
+	diagnosis := diagnostics.New(diagnostics.Options{
+		ShardCount: n.process.ShardCount, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
+		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
+		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest,
+		CountDivergedReplicas: n.raft.CountDivergedReplicas,
+		GetAgreedTime:         n.clock.GuessTime,
+		Certificates:          n.process.GetCertificates(),
+	})
+	registry := metrics.New(metrics.Options{
+		Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode,
+		CountUncoveredFileGroups: n.files.Coverage.CountUncovered,
+	})
+	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
+	options.CheckDisks = n.checkShardDisks
+	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), statuspage.NewRoute())
+	return options
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/disk/diskwatch"
+	"serafin.example/store/internal/files/pack"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/recovery/datadir"
+)
+
+// storeLossMarkerName is the file of blob.Options.StoreLossPath.
+const storeLossMarkerName = "file-store-lost"
+
+// errFileLost makes the process exit with a failure, so that its supervisor starts it again.
+var errFileLost = errors.New("the node has stopped to save a file that was lost while in use; start it again")
+
+func (n *node) openStorage() error {
+	process := n.process
+	identity := &sitemap.Identity{ClusterId: process.ID, Node: uint32(process.Self), ShardCount: uint32(process.ShardCount)}
+	directory, err := datadir.Open(datadir.Options{
+		FS: vfs.Default, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: stopProcess,
+		CheckIdentity: func(db *pebble.DB) error { return sitemap.CheckStoredIdentity(db, identity) },
+		OnLoss: func(loss error) {
+			slog.Error("stopping, because a file in use was lost", "error", loss)
+			n.stop(fmt.Errorf("%w: %w", errFileLost, loss))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.directory, n.records, n.log, n.quarantine = directory, directory.DB, directory.Log, directory.Quarantine
+	n.closeOnStop(directory)
+	if n.packs, err = n.openFileStore(); err != nil {
+		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
+	}
+	n.closeOnStop(n.packs)
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	n.cleanups = append(n.cleanups, endLifetime)
+	go diskwatch.WatchDisk(lifetime, n.dataDirectory, &n.isDiskSlow, stopProcess)
+	return nil
+}
+
+func (n *node) openFileStore() (*pack.Store, error) {
+	return pack.Open(pack.Options{
+		FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess, BeforeNewIndex: n.recordStoreLoss,
+	})
+}
+
+// recordStoreLoss writes the marker, except in a new cluster.
+// A bootstrap marker beside a stored site map was installed again.
+func (n *node) recordStoreLoss() error {
+	if (diskRecovery{n}).HasBootstrapMarker() && !sitemap.HasStoredMap(n.records) {
+		return nil
+	}
+	return n.writeStoreLossMarker()
+}
+
+// writeStoreLossMarker must not be called after startServices, which reads the marker.
+func (n *node) writeStoreLossMarker() error {
+	path := filepath.Join(n.dataDirectory, storeLossMarkerName)
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	return atomicfile.Write(path, nil, atomicfile.Sync)
+}
+
+// stopIfDamaged returns err unless it shows damaged records, which the next start then moves to the quarantine.
+func (n *node) stopIfDamaged(err error) error {
+	if errors.Is(err, multiraft.ErrDamagedLog) {
+		n.directory.ReportDamage(err)
+	}
+	return err
+}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"net/http"
+
+	"serafin.example/store/internal/server/api"
+)
+
+// getWitnessRoute lets an operator reach the witness, which has no API of its own.
+func (n *node) getWitnessRoute() api.Route {
+	confirmDisk := func(writer http.ResponseWriter, request *http.Request) error {
+		if err := n.witness.ConfirmDisk(request.Context()); err != nil {
+			return err
+		}
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	return api.Route{Pattern: "/v1/admin/witness/confirm-disk", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: confirmDisk}}
+}

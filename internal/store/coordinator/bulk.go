@@ -1,0 +1,174 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	maxBatchRows        = 32
+	maxBatchSize        = 64 << 10
+	maxUnreadBatchCount = 512
+	// maxBulkAdmissionWait is how long the first row may wait behind the node's other bulk sends.
+	maxBulkAdmissionWait = time.Second
+)
+
+var errBulkQueueFull = problem.Errorf(problem.Overloaded, "the bulk sends in progress on this node leave no capacity for another")
+
+// rowBatch holds rows of one shard.
+type rowBatch struct {
+	shard      ids.Shard
+	rowIndexes []int
+	operations []*shard.Operation
+	size       int
+}
+
+func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRowCost }
+
+// SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
+// creates, so its result decides for the whole request whether the key or the documents are refused.
+// If its origin may be the peer, the other rows may exist there too.
+func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
+	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
+	if err != nil {
+		return problem.MarkNotApplied(err)
+	}
+	// A site that loses its peer may have lost the client too, which then repeats the rows at the peer.
+	// A client that selects rows can resume, so it must show that it still reaches this site.
+	stopsWithoutPeer := bulk.SelectedRows != nil && !c.options.Liveness.IsPeerSiteGone()
+	origin, err := c.sendFirstRow(ctx, tenant, bulk, pins, emit)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isStopped := false
+	batches := func(yield func(*rowBatch) bool) {
+		for batch := range c.batchRows(tenant, bulk, origin, pins) {
+			if isStopped = stopsWithoutPeer && c.options.Liveness.IsPeerSiteGone(); isStopped || !yield(batch) {
+				return
+			}
+		}
+	}
+	for results := range c.submitBatches(ctx, tenant, batches) {
+		progress.Report(ctx)
+		if err == nil {
+			if err = emit(results); err != nil {
+				cancel()
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if isStopped {
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s lost site %s during the bulk send; repeat the request for this row", c.site, c.site.GetPeer()).WithNotApplied()
+	}
+	return ctx.Err()
+}
+
+// sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
+func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, pins pinResult, emit func([]service.RowResult) error) (ids.Site, error) {
+	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
+	key := c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(bulk.MayExistAtPeer))
+	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins)}, size: request.SizeVT()}
+	if !isSelected {
+		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
+	}
+	admissionContext, cancel := context.WithTimeoutCause(ctx, maxBulkAdmissionWait, errBulkQueueFull)
+	permit, err := c.bulkScheduler.waitForPermit(admissionContext, tenant, batch.getCost())
+	if cancel(); err != nil {
+		return c.site, err
+	}
+	first := c.submitBatch(ctx, permit, batch)[0]
+	switch {
+	case !isSelected && errors.Is(first.Err, errNoReceipt):
+		return c.site.GetPeer(), nil
+	case first.Err == nil || problem.HasCode(first.Err, problem.Purged):
+	case isSelected:
+		return c.site, first.Err
+	default:
+		return c.site, problem.MarkNotApplied(first.Err)
+	}
+	if isSelected {
+		err = emit([]service.RowResult{first})
+	}
+	// The answer for a purged row 0 names no origin.
+	return c.selectOrigin(bulk.MayExistAtPeer || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
+}
+
+// batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
+func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
+	return func(yield func(*rowBatch) bool) {
+		batches := map[ids.Shard]*rowBatch{}
+		for rowIndex := 1; rowIndex < bulk.RowCount; rowIndex++ {
+			if !bulk.IsRowSelected(rowIndex) {
+				continue
+			}
+			request := bulk.GetRow(rowIndex)
+			key := c.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
+			id := c.getShard(key)
+			if batches[id] == nil {
+				batches[id] = &rowBatch{shard: id}
+			}
+			batch := batches[id]
+			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newWriteOperation(key, request, pins))
+			if batch.size += request.SizeVT(); len(batch.operations) == maxBatchRows || batch.size >= maxBatchSize {
+				delete(batches, id)
+				if !yield(batch) {
+					return
+				}
+			}
+		}
+		for _, batch := range batches {
+			if !yield(batch) {
+				return
+			}
+		}
+	}
+}
+
+// submitBatches closes the returned channel after the last result. The caller must drain it.
+func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []service.RowResult {
+	results := make(chan []service.RowResult)
+	go func() {
+		defer close(results)
+		var running sync.WaitGroup
+		defer running.Wait()
+		// unreadSlots bounds the results that a slow client leaves in memory.
+		unreadSlots := make(chan struct{}, maxUnreadBatchCount)
+		for batch := range batches {
+			unreadSlots <- struct{}{}
+			permit, err := c.bulkScheduler.waitForPermit(ctx, tenant, batch.getCost())
+			if err != nil {
+				return
+			}
+			running.Go(func() {
+				results <- c.submitBatch(ctx, permit, batch)
+				<-unreadSlots
+			})
+		}
+	}()
+	return results
+}
+
+func (c *Coordinator) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []service.RowResult {
+	results, err := permit.runBatch(ctx, func() ([]*shard.Result, error) { return c.submitOperations(ctx, batch.shard, batch.operations) })
+	rows := make([]service.RowResult, len(batch.rowIndexes))
+	for index, rowIndex := range batch.rowIndexes {
+		rows[index] = service.RowResult{RowIndex: rowIndex, Err: err}
+		if err == nil {
+			rows[index].Receipt, rows[index].Err = decodeReceipt(ids.EnvelopeKey(batch.operations[index].EnvelopeKey), results[index])
+		}
+	}
+	return rows
+}

@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/records/shard"
+)
+
+const drainCheckInterval = 2 * time.Second
+
+func (c *Coordinator) isDraining() bool {
+	return c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining
+}
+
+// runDrainMonitor lets a node of a draining site pass its readiness check while the peer site has no ready node. It returns when ctx ends.
+func (c *Coordinator) runDrainMonitor(ctx context.Context) {
+	for isGone := false; waitForChange(ctx, drainCheckInterval, c.options.Liveness.IsPeerSiteGone, isGone) == nil; {
+		isGone = c.options.Liveness.IsPeerSiteGone()
+		if isOverridden := c.isDraining() && c.isPeerUnready(ctx); isOverridden != c.isDrainOverridden.Swap(isOverridden) {
+			slog.Warn("the readiness check ignores a drain while the other site has no ready node", "is_ignored", isOverridden)
+		}
+	}
+}
+
+// isPeerUnready repeats its last result if it finds no evidence.
+func (c *Coordinator) isPeerUnready(ctx context.Context) bool {
+	if peer := c.fetchPeerSummary(); peer != nil {
+		return peer.UnreadyCount == peer.NodeCount
+	}
+	if c.options.Liveness.IsPeerSiteGone() {
+		// Only the witness can tell a lost peer from a link cut, in which the peer serves all homes.
+		if presence, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceUnchanged); err == nil && presence.IsSettled {
+			return 2*len(presence.HeardNodes) < len(c.options.GetPeerNodes()) || c.hasTakenOver()
+		}
+	}
+	return c.isDrainOverridden.Load()
+}
+
+// hasTakenOver reports whether this site is the home of envelopes of the peer, which cannot get them back during a link cut.
+func (c *Coordinator) hasTakenOver() bool {
+	return slices.ContainsFunc(c.collectSiteSummary(false).Shards, func(summary *shard.Summary) bool {
+		return summary.GetHeader().GetProtocol().GetPeerWatermark() != 0
+	})
+}
+
+// checkPeerNotDraining passes if the peer does not answer. Two concurrent drains can both pass: each then reports a takeover obstacle.
+func (c *Coordinator) checkPeerNotDraining() error {
+	if c.fetchPeerSummary().isDraining() {
+		return problem.Errorf(problem.InvalidTransition, "site %[1]s is draining, so it cannot take over; run 'serafin site resume %[1]s' first", c.site.GetPeer())
+	}
+	return nil
+}
+
+// isDraining needs all nodes, so that it is false once a resume has been acknowledged. s may be nil.
+func (s *Summary) isDraining() bool {
+	return s.GetDrainingCount() > 0 && s.DrainingCount == s.NodeCount
+}

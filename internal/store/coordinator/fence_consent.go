@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/net/transport"
+)
+
+const (
+	// consentNodeCount nodes are asked at once, since one may be down or have an obsolete site map.
+	consentNodeCount = 3
+	// operatorConsentTimeout leaves time to ask the witness within the API's limit of 4 s.
+	operatorConsentTimeout = 2 * time.Second
+)
+
+var (
+	// The text of errSiteFenced is part of the wire format.
+	errSiteFenced = errors.New("the site is fenced")
+	errNoConsent  = errors.New("no node of the peer site has consented")
+
+	errPeerModeUnknown = errors.New("neither the other site nor the witness answers, so that site may be fenced too; restore a route, or stop this site's nodes instead")
+)
+
+func (c *Coordinator) isFenced() bool {
+	return c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced
+}
+
+// fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness
+// decides. It fails if neither answers.
+func (c *Coordinator) fenceForOperator(ctx context.Context) error {
+	err := c.options.SiteMap.FenceSelf(ctx, sitemap.CauseOperator, func(ctx context.Context) error {
+		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
+		defer cancel()
+		if err := c.requestFenceConsent(consentContext); !errors.Is(err, errNoConsent) {
+			return err
+		}
+		switch peer, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceClaimed); {
+		case err != nil:
+			return errPeerModeUnknown
+		case peer.IsFenced:
+			return errSiteFenced
+		}
+		return nil
+	})
+	refusal, isProblem := errors.AsType[*problem.Error](err)
+	switch peer := c.site.GetPeer(); {
+	case isProblem && refusal.Reason == problem.ReasonOutcomeUnknown:
+		return err
+	case errors.Is(err, errSiteFenced):
+		return problem.Errorf(problem.InvalidTransition, "site %s is fenced, so no site would serve; run 'serafin site resume %s' first", peer, peer)
+	case err != nil:
+		return problem.Unavailablef(problem.ReasonNoQuorum, "the fence of site %s was not committed: %v", c.site, err)
+	}
+	return nil
+}
+
+// requestFenceConsent returns nil, errSiteFenced or errNoConsent.
+func (c *Coordinator) requestFenceConsent(ctx context.Context) error {
+	nodes := c.selectLiveNodes(c.options.GetPeerNodes())
+	if len(nodes) < consentNodeCount {
+		nodes = slices.Clone(c.options.GetPeerNodes()) // The nodes of a fenced site count as down.
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes = nodes[:min(len(nodes), consentNodeCount)]
+	results := make(chan error, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			_, err := c.options.Transport.Call(ctx, node, transport.ChannelControl, methodConsentToFence)
+			results <- err
+		}()
+	}
+	refusal := errNoConsent
+	for range nodes {
+		err := <-results
+		if err == nil {
+			return nil
+		}
+		if remote, isRemote := errors.AsType[*transport.RemoteError](err); isRemote && remote.Message == errSiteFenced.Error() {
+			refusal = errSiteFenced
+		}
+	}
+	return refusal
+}
+
+func (c *Coordinator) serveFenceConsent([]byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), fenceCommitTimeout)
+	defer cancel()
+	err := c.options.SiteMap.ConsentToPeerFence(ctx)
+	if err != nil && c.isFenced() {
+		return nil, errSiteFenced
+	}
+	return nil, err
+}

@@ -1,0 +1,259 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/files/blob"
+	"serafin.example/store/internal/net/transport"
+	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	// methodFindNodeReferences takes a shard.FileRequest, and returns NodeReferences.
+	methodFindNodeReferences = transport.MethodBaseCoordinator + 0xe
+	// methodFindReferences takes a shard.FileRequest, and returns the shard.FileReply of the whole site.
+	methodFindReferences = transport.MethodBaseCoordinator + 0xf
+)
+
+const (
+	// fileRequestTimeout leaves time for an election.
+	fileRequestTimeout = 3 * time.Second
+	// fileAttemptTimeout ends the wait for a leader that was deposed before it replied.
+	fileAttemptTimeout = time.Second
+	// ledShardTimeout is the wait after which a node answers without one of its shards.
+	ledShardTimeout = 250 * time.Millisecond
+)
+
+// fileRecords implements blob.Records with the shards of both sites.
+type fileRecords struct {
+	*Coordinator
+	// catchUp belongs to the single caller of IsCatchingUp.
+	catchUp catchUpProgress
+}
+
+func (c *Coordinator) startFileRecords() {
+	records := &fileRecords{Coordinator: c}
+	c.references = newReferenceBatcher(records.findClusterReferences)
+	c.handleInBackground(methodFindReferences, transport.ScopeCluster, records.serveReferences)
+	c.handleInBackground(methodFindNodeReferences, transport.ScopeSite, records.serveNodeReferences)
+}
+
+// GetFileRecords returns the argument of blob.Coverage.RunComparisons.
+func (c *Coordinator) GetFileRecords() blob.Records { return &fileRecords{Coordinator: c} }
+
+func (r *fileRecords) IsCatchingUp(context.Context) bool {
+	peer := r.fetchPeerSummary()
+	return peer == nil || r.catchUp.isAdvancing(r.collectSiteSummary(false), peer, r.options.ShardCount, time.Now())
+}
+
+func (r *fileRecords) OweFiles(ctx context.Context, files []ids.FileInfo) error {
+	for page := range slices.Chunk(files, shard.MaxCleanupKeys) {
+		request := &shard.FileRequest{IsDifference: true}
+		for _, file := range page {
+			request.Files = append(request.Files, shard.NewFileReference(file, true))
+		}
+		if _, err := r.callShard(ctx, r.getFileShard(page[0].Key), request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindReferenced asks the peer site too, because this site may lack its latest steps.
+func (r *fileRecords) FindReferenced(ctx context.Context, keys []ids.FileKey) (isReferenced []bool, err error) {
+	for page := range slices.Chunk(keys, shard.MaxCleanupKeys) {
+		found, err := r.findClusterReferences(ctx, page)
+		if err != nil {
+			return nil, err
+		}
+		isReferenced = append(isReferenced, found.IsReferenced...)
+	}
+	return isReferenced, nil
+}
+
+// findClusterReferences asks both sites at once. It waits for the peer site only if this one lacks a reference.
+func (r *fileRecords) findClusterReferences(ctx context.Context, keys []ids.FileKey) (*shard.FileReply, error) {
+	request := &shard.FileRequest{}
+	for _, key := range keys {
+		request.Files = append(request.Files, shard.NewFileReference(ids.FileInfo{Key: key}, false))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	foundAtPeer, peerErrors := newEmptyFileReply(request), make(chan error, 1)
+	go func() { peerErrors <- r.addPeerReferences(ctx, request, foundAtPeer) }()
+	found, err := r.findSiteReferences(ctx, request)
+	if err != nil || !slices.Contains(found.IsReferenced, false) {
+		return found, err
+	}
+	if err := <-peerErrors; err != nil {
+		return nil, err
+	}
+	return found, addReferences(found, foundAtPeer)
+}
+
+// findSiteReferences makes one call per node, and then one for each shard that no node has answered for.
+func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.FileRequest) (*shard.FileReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, fileRequestTimeout)
+	defer cancel()
+	total := newEmptyFileReply(request)
+	for index, file := range request.Files {
+		if len(file.Key) == ids.FileKeyLength && r.options.Files.Coverage.HasUnreachableStrayHolder(ids.FileKey(file.Key)) {
+			total.UncertainIndexes = append(total.UncertainIndexes, uint32(index))
+		}
+	}
+	hasAnswered := r.addNodeReferences(ctx, request, total)
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	for id := range ids.Shard(r.options.ShardCount) {
+		if hasAnswered[id] {
+			continue
+		}
+		calls.Go(func() error {
+			reply, err := r.callShard(ctx, id, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			return cmp.Or(err, addReferences(total, reply))
+		})
+	}
+	return total, calls.Wait()
+}
+
+func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.FileRequest, total *shard.FileReply) (hasAnswered map[ids.Shard]bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*ledShardTimeout)
+	defer cancel()
+	payload, _ := request.MarshalVT()
+	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)
+	for _, encoded := range r.options.Transport.CallEach(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
+		var reply NodeReferences
+		if reply.UnmarshalVT(encoded) != nil || addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced, UncertainIndexes: reply.UncertainIndexes}) != nil {
+			continue
+		}
+		for _, id := range reply.Shards {
+			hasAnswered[ids.Shard(id)] = true
+		}
+	}
+	return hasAnswered
+}
+
+func (r *fileRecords) serveNodeReferences(payload []byte) ([]byte, error) {
+	request := new(shard.FileRequest)
+	if err := request.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	keys := make([]ids.FileKey, len(request.Files))
+	for index, file := range request.Files {
+		if len(file.Key) != ids.FileKeyLength {
+			return nil, fmt.Errorf("file key %d has %d bytes, expected %d", index, len(file.Key), ids.FileKeyLength)
+		}
+		keys[index] = ids.FileKey(file.Key)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), ledShardTimeout)
+	defer cancel()
+	isReferenced, shards, err := r.options.Shards.FindReferences(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	reply := &NodeReferences{IsReferenced: isReferenced, Shards: shards}
+	for index, key := range keys {
+		if r.options.Files.Losses.IsUnreadable(key) {
+			reply.UncertainIndexes = append(reply.UncertainIndexes, uint32(index))
+		}
+	}
+	return reply.MarshalVT()
+}
+
+func newEmptyFileReply(request *shard.FileRequest) *shard.FileReply {
+	return &shard.FileReply{IsReferenced: make([]bool, len(request.Files))}
+}
+
+func addReferences(total, reply *shard.FileReply) error {
+	if len(reply.GetIsReferenced()) != len(total.IsReferenced) {
+		return fmt.Errorf("the reply has %d results, expected %d", len(reply.GetIsReferenced()), len(total.IsReferenced))
+	}
+	for index, isReferenced := range reply.GetIsReferenced() {
+		total.IsReferenced[index] = total.IsReferenced[index] || isReferenced
+	}
+	total.UncertainIndexes = append(total.UncertainIndexes, reply.GetUncertainIndexes()...)
+	return nil
+}
+
+func (r *fileRecords) addPeerReferences(ctx context.Context, request *shard.FileRequest, total *shard.FileReply) error {
+	ctx, cancel := context.WithTimeout(ctx, fileRequestTimeout)
+	defer cancel()
+	payload, _ := request.MarshalVT()
+	reply := awaitFirstReply(r.selectLiveNodes(r.options.GetPeerNodes()), func(node ids.NodeID) *shard.FileReply {
+		encoded, err := r.options.Transport.Call(ctx, node, transport.ChannelRequest, methodFindReferences, payload)
+		if reply := new(shard.FileReply); err == nil && reply.UnmarshalVT(encoded) == nil {
+			return reply
+		}
+		return nil
+	})
+	if reply == nil || addReferences(total, reply) != nil {
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot tell whether an envelope lists the file", r.site.GetPeer())
+	}
+	return nil
+}
+
+// awaitFirstReply asks a further one of nodes after a nil reply or fileAttemptTimeout. Earlier calls continue,
+// because a search that waits for a shard takes as long on every node.
+func awaitFirstReply(nodes []ids.NodeID, callNode func(ids.NodeID) *shard.FileReply) *shard.FileReply {
+	replies := make(chan *shard.FileReply, len(nodes))
+	for order, pendingCount := rand.Perm(len(nodes)), 0; len(order)+pendingCount > 0; {
+		if len(order) > 0 {
+			node := nodes[order[0]]
+			order, pendingCount = order[1:], pendingCount+1
+			go func() { replies <- callNode(node) }()
+		}
+		select {
+		case reply := <-replies:
+			if pendingCount--; reply != nil {
+				return reply
+			}
+		case <-time.After(fileAttemptTimeout):
+		}
+	}
+	return nil
+}
+
+func (r *fileRecords) serveReferences(payload []byte) ([]byte, error) {
+	var request shard.FileRequest
+	if err := request.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	found, err := r.findSiteReferences(context.Background(), &shard.FileRequest{Files: request.Files})
+	if err != nil {
+		return nil, err
+	}
+	return found.MarshalVT()
+}
+
+// callShard repeats request, which is idempotent, until fileRequestTimeout.
+func (r *fileRecords) callShard(ctx context.Context, id ids.Shard, request *shard.FileRequest) (*shard.FileReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, fileRequestTimeout)
+	defer cancel()
+	for delay := retryDelay; ; delay = min(2*delay, electionTimeout/4) {
+		replies := make(chan *shard.FileReply, 1)
+		r.options.Shards.StartCall(id, &shard.Call{FileRequest: request}, fileAttemptTimeout, func(reply *shard.Reply, _ error) { replies <- reply.GetFileReply() })
+		select {
+		case reply := <-replies:
+			if reply != nil {
+				return reply, nil
+			}
+		case <-ctx.Done():
+		}
+		if ctxtime.Sleep(ctx, delay) != nil {
+			return nil, problem.Unavailablef(problem.ReasonNoQuorum, "shard %d at site %s does not answer for its files", id, r.site)
+		}
+	}
+}

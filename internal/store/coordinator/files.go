@@ -1,0 +1,225 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/files/blob"
+	"serafin.example/store/internal/records/shard"
+)
+
+// uploadFile takes the zero target for a file that arrives without a step.
+func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (*blob.Upload, error) {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
+		return nil, err
+	}
+	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil}
+	if target.Request != nil {
+		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
+	}
+	return c.options.Files.Uploader.Upload(ctx, request)
+}
+
+// minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
+const minAnnouncedSize = 16 << 10
+
+func (c *Coordinator) announceFile(target service.StageTarget, file ids.FileInfo) {
+	if file.Size < minAnnouncedSize {
+		return
+	}
+	if target.Key == (ids.EnvelopeKey{}) {
+		target.Key = c.newCreateKey(file.Key.GetTenant(), target.Request, 0)
+	}
+	c.options.Shards.Announcer.AnnounceFile(c.getShard(target.Key), file.Key)
+}
+
+// PutFile implements service.Store. While the peer site is gone, the upload becomes an entry of a
+// shard's log, which puts the file on the peer's owed list when it returns.
+func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content service.FileContent) (service.FileReceipt, error) {
+	upload, err := c.uploadFile(ctx, tenant, service.StageTarget{}, content)
+	if err != nil {
+		return service.FileReceipt{}, err
+	}
+	receipt := service.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: service.TwoSite}
+	for {
+		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
+			return receipt, convertLateRefusal(err)
+		}
+		err := c.recordUpload(ctx, upload.FileInfo, upload.IsNew)
+		// The shard's leader may learn of the verdict, or of its withdrawal, at another time than this node.
+		if refusal, ok := errors.AsType[*problem.Error](err); !ok || refusal.Reason != problem.ReasonPeerUnreachable {
+			receipt.Durability = service.SingleSite
+			return receipt, convertLateRefusal(err)
+		}
+		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+			return receipt, err
+		}
+	}
+}
+
+// convertLateRefusal is for an upload that this site has stored. A 429 would promise that it was not applied.
+func convertLateRefusal(err error) error {
+	if problem.HasCode(err, problem.Overloaded) {
+		return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the file is stored at this site, but an overload keeps it from being confirmed")
+	}
+	return err
+}
+
+// recordUpload puts a file that no step lists on the owed list of a peer site that is gone.
+func (c *Coordinator) recordUpload(ctx context.Context, file ids.FileInfo, isNew bool) error {
+	_, err := c.submitOperation(ctx, c.getFileShard(file.Key), &shard.Operation{
+		Kind:        shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD,
+		StagedFiles: []*shard.FileReference{shard.NewFileReference(file, isNew)},
+	})
+	return err
+}
+
+// stagedTransfer is the Transfer of a service.StagedFile.
+type stagedTransfer struct {
+	coordinator *Coordinator
+	upload      *blob.Upload
+	// isUnsent is the result of waitBeforeStep.
+	isUnsent bool
+}
+
+// Abandon records a new file during an outage. A later request finds it at this site, so its step would not count it as owed.
+func (t stagedTransfer) Abandon() {
+	t.upload.Abandon()
+	if !t.upload.IsNew || !t.coordinator.options.Liveness.IsPeerSiteGone() {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), fileRequestTimeout)
+		defer cancel()
+		if err := t.coordinator.recordUpload(ctx, t.upload.FileInfo, true); err != nil {
+			slog.Debug("the file of a refused request is not counted as owed", "error", err)
+		}
+	}()
+}
+
+// StageFile implements service.Store.
+func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (service.StagedFile, error) {
+	epoch := c.options.SiteMap.GetMap().GetEpoch()
+	c.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
+	upload, err := c.uploadFile(ctx, tenant, target, content)
+	if err != nil {
+		return service.StagedFile{}, err
+	}
+	isUnsent, err := waitBeforeStep(ctx, upload, target.PrecedingBytes+upload.Size)
+	if err != nil {
+		return service.StagedFile{}, err
+	}
+	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload, isUnsent}}, nil
+}
+
+// maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.
+const maxPrefetchedFileCount = 4
+
+// prefetchPins pins the other files of a request while the bytes of stagedHash arrive.
+func (c *Coordinator) prefetchPins(tenant ids.Tenant, files []*envelope.File, stagedHash ids.Hash) {
+	if len(files) < 2 || len(files) > maxPrefetchedFileCount {
+		return
+	}
+	var others []ids.FileInfo
+	for _, file := range files {
+		if hash := ids.Hash(file.Sha256); hash != stagedHash {
+			others = append(others, ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: blob.UnknownSize})
+		}
+	}
+	c.options.Files.Resolver.PrefetchPins(others)
+}
+
+// OpenFile implements service.Store.
+func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
+	if err := c.checkNotFencedOrIsolated(); err != nil {
+		return nil, 0, err
+	}
+	ctx, lookups := c.prepareReferenceLookups(ctx)
+	if index, err := c.findDeletedFile(ctx, lookups, []ids.FileKey{key}); index >= 0 {
+		return nil, 0, cmp.Or(err, blob.NewNotFoundError(key))
+	}
+	reader, size, err := c.options.Files.Downloader.Open(ctx, key)
+	if !problem.HasCode(err, problem.NotFound) {
+		return reader, size, err
+	}
+	if isReferenced, checkErr := c.checkAbsentFile(ctx, lookups, key); checkErr != nil || !isReferenced {
+		return nil, 0, cmp.Or(checkErr, err)
+	}
+	if reader, size, err = c.options.Files.Downloader.Open(ctx, key); problem.HasCode(err, problem.NotFound) {
+		err = &service.LostFilesError{Files: []ids.FileInfo{{Key: key}}}
+	}
+	return reader, size, err
+}
+
+// findDeletedFile returns the index of a file that cleanup has deleted, even if a node has brought a copy back, or -1.
+// With an error, the deletion of that file cannot be confirmed.
+func (c *Coordinator) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
+	deletedKeys, peerErr := c.options.Files.Downloader.FindDeletedFiles(ctx, keys)
+	for _, key := range deletedKeys {
+		// A merge may have restored a step that lists the file.
+		if isReferenced, err := lookups.startLookup(key).waitForResult(ctx); !isReferenced {
+			return slices.Index(keys, key), cmp.Or(err, peerErr)
+		}
+	}
+	return -1, nil
+}
+
+// prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
+func (c *Coordinator) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
+	lookups := &referenceLookups{batcher: c.references}
+	return blob.WithSiteMissObserver(ctx, func(key ids.FileKey) {
+		if c.canFindReferences() {
+			lookups.startLookup(key)
+		}
+	}), lookups
+}
+
+func (c *Coordinator) canFindReferences() bool {
+	return c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
+}
+
+// checkAbsentFile takes a file that neither site had. If an envelope lists it, the file is lost and not
+// unknown: then the error is nil only if it has been uploaded since.
+func (c *Coordinator) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
+	if !c.canFindReferences() {
+		return false, nil
+	}
+	if isReferenced, err = lookups.startLookup(key).waitForResult(ctx); !isReferenced {
+		return false, err
+	}
+	return true, c.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
+}
+
+// resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
+func (c *Coordinator) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+	ctx, lookups := c.prepareReferenceLookups(ctx)
+	if index, err := c.findDeletedFile(ctx, lookups, keys); index >= 0 {
+		sizes := make([]int64, len(keys))
+		sizes[index] = blob.UnknownSize
+		return sizes, err
+	}
+	for {
+		sizes, err := c.options.Files.Resolver.Resolve(ctx, keys)
+		index := slices.Index(sizes, blob.UnknownSize)
+		if index < 0 {
+			return sizes, err
+		}
+		if isReferenced, err := c.checkAbsentFile(ctx, lookups, keys[index]); err != nil || !isReferenced {
+			return sizes, err
+		}
+	}
+}
+
+// getFileShard returns the shard that owes a file which belongs to no envelope.
+func (c *Coordinator) getFileShard(key ids.FileKey) ids.Shard {
+	return ids.Shard(int(key.GetGroup()) % c.options.ShardCount)
+}

@@ -1,0 +1,123 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	// extraShardRows is added to twice a shard's expected share of a page. A second round is then rare.
+	extraShardRows = 4
+	// After maxListRounds, or with maxListSize bytes of items or events, a page ends early.
+	maxListRounds = 8
+	maxListSize   = 8 << 20
+)
+
+// getShardLimit returns how many rows to ask each shard for, for a page of pageLimit rows.
+func getShardLimit(pageLimit, shardCount int) uint32 {
+	return uint32(min(2*pageLimit/shardCount+extraShardRows, pageLimit, shard.MaxPageLength))
+}
+
+// ListEnvelopes implements service.Store.
+func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, query service.ListQuery) (service.ListPage, error) {
+	scope := cursorScope{format: cursorFormatList, clusterID: c.options.ClusterID, tenant: tenant, filter: query.Term[:]}
+	after, before, err := getListRange(query, scope)
+	if err == nil {
+		err = c.checkNotFencedOrIsolated()
+	}
+	if err != nil {
+		return service.ListPage{}, err
+	}
+	endFanOut, err := c.startFanOut(ctx, tenant)
+	if err != nil {
+		return service.ListPage{}, err
+	}
+	defer endFanOut()
+	merge := newListMerge(c.options.ShardCount, after, query.Limit)
+	for round := range maxListRounds {
+		shards := merge.selectShards()
+		if len(shards) == 0 {
+			break
+		}
+		limit := min(getShardLimit(query.Limit, c.options.ShardCount)<<round, shard.MaxPageLength)
+		group, groupContext := errgroup.WithContext(ctx)
+		for _, id := range shards {
+			endCall, err := c.startFanOutCall(groupContext, tenant)
+			if err != nil {
+				return service.ListPage{}, cmp.Or(group.Wait(), err)
+			}
+			group.Go(func() error {
+				defer endCall()
+				page, err := c.readShardList(groupContext, id, &shard.ListQuery{
+					Tenant: tenant[:], Term: query.Term[:], Status: query.Status, AfterPosition: merge.lastPositions[id], BeforePosition: before, Limit: limit,
+				})
+				if err == nil {
+					merge.addPage(id, page)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return service.ListPage{}, err
+		}
+		merge.sortAndTrimItems()
+	}
+	items, lastPosition := merge.cutPage()
+	page := service.ListPage{IsComplete: !merge.isIncomplete}
+	for _, item := range items {
+		page.Items = append(page.Items, service.ListItem{EnvelopeID: shard.ListPosition(item.Position).GetEnvelopeID(), Summary: item.Summary})
+	}
+	if lastPosition != nil {
+		page.NextCursor = scope.encodeCursor(lastPosition)
+	}
+	return page, nil
+}
+
+// getListRange returns the exclusive bounds of the positions that query selects.
+func getListRange(query service.ListQuery, scope cursorScope) (after, before []byte, err error) {
+	// Creation times are whole microseconds, so rounding up keeps the meaning of both bounds.
+	getBoundary := func(bound time.Time) shard.ListPosition {
+		return shard.GetListBoundary(bound.Add(time.Microsecond - 1).UnixMicro())
+	}
+	first, last := shard.ListPosition{}, shard.GetListBoundary(0)
+	if query.CreatedBefore != nil {
+		first = getBoundary(*query.CreatedBefore)
+	}
+	if query.CreatedFrom != nil {
+		last = getBoundary(*query.CreatedFrom)
+	}
+	if query.Cursor != "" {
+		position := scope.decodeCursor(query.Cursor)
+		if len(position) != shard.ListPositionLength {
+			return nil, nil, newCursorError(query.Cursor)
+		}
+		if bytes.Compare(position, first[:]) > 0 {
+			first = shard.ListPosition(position)
+		}
+	}
+	return first[:], last[:], nil
+}
+
+func (c *Coordinator) readShardList(ctx context.Context, id ids.Shard, query *shard.ListQuery) (*shard.ListPage, error) {
+	result, err := c.submitOperation(ctx, id, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_LIST, ListQuery: query})
+	if err != nil {
+		return nil, err
+	}
+	isMalformed := func(item *shard.ListItem) bool {
+		return len(item.Position) != shard.ListPositionLength || item.Summary == nil
+	}
+	if result.ListPage == nil || slices.ContainsFunc(result.ListPage.Items, isMalformed) {
+		return nil, problem.Unavailablef(problem.ReasonInternal, "shard %d returned a malformed list page", id)
+	}
+	return result.ListPage, nil
+}

@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/domain/service"
+)
+
+const (
+	// declarationTimeout bounds the walk over the owed lists of one node's shards.
+	declarationTimeout = 10 * time.Minute
+	// Further rounds reach the shards whose leader was changing.
+	maxDeclarationRounds  = 12
+	declarationRoundDelay = 250 * time.Millisecond
+)
+
+// SetSiteMode implements service.Store.
+func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+	if mode == service.ModeFenced {
+		return c.fenceAllNodes(ctx)
+	}
+	if mode == service.ModeDraining && !c.isDraining() && !c.isFenced() {
+		if err := c.checkPeerNotDraining(); err != nil {
+			return err
+		}
+	}
+	return c.options.SiteMap.SetSiteMode(ctx, mode)
+}
+
+// declaration is one node's reply to methodDeclareDestroyed.
+type declaration struct {
+	Shards    []ids.Shard        `json:"shards"`
+	Refused   []ids.Shard        `json:"refused"`
+	LostSteps []service.LostStep `json:"lost_steps"`
+	Problem   *problem.Error     `json:"problem"`
+}
+
+func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), declarationTimeout)
+	defer cancel()
+	shards, refused, lostSteps, err := c.options.Shards.DeclarePeerDestroyed(ctx)
+	refusal, _ := errors.AsType[*problem.Error](err)
+	return json.Marshal(declaration{shards, refused, lostSteps, refusal})
+}
+
+// DeclarePeerDestroyed implements service.Store.
+func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (service.DeclarationReport, error) {
+	// The site's own verdict on the peer would not do, because it needs a majority of admitted nodes.
+	isPeerSilent, err := c.checkPeerStopped(ctx)
+	if err != nil {
+		return service.DeclarationReport{}, err
+	}
+	tally := declarationTally{
+		shardCount: c.options.ShardCount, peerSite: c.options.Transport.GetSelf().GetSite().GetPeer(), isPeerSilent: isPeerSilent,
+		canDefer: isPeerSilent && c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery),
+	}
+	for roundCount := 1; ; roundCount++ {
+		if err := tally.addRound(c.runDeclarationRound(ctx)); err != nil {
+			return service.DeclarationReport{}, err
+		}
+		if tally.isDecided() || roundCount == maxDeclarationRounds || ctxtime.Sleep(ctx, declarationRoundDelay) != nil {
+			break
+		}
+	}
+	report, err := tally.getReport()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return service.DeclarationReport{}, err
+	}
+	if tally.canDefer {
+		c.options.Shards.DeferDeclaration(ctx)
+	}
+	// The steps that listed these files are gone. After a failure the status still shows them.
+	_, _ = c.acceptReportedLosses(ctx, c.sumNodeSummaries(false))
+	return report, nil
+}
+
+func (c *Coordinator) runDeclarationRound(ctx context.Context) [][]byte {
+	replies := make(chan [][]byte)
+	go func() { replies <- c.callSiteNodes(ctx, methodDeclareDestroyed, nil) }()
+	for {
+		progress.Report(ctx)
+		select {
+		case <-time.After(time.Second):
+		case collected := <-replies:
+			return collected
+		}
+	}
+}

@@ -1,0 +1,144 @@
+// Package gc deletes the files of a site that no envelope references. docs/cleanup.md has the rules.
+//
+// round.go, sources.go, copies.go and replica.go hold the decisions. They have no I/O, goroutine or
+// wall clock, so a simulation can run them under any schedule. service.go connects them to a node.
+package gc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/records/shard"
+)
+
+var errPlacementChanged = errors.New("the file placement has changed")
+
+// site is all that a round can do. The calls block, and their results lack each recipient that failed,
+// refused or timed out. A request without a reply may still take effect at any later time.
+type site interface {
+	getNodes() []ids.NodeID
+	getPlacement() *placement.Files
+	// commitEpoch returns an epoch above every one that the site has used.
+	commitEpoch() (uint64, error)
+	callNodes(map[ids.NodeID]*Request) map[ids.NodeID]*Reply
+	callShards(map[ids.Shard]*shard.CleanupRequest) map[ids.Shard]*shard.CleanupReply
+	// checkPeerSite returns the result of findRetained at the peer site.
+	checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error)
+}
+
+// roundTotals counts files. A file that several batches contain is counted in each.
+type roundTotals struct{ candidateCount, deletedCount, postponedCount int }
+
+// round is one pass over the candidates that are due at its start. Any number may run at once.
+type round struct {
+	site            site
+	self            ids.NodeID
+	shardCount      int
+	deleteBatchSize int
+	placement       *placement.Files
+	sources         *sources
+	// epoch is 0 until the round has found a candidate, so an idle site commits no epochs.
+	epoch  uint64
+	totals roundTotals
+}
+
+// runRound returns nil if the round completed. After an error, the unsettled candidates stay queued.
+func runRound(site site, self ids.NodeID, shardCount, deleteBatchSize int) (roundTotals, error) {
+	r := &round{site: site, self: self, shardCount: shardCount, deleteBatchSize: deleteBatchSize, placement: site.getPlacement()}
+	r.sources = newSources(site, site.getNodes(), shardCount)
+	for r.sources.hasMore() {
+		candidates, err := r.sources.readBatch()
+		if err == nil && len(candidates) > 0 {
+			err = r.settleCandidates(candidates)
+		}
+		if err != nil {
+			return r.totals, err
+		}
+	}
+	return r.totals, nil
+}
+
+// settleCandidates returns nil once each file is referenced, deleted from all its nodes, or queued again.
+func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
+	if r.epoch == 0 {
+		if r.epoch, err = r.site.commitEpoch(); err != nil {
+			return err
+		}
+	}
+	r.totals.candidateCount += len(candidates)
+	unreferenced, err := r.findUnreferenced(candidates)
+	if err != nil {
+		return err
+	}
+	for keys := range slices.Chunk(unreferenced, r.deleteBatchSize) {
+		remaining, err := r.deleteFiles(keys)
+		if err != nil {
+			return err
+		}
+		if err := r.postponeFiles(remaining); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newShardError(id ids.Shard) error {
+	return fmt.Errorf("shard %d did not answer, or is not in sync with the peer site", id)
+}
+
+// deleteFiles deletes unreferenced files, and returns those that a node may still hold.
+func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err error) {
+	if r.site.getPlacement().Version != r.placement.Version {
+		return nil, errPlacementChanged
+	}
+	// A node that has missed a renewal or a pin would delete its copy, and repair would copy it back.
+	files, err := checkCopies(r.site, r.placement, keys, r.epoch)
+	if err != nil {
+		return nil, err
+	}
+	// The peer's upload time counts too: an upload during an outage renews only one site's.
+	isRetainedAtPeer, err := r.site.checkPeerSite(keys)
+	if err != nil {
+		return nil, err
+	}
+	targets := map[ids.NodeID][]int{}
+	for index, file := range files {
+		if !file.isRetained() && !isRetainedAtPeer[index] {
+			for _, node := range file.deletableNodes {
+				targets[node] = append(targets[node], index)
+			}
+		}
+	}
+	deletedCounts := make([]int, len(keys))
+	err = callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
+		return &Request{Action: Action_ACTION_DELETE, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
+	}, func(_ ids.NodeID, index int, state FileState) {
+		if state == FileState_FILE_STATE_ABSENT {
+			deletedCounts[index]++
+		}
+	})
+	for index, file := range files {
+		if file.absentCount+deletedCounts[index] < file.nodeCount {
+			remaining = append(remaining, keys[index])
+		} else if deletedCounts[index] > 0 {
+			r.totals.deletedCount++
+		}
+	}
+	return remaining, err
+}
+
+// postponeFiles moves candidates to the end of this node's queue, so that they hold up no source.
+func (r *round) postponeFiles(keys []ids.FileKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	replies := r.site.callNodes(map[ids.NodeID]*Request{r.self: {Action: Action_ACTION_POSTPONE, FileKeys: ids.JoinFileKeys(keys)}})
+	if replies[r.self] == nil {
+		return fmt.Errorf("node %s did not queue %d postponed candidates", r.self, len(keys))
+	}
+	r.totals.postponedCount += len(keys)
+	return nil
+}

@@ -1,0 +1,128 @@
+package gc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/records/shard"
+)
+
+const testGracePeriod = time.Minute
+
+// newWorldWithFiles returns a world without faults whose first site has fileCount files on all replicas.
+// Their grace period has just ended.
+func newWorldWithFiles(t *testing.T, fileCount int) (*world, *modelSite) {
+	w := newWorld(t, 0, testGracePeriod, "")
+	s := w.sites[0]
+	for range fileCount {
+		key := w.addFile()
+		s.uploadFile(key)
+		s.repairFile(key)
+	}
+	w.now += testGracePeriod + stepDuration
+	return w, s
+}
+
+func mustRunRound(t *testing.T, s *modelSite) roundTotals {
+	t.Helper()
+	totals, err := runRound(s, modelNodeCount, modelShardCount, getDeleteBatchSize(modelNodeCount))
+	require.NoError(t, err)
+	return totals
+}
+
+func TestRoundExaminesEachFileOnce(t *testing.T) {
+	const fileCount = keysPerNode + shard.MaxCleanupKeys + 1
+	w, s := newWorldWithFiles(t, fileCount)
+	for index, key := range w.keys[1:] {
+		s.shards[index%modelShardCount].references[key]++
+	}
+	require.Equal(t, roundTotals{candidateCount: fileCount, deletedCount: 1}, mustRunRound(t, s))
+	require.Empty(t, s.getHolders(w.keys[0]))
+
+	epoch := s.epoch
+	require.Zero(t, mustRunRound(t, s))
+	require.Equal(t, epoch, s.epoch, "a round without candidates has committed an epoch")
+
+	for index, key := range w.keys[1:] {
+		s.shards[index%modelShardCount].releaseFile(key)
+	}
+	require.Equal(t, roundTotals{candidateCount: fileCount - 1, deletedCount: fileCount - 1}, mustRunRound(t, s))
+	require.Zero(t, mustRunRound(t, s))
+}
+
+func TestRoundPostponesFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		// prepare returns a function that ends the blocking condition, unless it expires.
+		prepare           func(s *modelSite, key ids.FileKey) (undo func())
+		expectedCopyCount int
+	}{
+		"renewed on one node": {func(s *modelSite, key ids.FileKey) func() {
+			s.nodes[1].putFile(key, s.nodes[1].GetTime())
+			return func() {}
+		}, modelListLength},
+		"uploaded at the peer site only": {func(s *modelSite, key ids.FileKey) func() {
+			s.peer.uploadFile(key)
+			return func() {}
+		}, modelListLength},
+		"pinned on one node": {func(s *modelSite, key ids.FileKey) func() {
+			s.nodes[1].pinFile(key, s.epoch+1)
+			return func() {}
+		}, modelListLength},
+		"group is moving": {func(s *modelSite, _ ids.FileKey) func() {
+			s.files.Groups[0].IsSwitched = true
+			return func() { s.files.Groups[0].IsSwitched = false }
+		}, modelListLength},
+		"two nodes are down": {func(s *modelSite, _ ids.FileKey) func() {
+			s.nodes[1].isDown, s.nodes[2].isDown = true, true
+			return func() { s.nodes[1].isDown, s.nodes[2].isDown = false, false }
+		}, modelListLength},
+		"one node is down": {func(s *modelSite, _ ids.FileKey) func() {
+			s.nodes[1].isDown = true
+			return func() { s.nodes[1].isDown = false }
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, s := newWorldWithFiles(t, 1)
+			key := w.keys[0]
+			// The first round takes the file off the queues of all nodes.
+			s.shards[0].references[key]++
+			mustRunRound(t, s)
+			s.shards[0].releaseFile(key)
+
+			undo := test.prepare(s, key)
+			require.Equal(t, roundTotals{candidateCount: 1, postponedCount: 1}, mustRunRound(t, s))
+			require.Len(t, s.getHolders(key), test.expectedCopyCount)
+			undo()
+			w.now += testGracePeriod + stepDuration
+			require.Equal(t, roundTotals{candidateCount: 1, deletedCount: 1}, mustRunRound(t, s))
+			require.Empty(t, s.getHolders(key))
+		})
+	}
+}
+
+func TestRoundIsCanceledWithoutThePeerSite(t *testing.T) {
+	w, s := newWorldWithFiles(t, 1)
+	w.isLinkCut = true
+	require.Error(t, w.runSiteRound(s))
+	require.Len(t, s.getHolders(w.keys[0]), modelListLength)
+	w.isLinkCut = false
+	require.Equal(t, 1, mustRunRound(t, s).deletedCount)
+}
+
+func TestReplicaRejectsMalformedRequests(t *testing.T) {
+	_, s := newWorldWithFiles(t, 0)
+	target := s.nodes[1].replica
+	for name, request := range map[string]*Request{
+		"no action":     {},
+		"partial key":   {Action: Action_ACTION_CHECK, FileKeys: make([]byte, ids.FileKeyLength+1)},
+		"too many keys": {Action: Action_ACTION_POSTPONE, FileKeys: make([]byte, (maxBatchKeys+1)*ids.FileKeyLength)},
+		"short cursor":  {Action: Action_ACTION_LIST, StartId: target.startID, SettledCursor: []byte{1}},
+		"no start id":   {Action: Action_ACTION_DELETE, PlacementVersion: 1},
+	} {
+		_, err := target.serveRequest(request)
+		require.Error(t, err, name)
+	}
+}

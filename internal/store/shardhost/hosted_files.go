@@ -1,0 +1,28 @@
+package shardhost
+
+import (
+	"context"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+func (r *hostedReplica) VerifyFiles(files []ids.FileInfo, done func(error)) {
+	r.runInBackground(func(ctx context.Context) func() {
+		err := r.host.options.Files.Resolver.Check(ctx, files)
+		return func() { done(err) }
+	})
+}
+
+func (r *hostedReplica) HasDoubtfulFiles() bool { return r.host.options.Files.Doubts.HasAny() }
+
+func (r *hostedReplica) IsFileDoubtful(file ids.FileInfo) bool {
+	return r.host.options.Files.Doubts.IsDoubtful(file)
+}
+
+func (r *hostedReplica) PrefetchPins(files []ids.FileInfo) {
+	r.host.options.Files.Resolver.PrefetchPins(files)
+}
+
+func (r *hostedReplica) PinFiles(files []ids.FileInfo, done func(error)) {
+	r.host.options.Files.Resolver.PinFiles(files, func(err error) { r.runTask(func() { done(err) }) })
+}

@@ -1,0 +1,117 @@
+package shardhost
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/records/shard"
+)
+
+// referenceIndexState tells other goroutines whether they may read a leader's reference index from the DB.
+// Its methods belong to the group's goroutine.
+type referenceIndexState struct {
+	// token keeps one value other than 0 only while the replica serves and the DB has all its references.
+	token     atomic.Uint64
+	lastToken uint64
+}
+
+func (s *referenceIndexState) invalidateToken() { s.token.Store(0) }
+
+func (s *referenceIndexState) issueToken() uint64 {
+	s.lastToken++
+	s.token.CompareAndSwap(0, s.lastToken)
+	return s.token.Load()
+}
+
+// referenceIndex is that of a replica which was the only leader at a time when it had token.
+type referenceIndex struct {
+	hosted *hostedReplica
+	token  uint64
+}
+
+// FindReferences reports for each key whether an envelope of the returned shards lists it. These are shards that
+// this node has led during the call. It reads them with one iterator, on the caller's goroutine.
+func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey) (isReferenced []bool, shards []uint32, err error) {
+	indexes := h.collectReferenceIndexes(ctx)
+	iterator, err := h.options.DB.NewIter(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	var prefixes [][]byte
+	for _, index := range indexes {
+		// A replica with another token may have been deleted or reseeded before the iterator was created.
+		if index.token != 0 && index.hosted.references.token.Load() == index.token {
+			prefixes, shards = append(prefixes, index.hosted.prefix), append(shards, uint32(index.hosted.shard))
+		}
+	}
+	isReferenced, err = seekReferences(iterator, prefixes, keys)
+	return isReferenced, shards, errors.Join(err, iterator.Close())
+}
+
+// collectReferenceIndexes confirms the leadership of each leader, and omits those that outlast ctx.
+func (h *Host) collectReferenceIndexes(ctx context.Context) (indexes []referenceIndex) {
+	replicas, pendingCount := h.listReplicas(), 0
+	prepared := make(chan referenceIndex, len(replicas))
+	for _, hosted := range replicas {
+		if hosted.group.GetLeader() == h.router.self && hosted.group.Do(func() { hosted.prepareReferenceIndex(prepared) }) {
+			pendingCount++
+		}
+	}
+	for range pendingCount {
+		select {
+		case index := <-prepared:
+			indexes = append(indexes, index)
+		case <-ctx.Done():
+			return indexes
+		}
+	}
+	return indexes
+}
+
+// prepareReferenceIndex sends token 0 if the replica cannot answer.
+func (r *hostedReplica) prepareReferenceIndex(prepared chan<- referenceIndex) {
+	r.group.ConfirmLeadership(func(isConfirmed bool) {
+		index := referenceIndex{hosted: r}
+		if isConfirmed && r.replica.HasAllReferences() {
+			start, end := shard.GetReferenceIndexRange()
+			r.prepareRead(slices.Concat(r.prefix, start), slices.Concat(r.prefix, end))
+			index.token = r.references.issueToken()
+		}
+		prepared <- index
+	})
+}
+
+// seekReferences seeks in ascending order, which lets Pebble continue from its position. It sorts prefixes.
+func seekReferences(iterator *pebble.Iterator, prefixes [][]byte, keys []ids.FileKey) (isReferenced []bool, err error) {
+	type keyRange struct {
+		index      int
+		start, end []byte
+	}
+	ranges := make([]keyRange, len(keys))
+	for index, key := range keys {
+		start, end := shard.GetReferenceRange(key)
+		ranges[index] = keyRange{index, start, end}
+	}
+	slices.SortFunc(ranges, func(first, second keyRange) int { return bytes.Compare(first.start, second.start) })
+	slices.SortFunc(prefixes, bytes.Compare)
+	isReferenced = make([]bool, len(keys))
+	var start, end []byte
+	for _, prefix := range prefixes {
+		for _, sought := range ranges {
+			start, end = append(append(start[:0], prefix...), sought.start...), append(append(end[:0], prefix...), sought.end...)
+			// The limit bounds the tombstones that are skipped, but Pebble may return a key beyond it.
+			if iterator.SeekGEWithLimit(start, end) == pebble.IterValid && bytes.Compare(iterator.Key(), end) < 0 {
+				isReferenced[sought.index] = true
+			} else if err := iterator.Error(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return isReferenced, nil
+}

@@ -1,0 +1,23 @@
+package recovery
+
+import "serafin.example/store/internal/records/crosssite"
+
+func (w *world) updateAnchors() {
+	for index := range w.sites {
+		s := &w.sites[index]
+		if !w.hasAnchors || !s.isRunning() {
+			continue
+		}
+		if p := s.protocol; p.IsDetached && p.LogPosition > min(p.ConfirmedPosition+1, p.DetachPosition) {
+			s.backlogDetachNumber = p.DetachNumber
+		}
+		if !s.protocol.MayLackOwnSteps() {
+			s.lostDetachNumber = 0
+		}
+	}
+}
+
+func (w *world) mayLackBacklog(s *site, voters crosssite.VoterCounts) bool {
+	peer := w.getPeer(s)
+	return peer.isRunning() && voters.MayLackBacklog(s.lostDetachNumber, peer.protocol.Closed)
+}

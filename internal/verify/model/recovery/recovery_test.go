@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"testing"
+
+	"serafin.example/store/internal/verify/model/modeltest"
+	"serafin.example/store/internal/verify/model/search"
+)
+
+func newBudget(faultCount, staleVerdictCount int) budget {
+	return budget{
+		creates: maxEnvelopeCount, steps: 12, detaches: 5, takeovers: 2, transfers: 1,
+		faults: faultCount, sourceStops: 2, declarations: 1, staleVerdicts: staleVerdictCount,
+	}
+}
+
+var scenarios = []struct {
+	name      string
+	model     model
+	mutations []mutation
+}{
+	{"1 fault", model{budget: newBudget(1, 0)}, nil},
+	{"2 faults", model{budget: newBudget(2, 0)}, mutations},
+	{"3 faults", model{budget: newBudget(3, 0)}, nil},
+	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
+	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
+	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
+	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
+	{"destroyed terms", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true, damageDestroysTerms: true}, []mutation{destroyedTermIsTrusted}},
+}
+
+func TestInvariantsHold(t *testing.T) {
+	for _, scenario := range scenarios {
+		modeltest.RequireNoViolation(t, scenario.name, func() search.Result { return modeltest.WalkRandomly(scenario.model, 1500) })
+	}
+}
+
+func TestMutationViolatesAnInvariant(t *testing.T) {
+	for _, scenario := range scenarios {
+		for _, weakened := range scenario.mutations {
+			mutated := scenario.model
+			mutated.mutation = weakened
+			modeltest.RequireViolation(t, string(weakened), mutated, scenario.model)
+		}
+	}
+}
