@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocritic
@@ -16,6 +17,167 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # The import order of docs/architecture.md. Tests are exempt.
+    depguard:
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          deny: &otherLayers [{pkg: serafin.example/store/, desc: "it breaks the import order of docs/architecture.md"}]
+          allow:
+            - serafin.example/store/internal/base
+        client:
+          list-mode: lax
+          files: ["**/client/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/client
+        domain:
+          list-mode: lax
+          files: ["**/internal/domain/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+        flow:
+          list-mode: lax
+          files: ["**/internal/flow/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/flow
+        net:
+          list-mode: lax
+          files: ["**/internal/net/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/net
+        disk:
+          list-mode: lax
+          files: ["**/internal/disk/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/disk
+        multiraft:
+          list-mode: lax
+          files: ["**/internal/multiraft/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/disk
+            - serafin.example/store/internal/multiraft
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/flow
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/disk
+            - serafin.example/store/internal/multiraft
+            - serafin.example/store/internal/cluster
+        files:
+          list-mode: lax
+          files: ["**/internal/files/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/flow
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/disk
+            - serafin.example/store/internal/files
+        records:
+          list-mode: lax
+          files: ["**/internal/records/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/flow
+            - serafin.example/store/internal/records
+        store:
+          list-mode: lax
+          files: ["**/internal/store/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/flow
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/multiraft
+            - serafin.example/store/internal/cluster
+            - serafin.example/store/internal/files
+            - serafin.example/store/internal/records
+            - serafin.example/store/internal/store
+        recovery:
+          list-mode: lax
+          files: ["**/internal/recovery/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/disk
+            - serafin.example/store/internal/multiraft
+            - serafin.example/store/internal/records
+            - serafin.example/store/internal/recovery
+        server:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/flow
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/disk
+            - serafin.example/store/internal/multiraft
+            - serafin.example/store/internal/cluster
+            - serafin.example/store/internal/files
+            - serafin.example/store/internal/records
+            - serafin.example/store/internal/store
+            - serafin.example/store/internal/recovery
+            - serafin.example/store/internal/server
+        cli:
+          list-mode: lax
+          files: ["**/internal/cli/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/cluster
+            - serafin.example/store/client
+            - serafin.example/store/internal/cli
+        dev:
+          list-mode: lax
+          files: ["**/internal/dev/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/net
+            - serafin.example/store/internal/cluster
+            - serafin.example/store/internal/cli
+            - serafin.example/store/client
+            - serafin.example/store/internal/dev
+        verify:
+          list-mode: lax
+          files: ["**/internal/verify/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/domain
+            - serafin.example/store/internal/records
+            - serafin.example/store/internal/recovery
+            - serafin.example/store/internal/verify
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -40,6 +202,10 @@ linters:
         - name: var-declaration
         - name: var-naming
   exclusions:
+    rules:
+      - {linters: [depguard], path: internal/(records/shard|multiraft|recovery/datadir)/}
+
+      - {linters: [depguard], path: internal/(cli/(key|node|site)admin|recovery/merge|server/node)/}
     presets:
       # Unchecked errors of Close, Flush, os.Remove and the print functions.
       - std-error-handling

@@ -33,4 +33,4 @@ monotonic clock, whose stop only makes it wait longer. Reading all three took 0.
 
 A hypervisor can stop all three. If it does so for a whole site, no node there can tell, so no design without a round trip across the link is
 safe. A signal handler for `SIGCONT` was rejected: it would pass the emulation and do nothing for a virtual machine. Reads have since
-[stopped using timed leases](bug-all-clocks-stopped.md).
+[stopped using timed leases](bugs/all-clocks-stopped.md).

@@ -1,6 +1,6 @@
 # Failure detection and the site verdict
 
-The verdict on a site has since been [delayed](bug-short-stall-gives-single-site.md) by 0.4 s, and by 1.4 s after a link cut. The [protocol](../docs/protocol.md#timing) has the current timeouts.
+The verdict on a site has since been [delayed](bugs/short-stall-gives-single-site.md) by 0.4 s, and by 1.4 s after a link cut. The [protocol](../docs/protocol.md#timing) has the current timeouts.
 
 ## The problem
 

@@ -22,7 +22,7 @@ machines writes stopped at both sites for as long as the disks were full (`real-
 - Only full nodes query their site, so a healthy cluster sends nothing.
 - The site resumes by itself in its previous mode, unless an operator has set a mode meanwhile.
 
-[K36](bug-records-ignore-reserve.md) and [RB2](bug-full-and-dead-node.md) have since changed the conditions and the delay.
+[K36](bugs/records-ignore-reserve.md) and [RB2](bugs/full-and-dead-node.md) have since changed the conditions and the delay.
 
 ## Measurement
 

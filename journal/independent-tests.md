@@ -105,7 +105,7 @@ The load average was 50 to 680 for the first three rows, 10 to 130 for the next 
 `serafin check` ran 22 seeds from 898087405 on `10e08a0`, two at a time for 33 min: 2,326,503 operations, 2,271 faults and no violation. Time limits were not enforced, and 57 were missed for causes that were not traced:
 `creates_accepted` 50 times with seed 898087412, which two more runs did not repeat, and `status_follows_faults` 7 times with seed 898087417.
 
-On `bdaa5ca` it ran 31 seeds from 728753518, two at a time for 31 min beside other clusters: 3,629,910 operations, 1,599 faults and two violations, both [errors of the checker](bug-checker-ignores-lost-expiry.md).
+On `bdaa5ca` it ran 31 seeds from 728753518, two at a time for 31 min beside other clusters: 3,629,910 operations, 1,599 faults and two violations, both [errors of the checker](bugs/checker-ignores-lost-expiry.md).
 56 time limits were missed, 55 of them in the first two seeds. One seed with 2 x 40 nodes on the code of `0aed0b1` had 47,325 operations, 39 faults and no violation.
 66% of its requests got 503 or no answer, and 2,711 missed a time limit.
 
@@ -130,6 +130,6 @@ The 114 scripts ran on `bdaa5ca`: 107 passed, `wal-bit-flip` failed and 6 did no
 - The marker of a lost file store may block the automatic fence.
 - A pause inside a round of the clocks may backdate steps.
 - The decommission of the cleanup's leader may drop postponed candidates.
-- A declaration at a site without a write quorum for files could wait without a message: [EE9](bug-restored-site-awaits-removed-nodes.md).
+- A declaration at a site without a write quorum for files could wait without a message: [EE9](bugs/restored-site-awaits-removed-nodes.md).
 - A shard with one wiped and one quarantined replica needs `site recover`, and the status can have neither `disks_missing` nor `shard_in_doubt` for its site. That is no bug: in six variants it had `no_leader`, whose action names the command, and `node_not_admitted` or `disks_missing`. The runbook lists all three under "Missing disks".
 - An upload can get its 503 only [after 5.8 s](file-leads.md) at a site that has restarted while the file channel is held.

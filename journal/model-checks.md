@@ -66,4 +66,4 @@ Eleven of the new mutations were not found in 8,000 walks, so their traces were 
 The two forks were not found in 12,000 walks, so their traces were written by hand.
 
 Two cases remain. If every record of a withdrawal is lost, the old disks equal those of a site that kept and acknowledged the create, so it is restored and reported as a duplicate.
-A damaged replica is merged after the intact ones, whose steps fill its gaps. If it alone has an acknowledged private step, a deposed leader's step could precede it, which was [fixed later](bug-damaged-replica-merged-last.md).
+A damaged replica is merged after the intact ones, whose steps fill its gaps. If it alone has an acknowledged private step, a deposed leader's step could precede it, which was [fixed later](bugs/damaged-replica-merged-last.md).

@@ -46,7 +46,7 @@ Listing every quarantine would report loss for each machine whose disk fails gra
 
 ## A missed takeover at a survivor that may be old
 
-Storage seed 2206044 of `4156fbc` left one envelope forked. It had no purge, so `24476ea` does not apply. [The fix](bug-needless-fork.md) came later.
+Storage seed 2206044 of `4156fbc` left one envelope forked. It had no purge, so `24476ea` does not apply. [The fix](bugs/needless-fork.md) came later.
 
 1. Site b is killed with a signature in flight, whose client gets no receipt.
 2. Site a takes over, and acknowledges the repeated request as version 9, then versions 10 and 11, all `single_site`.

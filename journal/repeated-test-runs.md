@@ -34,11 +34,11 @@ On `ff455d2`, without the two tests that need a registry, the suite passed 10 of
 
 ## Random delays
 
-CI failed on `f9a87ee` for [a race](bug-given-up-files-not-reported.md) that no local run had shown. So the process tests ran with a temporary patch: sleeps of up to 1.5 s around
+CI failed on `f9a87ee` for [a race](bugs/given-up-files-not-reported.md) that no local run had shown. So the process tests ran with a temporary patch: sleeps of up to 1.5 s around
 half of the injected faults, and of up to 0.4 s in a third of the polls, at a load average of 150 to 700.
 
-One such run of `test/recovery` found three races that the plain runs had missed: [CI19](bug-empty-entry-is-quarantined.md), [CI20](bug-test-hides-the-exit-it-needs.md) and
-[CI21](bug-forwarded-create-refused-but-applied.md). Two were faults of the product. Reading the whole package beforehand had found none of them.
-One run of the other suites failed the test of [DT1](bug-large-record-after-another-queue.md), and `TestSecondFailuresDuringCatchUp`, whose repair of 10,000 files was still going after 2 minutes beside a cluster of 2 x 40 nodes. Neither was traced further.
+One such run of `test/recovery` found three races that the plain runs had missed: [CI19](bugs/empty-entry-is-quarantined.md), [CI20](bugs/test-hides-the-exit-it-needs.md) and
+[CI21](bugs/forwarded-create-refused-but-applied.md). Two were faults of the product. Reading the whole package beforehand had found none of them.
+One run of the other suites failed the test of [DT1](bugs/large-record-after-another-queue.md), and `TestSecondFailuresDuringCatchUp`, whose repair of 10,000 files was still going after 2 minutes beside a cluster of 2 x 40 nodes. Neither was traced further.
 
 After those fixes a second run of `test/recovery` passed. A run of all suites failed only `TestStatusAndExplanationFollowFaults`, whose request must follow a pause of site b by under 1.3 s. That test is unchanged.

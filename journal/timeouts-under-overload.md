@@ -19,4 +19,4 @@ It repeated beside ten busy loops and a cluster, once before the first fault. Th
 ## The decommission tests of `test/recovery`
 
 Beside ten busy loops, 13 runs passed. With the disk saturated, every run reached the 2 minutes of `removeHolder`. In the five logs that were read, a4 had started and was still moving its replicas
-to the quarantine, at 3 to 12 s each. With a longer timeout none hung, and one showed [EA2](bug-removal-under-overload.md).
+to the quarantine, at 3 to 12 s each. With a longer timeout none hung, and one showed [EA2](bugs/removal-under-overload.md).

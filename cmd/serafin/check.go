@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/base/version"
+	"serafin.example/store/internal/base/buildinfo"
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
@@ -142,7 +142,7 @@ func checkSeed(command *cobra.Command, output io.Writer, flags checkFlags) error
 	}
 	var report strings.Builder
 	output = io.MultiWriter(output, &report)
-	fmt.Fprintf(output, "version: %s\nseed: %d\n", version.GetVersion(), flags.trial.Workload.Seed)
+	fmt.Fprintf(output, "version: %s\nseed: %d\n", buildinfo.GetVersion(), flags.trial.Workload.Seed)
 	recorded, err := recordHistory(command.Context(), directory, flags)
 	if command.Context().Err() != nil || recorded == nil && flags.clusterPath != "" {
 		return errors.Join(err, os.RemoveAll(directory))

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"serafin.example/store/internal/base/version"
+	"serafin.example/store/internal/base/buildinfo"
 	"serafin.example/store/internal/dev/history/trial"
 )
 
@@ -42,7 +42,7 @@ func runCheckSeries(command *cobra.Command, flags checkFlags) error {
 		},
 	}
 	err = series.RunTrials(command.Context())
-	fmt.Fprintf(command.OutOrStdout(), "version: %s\n", version.GetVersion())
+	fmt.Fprintf(command.OutOrStdout(), "version: %s\n", buildinfo.GetVersion())
 	return err
 }
 

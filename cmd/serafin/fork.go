@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/cli/adminclient"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/recovery/merge"
 )
@@ -27,7 +26,7 @@ func callAnyNode[T any](command *cobra.Command, flags *clusterclient.OperatorFla
 	if err != nil {
 		return nil, err
 	}
-	client, err := adminclient.New(cluster, cluster.OperatorToken)
+	client, err := clusterclient.NewAdminClient(cluster, cluster.OperatorToken)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +34,7 @@ func callAnyNode[T any](command *cobra.Command, flags *clusterclient.OperatorFla
 	if len(urls) == 0 {
 		urls = interleaveURLs(cluster.GetURLs(sites[0]), cluster.GetURLs(sites[1]))
 	}
-	return adminclient.CallAnyNode[T](command.Context(), client, urls, path, body)
+	return clusterclient.CallAnyNode[T](command.Context(), client, urls, path, body)
 }
 
 var bothSites = [2]string{"a", "b"}

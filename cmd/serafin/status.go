@@ -14,9 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/adminclient"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/server/diagnostics"
 )
@@ -51,7 +50,7 @@ func fetchDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *cluster
 	if err != nil {
 		return nil, err
 	}
-	client, err := adminclient.New(cluster, cluster.OperatorToken)
+	client, err := clusterclient.NewAdminClient(cluster, cluster.OperatorToken)
 	if err != nil {
 		return nil, err
 	}
@@ -59,12 +58,12 @@ func fetchDiagnosis[T any, Pointer diagnosis[T]](ctx context.Context, f *cluster
 	if len(urls) == 0 {
 		urls = interleaveURLs(cluster.GetURLs("a"), cluster.GetURLs("b"))
 	}
-	result, err := adminclient.GetFromAnyNode[T](ctx, client, urls, path)
+	result, err := clusterclient.GetFromAnyNode[T](ctx, client, urls, path)
 	if err != nil {
 		return nil, err
 	}
 	if site, isFound := Pointer(result).FindUnreachableSite(); isFound && len(f.GetURLs()) == 0 {
-		if other, err := adminclient.GetFromAnyNode[T](ctx, client, cluster.GetURLs(site.String()), path); err == nil {
+		if other, err := clusterclient.GetFromAnyNode[T](ctx, client, cluster.GetURLs(site.String()), path); err == nil {
 			Pointer(result).AddPeerView(other)
 		}
 	}
@@ -130,7 +129,7 @@ func watchStatus(command *cobra.Command, flags *diagnosisFlags, interval time.Du
 		frame := bytes.NewBufferString(separator)
 		err := printDiagnosis[diagnostics.Report](ctx, flags, diagnostics.StatusPath, frame)
 		switch {
-		case adminclient.IsRefusal(err) || errors.Is(err, clusterclient.ErrNoOperatorToken):
+		case clusterclient.IsRefusal(err) || errors.Is(err, clusterclient.ErrNoOperatorToken):
 			return err
 		case err == nil:
 			if _, err := frame.WriteTo(output); err != nil {
@@ -139,7 +138,7 @@ func watchStatus(command *cobra.Command, flags *diagnosisFlags, interval time.Du
 		case ctx.Err() == nil:
 			fmt.Fprintln(command.ErrOrStderr(), "serafin:", err)
 		}
-		_ = ctxtime.Sleep(ctx, interval) // The loop condition checks ctx.
+		_ = clock.Sleep(ctx, interval) // The loop condition checks ctx.
 	}
 	return nil
 }

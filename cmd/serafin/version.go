@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/base/version"
+	"serafin.example/store/internal/base/buildinfo"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -15,9 +15,9 @@ func newVersionCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		platform := runtime.GOOS + "/" + runtime.GOARCH
 		if *isJSON {
-			return printJSONLine(command.OutOrStdout(), map[string]string{"version": version.GetVersion(), "go_version": runtime.Version(), "platform": platform})
+			return printJSONLine(command.OutOrStdout(), map[string]string{"version": buildinfo.GetVersion(), "go_version": runtime.Version(), "platform": platform})
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "serafin", version.GetVersion(), runtime.Version(), platform)
+		_, err := fmt.Fprintln(command.OutOrStdout(), "serafin", buildinfo.GetVersion(), runtime.Version(), platform)
 		return err
 	}
 	return command

@@ -13,10 +13,10 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/cli/archive"
+	"serafin.example/store/internal/cli/export"
 )
 
-func (s Session) newFileProgressBar(files []archive.File) *progressBar {
+func (s Session) newFileProgressBar(files []export.File) *progressBar {
 	var totalSize int64
 	for _, file := range files {
 		totalSize += file.Size
@@ -24,14 +24,14 @@ func (s Session) newFileProgressBar(files []archive.File) *progressBar {
 	return newProgressBar(s.notes, totalSize, "bytes")
 }
 
-func (s Session) copyFile(ctx context.Context, file archive.File, destination io.Writer, bar *progressBar) error {
+func (s Session) copyFile(ctx context.Context, file export.File, destination io.Writer, bar *progressBar) error {
 	_, err := s.Client.DownloadFile(ctx, file.SHA256, io.MultiWriter(destination, bar))
 	return err
 }
 
 // downloadResult is the JSON output for one file.
 type downloadResult struct {
-	archive.File
+	export.File
 	Path string `json:"path"`
 }
 
@@ -46,13 +46,13 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 	if err != nil {
 		return err
 	}
-	outputDirectory = cmp.Or(outputDirectory, archive.SanitizeName(envelopeID))
+	outputDirectory = cmp.Or(outputDirectory, export.SanitizeName(envelopeID))
 	if err := atomicfile.CreateDirectory(vfs.Default, outputDirectory); err != nil {
 		return err
 	}
 	bar := s.newFileProgressBar(files)
 	defer bar.erase()
-	for result, err := range mapConcurrently(ctx, files, func(ctx context.Context, file archive.File) (downloadResult, error) {
+	for result, err := range mapConcurrently(ctx, files, func(ctx context.Context, file export.File) (downloadResult, error) {
 		result := downloadResult{File: file, Path: filepath.Join(outputDirectory, file.GetLocalName())}
 		if hasContent(result.Path, file) {
 			bar.addProgress(file.Size)
@@ -77,17 +77,17 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 	return atomicfile.SyncPath(vfs.Default, outputDirectory)
 }
 
-func selectFiles(record *client.Record, numbers []int) ([]archive.File, error) {
-	files := archive.ListFiles(record)
+func selectFiles(record *client.Record, numbers []int) ([]export.File, error) {
+	files := export.ListFiles(record)
 	for _, number := range numbers {
 		if number < 1 || number > len(files) {
 			return nil, fmt.Errorf("--file %d is not a file number of the envelope; expected 1 to %d", number, len(files))
 		}
 	}
-	return slices.DeleteFunc(files, func(file archive.File) bool { return len(numbers) > 0 && !slices.Contains(numbers, file.Number) }), nil
+	return slices.DeleteFunc(files, func(file export.File) bool { return len(numbers) > 0 && !slices.Contains(numbers, file.Number) }), nil
 }
 
-func hasContent(path string, file archive.File) bool {
+func hasContent(path string, file export.File) bool {
 	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
 		return false
 	}

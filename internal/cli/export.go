@@ -14,7 +14,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/cli/archive"
+	"serafin.example/store/internal/cli/export"
 )
 
 // exportResult is the JSON output of ExportEnvelope.
@@ -36,13 +36,13 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 	if err != nil {
 		return err
 	}
-	outputPath = cmp.Or(outputPath, archive.SanitizeName(envelopeID)+".zip")
-	files := archive.ListFiles(record)
+	outputPath = cmp.Or(outputPath, export.SanitizeName(envelopeID)+".zip")
+	files := export.ListFiles(record)
 	bar := s.newFileProgressBar(files)
 	err = createFile(outputPath, func(output io.Writer) error {
 		takeContent, stopPrefetching := iter.Pull2(s.prefetchFiles(ctx, files, bar))
 		defer stopPrefetching()
-		return archive.WriteExport(output, record, keys, func(file archive.File, entry io.Writer) error {
+		return export.WriteExport(output, record, keys, func(file export.File, entry io.Writer) error {
 			content, err, _ := takeContent()
 			switch {
 			case err != nil:
@@ -68,9 +68,9 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 }
 
 // prefetchFiles yields the content of each file, or nil for one that is too large to hold in memory.
-func (s Session) prefetchFiles(ctx context.Context, files []archive.File, bar *progressBar) iter.Seq2[*bytes.Buffer, error] {
+func (s Session) prefetchFiles(ctx context.Context, files []export.File, bar *progressBar) iter.Seq2[*bytes.Buffer, error] {
 	const maxPrefetchSize = 1 << 20
-	return mapConcurrently(ctx, files, func(ctx context.Context, file archive.File) (*bytes.Buffer, error) {
+	return mapConcurrently(ctx, files, func(ctx context.Context, file export.File) (*bytes.Buffer, error) {
 		if file.Size < 0 || file.Size > maxPrefetchSize {
 			return nil, nil
 		}
@@ -91,7 +91,7 @@ func (s Session) PrintKeys(ctx context.Context) error {
 	}
 	rows := [][]string{{"KEY ID", "THUMBPRINT"}}
 	for _, key := range keys.Keys {
-		thumbprint, err := archive.ComputeThumbprint(key)
+		thumbprint, err := export.ComputeThumbprint(key)
 		if err != nil {
 			return fmt.Errorf("key %q: %w", key.KeyID, err)
 		}
@@ -107,10 +107,10 @@ type verifyResult struct {
 	Version          int                   `json:"version"`
 	Status           client.EnvelopeStatus `json:"status"`
 	IsOriginVerified bool                  `json:"origin_verified"`
-	KeySource        archive.KeySource     `json:"key_source"`
+	KeySource        export.KeySource      `json:"key_source"`
 	KeyID            string                `json:"key_id,omitzero"`
 	KeyThumbprint    string                `json:"key_thumbprint,omitzero"`
-	Files            []archive.File        `json:"files"`
+	Files            []export.File         `json:"files"`
 }
 
 // VerifyExport checks an export offline. keysPath, unless empty, is a JWK set that the user trusts. An export whose
@@ -126,22 +126,22 @@ func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string,
 			return fmt.Errorf("--keys must be the output of `serafin public-keys --json`: %w", err)
 		}
 	}
-	report, err := archive.VerifyExport(ctx, exportPath, trustedKeys)
+	report, err := export.VerifyExport(ctx, exportPath, trustedKeys)
 	if err != nil {
 		return fmt.Errorf("%s is NOT verified:\n%w", exportPath, err)
 	}
 	p.printReport(report)
-	if report.KeySource != archive.KeysTrusted && !allowsUnverifiedOrigin {
+	if report.KeySource != export.KeysTrusted && !allowsUnverifiedOrigin {
 		return fmt.Errorf("the origin of %s is NOT verified; pass --keys, or --integrity-only to check only for accidental damage", exportPath)
 	}
 	return nil
 }
 
-func (p *Printer) printReport(report *archive.Report) {
+func (p *Printer) printReport(report *export.Report) {
 	record := report.Record
 	if p.isJSON {
 		p.printJSON(verifyResult{
-			EnvelopeID: record.ID, Version: record.Version, Status: record.Status, IsOriginVerified: report.KeySource == archive.KeysTrusted,
+			EnvelopeID: record.ID, Version: record.Version, Status: record.Status, IsOriginVerified: report.KeySource == export.KeysTrusted,
 			KeySource: report.KeySource, KeyID: report.KeyID, KeyThumbprint: report.KeyThumbprint, Files: report.Files,
 		})
 		return
@@ -151,9 +151,9 @@ func (p *Printer) printReport(report *archive.Report) {
 	p.printLine("")
 	p.printLine("The hash chain is intact, and every file matches its SHA-256.")
 	switch report.KeySource {
-	case archive.KeysTrusted:
+	case export.KeysTrusted:
 		p.printLine("ORIGIN VERIFIED: the seal was made with a key that you trust through --keys (thumbprint %s).", report.KeyThumbprint)
-	case archive.KeysFromExport:
+	case export.KeysFromExport:
 		p.printLine("ORIGIN NOT VERIFIED: the seal matches a key that came with the export (thumbprint %s).", report.KeyThumbprint)
 		p.printLine("Anyone can make such an export. Get the public keys from the store's operator and pass them with --keys.")
 	default:

@@ -13,7 +13,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/cli/archive"
+	"serafin.example/store/internal/cli/export"
 )
 
 // maxPageSize is the API's limit for a page of a list or of the feed.
@@ -59,7 +59,7 @@ func (p *Printer) printRecord(record *client.Record) {
 		steps = append(steps, []string{strconv.Itoa(step.Version), formatTime(step.Time), step.Site, string(step.Type), step.PartyID, details})
 	}
 	files := [][]string{{"FILE", "STEP", "BYTES", "NAME"}}
-	for _, file := range archive.ListFiles(record) {
+	for _, file := range export.ListFiles(record) {
 		files = append(files, []string{strconv.Itoa(file.Number), strconv.Itoa(file.Version), strconv.FormatInt(file.Size, 10), file.Name})
 	}
 	p.printTable(summary)

@@ -17,7 +17,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cli/bulkcsv"
 	"serafin.example/store/internal/cli/inputfield"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // Session runs commands against a cluster.
@@ -69,8 +69,8 @@ func (o *openedFiles) addFile(path string) error {
 		return fmt.Errorf("%q is not a regular file", path)
 	case info.Size() == 0:
 		return fmt.Errorf("file %q is empty", path)
-	case info.Size() > service.MaxFileSize:
-		return fmt.Errorf("file %q has %d bytes; the limit is %d MiB", path, info.Size(), service.MaxFileSize>>20)
+	case info.Size() > storeapi.MaxFileSize:
+		return fmt.Errorf("file %q has %d bytes; the limit is %d MiB", path, info.Size(), storeapi.MaxFileSize>>20)
 	}
 	handle, err := os.Open(path)
 	if err != nil {

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
 
@@ -113,7 +113,7 @@ func measureCommits(b *testing.B, proposalsPerSecond float64) {
 	latencies := make([]time.Duration, b.N)
 	var outstanding sync.WaitGroup
 	hosts, leaders := startBenchmarkHosts(b, func(number uint64) {
-		latencies[number] = monotime.ReadClock() - latencies[number]
+		latencies[number] = clock.ReadClock() - latencies[number]
 		outstanding.Done()
 	})
 	source := rand.NewChaCha8([32]byte{})
@@ -123,10 +123,10 @@ func measureCommits(b *testing.B, proposalsPerSecond float64) {
 	outstanding.Add(b.N)
 	b.ReportAllocs()
 	b.ResetTimer()
-	startCPUTime, startSyncCount, dueTime := readCPUTime(b), hosts[0].GetDiskState().Counter, monotime.ReadClock()
+	startCPUTime, startSyncCount, dueTime := readCPUTime(b), hosts[0].GetDiskState().Counter, clock.ReadClock()
 	for number := range b.N {
 		dueTime += time.Duration(random.ExpFloat64() / proposalsPerSecond * float64(time.Second))
-		time.Sleep(dueTime - monotime.ReadClock())
+		time.Sleep(dueTime - clock.ReadClock())
 		proposal := make([]byte, benchmarkProposalSize)
 		_, _ = source.Read(proposal)
 		binary.BigEndian.PutUint64(proposal, uint64(number))

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 // DiskState identifies a disk and a point in its history. A disk whose Counter is below one that
@@ -96,7 +96,7 @@ func (d *diskStates) resetDisk() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.own, d.recordNumber = state, 0
-	wakeup.Notify(d.changes)
+	syncutil.Notify(d.changes)
 	clear(d.seen)
 	clear(d.unsaved)
 	return nil
@@ -157,7 +157,7 @@ func (d *diskStates) raiseCounter() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.own.Counter++
-	wakeup.Notify(d.changes)
+	syncutil.Notify(d.changes)
 }
 
 // GetDiskCounter returns the fields of GetDiskState.

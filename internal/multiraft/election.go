@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 )
 
 // A fast election runs when there is evidence that the group has no leader. The voters send pre-votes
@@ -61,7 +61,7 @@ func (g *Group) updateElection() {
 }
 
 func (g *Group) suspendCampaigns(duration time.Duration) {
-	g.election.suspendedUntil = max(g.election.suspendedUntil, monotime.ReadClock()+duration)
+	g.election.suspendedUntil = max(g.election.suspendedUntil, clock.ReadClock()+duration)
 }
 
 func (g *Group) recordGrantedVote(response *raftpb.Message) {
@@ -90,7 +90,7 @@ func (g *Group) startFastElection() {
 	if g.leader != raft.None || g.isSuspended() || !g.isVoter(self) || g.term == bootstrapTerm && voters[0] != self {
 		return
 	}
-	now := monotime.ReadClock()
+	now := clock.ReadClock()
 	g.election.fastDeadline = now + fastElectionDuration
 	delay := max(g.lease.promiseExpiry-now, 0)
 	for _, voter := range voters[:slices.Index(voters, self)] {
@@ -110,7 +110,7 @@ func (g *Group) scheduleCampaign(delay time.Duration) {
 
 func (g *Group) campaignIfDue() {
 	g.election.hasTimer = false
-	now := monotime.ReadClock()
+	now := clock.ReadClock()
 	if now >= g.election.fastDeadline {
 		return
 	}
@@ -172,7 +172,7 @@ func (g *Group) admitVoteRequest(from uint64, request *WireMessage) bool {
 // winsPreVoteTie prevents a split vote: of two simultaneous pre-candidates with equal logs, only the
 // one with the higher id grants a pre-vote.
 func (g *Group) winsPreVoteTie(from uint64, request *WireMessage) bool {
-	return request.getRaftType() == raftpb.MsgPreVote && g.role == raft.StatePreCandidate && monotime.ReadClock() < g.election.fastDeadline &&
+	return request.getRaftType() == raftpb.MsgPreVote && g.role == raft.StatePreCandidate && clock.ReadClock() < g.election.fastDeadline &&
 		request.Term == g.term+1 && request.Index == g.log.lastIndex && request.LogTerm == g.log.lastTerm && g.self.getRaftID() < from
 }
 

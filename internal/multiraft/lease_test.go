@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 )
 
 // leaseDuration is the lease of a leader of cluster version 1 or 2, which the promises must cover.
@@ -21,7 +21,7 @@ func (c *cluster) renewLease(node ids.NodeID) {
 	c.tb.Helper()
 	waitUntil(c.tb, "the lease is renewed", func() bool {
 		return inspectMachine(c, node, 0, func(m *listMachine) bool {
-			return m.checkLease() && m.leaseExpiry-monotime.ReadClock() > leaseDuration*3/4
+			return m.checkLease() && m.leaseExpiry-clock.ReadClock() > leaseDuration*3/4
 		})
 	})
 }

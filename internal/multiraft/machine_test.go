@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 // history is what all replicas of a group have observed, across restarts.
@@ -158,7 +158,7 @@ func (m *listMachine) propose(command []byte, done func(isApplied bool)) {
 
 // confirmLeadership records a violation if it succeeds although a later leader existed before the call.
 func (m *listMachine) confirmLeadership(done func(ok bool)) {
-	callTime, lastLeaderTerm := monotime.ReadClock(), uint64(0)
+	callTime, lastLeaderTerm := clock.ReadClock(), uint64(0)
 	m.updateHistory(func(h *history) { lastLeaderTerm = h.lastLeaderTerm })
 	m.group.ConfirmLeadership(func(ok bool) {
 		if ok {
@@ -177,11 +177,11 @@ func (m *listMachine) confirmLeadership(done func(ok bool)) {
 // It records a violation if a later leader existed before the call.
 func (m *listMachine) checkLease() (hasLease bool) {
 	isRevoked := !m.group.canLead() || m.leaseNumber != m.group.lease.confirmedNumber
-	if isRevoked || m.leaseExpiry-monotime.ReadClock() < leaseDuration/2 {
+	if isRevoked || m.leaseExpiry-clock.ReadClock() < leaseDuration/2 {
 		m.confirmLeadership(func(bool) {})
 	}
 	m.updateHistory(func(h *history) {
-		if hasLease = !isRevoked && monotime.ReadClock() < m.leaseExpiry; hasLease && h.lastLeaderTerm != m.group.term {
+		if hasLease = !isRevoked && clock.ReadClock() < m.leaseExpiry; hasLease && h.lastLeaderTerm != m.group.term {
 			h.addViolationLocked("%s has a lease in term %d, but term %d has a leader", m.group.self, m.group.term, h.lastLeaderTerm)
 		}
 	})

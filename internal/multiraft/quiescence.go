@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 // A quiescent replica gets no ticks, so it sends no heartbeats and has no election timeout.
@@ -53,7 +53,7 @@ type followerState struct {
 func (g *Group) Wake() { g.mailbox.postSignal(signalWake) }
 
 func (g *Group) resetQuiescence() {
-	g.quiescence.index, g.quiescence.idleTickCount, g.quiescence.leaderContactTime = 0, 0, monotime.ReadClock()
+	g.quiescence.index, g.quiescence.idleTickCount, g.quiescence.leaderContactTime = 0, 0, clock.ReadClock()
 	clear(g.quiescence.followers)
 }
 
@@ -73,7 +73,7 @@ func (g *Group) isResponsive(raftID uint64) bool {
 
 func (g *Group) recordLeaderMessage(message *WireMessage) {
 	state := &g.quiescence
-	state.leaderContactTime, state.wasLeaderUp = monotime.ReadClock(), g.isUp(g.leader)
+	state.leaderContactTime, state.wasLeaderUp = clock.ReadClock(), g.isUp(g.leader)
 	switch {
 	case !state.wasLeaderUp:
 		state.index = 0 // No liveness change would report the failure of this leader.
@@ -165,7 +165,7 @@ func (g *Group) tickLeader() {
 }
 
 func (g *Group) tickFollower() {
-	if silence := monotime.ReadClock() - g.quiescence.leaderContactTime; g.leader != raft.None && silence > overdueTimeout {
+	if silence := clock.ReadClock() - g.quiescence.leaderContactTime; g.leader != raft.None && silence > overdueTimeout {
 		switch {
 		case !g.isUp(g.leader):
 			g.replaceLeader()
@@ -220,7 +220,7 @@ func (g *Group) leaveQuiescence(requester uint64) {
 			follower.quiescenceIndex = 0
 		}
 	case g.quiescence.index != 0:
-		g.quiescence.index, g.quiescence.leaderContactTime = 0, monotime.ReadClock()
+		g.quiescence.index, g.quiescence.leaderContactTime = 0, clock.ReadClock()
 		g.sendWake(g.leader)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -88,7 +88,7 @@ func (s *fixture) requireCreatesDuring(documentSize int, runLoad func()) {
 	var creators errgroup.Group
 	for _, nodeURL := range s.listSiteAURLs() {
 		creators.Go(func() (err error) {
-			for err == nil && ctxtime.Sleep(loadCtx, createInterval) == nil {
+			for err == nil && clock.Sleep(loadCtx, createInterval) == nil {
 				body := encodeMultipartCreate("small", history.NewFile(documentSize))
 				err = s.postCreate(s.t.Context(), nodeURL, otherTenant, multipartContentType, bytes.NewReader(body))
 			}
@@ -166,7 +166,7 @@ type slowReader struct {
 }
 
 func (r slowReader) Read(buffer []byte) (int, error) {
-	if ctxtime.Sleep(r.ctx, 100*time.Millisecond) == nil {
+	if clock.Sleep(r.ctx, 100*time.Millisecond) == nil {
 		buffer = buffer[:1]
 	}
 	return r.source.Read(buffer)

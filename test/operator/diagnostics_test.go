@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/testcluster"
 )
@@ -84,7 +84,7 @@ func TestStatusAndExplanationFollowFaults(t *testing.T) {
 	t.Log("After a failover, the survivor reports the homes that it took over.")
 	f.ApplyFaults("kill a")
 	report := f.waitForReport("site b has taken over", func(report *diagnostics.Report) bool { return report.Sites[1].Shards.TakenOver == report.ShardCount })
-	require.Equal(t, []service.SiteState{diagnostics.StateUnreachable, service.Alone}, []service.SiteState{report.Sites[0].State, report.Sites[1].State})
+	require.Equal(t, []storeapi.SiteState{diagnostics.StateUnreachable, storeapi.Alone}, []storeapi.SiteState{report.Sites[0].State, report.Sites[1].State})
 	require.NotContains(t, listCodes(report.Findings), "no_takeover")
 	require.Equal(t, "b", f.waitForFindings(id, testcluster.Tenant, "site_unreachable").Sites[1].HomeSite)
 
@@ -104,7 +104,7 @@ func TestStatusAndExplanationFollowFaults(t *testing.T) {
 	f.ApplyFaults("kill a1", "kill a2")
 	f.waitForStatusFinding("no_leader")
 	f.waitForReport("site b is alone, and site a is not catching up", func(report *diagnostics.Report) bool {
-		return report.Sites[0].State == diagnostics.StateNoQuorum && report.Sites[1].State == service.Alone
+		return report.Sites[0].State == diagnostics.StateNoQuorum && report.Sites[1].State == storeapi.Alone
 	})
 	f.ApplyFaults("start a")
 	f.waitUntilNoFindings()

@@ -20,7 +20,6 @@ import (
 
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
-	"serafin.example/store/internal/server/statuspage"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -48,7 +47,7 @@ func TestPageOverHTTPS(t *testing.T) {
 	}
 	server := api.NewStartupServer(api.Options{
 		TLSConfig: &tls.Config{Certificates: certificateSource.TLS.Certificates, MinVersion: tls.VersionTLS12},
-		Routes:    []api.Route{statuspage.NewRoute(), {Pattern: diagnostics.StatusPath, Access: api.AccessPublic, Handlers: map[string]api.Handler{http.MethodGet: serveReport}}},
+		Routes:    []api.Route{diagnostics.NewStatusPageRoute(), {Pattern: diagnostics.StatusPath, Access: api.AccessPublic, Handlers: map[string]api.Handler{http.MethodGet: serveReport}}},
 	}, func() error { return errors.ErrUnsupported })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

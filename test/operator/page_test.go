@@ -17,10 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
-	"serafin.example/store/internal/server/statuspage"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -139,7 +138,7 @@ func TestPageShowsMarkupAsText(t *testing.T) {
 	t.Parallel()
 	const markup = `<img src=x onerror="document.title=1"><b>bold</b>`
 	node := diagnostics.NodeReport{Name: ids.NewNodeID(ids.SiteA, 1), State: diagnostics.NodeNotReady, NotReadyReason: markup, Version: markup}
-	site := diagnostics.SiteReport{Site: markup, State: service.InSync, Witness: markup, Nodes: []diagnostics.NodeReport{node}}
+	site := diagnostics.SiteReport{Site: markup, State: storeapi.InSync, Witness: markup, Nodes: []diagnostics.NodeReport{node}}
 	report := diagnostics.Report{
 		ReportedBy: node.Name, Sites: [2]diagnostics.SiteReport{site, site},
 		Findings: []diagnostics.Finding{{Severity: diagnostics.SeverityCritical, Summary: markup, Action: markup}},
@@ -148,7 +147,7 @@ func TestPageShowsMarkupAsText(t *testing.T) {
 		if request.URL.Path == diagnostics.StatusPath {
 			_ = api.WriteJSON(writer, report)
 		} else {
-			_ = statuspage.NewRoute().Handlers[http.MethodGet](writer, request)
+			_ = diagnostics.NewStatusPageRoute().Handlers[http.MethodGet](writer, request)
 		}
 	}))
 	defer server.Close()

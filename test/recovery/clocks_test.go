@@ -54,7 +54,7 @@ func buildWithClockOffsets(t *testing.T) string {
 		{Path: timePath, Old: ":= runtimeNow()", New: ":= readShiftedClocks()"},
 		{Path: timePath, Old: "subMono(runtimeNano()", New: "subMono(ClockOffsets[1].Load()+runtimeNano()"},
 		{Path: timePath, Old: "subMono(t.ext, runtimeNano()", New: "subMono(t.ext, ClockOffsets[1].Load()+runtimeNano()"},
-		{Path: "internal/base/monotime/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
+		{Path: "internal/base/clock/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
 		{Path: "internal/cluster/clustertime/clock.go", Old: "time.After(", New: "time.AfterShifted("},
 	}...)
 }

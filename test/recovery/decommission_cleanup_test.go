@@ -14,7 +14,7 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// The grace period is shorter than the delay between the handoff of a stray file and its deletion.
+// The grace period is shorter than the delay between the handoff of a misplaced file and its deletion.
 func TestDecommissionEndsIfCleanupDeletesTheHandedOffFiles(t *testing.T) {
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/adminclient"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/testcluster"
 )
@@ -47,12 +47,12 @@ func (f *fixture) cutRoute(first, second string) {
 
 func TestNodeThatLacksTwoRoutesNeitherFencesNorMisreportsItsSite(t *testing.T) {
 	f := startRouteFixture(t)
-	admin, err := adminclient.New(f.File, f.File.OperatorToken)
+	admin, err := clusterclient.NewAdminClient(f.File, f.File.OperatorToken)
 	require.NoError(t, err)
 	urls := []string{f.GetNode("a1").URL}
 	waitForStatus := func(description string, isExpected func(*client.SiteStatus) bool) {
 		f.WaitUntil(description, func() error {
-			status, err := adminclient.GetFromAnyNode[client.SiteStatus](t.Context(), admin, urls, "/v1/status")
+			status, err := clusterclient.GetFromAnyNode[client.SiteStatus](t.Context(), admin, urls, "/v1/status")
 			if err != nil {
 				return err
 			}
@@ -71,11 +71,11 @@ func TestNodeThatLacksTwoRoutesNeitherFencesNorMisreportsItsSite(t *testing.T) {
 		return status.State == client.StateInSync && status.NodesUp == 5 && status.ShardsUnavailable == 0
 	})
 	f.WaitUntil("the report of a1 has all nodes and shards", func() error {
-		report, err := adminclient.GetFromAnyNode[diagnostics.Report](t.Context(), admin, urls, diagnostics.StatusPath)
+		report, err := clusterclient.GetFromAnyNode[diagnostics.Report](t.Context(), admin, urls, diagnostics.StatusPath)
 		if err != nil {
 			return err
 		}
-		if site := report.Sites[0]; site.State != service.InSync || site.NodesUp != 5 || site.Shards.Led != report.ShardCount {
+		if site := report.Sites[0]; site.State != storeapi.InSync || site.NodesUp != 5 || site.Shards.Led != report.ShardCount {
 			return fmt.Errorf("the findings are %+v", report.Findings)
 		}
 		return nil

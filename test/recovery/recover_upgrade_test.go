@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 )
 
 func TestRecoveryAtTheInitialVersionNamesTheUpgrade(t *testing.T) {
@@ -36,7 +36,7 @@ func (f *fixture) probeDuringRecovery(envelopeIDs []string, sites ...string) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	defer cancel()
 	go func() {
-		for operator := f.GetOperator(); ctxtime.Sleep(ctx, probeInterval) == nil; {
+		for operator := f.GetOperator(); clock.Sleep(ctx, probeInterval) == nil; {
 			_, _ = operator.RequestRecovery(ctx, "a") // A request outlasts many failed ones.
 		}
 	}()

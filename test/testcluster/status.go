@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/server/diagnostics"
 )
 
@@ -59,12 +59,12 @@ func (c *Cluster) WaitUntilHealthy() time.Duration {
 // WaitUntilWitnessGrants waits until both sites have answered the witness since its start. in_sync does not imply that.
 func (c *Cluster) WaitUntilWitnessGrants() {
 	c.t.Helper()
-	admin, err := adminclient.New(c.File, c.File.OperatorToken)
+	admin, err := clusterclient.NewAdminClient(c.File, c.File.OperatorToken)
 	require.NoError(c.t, err)
 	c.WaitUntil("the witness can grant", func() error {
 		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 		defer cancel()
-		report, err := adminclient.GetFromAnyNode[diagnostics.Report](ctx, admin, c.File.GetURLs("a"), diagnostics.StatusPath)
+		report, err := clusterclient.GetFromAnyNode[diagnostics.Report](ctx, admin, c.File.GetURLs("a"), diagnostics.StatusPath)
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -40,7 +40,7 @@ func SendRequest(ctx context.Context, request *http.Request, send func(*http.Req
 	}
 	response, err = send(request)
 	if err != nil || response.StatusCode == http.StatusBadGateway || response.StatusCode == http.StatusGatewayTimeout {
-		_ = ctxtime.Sleep(ctx, time.Until(expiry))
+		_ = clock.Sleep(ctx, time.Until(expiry))
 	}
 	return response, err
 }

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 // Priority orders the jobs of one pass, so that one write covers all the work of the pass.
@@ -62,9 +62,9 @@ func (j *Job) LeaveLoop() { j.loop.replaceLoop(j.inlineStartTime) }
 func (j *Job) runOnce(inlineStartTime time.Duration) {
 	j.state.Swap(stateOwned)
 	j.inlineStartTime = inlineStartTime
-	startTime := monotime.ReadClock()
+	startTime := clock.ReadClock()
 	j.run()
-	j.isSlow = monotime.ReadClock()-startTime > maxInlineDuration
+	j.isSlow = clock.ReadClock()-startTime > maxInlineDuration
 	if !j.state.CompareAndSwap(stateOwned, 0) {
 		j.loop.enqueueJob(j)
 	}

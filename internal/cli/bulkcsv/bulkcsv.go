@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -138,8 +138,8 @@ func Parse(input io.Reader, options Options) (*Table, error) {
 		switch {
 		case err != nil:
 			parser.addRowError(record.number, err)
-		case len(table.Rows) == service.MaxBulkRowCount:
-			return nil, fmt.Errorf("row %d exceeds the limit of %d envelopes per bulk send; split the file", record.number, service.MaxBulkRowCount)
+		case len(table.Rows) == storeapi.MaxBulkRowCount:
+			return nil, fmt.Errorf("row %d exceeds the limit of %d envelopes per bulk send; split the file", record.number, storeapi.MaxBulkRowCount)
 		default:
 			table.Rows = append(table.Rows, parser.parseRow(record))
 		}

@@ -17,7 +17,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func parseRows(t *testing.T, text string, options Options) (rows []client.BulkRow) {
@@ -226,7 +226,7 @@ func generateRows(rowCount int, emailFormat string) string {
 }
 
 func TestRowAndErrorLimits(t *testing.T) {
-	_, err := Parse(strings.NewReader(generateRows(service.MaxBulkRowCount+1, "%d@example.com")), Options{})
+	_, err := Parse(strings.NewReader(generateRows(storeapi.MaxBulkRowCount+1, "%d@example.com")), Options{})
 	require.ErrorContains(t, err, "row 100002 exceeds the limit")
 	_, err = Parse(strings.NewReader(generateRows(2*maxErrorCount, "%d")), Options{})
 	cellErrors, _ := errors.AsType[CellErrors](err)
@@ -272,7 +272,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func BenchmarkParse(b *testing.B) {
-	text := generateRows(service.MaxBulkRowCount, "%d@example.com")
+	text := generateRows(storeapi.MaxBulkRowCount, "%d@example.com")
 	b.ReportAllocs()
 	for b.Loop() {
 		_, err := Parse(strings.NewReader(text), Options{})

@@ -1,4 +1,4 @@
-// Package clusterclient configures the public client from a cluster file.
+// Package clusterclient configures the public client from a cluster file, and calls the operator endpoints.
 package clusterclient
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
@@ -45,7 +45,7 @@ type Administrator struct {
 	operator  *provision.Operator
 	nodes     []clusterfile.Node
 	// client sends a token of tokenKey, which is public, and authorityClient one of the certificate authority.
-	client, authorityClient *adminclient.Client
+	client, authorityClient *clusterclient.AdminClient
 	tokenKey                jose.JSONWebKey
 	output                  io.Writer
 }
@@ -76,10 +76,10 @@ func Open(directory string, cluster *clusterfile.File, output io.Writer) (_ *Adm
 	if err = errors.Join(tokenErr, err); err != nil {
 		return nil, err
 	}
-	if a.client, err = adminclient.New(cluster, token); err != nil {
+	if a.client, err = clusterclient.NewAdminClient(cluster, token); err != nil {
 		return nil, err
 	}
-	a.authorityClient, err = adminclient.New(cluster, authorityToken)
+	a.authorityClient, err = clusterclient.NewAdminClient(cluster, authorityToken)
 	return a, err
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/server/keyring"
 )
 
@@ -82,9 +82,9 @@ func requireAllNodes(result *Result, err error) (*Result, error) {
 
 // callNode uses the token of the certificate authority for a node that lacks the current token key.
 func (a *Administrator) callNode(ctx context.Context, url string, body any) (*keyring.Summary, error) {
-	summary, err := adminclient.CallNode[keyring.Summary](ctx, a.client, url, keyring.Path, body)
-	if adminclient.IsTokenRejected(err) {
-		return adminclient.CallNode[keyring.Summary](ctx, a.authorityClient, url, keyring.Path, body)
+	summary, err := clusterclient.CallNode[keyring.Summary](ctx, a.client, url, keyring.Path, body)
+	if clusterclient.IsTokenRejected(err) {
+		return clusterclient.CallNode[keyring.Summary](ctx, a.authorityClient, url, keyring.Path, body)
 	}
 	return summary, err
 }
@@ -105,7 +105,7 @@ func (a *Administrator) callNodes(ctx context.Context, getBody func(nodeIndex in
 	for index, summary := range summaries {
 		if summary == nil {
 			// A refusal says more than a failed connection.
-			if !adminclient.IsRefusal(result.Failure) {
+			if !clusterclient.IsRefusal(result.Failure) {
 				result.Failure = failures[index]
 			}
 			continue

@@ -7,9 +7,9 @@ import (
 	"net/url"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 )
 
@@ -23,14 +23,14 @@ const (
 // turn. It is not safe for concurrent use.
 type Client struct {
 	cluster *clusterfile.File
-	admin   *adminclient.Client
+	admin   *clusterclient.AdminClient
 	// urlIndex stays at the node that last answered, so that answers do not go back to an older map.
 	urlIndex int
 }
 
 // NewClient returns a client of the nodes of cluster, with its operator token.
 func NewClient(cluster *clusterfile.File) (*Client, error) {
-	admin, err := adminclient.New(cluster, cluster.OperatorToken)
+	admin, err := clusterclient.NewAdminClient(cluster, cluster.OperatorToken)
 	return &Client{cluster: cluster, admin: admin}, err
 }
 
@@ -42,15 +42,15 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 	}
 	var reportedErr error
 	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
-		result, err := adminclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodesPath+suffix, body)
-		if err == nil || adminclient.IsRefusal(err) {
+		result, err := clusterclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodesPath+suffix, body)
+		if err == nil || clusterclient.IsRefusal(err) {
 			return result, err
 		}
 		reportedErr = chooseReportedError(reportedErr, err)
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
 		}
-		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+		if err := clock.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
 		}
 	}
@@ -58,7 +58,7 @@ func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix strin
 
 // chooseReportedError prefers an unknown outcome, and then a running node's answer to a dead node's connection error.
 func chooseReportedError(earlier, latest error) error {
-	if errors.Is(earlier, adminclient.ErrOutcomeUnknown) || earlier != nil && !errors.As(earlier, new(*url.Error)) && errors.As(latest, new(*url.Error)) {
+	if errors.Is(earlier, clusterclient.ErrOutcomeUnknown) || earlier != nil && !errors.As(earlier, new(*url.Error)) && errors.As(latest, new(*url.Error)) {
 		return earlier
 	}
 	return latest

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 )
 
@@ -22,8 +22,8 @@ func TestLaterFailureDoesNotHideUnknownOutcome(t *testing.T) {
 	require.NoError(t, err)
 	var reportedErr error
 	for _, path := range []string{"/timeout", "/outcome_unknown", "/no_quorum"} {
-		_, err := adminclient.CallNode[SiteNodes](t.Context(), client.admin, node.URL, path, struct{}{})
+		_, err := clusterclient.CallNode[SiteNodes](t.Context(), client.admin, node.URL, path, struct{}{})
 		reportedErr = chooseReportedError(reportedErr, err)
 	}
-	require.ErrorIs(t, reportedErr, adminclient.ErrOutcomeUnknown)
+	require.ErrorIs(t, reportedErr, clusterclient.ErrOutcomeUnknown)
 }

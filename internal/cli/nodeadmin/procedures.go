@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -106,7 +106,7 @@ func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLo
 		} else if time.Since(lastConfirmation) > cancellationTimeout {
 			return fmt.Errorf("the decommission of node %s was canceled", node)
 		}
-		if err = ctxtime.Sleep(ctx, progressPollInterval); err == nil {
+		if err = clock.Sleep(ctx, progressPollInterval); err == nil {
 			site, err = c.ListNodes(ctx, node.GetSite())
 		}
 	}
@@ -145,7 +145,7 @@ func (c *Client) WaitUntilJoined(ctx context.Context, node ids.NodeID) error {
 		if status := site.FindNode(node); status != nil && status.IsUp {
 			return nil
 		}
-		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+		if err := clock.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 )
 
 // lockPollInterval applies because a context cannot end a blocking flock.
@@ -28,7 +28,7 @@ func LockOperatorDirectory(ctx context.Context, directory string) (io.Closer, er
 			return handle, nil
 		}
 		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ctxtime.Sleep(ctx, lockPollInterval)
+			err = clock.Sleep(ctx, lockPollInterval)
 		}
 	}
 	return nil, errors.Join(fmt.Errorf("lock operator directory %s: %w", directory, err), handle.Close())

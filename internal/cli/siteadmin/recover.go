@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -46,7 +46,7 @@ func (o Operator) RecoverSite(ctx context.Context, site string) error {
 			fmt.Fprintf(o.Output, "Waiting for:\n  %s\n", waits)
 			printTime = time.Now()
 		}
-		if err := ctxtime.Sleep(ctx, statusPollInterval); err != nil {
+		if err := clock.Sleep(ctx, statusPollInterval); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/server/diagnostics"
 )
@@ -80,7 +80,7 @@ func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
 			return errors.New(status.TakeoverObstacle)
 		}
 		wasSafe = isSafe
-		if err := ctxtime.Sleep(ctx, statusPollInterval); err != nil {
+		if err := clock.Sleep(ctx, statusPollInterval); err != nil {
 			return err
 		}
 	}
@@ -153,7 +153,7 @@ func (o Operator) startWaitNotices(ctx context.Context, notice string) (stopNoti
 	ctx, cancel := context.WithCancel(ctx)
 	var printer sync.WaitGroup
 	printer.Go(func() {
-		for ctxtime.Sleep(ctx, waitNoticeInterval) == nil {
+		for clock.Sleep(ctx, waitNoticeInterval) == nil {
 			fmt.Fprintln(o.Output, notice)
 		}
 	})

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
@@ -27,7 +27,7 @@ func TestLateRepliesDisputeTheTimeOfASiteAndTheWitness(t *testing.T) {
 	for _, node := range listNodes(ids.SiteB) {
 		network.StartTransport(node).Handle(methodReadClock, transport.ScopeCluster, func(request *transport.Request) {
 			time.Sleep(replyDelay)
-			now, offset := monotime.ReadClocks(), time.Duration(peerOffset.Load())
+			now, offset := clock.ReadClocks(), time.Duration(peerOffset.Load())
 			report := clockReport{processID: 1, wall: newExactSample(now.Wall + offset), uptime: newExactSample(now.Monotonic + offset)}
 			request.Reply(report.encodeReply(true))
 		})

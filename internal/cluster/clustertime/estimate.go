@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 // tolerance is the difference up to which two clocks agree, and up to which a wall clock has not been set.
@@ -83,7 +83,7 @@ func (r *round) chooseTime() (time.Duration, bool) {
 
 // estimate is the result of a round.
 type estimate struct {
-	start monotime.Reading
+	start clock.Reading
 	// agreed is the time at start.
 	agreed time.Duration
 	// disputedLead is the length of a suspension that only one process has measured, or that a site and the witness contradict. agreed does not include it.
@@ -92,12 +92,12 @@ type estimate struct {
 	isAfterSuspension bool
 }
 
-func (e *estimate) getTime(now monotime.Reading) time.Duration {
+func (e *estimate) getTime(now clock.Reading) time.Duration {
 	return e.agreed + now.GetSteadyElapsed(e.start)
 }
 
 // getWallStep returns by how much the wall clock has been set since the round.
-func (e *estimate) getWallStep(now monotime.Reading) time.Duration {
+func (e *estimate) getWallStep(now clock.Reading) time.Duration {
 	return now.Wall - e.start.Wall - now.GetSteadyElapsed(e.start)
 }
 
@@ -105,6 +105,6 @@ func (e *estimate) isWallClockRight() bool { return (e.start.Wall - e.agreed).Ab
 
 // mayBeBehind reports whether a wall clock that was right has jumped forward. Either it is wrong now, or the
 // other clocks have missed a suspension, and only a new round can tell.
-func (e *estimate) mayBeBehind(now monotime.Reading) bool {
+func (e *estimate) mayBeBehind(now clock.Reading) bool {
 	return e.isWallClockRight() && e.getWallStep(now) > tolerance
 }

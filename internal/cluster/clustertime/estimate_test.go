@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -59,13 +59,13 @@ func TestMajorityOfClocksDecides(t *testing.T) {
 }
 
 func TestEstimateIgnoresWallClockButNotSuspension(t *testing.T) {
-	latest := &estimate{start: monotime.Reading{Wall: right}, agreed: right}
+	latest := &estimate{start: clock.Reading{Wall: right}, agreed: right}
 	for _, wall := range []time.Duration{ahead, behind} {
-		now := monotime.Reading{Monotonic: time.Second, Wall: wall}
+		now := clock.Reading{Monotonic: time.Second, Wall: wall}
 		require.Equal(t, right+time.Second, latest.getTime(now))
 		require.Equal(t, wall == ahead, latest.mayBeBehind(now))
 	}
-	resumed := monotime.Reading{Boot: time.Hour, Wall: right + time.Hour}
+	resumed := clock.Reading{Boot: time.Hour, Wall: right + time.Hour}
 	require.Equal(t, right+time.Hour, latest.getTime(resumed))
 	require.False(t, latest.mayBeBehind(resumed))
 }

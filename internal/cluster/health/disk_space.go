@@ -4,8 +4,7 @@ import (
 	"context"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 const spaceCheckInterval = 250 * time.Millisecond
@@ -17,15 +16,15 @@ func (m *Monitor) WatchDiskSpace(isDiskFull func() bool) { m.voteWhile(ReasonDis
 func (m *Monitor) voteWhile(reason Reason, hasFault func() bool) {
 	m.shared.startTask(func(ctx context.Context) {
 		var backoff voteBackoff
-		for ctxtime.Sleep(ctx, spaceCheckInterval) == nil {
+		for clock.Sleep(ctx, spaceCheckInterval) == nil {
 			if !hasFault() {
 				continue
 			}
 			withdraw := m.votes.castVote(reason)
-			for delay := backoff.startVote(monotime.ReadClock()); ctxtime.Sleep(ctx, delay) == nil && hasFault(); {
+			for delay := backoff.startVote(clock.ReadClock()); clock.Sleep(ctx, delay) == nil && hasFault(); {
 				delay = spaceCheckInterval
 			}
-			backoff.endVote(monotime.ReadClock())
+			backoff.endVote(clock.ReadClock())
 			withdraw()
 		}
 	})

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -74,7 +74,7 @@ func (e *exchange) changeVotes(change func([]vote) []vote) {
 	e.ownVotes = change(e.ownVotes)
 	e.sendBallotLocked()
 	e.publishVerdictsLocked()
-	wakeup.Notify(e.ballotAdded)
+	syncutil.Notify(e.ballotAdded)
 }
 
 func (e *exchange) getOwnBallotLocked() ballot {
@@ -127,7 +127,7 @@ func (e *exchange) handleBallot(request *transport.Request) {
 	}
 	e.received[decoded.Voter] = &receivedBallot{ballot: decoded, receiveTime: time.Now()}
 	e.publishVerdictsLocked()
-	wakeup.Notify(e.ballotAdded)
+	syncutil.Notify(e.ballotAdded)
 }
 
 func (e *exchange) publishVerdictsLocked() {
@@ -143,7 +143,7 @@ func (e *exchange) publishVerdictsLocked() {
 // runIntervals has no timer while no node votes.
 func (e *exchange) runIntervals(ctx context.Context) {
 	for waitForNotification(ctx, e.ballotAdded) {
-		for hasBallots := true; hasBallots && ctxtime.Sleep(ctx, ballotInterval) == nil; {
+		for hasBallots := true; hasBallots && clock.Sleep(ctx, ballotInterval) == nil; {
 			hasBallots = e.advanceInterval()
 		}
 	}

@@ -11,10 +11,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/net/transport"
 )
@@ -78,7 +77,7 @@ func startRouteWatcher(shared *environment, votes *exchange, site ids.Site) *rou
 	return w
 }
 
-func (w *routeWatcher) requestCheck() { wakeup.Notify(w.checkRequested) }
+func (w *routeWatcher) requestCheck() { syncutil.Notify(w.checkRequested) }
 
 func (w *routeWatcher) recordReply() { w.replyCount.Add(1) }
 
@@ -90,11 +89,11 @@ func (w *routeWatcher) runChecks(ctx context.Context) {
 		pause := routeCheckInterval
 		switch state := w.checkRoute(ctx); {
 		case state == routeUnknown:
-			reconnectDeadline, outageReplyCount, pause = monotime.ReadClock()+reconnectTimeout, w.replyCount.Load(), outageCheckInterval
-		case state == routeLost && w.replyCount.Load() != outageReplyCount, state != routeWorking && monotime.ReadClock() > reconnectDeadline:
+			reconnectDeadline, outageReplyCount, pause = clock.ReadClock()+reconnectTimeout, w.replyCount.Load(), outageCheckInterval
+		case state == routeLost && w.replyCount.Load() != outageReplyCount, state != routeWorking && clock.ReadClock() > reconnectDeadline:
 			w.holdVote(ctx, state)
 		}
-		_ = ctxtime.Sleep(ctx, pause) // The loop's condition checks ctx.
+		_ = clock.Sleep(ctx, pause) // The loop's condition checks ctx.
 	}
 }
 
@@ -102,15 +101,15 @@ func (w *routeWatcher) runChecks(ctx context.Context) {
 func (w *routeWatcher) holdVote(ctx context.Context, state routeState) {
 	withdraw := w.votes.castVote(w.reason)
 	defer withdraw()
-	defer func() { w.backoff.endVote(monotime.ReadClock()) }()
+	defer func() { w.backoff.endVote(clock.ReadClock()) }()
 	defer w.setCut(false)
-	duration, endTime := w.backoff.startVote(monotime.ReadClock()), time.Duration(0)
+	duration, endTime := w.backoff.startVote(clock.ReadClock()), time.Duration(0)
 	for previous := state; state != routeUnknown || previous != routeUnknown; state, previous = w.checkRoute(ctx), state {
 		w.setCut(state == routeLost || state != routeWorking && w.isCut.Load())
 		if state != routeWorking {
-			endTime = monotime.ReadClock() + duration
+			endTime = clock.ReadClock() + duration
 		}
-		if monotime.ReadClock() > endTime || ctxtime.Sleep(ctx, routeCheckInterval) != nil {
+		if clock.ReadClock() > endTime || clock.Sleep(ctx, routeCheckInterval) != nil {
 			return
 		}
 	}
@@ -166,7 +165,7 @@ func (w *routeWatcher) checkRoute(ctx context.Context) routeState {
 		go func() {
 			// The connection to a process that has just started fails until it is dialed again.
 			for w.pingProcess(ctx, target) != nil {
-				if ctxtime.Sleep(ctx, routeSilence/3) != nil {
+				if clock.Sleep(ctx, routeSilence/3) != nil {
 					return
 				}
 			}
@@ -175,7 +174,7 @@ func (w *routeWatcher) checkRoute(ctx context.Context) routeState {
 		}()
 	}
 	startTime := time.Now()
-	isReachedByOthers := w.pingIndirectly(ctx, targets) && ctxtime.Sleep(ctx, w.getSilence(time.Since(startTime))) == nil && w.pingIndirectly(ctx, targets)
+	isReachedByOthers := w.pingIndirectly(ctx, targets) && clock.Sleep(ctx, w.getSilence(time.Since(startTime))) == nil && w.pingIndirectly(ctx, targets)
 	switch {
 	case hasTargetAnswered.Load() || isAnyReplyEnough && w.replyCount.Load() != initialReplyCount:
 		return routeWorking
@@ -204,7 +203,7 @@ func (w *routeWatcher) pingIndirectly(ctx context.Context, targets []ids.NodeID)
 		for _, target := range targets {
 			w.Transport.StartCall(intermediary, transport.ChannelControl, methodPingIndirectly, routeCheckTimeout, func(_ []byte, err error) {
 				if err == nil {
-					wakeup.Notify(answered)
+					syncutil.Notify(answered)
 				}
 			}, encodeUint32(uint32(target)))
 		}

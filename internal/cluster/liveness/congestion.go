@@ -22,7 +22,7 @@ const (
 )
 
 // congestion tells a link that loses packets from one that is cut. On the former, TCP's backoff silences single
-// connections for seconds while others deliver replies. See journal/bug-lossy-link-gives-verdict.md.
+// connections for seconds while others deliver replies. See journal/bugs/lossy-link-gives-verdict.md.
 type congestion struct {
 	// These are the prober's tickCount at the last reply, to a probe or another call, and the last request of any target.
 	lastReplyTick, lastRequestTick int

@@ -202,7 +202,7 @@ func TestStallsExtendTheTimeoutOnlyForAWhile(t *testing.T) {
 			s.setPaused(false, stalled...)
 			s.runFor(500 * ms)
 		}
-		s.runFor(maxSlackTicks * slackDecayTicks * tickInterval)
+		s.runFor(maxTimeoutExtensionTicks * timeoutExtensionDecayTicks * tickInterval)
 		s.setPaused(true, stalled...)
 		s.requireWithin(270*ms+2*s.getSiteLag(), siteA, findsDown(stalled...))
 	})

@@ -3,7 +3,7 @@ package liveness
 import "serafin.example/store/internal/base/ids"
 
 // mtuCheck finds a route to a node of the peer site that delivers only small packets. Padding every heartbeat would
-// fill a slow link, so a probe is padded only after a failed precheck. See journal/bug-link-drops-large-packets.md.
+// fill a slow link, so a probe is padded only after a failed precheck. See journal/bugs/link-drops-large-packets.md.
 type mtuCheck struct {
 	// isRequested starts a check after the next reply to an unpadded probe.
 	isRequested bool

@@ -77,9 +77,9 @@ type prober struct {
 	isInTick                 bool
 	roundTripTicks           int
 	retryIndex               int
-	// slack never delays the verdict on the peer site. starvation does, and belongs to the detector.
-	slack      slack
-	starvation *starvation
+	// timeoutExtension never delays the verdict on the peer site. starvation does, and belongs to the detector.
+	timeoutExtension timeoutExtension
+	starvation       *starvation
 	// isHeardByWitness is true while the witness reports that the targets' site runs.
 	isHeardByWitness bool
 	congestion       congestion
@@ -105,7 +105,7 @@ func (p *prober) getPartner() *target {
 	return nil
 }
 
-// getOverdueTicks returns by how many ticks the reply of t is later than the round trip and the slack explain.
+// getOverdueTicks returns by how many ticks the reply of t is later than the round trip and the timeout extension explain.
 func (p *prober) getOverdueTicks(t *target) int {
 	roundTripCount := 1
 	if !t.isConnected {
@@ -113,15 +113,15 @@ func (p *prober) getOverdueTicks(t *target) int {
 	}
 	overdueTicks := t.awaitedTicks - roundTripCount*p.roundTripTicks
 	if !p.config.isRemote {
-		overdueTicks -= p.slack.getTicks()
+		overdueTicks -= p.timeoutExtension.getTicks()
 	}
 	return overdueTicks
 }
 
-// isTimedOut applies the slack to a node of the peer site, but only until it is silent.
+// isTimedOut applies the timeout extension to a node of the peer site, but only until it is silent.
 func (p *prober) isTimedOut(t *target) bool {
 	if p.config.isRemote {
-		return p.getOverdueTicks(t) >= min(p.config.timeoutTicks+p.slack.getTicks(), p.config.silenceTicks)
+		return p.getOverdueTicks(t) >= min(p.config.timeoutTicks+p.timeoutExtension.getTicks(), p.config.silenceTicks)
 	}
 	return p.getOverdueTicks(t) >= p.config.timeoutTicks
 }
@@ -167,7 +167,7 @@ func (p *prober) causesSweep(t, partner *target) bool {
 // advanceTicks sends a heartbeat at the first tick of each period of heartbeatTicks on the wall clock.
 func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 	p.tickCount += elapsedTicks
-	p.slack.advanceTicks(elapsedTicks)
+	p.timeoutExtension.advanceTicks(elapsedTicks)
 	p.congestion.detectOutage(p.tickCount)
 	p.isInTick = true
 	partner, needsSweep := p.getPartner(), false

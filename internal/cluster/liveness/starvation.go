@@ -16,7 +16,7 @@ const (
 
 // starvation extends the silence for a verdict and for isolation while stalls that end by themselves take more
 // than 1/stallDecayTicks of the time. Both decisions cost more than a needless election, so they tolerate longer
-// stalls than slack does, but they need more evidence. See journal/starvation.md.
+// stalls than timeout extension does, but they need more evidence. See journal/starvation.md.
 type starvation struct {
 	// remainingTicks is the time until all stalled time is forgotten.
 	remainingTicks int
@@ -33,7 +33,7 @@ func isStarvationStall(stallTicks int) bool {
 
 // recordOwnStall takes a late tick of this node.
 func (p *prober) recordOwnStall(stallTicks int) {
-	p.slack.recordStall(stallTicks)
+	p.timeoutExtension.recordStall(stallTicks)
 	p.starvation.recordStall(stallTicks)
 	if isStarvationStall(stallTicks) {
 		p.starvation.remainingWidespreadTicks = maxRemainingTicks
@@ -42,7 +42,7 @@ func (p *prober) recordOwnStall(stallTicks int) {
 
 // recordDelay takes the delay of a reply of source. The round trip of the own site is 0.
 func (p *prober) recordDelay(source *target, delayTicks int) {
-	p.slack.recordStall(delayTicks - p.roundTripTicks)
+	p.timeoutExtension.recordStall(delayTicks - p.roundTripTicks)
 	p.starvation.recordStall(delayTicks - p.roundTripTicks)
 	// The first late reply of a sweep raises roundTripTicks, which would hide the others.
 	if !isStarvationStall(delayTicks - source.expectedTicks) {

@@ -13,7 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -94,7 +94,7 @@ func (d *Directory) RunExchanges(ctx context.Context, network *transport.Transpo
 	defer e.calls.Wait()
 	changes := make(chan struct{}, 1)
 	d.Subscribe(func() {
-		wakeup.Notify(changes)
+		syncutil.Notify(changes)
 	})
 	var members []ids.NodeID
 	for tickCount := 1; ; tickCount++ {

@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -28,7 +28,7 @@ func TestEmptySiteBootstraps(t *testing.T) {
 				require.Equal(t, placement.GetInitialShardNodes(site.racks, testShardCount)[1], current.GetShardNodes(1))
 				require.Equal(t, placement.GetInitialFileNodes(site.racks)[1023], current.GetFilePlacement().Groups[1023].Nodes)
 				require.EqualValues(t, 1, current.GetEpoch())
-				require.Equal(t, service.ModeActive, current.GetSiteMode())
+				require.Equal(t, storeapi.ModeActive, current.GetSiteMode())
 			}
 		})
 	}
@@ -111,7 +111,7 @@ func TestEmptyNodesDoNotBootstrapOverAnAbsentNode(t *testing.T) {
 
 func TestWipedSiteBootstrapsAgain(t *testing.T) {
 	site := startHealthySite(t, 3)
-	require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), service.ModeDraining))
+	require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 	oldBootstrapID, oldDisk := site.getRecord().BootstrapId, site.copyDisk(1)
 	site.wipeNodes(1, 2, 3)
 	site.startNodes(1, 2, 3)
@@ -125,7 +125,7 @@ func TestWipedSiteBootstrapsAgain(t *testing.T) {
 	site.startNodes(1)
 	site.waitUntilHealthy()
 	site.requireValues(0, 1, 2, 3)
-	require.Equal(t, service.ModeActive, site.nodes[1].manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeActive, site.nodes[1].manager.GetMap().GetSiteMode())
 }
 
 func TestMapAdoptsMembersOfANewerRoster(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // Why the two sites never both fence themselves.
@@ -83,7 +83,7 @@ func (m *Manager) RenewFence(ctx context.Context) error {
 		}
 		return m.setPendingFence(ctx, record, CauseOperator)
 	}
-	return m.SetSiteMode(ctx, service.ModeFenced)
+	return m.SetSiteMode(ctx, storeapi.ModeFenced)
 }
 
 // ConsentToPeerFence fails if this site is fenced, and otherwise aborts a FenceSelf that is in progress here.
@@ -98,7 +98,7 @@ func (m *Manager) ConsentToPeerFence(ctx context.Context) error {
 }
 
 func (m *Manager) isFenced(record *MapRecord) bool {
-	return record.Mode == string(service.ModeFenced) || m.cache.getMap().pendingFence != nil
+	return record.Mode == string(storeapi.ModeFenced) || m.cache.getMap().pendingFence != nil
 }
 
 func (m *Manager) setFenceProposal(ctx context.Context) (proposal uint64, err error) {
@@ -122,7 +122,7 @@ func (m *Manager) ResumeAfterSpaceFence(ctx context.Context) error {
 		if successor.ModeAfterSpaceFence == "" || m.cache.getMap().pendingFence != nil {
 			return errNotFencedForSpace
 		}
-		successor.setMode(service.SiteMode(successor.ModeAfterSpaceFence))
+		successor.setMode(storeapi.SiteMode(successor.ModeAfterSpaceFence))
 		return nil
 	})
 }
@@ -132,7 +132,7 @@ func (m *Map) IsFencedForSpace() bool {
 	return m.record.ModeAfterSpaceFence != "" && m.pendingFence == nil
 }
 
-func (r *MapRecord) setMode(mode service.SiteMode) {
+func (r *MapRecord) setMode(mode storeapi.SiteMode) {
 	r.Mode, r.ModeAfterSpaceFence, r.IsFencedForQuorums = string(mode), "", false
 	r.replaceFenceProposal()
 }
@@ -143,7 +143,7 @@ func (r *MapRecord) replaceFenceProposal() {
 
 func (r *MapRecord) setFence(cause FenceCause) {
 	previousMode := r.Mode
-	if r.setMode(service.ModeFenced); cause == CauseNoSpace {
+	if r.setMode(storeapi.ModeFenced); cause == CauseNoSpace {
 		r.ModeAfterSpaceFence = previousMode
 	}
 	r.IsFencedForQuorums = cause == CauseLostQuorums

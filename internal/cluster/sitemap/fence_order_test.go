@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // startSiteWithoutMapQuorum returns a site of five nodes, of which 1 and 2 have crashed, and the manager of node 3.
@@ -28,8 +28,8 @@ func startSiteWithoutMapQuorum(t *testing.T) (*testSite, *Manager) {
 
 func TestPendingFenceOutlastsOnlyEarlierChanges(t *testing.T) {
 	for name, change := range map[string]func(*MapRecord){
-		"resume":          func(r *MapRecord) { r.setMode(service.ModeActive) },
-		"drain":           func(r *MapRecord) { r.setMode(service.ModeDraining) },
+		"resume":          func(r *MapRecord) { r.setMode(storeapi.ModeActive) },
+		"drain":           func(r *MapRecord) { r.setMode(storeapi.ModeDraining) },
 		"fence for space": func(r *MapRecord) { r.setFence(CauseNoSpace) },
 		"consent":         (*MapRecord).replaceFenceProposal,
 	} {
@@ -50,12 +50,12 @@ func TestFenceAtNodeWithObsoleteMapOutlastsEarlierResume(t *testing.T) {
 	// The resume follows the first fence, and only node 4 has the map on which it is based.
 	base := manager.cache.getRecord().newSuccessor()
 	resume := base.newSuccessor()
-	resume.setMode(service.ModeActive)
+	resume.setMode(storeapi.ModeActive)
 	require.NoError(t, site.nodes[4].manager.cache.installMap(base))
 
 	require.NoError(t, manager.RenewFence(t.Context()))
 	require.NoError(t, manager.cache.installMap(resume))
-	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeFenced, manager.GetMap().GetSiteMode())
 }
 
 func TestModeChangeFirstExchangesMapAndFencesWithHalfOfMembers(t *testing.T) {
@@ -82,7 +82,7 @@ func TestModeChangeFirstExchangesMapAndFencesWithHalfOfMembers(t *testing.T) {
 func TestResumeEndsPendingFenceThatNoRunningNodeHas(t *testing.T) {
 	manager := startHealthySite(t, 3).nodes[1].manager
 	record := manager.cache.getRecord()
-	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeActive))
+	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeActive))
 	require.ErrorIs(t, manager.setPendingFence(t.Context(), record, CauseOperator), errProposalWithdrawn)
 }
 
@@ -112,7 +112,7 @@ func TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome(t *testing.T) {
 			return errProposalWithdrawn
 		}
 		if hasAttempted = successor.Version > firstVersion; hasAttempted {
-			return manager.SetSiteMode(t.Context(), service.ModeFenced) // takes the version of successor
+			return manager.SetSiteMode(t.Context(), storeapi.ModeFenced) // takes the version of successor
 		}
 		return nil
 	}})

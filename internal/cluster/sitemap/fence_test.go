@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/commanddeadline"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestSitesNeverBothFenceThemselves(t *testing.T) {
@@ -25,33 +25,33 @@ func TestSitesNeverBothFenceThemselves(t *testing.T) {
 		return peer.FenceSelf(ctx, CauseLostQuorums, own.ConsentToPeerFence)
 	})
 	require.ErrorIs(t, err, errProposalWithdrawn)
-	require.Equal(t, service.ModeFenced, peer.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeFenced, peer.GetMap().GetSiteMode())
 
 	require.ErrorIs(t, own.FenceSelf(t.Context(), CauseNoSpace, peer.ConsentToPeerFence), errFenced)
-	require.Equal(t, service.ModeActive, own.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeActive, own.GetMap().GetSiteMode())
 }
 
 func TestOnlyAFenceForSpaceEndsByItself(t *testing.T) {
 	manager := startHealthySite(t, 3).nodes[1].manager
 	giveConsent := func(context.Context) error { return nil }
-	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeDraining))
+	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseNoSpace, giveConsent))
 	require.True(t, manager.GetMap().IsFencedForSpace())
 	require.NoError(t, manager.ResumeAfterSpaceFence(t.Context()))
-	require.Equal(t, service.ModeDraining, manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeDraining, manager.GetMap().GetSiteMode())
 
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseNoSpace, giveConsent))
-	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeFenced))
+	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeFenced))
 	require.ErrorIs(t, manager.ResumeAfterSpaceFence(t.Context()), errNotFencedForSpace)
 
-	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeActive))
+	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeActive))
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseLostQuorums, giveConsent))
 	require.ErrorIs(t, manager.ResumeAfterSpaceFence(t.Context()), errNotFencedForSpace)
 }
 
 func TestFenceWithoutTheMapsQuorumIsDurableAndEndsWithAResume(t *testing.T) {
 	site := startHealthySite(t, 5)
-	waitForMode := func(expected service.SiteMode, nodes ...ids.NodeID) {
+	waitForMode := func(expected storeapi.SiteMode, nodes ...ids.NodeID) {
 		site.waitUntil(func() error {
 			for _, node := range nodes {
 				if mode := site.nodes[node].manager.cache.getMap().GetSiteMode(); mode != expected {
@@ -68,19 +68,19 @@ func TestFenceWithoutTheMapsQuorumIsDurableAndEndsWithAResume(t *testing.T) {
 		defer cancel()
 		return manager.FenceSelf(ctx, CauseOperator, func(context.Context) error { return nil })
 	})
-	waitForMode(service.ModeFenced, 3, 4, 5)
+	waitForMode(storeapi.ModeFenced, 3, 4, 5)
 	require.ErrorIs(t, manager.ConsentToPeerFence(t.Context()), errFenced)
 
 	site.crashNodes(3, 4, 5)
 	site.startNodes(1, 2, 3, 4)
 	site.waitUntilAdmitted(1, 2, 3, 4)
-	waitForMode(service.ModeFenced, 1, 2, 3, 4)
-	require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), service.ModeActive))
+	waitForMode(storeapi.ModeFenced, 1, 2, 3, 4)
+	require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), storeapi.ModeActive))
 
 	// Node 5 returns with a pending fence that is obsolete.
 	site.startNodes(5)
 	site.waitUntilHealthy()
-	waitForMode(service.ModeActive, site.getAllNodes()...)
+	waitForMode(storeapi.ModeActive, site.getAllNodes()...)
 }
 
 func TestLateProposalDoesNotEndAPendingFence(t *testing.T) {
@@ -91,7 +91,7 @@ func TestLateProposalDoesNotEndAPendingFence(t *testing.T) {
 	require.Greater(t, manager.cache.getRecord().Version, recordBeforeProposal.Version)
 
 	require.NoError(t, manager.setPendingFence(t.Context(), recordBeforeProposal, CauseOperator))
-	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeFenced, manager.GetMap().GetSiteMode())
 }
 
 func TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence(t *testing.T) {
@@ -100,11 +100,11 @@ func TestLateCommitOfAnEarlierResumeDoesNotEndAPendingFence(t *testing.T) {
 	site.crashNodes(1, 2)
 	record := manager.cache.getRecord()
 	earlierResume := record.newSuccessor()
-	earlierResume.setMode(service.ModeActive)
+	earlierResume.setMode(storeapi.ModeActive)
 	require.NoError(t, manager.setPendingFence(t.Context(), record, CauseOperator))
 
 	require.NoError(t, manager.cache.installMap(earlierResume))
-	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeFenced, manager.GetMap().GetSiteMode())
 }
 
 func TestExpiredCommandChangesNoMap(t *testing.T) {
@@ -116,9 +116,9 @@ func TestExpiredCommandChangesNoMap(t *testing.T) {
 
 func TestDrainDoesNotEndAFence(t *testing.T) {
 	manager := startHealthySite(t, 3).nodes[1].manager
-	require.NoError(t, manager.SetSiteMode(t.Context(), service.ModeFenced))
-	require.ErrorContains(t, manager.SetSiteMode(t.Context(), service.ModeDraining), "is fenced")
-	require.Equal(t, service.ModeFenced, manager.GetMap().GetSiteMode())
+	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeFenced))
+	require.ErrorContains(t, manager.SetSiteMode(t.Context(), storeapi.ModeDraining), "is fenced")
+	require.Equal(t, storeapi.ModeFenced, manager.GetMap().GetSiteMode())
 }
 
 func TestProposedCommandDoesNotCommitAfterItsDeadline(t *testing.T) {
@@ -130,10 +130,10 @@ func TestProposedCommandDoesNotCommitAfterItsDeadline(t *testing.T) {
 	deadline := time.Now().Add(time.Second)
 	ctx, cancel := context.WithDeadline(commanddeadline.AttachDeadline(t.Context(), deadline), deadline)
 	defer cancel()
-	require.Error(t, manager.SetSiteMode(ctx, service.ModeDraining))
+	require.Error(t, manager.SetSiteMode(ctx, storeapi.ModeDraining))
 
 	site.startNodes(replicas[1])
 	site.waitUntilAdmitted(replicas[1])
 	require.NoError(t, manager.changeMap(t.Context(), "commit an unchanged map", func(*MapRecord) error { return nil }))
-	require.Equal(t, service.ModeActive, manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeActive, manager.GetMap().GetSiteMode())
 }

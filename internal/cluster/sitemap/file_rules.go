@@ -59,9 +59,9 @@ func (r *MemberRecord) mayHaveOnlyCopies(evidence placement.FileEvidence) bool {
 	return !r.AreFilesGivenUp && (r.HasUncopiedFiles || len(r.StrayGroups) > 0 && (!evidence.IsSiteComplete || !evidence.IsPeerComplete))
 }
 
-// excludeAbsentStrayHolders returns nodes without those that are down with stray files which the operator has not given up.
+// excludeAbsentMisplacedHolders returns nodes without those that are down with misplaced files which the operator has not given up.
 // Such files can be from a disk that no site has ever compared with, so no placement.FileEvidence covers them.
-func (input repairInput) excludeAbsentStrayHolders(nodes []ids.NodeID) []ids.NodeID {
+func (input repairInput) excludeAbsentMisplacedHolders(nodes []ids.NodeID) []ids.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool {
 		member := input.current.findMember(node)
 		return len(member.GetStrayGroups()) > 0 && !member.GetAreFilesGivenUp() && !slices.Contains(input.upNodes, node)
@@ -120,7 +120,7 @@ func (m *fileMover) clearMemberMarks() (hasChanged bool) {
 		case member.PeerGeneration == m.evidence.PeerGeneration && !m.evidence.PeerTokens.MayHaveLostFilesSince(member.PeerTokens):
 			member.HasUncopiedFiles, hasChanged = false, true
 		case isUp:
-			// A peer site that has lost files is only a copy of this one. A running member reports its files as stray groups.
+			// A peer site that has lost files is only a copy of this one. A running member reports its files as misplaced groups.
 			member.PeerGeneration, member.PeerTokens, hasChanged = m.evidence.PeerGeneration, m.evidence.PeerTokens, true
 		}
 		if member.AreFilesGivenUp && isUp {

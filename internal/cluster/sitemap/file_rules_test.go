@@ -375,7 +375,7 @@ func TestMoveToAFailedNodeIsUndone(t *testing.T) {
 	require.Equal(t, []ids.NodeID{1, 2, 3, 4}, group.getNodes())
 }
 
-func TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation(t *testing.T) {
+func TestAbsentMisplacedHolderIsRemovedOnlyAfterAConfirmation(t *testing.T) {
 	input := newCopiedMove(switchedGroup, 4)
 	require.True(t, tryEndingPhase(input))
 	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true}

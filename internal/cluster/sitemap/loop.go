@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 const (
@@ -52,7 +52,7 @@ func (m *Manager) wakeLoops() {
 	defer m.mutex.Unlock()
 	m.lastWakeTime = time.Now()
 	for _, wake := range m.wakeChannels {
-		wakeup.Notify(wake)
+		syncutil.Notify(wake)
 	}
 }
 

@@ -28,7 +28,7 @@ import (
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
 )
@@ -224,12 +224,12 @@ func (m *Manager) newNotifier() func(context.Context) time.Duration {
 
 // SetSiteMode returns nil once mode is committed and in this node's map. It retries until ctx ends,
 // and after an error with problem.ReasonOutcomeUnknown the change may still take effect.
-func (m *Manager) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+func (m *Manager) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) error {
 	if err := validateSiteMode(mode); err != nil {
 		return err
 	}
 	return m.changeMode(ctx, fmt.Sprintf("set site mode %q", mode), func(successor *MapRecord) error {
-		if mode == service.ModeDraining && m.cache.getMap().GetSiteMode() == service.ModeFenced {
+		if mode == storeapi.ModeDraining && m.cache.getMap().GetSiteMode() == storeapi.ModeFenced {
 			return problem.Errorf(problem.InvalidTransition, "site %[1]s is fenced, and a drain would end the fence; run 'serafin site resume %[1]s' first", m.self.GetSite())
 		}
 		successor.setMode(mode)

@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -74,11 +74,11 @@ func (m *Map) GetNodes() []ids.NodeID { return m.nodes }
 func (m *Map) GetEpoch() uint64 { return m.record.Epoch }
 
 // GetSiteMode returns the mode that an operator has set.
-func (m *Map) GetSiteMode() service.SiteMode {
+func (m *Map) GetSiteMode() storeapi.SiteMode {
 	if m.pendingFence != nil {
-		return service.ModeFenced
+		return storeapi.ModeFenced
 	}
-	return service.SiteMode(m.record.Mode)
+	return storeapi.SiteMode(m.record.Mode)
 }
 
 func convertNodes[To, From ~uint32](nodes []From) []To {
@@ -118,11 +118,11 @@ func (r *MapRecord) validate(shardCount int) error {
 			return fmt.Errorf("site map lists no replica of group %d", id)
 		}
 	}
-	return validateSiteMode(service.SiteMode(r.Mode))
+	return validateSiteMode(storeapi.SiteMode(r.Mode))
 }
 
-func validateSiteMode(mode service.SiteMode) error {
-	modes := []service.SiteMode{service.ModeActive, service.ModeDraining, service.ModeFenced}
+func validateSiteMode(mode storeapi.SiteMode) error {
+	modes := []storeapi.SiteMode{storeapi.ModeActive, storeapi.ModeDraining, storeapi.ModeFenced}
 	if !slices.Contains(modes, mode) {
 		return fmt.Errorf("site mode %q is not one of %q", mode, modes)
 	}

@@ -11,7 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -35,7 +35,7 @@ func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.N
 		Version:       uint64(ballot) << ballotShift,
 		Files:         &FilePlacement{Version: 1},
 		Epoch:         1,
-		Mode:          string(service.ModeActive),
+		Mode:          string(storeapi.ModeActive),
 	}
 	for _, node := range roster.Nodes {
 		record.insertMember(newMemberRecord(node), storeIDs[node.ID])

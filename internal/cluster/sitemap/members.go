@@ -67,8 +67,8 @@ func (m *Manager) GiveUpFiles(ctx context.Context, node ids.NodeID) error {
 	})
 }
 
-// RecordStrayGroups sets the result of Map.GetStrayGroups for this node.
-func (m *Manager) RecordStrayGroups(ctx context.Context, groups []byte) error {
+// RecordMisplacedGroups sets the result of Map.GetStrayGroups for this node.
+func (m *Manager) RecordMisplacedGroups(ctx context.Context, groups []byte) error {
 	return m.changeMap(ctx, "record stray file groups", func(successor *MapRecord) error {
 		member := successor.findMember(m.self)
 		if member == nil {

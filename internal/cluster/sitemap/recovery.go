@@ -10,7 +10,7 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/coverage"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
 )
@@ -120,7 +120,7 @@ func (m *Manager) handleRequestRecovery(ctx context.Context, _ *transport.Reques
 		return encodeMessage(&RecoveryReport{Waits: []string{m.GetAdmissionWait()}}), nil
 	}
 	shardWaits := m.options.Recovery.ListShardWaits(ctx)
-	if len(shardWaits) > 0 && m.cache.getMap().GetSiteMode() == service.ModeFenced {
+	if len(shardWaits) > 0 && m.cache.getMap().GetSiteMode() == storeapi.ModeFenced {
 		// Behind a fence the shards take the peer site for gone, and would advise declaring it destroyed.
 		shardWaits = []string{fmt.Sprintf("shards cannot recover while the site is fenced; if the fence stays, run `serafin site resume %s`", m.self.GetSite())}
 	}
@@ -185,7 +185,7 @@ func (m *Manager) RetireShard(ctx context.Context, shard ids.Shard, generation u
 // endQuorumFence reports whether it has resumed a site that had fenced itself with CauseLostQuorums.
 func (r *MapRecord) endQuorumFence() (hasChanged bool) {
 	if hasChanged = r.IsFencedForQuorums; hasChanged {
-		r.setMode(service.ModeActive)
+		r.setMode(storeapi.ModeActive)
 	}
 	return hasChanged
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // giveUpRemovedMembers ends the wait of file moves for the members of a restored map that roster has removed. No process
-// admits such a node again. Its decommission moved its files to the nodes of roster, so those must be up to report them as strays.
+// admits such a node again. Its decommission moved its files to the nodes of roster, so those must be up to report them as misplaced files.
 func (r *MapRecord) giveUpRemovedMembers(roster membership.Roster, upNodes []ids.NodeID) (hasChanged bool) {
 	if !areAllIn(roster.GetNodeIDs(), upNodes) {
 		return false

@@ -81,7 +81,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	return timeout
 }
 
-// selectRemovableNodes leaves out the nodes that may have an unmerged replica or stray file. Those are no role in the
+// selectRemovableNodes leaves out the nodes that may have an unmerged replica or misplaced file. Those are no role in the
 // map, but may be the only copies of acknowledged writes. An expired node cannot answer, so it stays while any shard is recovering.
 func (r *repairer) selectRemovableNodes(ctx context.Context, input repairInput, vacatedNodes []ids.NodeID) []ids.NodeID {
 	selectNodes := func(nodes []ids.NodeID, includesShardWaits bool, isExcluded func(*ReplicaStates) bool) (selected []ids.NodeID) {

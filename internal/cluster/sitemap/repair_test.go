@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -48,7 +48,7 @@ func TestAnotherNodeCanFailAfterRepair(t *testing.T) {
 	site.startNodes(2, 3)
 	site.writeValue()
 	site.requireValues()
-	require.NoError(t, site.nodes[3].manager.SetSiteMode(t.Context(), service.ModeDraining))
+	require.NoError(t, site.nodes[3].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 }
 
 func TestWipedNodeWaitsForANodeThatIsDown(t *testing.T) {
@@ -154,7 +154,7 @@ func TestLostSiteMapIsRecovered(t *testing.T) {
 	for _, nodeCount := range []int{3, 6} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			site := startHealthySite(t, nodeCount)
-			require.NoError(t, site.nodes[3].manager.SetSiteMode(t.Context(), service.ModeDraining))
+			require.NoError(t, site.nodes[3].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 			before, lostShards := site.getRecord(), site.getShardsOn(1, 2)
 			site.wipeNodes(1, 2)
 			site.startNodes(1, 2)
@@ -163,9 +163,9 @@ func TestLostSiteMapIsRecovered(t *testing.T) {
 			after := site.getRecord()
 			require.Equal(t, before.BootstrapId, after.BootstrapId)
 			require.Greater(t, after.MapGroup.Generation, before.MapGroup.Generation)
-			require.EqualValues(t, service.ModeDraining, after.Mode)
+			require.EqualValues(t, storeapi.ModeDraining, after.Mode)
 			site.writeValue()
-			require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), service.ModeActive))
+			require.NoError(t, site.nodes[1].manager.SetSiteMode(t.Context(), storeapi.ModeActive))
 		})
 	}
 }

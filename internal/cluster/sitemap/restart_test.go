@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -46,7 +46,7 @@ func TestSiteRestartsWithOneNodeMissing(t *testing.T) {
 	site.waitUntilAdmitted(2, 3)
 	site.writeValue()
 	site.requireValues()
-	require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), service.ModeDraining))
+	require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 	site.waitUntil(func() error {
 		count := site.nodes[2].manager.CountUnderReplicated(t.Context()) + site.nodes[3].manager.CountUnderReplicated(t.Context())
 		if count != testShardCount+1 {
@@ -57,7 +57,7 @@ func TestSiteRestartsWithOneNodeMissing(t *testing.T) {
 
 	site.startNodes(1)
 	site.waitUntilAdmitted(1)
-	require.Equal(t, service.ModeDraining, site.nodes[1].manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeDraining, site.nodes[1].manager.GetMap().GetSiteMode())
 	site.waitUntilHealthy()
 	site.requireValues()
 }
@@ -73,17 +73,17 @@ func TestNodesServeWithoutSiteMapQuorum(t *testing.T) {
 	site.writeValue()
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, site.nodes[6].manager.SetSiteMode(ctx, service.ModeFenced), context.DeadlineExceeded)
-	require.Equal(t, service.ModeActive, site.nodes[6].manager.GetMap().GetSiteMode())
+	require.ErrorIs(t, site.nodes[6].manager.SetSiteMode(ctx, storeapi.ModeFenced), context.DeadlineExceeded)
+	require.Equal(t, storeapi.ModeActive, site.nodes[6].manager.GetMap().GetSiteMode())
 }
 
 func TestSiteModeReachesAllNodesAndIsDurable(t *testing.T) {
 	site := startHealthySite(t, 4)
-	modes := make(chan service.SiteMode, 100)
+	modes := make(chan storeapi.SiteMode, 100)
 	subscriber := site.nodes[2].manager
 	subscriber.Subscribe(func() { modes <- subscriber.GetMap().GetSiteMode() })
 	require.ErrorContains(t, subscriber.SetSiteMode(t.Context(), "paused"), `site mode "paused"`)
-	for index, mode := range []service.SiteMode{service.ModeDraining, service.ModeActive, service.ModeFenced} {
+	for index, mode := range []storeapi.SiteMode{storeapi.ModeDraining, storeapi.ModeActive, storeapi.ModeFenced} {
 		caller := site.nodes[ids.NodeID(4-index)].manager
 		require.NoError(t, caller.SetSiteMode(t.Context(), mode))
 		require.Equal(t, mode, caller.GetMap().GetSiteMode())
@@ -99,7 +99,7 @@ func TestSiteModeReachesAllNodesAndIsDurable(t *testing.T) {
 	site.startNodes(site.getAllNodes()...)
 	site.waitUntilAdmitted(site.getAllNodes()...)
 	for _, node := range site.nodes {
-		require.Equal(t, service.ModeFenced, node.manager.GetMap().GetSiteMode())
+		require.Equal(t, storeapi.ModeFenced, node.manager.GetMap().GetSiteMode())
 	}
 }
 

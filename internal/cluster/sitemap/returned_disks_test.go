@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func (s *testSite) copyDisks() map[ids.NodeID]*vfs.MemFS {
@@ -56,7 +56,7 @@ func TestSiteMapCommitsAfterMostOfItsReplicasHaveStopped(t *testing.T) {
 		}
 		return nil
 	})
-	require.NoError(t, site.nodes[3].manager.SetSiteMode(t.Context(), service.ModeDraining))
+	require.NoError(t, site.nodes[3].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 	site.waitUntilHealthy()
 	site.requireValues()
 }
@@ -71,7 +71,7 @@ func startRestoredSite(t *testing.T) (*testSite, *vfs.MemFS) {
 	// Each restart moves an epoch up to 1,024 ms ahead of the wall clock, and the restored groups must get later ones.
 	time.Sleep(2100 * time.Millisecond)
 	site.restartSite(copies)
-	require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), service.ModeDraining))
+	require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 	require.Less(t, site.getRecord().Version, abandoned.Version)
 	site.waitUntilHealthy()
 	return site, returnedDisk
@@ -99,7 +99,7 @@ func TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown(t *testing.T) {
 			endWait(site)
 			site.waitUntilAdmitted(1)
 			for _, node := range []ids.NodeID{1, 2} {
-				require.Equal(t, service.ModeDraining, site.nodes[node].manager.GetMap().GetSiteMode())
+				require.Equal(t, storeapi.ModeDraining, site.nodes[node].manager.GetMap().GetSiteMode())
 			}
 		})
 	}
@@ -109,7 +109,7 @@ func TestReturnedDiskFollowsARestoredSiteWithALowerMapVersion(t *testing.T) {
 	site, returnedDisk := startRestoredSite(t)
 	site.restartOnDisk(1, returnedDisk)
 	site.waitUntilAdmitted(1)
-	require.Equal(t, service.ModeDraining, site.nodes[1].manager.GetMap().GetSiteMode())
+	require.Equal(t, storeapi.ModeDraining, site.nodes[1].manager.GetMap().GetSiteMode())
 	site.waitUntilHealthy()
 	site.requireValues()
 }

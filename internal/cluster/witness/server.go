@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/net/transport"
 )
@@ -54,7 +54,7 @@ type waitingReply struct {
 type server struct {
 	// wakeWriter has capacity 1.
 	wakeWriter chan struct{}
-	observer   *evidence.Observer
+	observer   *rollback.Observer
 
 	mutex          sync.Mutex
 	arbiter        *arbiter
@@ -78,7 +78,7 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	disk.anchor = options.Anchor
 	ledger.CheckAnchor(saved.GetLedger().GetCounter(), disk.readAnchorCounter())
 	ledger.RaiseCounter(uint64(max(time.Now().UnixMicro(), 0)))
-	observer, err := evidence.NewObserver(saved.GetObservations())
+	observer, err := rollback.NewObserver(saved.GetObservations())
 	if err != nil {
 		return fmt.Errorf("read witness state in %q: %w", options.Directory, err)
 	}
@@ -94,7 +94,7 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	options.Transport.Handle(methodQueryPresence, transport.ScopeCluster, s.newHandler(answerPresenceQuery))
 	options.Transport.Handle(methodConfirmDisk, transport.ScopeCluster, s.newHandler(answerConfirmation))
 	observer.ServeAsWitness(options.Transport, s.isConfirmed)
-	go runTicker(ctx, evidence.SaveInterval, s.saveObservations)
+	go runTicker(ctx, rollback.SaveInterval, s.saveObservations)
 	go runTicker(ctx, tickInterval, s.advanceTick)
 	for {
 		// The last pass saves the final counters of nodes that have just stopped.
@@ -136,7 +136,7 @@ func (s *server) requestSaveLocked() bool {
 	if s.arbiter.ledger.GetCounter() == s.durableCounter {
 		return false
 	}
-	wakeup.Notify(s.wakeWriter)
+	syncutil.Notify(s.wakeWriter)
 	return true
 }
 
@@ -149,7 +149,7 @@ func (s *server) isConfirmed() bool {
 // saveObservations makes no reply wait for the disk.
 func (s *server) saveObservations() {
 	if s.observer.HasUnsavedChanges() {
-		wakeup.Notify(s.wakeWriter)
+		syncutil.Notify(s.wakeWriter)
 	}
 }
 

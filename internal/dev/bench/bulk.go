@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // bulkSampleCount is roughly how many rows of a run are read back after the measurement.
@@ -36,7 +36,7 @@ type bulkSample struct {
 // RunBulk creates envelopeCount open envelopes by bulk sends of at most rowsPerSend rows. A row's
 // latency runs from the start of its send. Every receipt is checked, and a sample is read back.
 func RunBulk(ctx context.Context, options Options, envelopeCount, rowsPerSend int) (*Result, error) {
-	if err := errors.Join(checkRange("rows", rowsPerSend, 1, service.MaxBulkRowCount), checkRange("envelopes", envelopeCount, 1, math.MaxInt32)); err != nil {
+	if err := errors.Join(checkRange("rows", rowsPerSend, 1, storeapi.MaxBulkRowCount), checkRange("envelopes", envelopeCount, 1, math.MaxInt32)); err != nil {
 		return nil, err
 	}
 	g, err := newGenerator(ctx, options)

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -36,7 +36,7 @@ type Options struct {
 
 func (o Options) validate() error {
 	return errors.Join(
-		checkRange("file-size", o.FileSize, minFileSize, service.MaxFileSize),
+		checkRange("file-size", o.FileSize, minFileSize, storeapi.MaxFileSize),
 		checkRange("concurrency", o.Concurrency, 1, 1<<20),
 		checkRange("series-interval", o.getSeriesInterval(), 10*time.Millisecond, time.Hour),
 	)

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 )
@@ -230,7 +230,7 @@ func (o outcome) addEnvelopeID(id string) outcome {
 // sleepUntil reports false if ctx ends first.
 func sleepUntil(ctx context.Context, wakeTime time.Time) bool {
 	if delay := time.Until(wakeTime); delay > 0 {
-		return ctxtime.Sleep(ctx, delay) == nil
+		return clock.Sleep(ctx, delay) == nil
 	}
 	return ctx.Err() == nil
 }

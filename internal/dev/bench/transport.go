@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/net/rawsocket"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 const (
@@ -101,7 +101,7 @@ func (t *directTransport) dialConnection(ctx context.Context, target *url.URL) (
 	if err != nil {
 		return nil, err
 	}
-	socket = rawsocket.Wrap(socket)
+	socket = tcpsocket.Wrap(socket)
 	if target.Scheme == "https" {
 		config := cmp.Or(t.tlsConfig.Clone(), &tls.Config{})
 		config.ServerName = cmp.Or(config.ServerName, target.Hostname())

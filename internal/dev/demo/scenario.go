@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -136,7 +136,7 @@ func (s *scenario) waitUntilInSync(ctx context.Context, site string) error {
 		if err == nil && status.State == client.StateInSync {
 			return nil
 		}
-		if ctxtime.Sleep(ctx, statusPollInterval) != nil {
+		if clock.Sleep(ctx, statusPollInterval) != nil {
 			return errors.Join(fmt.Errorf("site %s has state %q: %w", site, status.State, ctx.Err()), err)
 		}
 	}

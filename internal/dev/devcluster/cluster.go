@@ -20,7 +20,7 @@ import (
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/dev/devcluster/linkproxy"
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // shutdownTimeout is the time between SIGTERM and SIGKILL.
@@ -98,7 +98,7 @@ func (c *Cluster) configureMembers(context.Context) error {
 		targets[settings.Self] = netip.MustParseAddrPort(settings.PeerListenAddress)
 	}
 	proxyOptions := linkproxy.Options{RTT: c.options.RTT, BandwidthMbit: c.options.WANBandwidthMbit, Targets: targets, ForwardsInsideSites: c.options.ProxiesInsideSites}
-	c.proxy, err = linkproxy.StartPool(proxyOptions, connlimit.ReadDescriptorLimit(), c.reportProxyFailure)
+	c.proxy, err = linkproxy.StartPool(proxyOptions, tcpsocket.ReadDescriptorLimit(), c.reportProxyFailure)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/dev/devcluster/linkproxy"
@@ -168,7 +168,7 @@ func (p *process) isStopped() bool {
 // waitUntil polls isDone until it returns true or ctx ends.
 func waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
 	for !isDone() {
-		if ctxtime.Sleep(ctx, interval) != nil {
+		if clock.Sleep(ctx, interval) != nil {
 			return context.Cause(ctx)
 		}
 	}

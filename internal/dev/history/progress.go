@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/cli/adminclient"
+	"serafin.example/store/internal/cli/clusterclient"
 )
 
 const (
@@ -84,9 +84,9 @@ func (r *Recorder) fetchFindings(ctx context.Context) (lines []string) {
 		Findings []struct{ Code, Summary string }
 	}
 	var status *operatorStatus
-	admin, err := adminclient.New(cluster, cluster.OperatorToken)
+	admin, err := clusterclient.NewAdminClient(cluster, cluster.OperatorToken)
 	if err == nil {
-		status, err = adminclient.GetFromAnyNode[operatorStatus](ctx, admin, slices.Concat(cluster.GetURLs(Sites[0]), cluster.GetURLs(Sites[1])), operatorStatusPath)
+		status, err = clusterclient.GetFromAnyNode[operatorStatus](ctx, admin, slices.Concat(cluster.GetURLs(Sites[0]), cluster.GetURLs(Sites[1])), operatorStatusPath)
 	}
 	if err != nil {
 		return []string{fmt.Sprintf("get %s: %v", operatorStatusPath, err)}

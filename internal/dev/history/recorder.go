@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 )
@@ -249,5 +249,5 @@ func (r *Recorder) monitorClocks(ctx context.Context) {
 
 // Sleep waits for duration, and returns false if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) bool {
-	return ctxtime.Sleep(ctx, duration) == nil
+	return clock.Sleep(ctx, duration) == nil
 }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"serafin.example/store/internal/base/ctxtime"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 const (
@@ -80,7 +80,7 @@ func (f *File) WriteRecord(index int, record Record) {
 	binary.LittleEndian.PutUint64(slot[recordSize:], f.computeChecksum(index, &slot))
 	_, err := f.file.WriteAt(slot[:], int64(index)*slotSize)
 	f.logFirstError(err)
-	wakeup.Notify(f.wakeSyncer)
+	syncutil.Notify(f.wakeSyncer)
 }
 
 func (f *File) computeChecksum(index int, slot *[slotSize]byte) uint64 {
@@ -88,7 +88,7 @@ func (f *File) computeChecksum(index int, slot *[slotSize]byte) uint64 {
 }
 
 func (f *File) runSyncer(ctx context.Context) {
-	for ; ; _ = ctxtime.Sleep(ctx, syncInterval) {
+	for ; ; _ = clock.Sleep(ctx, syncInterval) {
 		select {
 		case <-ctx.Done():
 			return

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"serafin.example/store/internal/disk/filewatch"
-	"serafin.example/store/internal/disk/pebblefile"
+	"serafin.example/store/internal/disk/monitor"
 )
 
 // emptyLogLength is the longest end marker that Pebble writes when it closes a log.
@@ -21,7 +20,7 @@ func (i *Inventory) addEntry(name string) (*entry, error) {
 		}
 		added.index, i.freeIndexes, i.entries[name] = i.freeIndexes[0], i.freeIndexes[1:], added
 	})
-	if err == nil && pebblefile.GetKind(name) != pebblefile.Table {
+	if err == nil && GetPebbleFileKind(name) != PebbleTable {
 		err = i.Sync() // An unlisted file of another kind counts as damage.
 	}
 	return added, err
@@ -39,7 +38,7 @@ func (i *Inventory) changeEntry(changed *entry, change func()) error {
 }
 
 // findEntry returns nil if the file is not listed.
-func (i *Inventory) findEntry(name string) (found *entry, watch *filewatch.Watch) {
+func (i *Inventory) findEntry(name string) (found *entry, watch *monitor.FileWatch) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if found = i.entries[name]; found != nil {
@@ -125,11 +124,11 @@ func (i *Inventory) listLogs(isSelected func(*entry) bool) (logs []*entry) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for name, listed := range i.entries {
-		if pebblefile.GetKind(name) == pebblefile.Log && listed.kind != kindObsoleteFile && isSelected(listed) {
+		if GetPebbleFileKind(name) == PebbleLog && listed.kind != kindObsoleteFile && isSelected(listed) {
 			logs = append(logs, listed)
 		}
 	}
-	slices.SortFunc(logs, func(a, b *entry) int { return pebblefile.CompareNames(a.name, b.name) })
+	slices.SortFunc(logs, func(a, b *entry) int { return ComparePebbleFileNames(a.name, b.name) })
 	return logs
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/disk/pebblefile"
 )
 
 // trackingFS keeps the inventory current with what Pebble does in its directory.
@@ -26,8 +25,8 @@ func (i *Inventory) WrapFS(onDamage func(error)) vfs.FS {
 func (t *trackingFS) Unwrap() vfs.FS { return t.FS }
 
 func (t *trackingFS) isTracked(path string) bool {
-	kind := pebblefile.GetKind(t.PathBase(path))
-	return t.PathDir(path) == t.inventory.options.DBDirectory && kind != pebblefile.Other && kind != pebblefile.Options
+	kind := GetPebbleFileKind(t.PathBase(path))
+	return t.PathDir(path) == t.inventory.options.DBDirectory && kind != PebbleOther && kind != PebbleOptions
 }
 
 // createFile lists the file at path before it calls create.
@@ -42,7 +41,7 @@ func (t *trackingFS) createFile(path string, create func() (vfs.File, error)) (v
 	if err != nil {
 		return nil, errors.Join(err, i.removeFile(added.name, func() error { return nil }))
 	}
-	tracked := &trackedFile{File: file, inventory: i, entry: added, path: path, isTable: pebblefile.GetKind(added.name) == pebblefile.Table}
+	tracked := &trackedFile{File: file, inventory: i, entry: added, path: path, isTable: GetPebbleFileKind(added.name) == PebbleTable}
 	return tracked, i.changeEntry(added, func() {
 		i.unsyncedCreations = append(i.unsyncedCreations, added)
 		if !tracked.isTable {
@@ -111,7 +110,7 @@ func (t *trackingFS) Remove(path string) error {
 // syncBeforeMarker orders the creation of a manifest, that of its marker, and the removal of the previous
 // marker. Pebble syncs the directory only after all three, so a power loss could leave a marker of nothing.
 func (t *trackingFS) syncBeforeMarker(path string) error {
-	if pebblefile.GetKind(t.PathBase(path)) != pebblefile.Marker {
+	if GetPebbleFileKind(t.PathBase(path)) != PebbleMarker {
 		return nil
 	}
 	return atomicfile.SyncPath(t.FS, t.PathDir(path))

@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/disk/filewatch"
+	"serafin.example/store/internal/disk/monitor"
 	"serafin.example/store/internal/disk/wal"
 )
 
 func TestManifestOfAnInterruptedFirstStartIsNoLoss(t *testing.T) {
 	reportError := func(err error) { t.Error(err) }
-	options := Options{FS: vfs.Default, Path: filepath.Join(t.TempDir(), "inventory"), DBDirectory: t.TempDir(), Watcher: filewatch.New(reportError)}
+	options := Options{FS: vfs.Default, Path: filepath.Join(t.TempDir(), "inventory"), DBDirectory: t.TempDir(), Watcher: monitor.NewFileWatcher(reportError)}
 	require.NoError(t, os.WriteFile(filepath.Join(options.DBDirectory, "MANIFEST-000001"), nil, 0o600))
 	inventory, err := Create(options, nil, wal.Progress{})
 	require.NoError(t, err)

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/disk/pebblefile"
 )
 
 // maxVerifiedTableBytes bounds the time of a start. Of the older tables it compares only the length, and
@@ -23,7 +22,7 @@ type readBudget int64
 
 // reserveFile reports whether the start may read a file.
 func (b *readBudget) reserveFile(name string, length int64) bool {
-	if pebblefile.GetKind(name) != pebblefile.Table {
+	if GetPebbleFileKind(name) != PebbleTable {
 		return true
 	}
 	*b += readBudget(length)
@@ -46,7 +45,7 @@ func Read(fileSystem vfs.FS, path string) (content *Content, err error) {
 // fingerprint, so another node's log could stand in their place.
 func (c *Content) ReleaseUnsyncedLogs() {
 	for name, state := range c.files {
-		if pebblefile.GetKind(name) == pebblefile.Log && state.length == 0 {
+		if GetPebbleFileKind(name) == PebbleLog && state.length == 0 {
 			c.files[name] = fileState{kind: kindObsoleteFile}
 		}
 	}
@@ -67,17 +66,17 @@ type Findings struct {
 // VerifyFiles must precede pebble.Open, which takes a damaged log or manifest for a shorter one, and then
 // deletes the tables that the lost part named.
 func (c *Content) VerifyFiles(fileSystem vfs.FS, directory string) (findings Findings, err error) {
-	names, err := pebblefile.List(fileSystem, directory)
+	names, err := ListPebbleFiles(fileSystem, directory)
 	if err != nil {
 		return findings, err
 	}
 	for _, name := range names {
-		if _, isListed := c.files[name]; isListed || c.tornSlotCount > 0 || pebblefile.GetKind(name) == pebblefile.Options {
+		if _, isListed := c.files[name]; isListed || c.tornSlotCount > 0 || GetPebbleFileKind(name) == PebbleOptions {
 			continue
 		}
 		findings.UnusableFiles = append(findings.UnusableFiles, name)
 		// Only the manifest makes Pebble read a table.
-		if pebblefile.GetKind(name) != pebblefile.Table {
+		if GetPebbleFileKind(name) != PebbleTable {
 			findings.HasUnlistedFiles, findings.Damage = true, errors.Join(findings.Damage, fmt.Errorf("%s is not in the inventory", name))
 		}
 	}
@@ -86,7 +85,7 @@ func (c *Content) VerifyFiles(fileSystem vfs.FS, directory string) (findings Fin
 	}
 	var budget readBudget
 	findings.IngestedSequences = map[string]uint64{}
-	for _, name := range slices.Backward(slices.SortedFunc(maps.Keys(c.files), pebblefile.CompareNames)) {
+	for _, name := range slices.Backward(slices.SortedFunc(maps.Keys(c.files), ComparePebbleFileNames)) {
 		isUsable, err := c.files[name].verifyFile(fileSystem, fileSystem.PathJoin(directory, name), &budget)
 		if atomicfile.IsDamage(err) {
 			findings.Damage = errors.Join(findings.Damage, fmt.Errorf("%s: %w", name, err))
@@ -114,7 +113,7 @@ func (expected fileState) verifyFile(fileSystem vfs.FS, path string, budget *rea
 		return true, err
 	}
 	name := fileSystem.PathBase(path)
-	kind, actual := pebblefile.GetKind(name), expected.fingerprint
+	kind, actual := GetPebbleFileKind(name), expected.fingerprint
 	if expected.contentHash != 0 && budget.reserveFile(name, expected.length) {
 		actual, err = readFingerprint(fileSystem, path, expected.length)
 	}
@@ -122,7 +121,7 @@ func (expected fileState) verifyFile(fileSystem vfs.FS, path string, budget *rea
 	case isErrno:
 		return true, err // A failed read does not show that the file is foreign.
 	case err != nil:
-	case info.Size() < expected.length || kind == pebblefile.Table && info.Size() != expected.length:
+	case info.Size() < expected.length || kind == PebbleTable && info.Size() != expected.length:
 		err = fmt.Errorf("the file has %d bytes, expected %d", info.Size(), expected.length)
 	case actual != expected.fingerprint:
 		err = errors.New("the content has changed")
@@ -130,14 +129,14 @@ func (expected fileState) verifyFile(fileSystem vfs.FS, path string, budget *rea
 		return true, nil
 	}
 	// All tables end alike, and all manifests start alike.
-	isOwnLog := kind == pebblefile.Log && (actual.headHash == expected.headHash || actual.tailHash == expected.tailHash)
-	return isOwnLog || kind == pebblefile.Table && info.Size() == expected.length, err
+	isOwnLog := kind == PebbleLog && (actual.headHash == expected.headHash || actual.tailHash == expected.tailHash)
+	return isOwnLog || kind == PebbleTable && info.Size() == expected.length, err
 }
 
 // adoptFiles returns the states of the files in directory, which VerifyFiles has accepted. It removes the
 // files that Pebble would parse but does not need, so that their damage is harmless.
 func (c *Content) adoptFiles(fileSystem vfs.FS, directory string) (map[string]fileState, error) {
-	names, err := pebblefile.List(fileSystem, directory)
+	names, err := ListPebbleFiles(fileSystem, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -145,10 +144,10 @@ func (c *Content) adoptFiles(fileSystem vfs.FS, directory string) (map[string]fi
 	states := map[string]fileState{}
 	for _, name := range slices.Backward(names) {
 		path := fileSystem.PathJoin(directory, name)
-		switch kind, state := pebblefile.GetKind(name), c.files[name]; {
-		case kind == pebblefile.Options || kind == pebblefile.Log && state.kind == kindObsoleteFile:
+		switch kind, state := GetPebbleFileKind(name), c.files[name]; {
+		case kind == PebbleOptions || kind == PebbleLog && state.kind == kindObsoleteFile:
 			err = fileSystem.Remove(path)
-		case kind == pebblefile.Table && state.kind == kindDurableFile:
+		case kind == PebbleTable && state.kind == kindDurableFile:
 			states[name] = state
 		default:
 			states[name], err = adoptFile(fileSystem, path, &budget)

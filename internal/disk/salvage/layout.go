@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/disk/pebblefile"
+	"serafin.example/store/internal/disk/inventory"
 )
 
 // Layout names the files from which a DB is read.
@@ -36,7 +36,7 @@ var unknownSpan = Span{End: []byte{0xff}}
 // ReadLayout describes the files in directory, except unusableFiles. It takes what it can from the
 // manifest, for which it calls openReadOnly.
 func ReadLayout(fileSystem vfs.FS, directory string, unusableFiles []string, openReadOnly func(vfs.FS, string) (*pebble.DB, error)) (layout Layout, err error) {
-	names, err := pebblefile.List(fileSystem, directory)
+	names, err := inventory.ListPebbleFiles(fileSystem, directory)
 	if err != nil {
 		return layout, err
 	}
@@ -57,9 +57,9 @@ func ReadLayout(fileSystem vfs.FS, directory string, unusableFiles []string, ope
 		isHandled[table.File] = true
 	}
 	for _, name := range slices.Backward(names) {
-		if kind := pebblefile.GetKind(name); kind == pebblefile.Log && !isHandled[name] {
+		if kind := inventory.GetPebbleFileKind(name); kind == inventory.PebbleLog && !isHandled[name] {
 			layout.Logs = append(layout.Logs, name)
-		} else if kind == pebblefile.Table && !isHandled[name] && isTableReadable(fileSystem, fileSystem.PathJoin(directory, name)) {
+		} else if kind == inventory.PebbleTable && !isHandled[name] && isTableReadable(fileSystem, fileSystem.PathJoin(directory, name)) {
 			layout.Tables = append(layout.Tables, Table{File: name, Span: unknownSpan})
 		}
 	}
@@ -98,8 +98,8 @@ type manifestFS struct {
 
 func (m manifestFS) List(string) (names []string, _ error) {
 	for _, name := range slices.Concat(m.names, m.unusableFiles) {
-		kind := pebblefile.GetKind(name)
-		if kind == pebblefile.Table || kind == pebblefile.Marker && (!slices.Contains(m.unusableFiles, name) || !slices.Contains(m.names, name)) {
+		kind := inventory.GetPebbleFileKind(name)
+		if kind == inventory.PebbleTable || kind == inventory.PebbleMarker && (!slices.Contains(m.unusableFiles, name) || !slices.Contains(m.names, name)) {
 			names = append(names, name)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/eventloop"
-	"serafin.example/store/internal/disk/filewatch"
+	"serafin.example/store/internal/disk/monitor"
 )
 
 // StreamID identifies the store that a record belongs to. The values are part of the format.
@@ -48,7 +48,7 @@ type Options struct {
 	Owner uint64
 	// Progress and Watcher may be nil.
 	Progress ProgressStore
-	Watcher  *filewatch.Watcher
+	Watcher  *monitor.FileWatcher
 }
 
 // Store is the owner of a stream.
@@ -78,7 +78,7 @@ type Log struct {
 	stores    map[StreamID]Store
 	// device is nil until all streams are open.
 	device   *device
-	watch    *filewatch.Watch
+	watch    *monitor.FileWatch
 	progress Progress
 	segments segmentTable
 	// writtenBytes counts the writes since the start of the last checkpoint.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/files/pack"
@@ -42,7 +42,7 @@ func (r reservation) waitForAmount(ctx context.Context) error {
 		if err := r.acquireAmount(); err == nil || time.Since(startTime) > maxAdmissionWait {
 			return err
 		}
-		if err := ctxtime.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
+		if err := clock.Sleep(ctx, transfer.GetCheckDelay(startTime)); err != nil {
 			return err
 		}
 	}

@@ -87,8 +87,8 @@ type testCluster struct {
 	downNodes        sync.Map
 	// fullNodes holds the nodes whose fillableFS reports no free space.
 	fullNodes sync.Map
-	// strayGroups maps a node to its last argument of Options.RecordStrayGroups.
-	strayGroups sync.Map
+	// misplacedGroups maps a node to its last argument of Options.RecordMisplacedGroups.
+	misplacedGroups sync.Map
 	// degradedNode and cutNode are the verdicts of testHealth, or 0.
 	degradedNode, cutNode atomic.Uint32
 	// isPeerGone is the verdict of both sites.
@@ -183,12 +183,12 @@ func (c *testCluster) startNode(node ids.NodeID) {
 			}
 			return c.placement[node.GetSite()].Load()
 		},
-		RecordStrayGroups: func(_ context.Context, groups []byte) error {
-			c.strayGroups.Store(node, groups)
+		RecordMisplacedGroups: func(_ context.Context, groups []byte) error {
+			c.misplacedGroups.Store(node, groups)
 			return nil
 		},
 		GetStrayGroups: func(holder ids.NodeID) []byte {
-			groups, _ := c.strayGroups.LoadOrStore(holder, []byte(nil))
+			groups, _ := c.misplacedGroups.LoadOrStore(holder, []byte(nil))
 			return groups.([]byte)
 		},
 		RequestPlacement: func(ids.NodeID) { c.frozenPlacements.Delete(node) },

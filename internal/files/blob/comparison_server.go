@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
 )
@@ -58,15 +58,15 @@ func (s comparisonServer) serveComparison(ctx context.Context, from ids.NodeID, 
 	return reply.MarshalVT()
 }
 
-// compareAtSite merges the differences of all live members and stray holders of each group into reply.
+// compareAtSite merges the differences of all live members and misplaced holders of each group into reply.
 func (s comparisonServer) compareAtSite(ctx context.Context, request *ComparisonRequest, reply *ComparisonReply) error {
 	plan, files := map[ids.NodeID][]int{}, s.options.GetPlacement()
-	strayHolders := s.Coverage.view.Load().strayHolders
+	misplacedHolders := s.Coverage.view.Load().misplacedHolders
 	// The map that takes a node out of a group also lists it here, so this is read after the placement.
 	uncopiedNodes := s.Coverage.listUncopiedNodes()
 	for index, query := range request.Queries {
 		group := &files.Groups[query.Group]
-		holders := slices.Concat(group.GetMembers(), strayHolders[ids.FileGroup(query.Group)], uncopiedNodes)
+		holders := slices.Concat(group.GetMembers(), misplacedHolders[ids.FileGroup(query.Group)], uncopiedNodes)
 		slices.Sort(holders)
 		for _, node := range slices.Compact(holders) {
 			switch {
@@ -148,7 +148,7 @@ func (s comparisonServer) compareLocally(query *GroupQuery, isRoutine bool, diff
 	}
 	if mayLackFiles && query.RevokesCertificates {
 		s.Coverage.setCertificate(group, nil)
-		wakeup.Notify(s.Coverage.changed)
+		syncutil.Notify(s.Coverage.changed)
 	}
 	if len(query.ListStart) > 0 {
 		return s.listBuckets(group, ids.FileKey(query.ListStart), difference)

@@ -103,9 +103,9 @@ func TestComparisonOwesOnlyNeededFiles(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) {
 		require.Equal(t, getInfos(referenced), records.listOwed())
 		require.Equal(t, 1, node.Coverage.CountUncovered(c.ctx))
-		require.False(t, node.Doubts.IsDoubtful(collected.FileInfo))
+		require.False(t, node.SuspectFiles.IsDoubtful(collected.FileInfo))
 	})
-	require.True(t, node.Doubts.IsDoubtful(referenced.FileInfo))
+	require.True(t, node.SuspectFiles.IsDoubtful(referenced.FileInfo))
 
 	require.Empty(t, node.Backlog.Drain(c.ctx, records.listOwed()))
 	c.waitForCertificates()
@@ -129,7 +129,7 @@ func TestCollectedFileCausesNoListing(t *testing.T) {
 	}
 }
 
-func TestStrayCopyIsServedAndOutlastsDamagedReplicas(t *testing.T) {
+func TestMisplacedCopyIsServedAndOutlastsDamagedReplicas(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 6)
 	c.waitForAuthority()
@@ -153,7 +153,7 @@ func TestStrayCopyIsServedAndOutlastsDamagedReplicas(t *testing.T) {
 	c.requireDownloads(reader, file)
 }
 
-func TestComparisonIncludesStrayCopies(t *testing.T) {
+func TestComparisonIncludesMisplacedCopies(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 6)
 	c.waitForAuthority()

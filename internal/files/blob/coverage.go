@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/net/transport"
 )
@@ -31,9 +31,9 @@ type Coverage struct {
 	// changed wakes runRefreshes.
 	changed chan struct{}
 	// copyLost wakes runAnnouncements.
-	copyLost     chan struct{}
-	gate         gateCoverage
-	strayReports strayReportTable
+	copyLost         chan struct{}
+	gate             gateCoverage
+	misplacedReports misplacedReportTable
 	// hasStoreLoss and needsAbsentNodes are the fields of this node's CoverageReport.
 	hasStoreLoss, needsAbsentNodes atomic.Bool
 
@@ -43,9 +43,9 @@ type Coverage struct {
 	// exhaustiveCertificates is described in exhaustive_coverage.go.
 	exhaustiveCertificates certificateTable
 	// sourceGaps describes the comparison behind each of certificates.
-	sourceGaps  [ids.FileGroupCount]sourceGap
-	strayGroups groupSet
-	// uncopiedGroups is the result of selectUncopiedGroups for strayGroups.
+	sourceGaps      [ids.FileGroupCount]sourceGap
+	misplacedGroups groupSet
+	// uncopiedGroups is the result of selectUncopiedGroups for misplacedGroups.
 	uncopiedGroups groupSet
 	isRunning      bool
 }
@@ -102,8 +102,8 @@ func (c *Coverage) CountUncompared(ctx context.Context) int {
 
 func (c *Coverage) recordLostCopy() {
 	c.gate.recordToken(c.service.self, c.token.Add(1))
-	wakeup.Notify(c.copyLost)
-	wakeup.Notify(c.changed)
+	syncutil.Notify(c.copyLost)
+	syncutil.Notify(c.changed)
 }
 
 func (c *Coverage) setCertificate(group ids.FileGroup, view *coverageView) {
@@ -126,7 +126,7 @@ func (c *Coverage) buildReport() *CoverageReport {
 		report.HasStoreLoss, report.NeedsAbsentNodes = c.hasStoreLoss.Load(), c.needsAbsentNodes.Load()
 	}
 	if c.isRunning {
-		report.StrayGroups, report.UncopiedGroups = new(c.strayGroups)[:], new(c.uncopiedGroups)[:]
+		report.StrayGroups, report.UncopiedGroups = new(c.misplacedGroups)[:], new(c.uncopiedGroups)[:]
 	}
 	if !c.isRunning || !c.service.options.Packs.ArePacksChecked() {
 		return report
@@ -167,7 +167,7 @@ func (c *Coverage) serveReport(ctx context.Context, from ids.NodeID, payload []b
 		return nil, err
 	}
 	if c.gate.recordToken(from, request.Token) {
-		wakeup.Notify(c.changed)
+		syncutil.Notify(c.changed)
 	}
 	return c.buildReport().MarshalVT()
 }
@@ -190,15 +190,15 @@ func decodeReports(replies map[ids.NodeID][]byte) map[ids.NodeID]*CoverageReport
 // runRefreshes keeps the view current, and signals each of subscribers after a refresh. It polls only while a comparison can change the view.
 func (c *Coverage) runRefreshes(ctx context.Context, subscribers ...chan struct{}) {
 	s := c.service
-	s.options.Transport.GetClusterVersion().Subscribe(func() { wakeup.Notify(c.changed) })
+	s.options.Transport.GetClusterVersion().Subscribe(func() { syncutil.Notify(c.changed) })
 	for reports := map[ids.NodeID]*CoverageReport(nil); ctx.Err() == nil; {
 		isPolling := false
 		if c.isEnabled() {
 			reports = c.refreshView(ctx, reports)
 			for _, subscriber := range subscribers {
-				wakeup.Notify(subscriber)
+				syncutil.Notify(subscriber)
 			}
-			isPolling = c.recordStrayGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
+			isPolling = c.recordMisplacedGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
 		}
 		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
 	}
@@ -211,7 +211,7 @@ func (c *Coverage) lacksCertificates() bool {
 
 // waitForWork pauses, and then unless hasWork waits for a signal or for timeout.
 func (c *Coverage) waitForWork(ctx context.Context, hasWork bool, signal <-chan struct{}, timeout time.Duration) {
-	if ctxtime.Sleep(ctx, pausePerNode*time.Duration(len(c.service.options.GetSiteNodes()))) != nil || hasWork {
+	if clock.Sleep(ctx, pausePerNode*time.Duration(len(c.service.options.GetSiteNodes()))) != nil || hasWork {
 		return
 	}
 	select {
@@ -224,14 +224,14 @@ func (c *Coverage) waitForWork(ctx context.Context, hasWork bool, signal <-chan 
 // refreshView returns the reports of the new view. A live node that is too slow keeps its report from
 // previous, since uncovered groups would add checks to the requests of an overloaded site.
 func (c *Coverage) refreshView(ctx context.Context, previous map[ids.NodeID]*CoverageReport) map[ids.NodeID]*CoverageReport {
-	strayGroups := findStrayGroups(c.service.environment)
-	uncopiedGroups := c.selectUncopiedGroups(strayGroups)
+	misplacedGroups := findMisplacedGroups(c.service.environment)
+	uncopiedGroups := c.selectUncopiedGroups(misplacedGroups)
 	c.mutex.Lock()
-	c.strayGroups, c.uncopiedGroups, c.isRunning = strayGroups, uncopiedGroups, true
+	c.misplacedGroups, c.uncopiedGroups, c.isRunning = misplacedGroups, uncopiedGroups, true
 	c.mutex.Unlock()
 	requestTime := time.Now()
 	reports := c.collectReports(ctx)
-	c.strayReports.recordReports(reports)
+	c.misplacedReports.recordReports(reports)
 	for node, report := range previous {
 		if reports[node] == nil && c.service.isUp(node) {
 			reports[node] = report

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -79,7 +79,7 @@ func (g *gateCoverage) updateViewLocked() {
 
 // runAnnouncements tells the site of lost copies, without the pause that precedes a refresh.
 func (c *Coverage) runAnnouncements(ctx context.Context) {
-	for ctxtime.Sleep(ctx, pausePerNode) == nil {
+	for clock.Sleep(ctx, pausePerNode) == nil {
 		select {
 		case <-c.copyLost:
 			if c.isEnabled() {

@@ -20,7 +20,7 @@ func newCoveredSite(t *testing.T) (c *testCluster, observer *testNode) {
 	observer = c.getNode(ids.SiteB, 3)
 	c.waitUntil(func(t *assert.CollectT) {
 		observer.Coverage.refreshView(c.ctx, nil)
-		require.False(t, observer.Doubts.HasAny())
+		require.False(t, observer.SuspectFiles.HasAny())
 	})
 	return c, observer
 }
@@ -41,8 +41,8 @@ func TestSecondChangeMakesFilesDoubtfulWithoutARefresh(t *testing.T) {
 			c, observer := newCoveredSite(t)
 			for index, expected := range []bool{false, true} {
 				applyChange(c, c.nodes[c.siteNodes[ids.SiteB][index]], observer)
-				require.Equal(t, expected, observer.Doubts.HasAny())
-				require.Equal(t, expected, observer.Doubts.IsDoubtful(c.newFile(smallSize).FileInfo))
+				require.Equal(t, expected, observer.SuspectFiles.HasAny())
+				require.Equal(t, expected, observer.SuspectFiles.IsDoubtful(c.newFile(smallSize).FileInfo))
 			}
 		})
 	}

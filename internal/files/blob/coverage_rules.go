@@ -76,19 +76,19 @@ type coverageView struct {
 	uncoveredCount int
 	// exhaustive holds the groups with a valid exhaustive certificate.
 	exhaustive groupSet
-	// strayHolders maps a group to the nodes that hold files of it without being members.
-	strayHolders map[ids.FileGroup][]ids.NodeID
-	// hasStrayReport is false for a node that strayHolders may omit.
-	hasStrayReport map[ids.NodeID]bool
+	// misplacedHolders maps a group to the nodes that hold files of it without being members.
+	misplacedHolders map[ids.FileGroup][]ids.NodeID
+	// hasMisplacedReport is false for a node that misplacedHolders may omit.
+	hasMisplacedReport map[ids.NodeID]bool
 }
 
 func computeCoverage(reports map[ids.NodeID]*CoverageReport, files *placement.Files) *coverageView {
-	view := &coverageView{tokens: tokenMap{}, files: files, strayHolders: map[ids.FileGroup][]ids.NodeID{}, hasStrayReport: map[ids.NodeID]bool{}}
+	view := &coverageView{tokens: tokenMap{}, files: files, misplacedHolders: map[ids.FileGroup][]ids.NodeID{}, hasMisplacedReport: map[ids.NodeID]bool{}}
 	for node, report := range reports {
 		view.tokens[uint32(node)] = report.Token
-		view.hasStrayReport[node] = len(report.StrayGroups) > 0
+		view.hasMisplacedReport[node] = len(report.StrayGroups) > 0
 		for _, group := range new(decodeGroupSet(report.StrayGroups)).listGroups() {
-			view.strayHolders[group] = append(view.strayHolders[group], node)
+			view.misplacedHolders[group] = append(view.misplacedHolders[group], node)
 		}
 	}
 	view.covered = view.findCoveredGroups(reports, (*CoverageReport).GetCertificates, (*placement.FileGroup).GetMembers)

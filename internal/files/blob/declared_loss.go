@@ -24,7 +24,7 @@ func (r *Resolver) FindAbsentForDeclaration(ctx context.Context, files []ids.Fil
 			return nil, problem.Unavailablef(problem.ReasonNoQuorum,
 				"nodes %v are down and may hold owed files; start one, or remove them with `serafin node decommission --confirm-data-loss`", downNodes)
 		}
-		if !isAbsent || r.Coverage.mayHaveStrayCopy(ctx, file.Key) {
+		if !isAbsent || r.Coverage.mayHaveMisplacedCopy(ctx, file.Key) {
 			return nil, newNoAnswerError(file.Key)
 		}
 		absent = append(absent, file)

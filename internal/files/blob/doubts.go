@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -21,9 +21,9 @@ const (
 	referenceCheckCount = 512
 )
 
-// Doubts tells which referenced files this site may not hold: those of uncovered groups, and those that
+// SuspectFiles tells which referenced files this site may not hold: those of uncovered groups, and those that
 // a node of either site has missed. A step or a receipt of an envelope with such a file needs a Check.
-type Doubts struct {
+type SuspectFiles struct {
 	service *Service
 	// isInformed is set once this node has asked the other nodes for their losses.
 	isInformed atomic.Bool
@@ -34,19 +34,19 @@ type Doubts struct {
 }
 
 // HasAny is false if IsDoubtful is false for every file. It is fast.
-func (d *Doubts) HasAny() bool {
+func (d *SuspectFiles) HasAny() bool {
 	s := d.service
 	return s.Coverage.isEnabled() && (!d.isInformed.Load() || s.Coverage.gate.view.Load().uncoveredCount > 0) || !s.cleanup.losses.isEmpty()
 }
 
 // IsDoubtful does not block.
-func (d *Doubts) IsDoubtful(file ids.FileInfo) bool {
+func (d *SuspectFiles) IsDoubtful(file ids.FileInfo) bool {
 	s, key := d.service, file.Key
 	return s.Coverage.isEnabled() && (!d.isInformed.Load() || !s.Coverage.gate.view.Load().covered.hasGroup(key.GetGroup())) || s.cleanup.losses.mayBeLost(key)
 }
 
 // announceLosses tells the live nodes of both sites of the files that this node has newly missed.
-func (d *Doubts) announceLosses(ctx context.Context) {
+func (d *SuspectFiles) announceLosses(ctx context.Context) {
 	s := d.service
 	d.announcementMutex.Lock()
 	defer d.announcementMutex.Unlock()
@@ -55,7 +55,7 @@ func (d *Doubts) announceLosses(ctx context.Context) {
 	}
 }
 
-func (d *Doubts) addPartner(nodes []ids.NodeID) []ids.NodeID {
+func (d *SuspectFiles) addPartner(nodes []ids.NodeID) []ids.NodeID {
 	if partner, err := d.service.selector.selectPartner(nil); err == nil {
 		return append(slices.Clip(nodes), partner)
 	}
@@ -63,7 +63,7 @@ func (d *Doubts) addPartner(nodes []ids.NodeID) []ids.NodeID {
 }
 
 // serveExchange takes the keys of an announcement, or answers an empty payload with the encoded table.
-func (d *Doubts) serveExchange(ctx context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
+func (d *SuspectFiles) serveExchange(ctx context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
 	s := d.service
 	if len(payload) == 0 {
 		return encodeLosses(s.cleanup.losses.getLosses()), nil
@@ -79,7 +79,7 @@ func (d *Doubts) serveExchange(ctx context.Context, from ids.NodeID, payload []b
 }
 
 // addReportedLosses takes over an operator's acceptance only inside a site.
-func (d *Doubts) addReportedLosses(from ids.NodeID, losses map[ids.FileKey]loss) {
+func (d *SuspectFiles) addReportedLosses(from ids.NodeID, losses map[ids.FileKey]loss) {
 	cleanup := &d.service.cleanup
 	for key, reported := range losses {
 		kind := lossSuspected
@@ -93,7 +93,7 @@ func (d *Doubts) addReportedLosses(from ids.NodeID, losses map[ids.FileKey]loss)
 }
 
 // runPulls asks all nodes of the site for their losses once, and then a random one at a time.
-func (d *Doubts) runPulls(ctx context.Context) {
+func (d *SuspectFiles) runPulls(ctx context.Context) {
 	for {
 		nodes := d.service.options.GetSiteNodes()
 		if d.isInformed.Load() && len(nodes) > 0 {
@@ -104,7 +104,7 @@ func (d *Doubts) runPulls(ctx context.Context) {
 			d.addReportedLosses(node, losses)
 		}
 		d.isInformed.Store(true)
-		if ctxtime.Sleep(ctx, lossPullInterval) != nil {
+		if clock.Sleep(ctx, lossPullInterval) != nil {
 			return
 		}
 	}
@@ -112,7 +112,7 @@ func (d *Doubts) runPulls(ctx context.Context) {
 
 // classifyDamage returns the kind of loss for each of keys, whose copies are all damaged. It assumes a reference
 // unless the shards rule that out, so that the status is never in_sync with a referenced file known to be lost.
-func (d *Doubts) classifyDamage(ctx context.Context, keys []ids.FileKey) []lossKind {
+func (d *SuspectFiles) classifyDamage(ctx context.Context, keys []ids.FileKey) []lossKind {
 	kinds, records := slices.Repeat([]lossKind{lossDamaged}, len(keys)), d.records.Load()
 	if records == nil {
 		return kinds
@@ -128,7 +128,7 @@ func (d *Doubts) classifyDamage(ctx context.Context, keys []ids.FileKey) []lossK
 
 // checkReferences drops losses whose envelopes are gone, and those of an old or foreign list of lost files.
 // It marks those of the catch-up and the scrub that an envelope lists.
-func (d *Doubts) checkReferences(ctx context.Context, records Records) {
+func (d *SuspectFiles) checkReferences(ctx context.Context, records Records) {
 	table := &d.service.cleanup.losses
 	var keys []ids.FileKey
 	losses := table.getLosses()

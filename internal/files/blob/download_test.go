@@ -8,7 +8,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/pack"
 )
 
@@ -17,7 +17,7 @@ func TestStalledDownloadsLeaveRoomForOthers(t *testing.T) {
 	c := newTestCluster(t, 3)
 	node, large, small := c.getNode(ids.SiteA, 1), c.newFile(4*pack.ChunkSize), c.newFile(400<<10)
 	c.uploadToBothSites(node, large, small)
-	var readers []service.FileReader
+	var readers []storeapi.FileReader
 	for {
 		reader, _, err := node.Downloader.Open(c.ctx, large.Key)
 		if err != nil {

@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
-func getDrainFailures(isAbsentAtPeer bool, files ...testFile) (failures []service.DrainFailure) {
+func getDrainFailures(isAbsentAtPeer bool, files ...testFile) (failures []storeapi.DrainFailure) {
 	for _, file := range files {
-		failures = append(failures, service.DrainFailure{Key: file.Key, IsAbsentAtPeer: isAbsentAtPeer})
+		failures = append(failures, storeapi.DrainFailure{Key: file.Key, IsAbsentAtPeer: isAbsentAtPeer})
 	}
 	return failures
 }

@@ -13,8 +13,8 @@ import (
 
 // environment is the state that all components of a Service share.
 type environment struct {
-	Coverage *Coverage
-	Doubts   *Doubts
+	Coverage     *Coverage
+	SuspectFiles *SuspectFiles
 
 	options Options
 	self    ids.NodeID

@@ -10,7 +10,7 @@ import (
 // A certificate covers only the peer site's live nodes. An exhaustive certificate also covers its absent ones, so only
 // that lets the peer site do without them. A replica gets one from a comparison without a sourceGap, or from the replicas
 // of its own site while one of theirs is valid. It is never stored and no removal at this site creates one: once a write
-// quorum of a group has changed, nothing that happened meanwhile counts. See journal/bug-sites-vouch-for-each-other.md.
+// quorum of a group has changed, nothing that happened meanwhile counts. See journal/bugs/sites-vouch-for-each-other.md.
 
 // sourceRetryInterval is the pause between the comparisons of a group that has no exhaustive certificate.
 const sourceRetryInterval = time.Second

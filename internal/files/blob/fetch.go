@@ -7,7 +7,7 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
@@ -104,7 +104,7 @@ func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, r
 		case errors.Is(err, errAbsent) && !state.startTime.After(requestTime):
 		case errors.Is(err, errUncertain):
 			retryStartTime = cmp.Or(retryStartTime, time.Now())
-			if time.Since(retryStartTime) > searchRetryTimeout || ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(retryStartTime), maxRetryDelay)) != nil {
+			if time.Since(retryStartTime) > searchRetryTimeout || clock.Sleep(ctx, min(transfer.GetCheckDelay(retryStartTime), maxRetryDelay)) != nil {
 				return err
 			}
 		default:

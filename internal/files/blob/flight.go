@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 const (
@@ -61,7 +61,7 @@ func (e *environment) startFlight(table *flightTable, key ids.FileKey, run func(
 	var err error = problem.Errorf(problem.Overloaded, "%d file transfers are running", maxFlightCount)
 	if len(table.flights) < maxFlightCount {
 		err = e.startTask(func(ctx context.Context) {
-			ctx, cancel := progress.WithTimeout(ctx, flightTimeout)
+			ctx, cancel := watchdog.WithTimeout(ctx, flightTimeout)
 			defer cancel()
 			if state.err = run(ctx, state); state.err != nil && ctx.Err() != nil {
 				state.err = newFileUnavailableError(key, context.Cause(ctx))
@@ -102,7 +102,7 @@ func (f *flight) observeReads(read chunkSource) chunkSource {
 func (f *flight) acquireBudget(ctx context.Context, budget *semaphore.Weighted, cost int64) error {
 	f.queuedContext.Store(&ctx)
 	defer f.queuedContext.Store(nil)
-	defer progress.Report(ctx)
+	defer watchdog.ReportProgress(ctx)
 	return budget.Acquire(ctx, cost)
 }
 
@@ -123,7 +123,7 @@ func waitForFirstFlight(ctx context.Context, flights []*flight) error {
 		case <-ticker.C:
 			if count := pollFlights(flights); count > reportedCount {
 				reportedCount = count
-				progress.Report(ctx)
+				watchdog.ReportProgress(ctx)
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func waitForFirstFlight(ctx context.Context, flights []*flight) error {
 func pollFlights(flights []*flight) (chunkCount int64) {
 	for _, state := range flights {
 		if queued := state.queuedContext.Load(); queued != nil {
-			progress.Report(*queued)
+			watchdog.ReportProgress(*queued)
 		}
 		// The only chunk of a small file is no progress by itself.
 		chunkCount += max(state.chunkCount.Load(), 1)
@@ -155,7 +155,7 @@ func runFlights(ctx context.Context, files []ids.FileInfo, start func(ids.FileIn
 		}
 		if errs[index] == nil {
 			finishedSize += files[index].Size
-			progress.ReportFile(ctx, finishedSize)
+			watchdog.ReportFile(ctx, finishedSize)
 		}
 	}
 	return errs

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 func TestOnlyLargeTransfersExtendTheTimeoutOfALaterFile(t *testing.T) {
 	const timeout, transferDuration = 4 * time.Second, time.Second
 	for size, expectedDuration := range map[int64]time.Duration{smallSize: timeout, 600 << 10: transferDuration + timeout} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := progress.WithTimeout(t.Context(), timeout)
+			ctx, cancel := watchdog.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			startTime := time.Now()
 			// The empty file never arrives.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/placement"
 )
 
@@ -63,7 +63,7 @@ func newGroupTable(self ids.NodeID, getPlacement func() *placement.Files, isUp f
 	}
 }
 
-func (t *groupTable) wakeRepair() { wakeup.Notify(t.workAdded) }
+func (t *groupTable) wakeRepair() { syncutil.Notify(t.workAdded) }
 
 // getOtherMembers is empty if this node is not in list.
 func (t *groupTable) getOtherMembers(list []ids.NodeID) nodeMask {

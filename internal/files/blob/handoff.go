@@ -81,7 +81,7 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if err != nil {
 		return err
 	}
-	for _, file := range slices.Concat(evictable, r.selectCollectedStrays(ctx, state.replicas, vanished)) {
+	for _, file := range slices.Concat(evictable, r.selectCollectedMisplacedFiles(ctx, state.replicas, vanished)) {
 		if deletions[file.Key] == deletionSuperseded {
 			continue // A running query may have seen the tombstones that the renewal has just ended.
 		}
@@ -126,9 +126,9 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	return err
 }
 
-// selectCollectedStrays takes files that were seen on all replicas, and returns those that cleanup has since deleted on all of
+// selectCollectedMisplacedFiles takes files that were seen on all replicas, and returns those that cleanup has since deleted on all of
 // them. A further handoff would only be deleted again. A member keeps its copies, which count for a pin and which cleanup deletes itself.
-func (r *Repairer) selectCollectedStrays(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) []ids.FileInfo {
+func (r *Repairer) selectCollectedMisplacedFiles(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) []ids.FileInfo {
 	return slices.DeleteFunc(files, func(file ids.FileInfo) bool {
 		return !r.downloader.wasCollectedOn(ctx, replicas, len(replicas), file.Key) || isMember(&r.options.GetPlacement().Groups[file.Key.GetGroup()], r.self)
 	})

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/files/pack"
@@ -114,7 +114,7 @@ func (c *QuorumClient) listGroup(ctx context.Context, group ids.FileGroup, after
 	// A member's answer is inconclusive while it reads a file of the group, or is briefly unresponsive.
 	files, err := c.listFromMembers(ctx, keys, limit, needsAuthority)
 	for failureTime := time.Now(); err != nil && time.Since(failureTime) < searchRetryTimeout; {
-		if ctxtime.Sleep(ctx, min(transfer.GetCheckDelay(failureTime), maxRetryDelay)) != nil {
+		if clock.Sleep(ctx, min(transfer.GetCheckDelay(failureTime), maxRetryDelay)) != nil {
 			break
 		}
 		files, err = c.listFromMembers(ctx, keys, limit, needsAuthority)

@@ -113,7 +113,7 @@ func TestLossThatNoRequestFoundIsReferencedFromItsFirstReport(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.waitForAuthority()
 	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
-	node.Doubts.records.Store(new(Records(referencingRecords{})))
+	node.SuspectFiles.records.Store(new(Records(referencingRecords{})))
 	node.cleanup.lostFiles.addKey(file.Key)
 	waitForLosses(c, node.self, true, file)
 }

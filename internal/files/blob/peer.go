@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/flow/admission"
@@ -49,7 +49,7 @@ func (p *PeerReplicator) openPeerWrite(ctx context.Context, partner ids.NodeID, 
 	}
 	stream := p.links.OpenStream(partner, transport.ChannelBulk, writeHeader{key: key}.encodeHeader())
 	stream.AdmitSegment = (&admission.SegmentGate{Controller: p.options.Admission, Tenant: key.GetTenant()}).AdmitSegment
-	stream.OnProgress = func() { progress.Report(ctx) }
+	stream.OnProgress = func() { watchdog.ReportProgress(ctx) }
 	return stream, nil
 }
 
@@ -73,7 +73,7 @@ func (p *PeerReplicator) readFromPeer(ctx context.Context, channel transport.Cha
 
 // fetchFromPeer is readFromPeer for a flight, which waits for as long as the connection delivers bytes.
 func (p *PeerReplicator) fetchFromPeer(ctx context.Context, channel transport.Channel, read *chunkRead) error {
-	return progress.RunUntimed(ctx, func() error { return p.readFromPeer(ctx, channel, read) })
+	return watchdog.RunUntimed(ctx, func() error { return p.readFromPeer(ctx, channel, read) })
 }
 
 // Push makes files that this site holds durable at the peer site, at live priority. A small file takes
@@ -123,7 +123,7 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 		}
 	}
 	defer budget.Release(cost)
-	return progress.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state, needsPermits) })
+	return watchdog.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state, needsPermits) })
 }
 
 func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, needsPermits bool) error {

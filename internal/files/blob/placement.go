@@ -9,9 +9,9 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/placement"
 )
 
@@ -40,8 +40,8 @@ func (e *environment) getFileNodes(group ids.FileGroup) []ids.NodeID {
 // NotifyPlacementChanged starts the work that a new result of Options.GetPlacement requires. It does not block.
 func (s *Service) NotifyPlacementChanged() {
 	s.groups.wakeRepair()
-	wakeup.Notify(s.Repairer.placementChanged)
-	wakeup.Notify(s.Coverage.changed)
+	syncutil.Notify(s.Repairer.placementChanged)
+	syncutil.Notify(s.Coverage.changed)
 }
 
 func (e *environment) hasMovedSince(group ids.FileGroup, sent stamp) bool {
@@ -77,7 +77,7 @@ func (e *environment) waitForPlacement(ctx context.Context, group ids.FileGroup,
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	for !e.hasMovedSince(group, sent) {
-		if err := ctxtime.Sleep(ctx, placementPollInterval); err != nil {
+		if err := clock.Sleep(ctx, placementPollInterval); err != nil {
 			return errors.Join(errPlacementChanged, err)
 		}
 		if !e.hasMovedSince(group, sent) {

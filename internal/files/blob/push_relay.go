@@ -12,7 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -65,7 +65,7 @@ func (r pushRelay) pushThroughNeighbor(ctx context.Context, neighbor ids.NodeID,
 		chunkCount, _ := binary.Varint(reply)
 		if increase := chunkCount - max(previousCount, 1); increase > 0 { // The first chunk is only read.
 			state.chunkCount.Add(increase)
-			progress.Report(ctx)
+			watchdog.ReportProgress(ctx)
 		}
 		previousCount = chunkCount
 	}

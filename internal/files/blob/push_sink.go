@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/files/transfer"
@@ -31,7 +31,7 @@ func (s *pushSink) admitChunk(parent context.Context, length int) (release func(
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	go func() {
-		for ctxtime.Sleep(ctx, progressInterval) == nil {
+		for clock.Sleep(ctx, progressInterval) == nil {
 			if s.AwaitsUnresponsiveNode() {
 				cancel(fmt.Errorf("node %s: %w", s.GetNode(), transfer.ErrUnresponsive))
 			}

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/files/transfer"
@@ -103,7 +103,7 @@ func (c *QuorumClient) readFromOnlyHolder(ctx context.Context, holder ids.NodeID
 		if err == nil {
 			return nil
 		}
-		if !errors.Is(err, transfer.ErrUnresponsive) || time.Since(startTime) > siteReadTimeout || ctxtime.Sleep(ctx, transfer.CheckInterval) != nil {
+		if !errors.Is(err, transfer.ErrUnresponsive) || time.Since(startTime) > siteReadTimeout || clock.Sleep(ctx, transfer.CheckInterval) != nil {
 			return newFileUnavailableError(read.key, err)
 		}
 	}
@@ -114,7 +114,7 @@ func (c *QuorumClient) readFromOnlyHolder(ctx context.Context, holder ids.NodeID
 func (c *QuorumClient) readFromSite(ctx context.Context, channel transport.Channel, reads []*chunkRead) {
 	c.readFromMembers(ctx, channel, reads)
 	if slices.ContainsFunc(reads, func(read *chunkRead) bool { return !read.answer.isHeld() }) {
-		c.Coverage.readStrayCopies(ctx, channel, reads)
+		c.Coverage.readMisplacedCopies(ctx, channel, reads)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/flow/admission"
@@ -38,7 +38,7 @@ type Downloader struct {
 // Open returns a reader that verifies bytes before it returns them, and the file's size. It falls back
 // to other replicas and then to the peer site. The error is problem.NotFound only if the file is
 // certainly at neither site. The reader uses ctx until it is closed.
-func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
+func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
 	estimated, err := d.reserveFirstChunk(ctx, key)
 	if err != nil {
 		return nil, 0, err
@@ -164,7 +164,7 @@ func (r *fileReader) getChunk(index int) (iobuffer.Shared, error) {
 	if awaited.read.answer != answer(r.file.Size) {
 		return iobuffer.Shared{}, newFileUnavailableError(r.file.Key, r.ctx.Err())
 	}
-	progress.Report(r.ctx)
+	watchdog.ReportProgress(r.ctx)
 	r.current = awaited.read
 	return r.current.getShared(), nil
 }

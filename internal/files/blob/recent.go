@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 )
 
 const (
@@ -40,14 +40,14 @@ func (t *recentTable) lockSlot(key ids.FileKey) *recentSlot {
 func (t *recentTable) addFile(file ids.FileInfo, epoch uint64) {
 	slot := t.lockSlot(file.Key)
 	defer slot.mutex.Unlock()
-	slot.file, slot.epoch, slot.expiry = file, epoch, monotime.ReadClock()+recentLifetime
+	slot.file, slot.epoch, slot.expiry = file, epoch, clock.ReadClock()+recentLifetime
 }
 
 // getSize finds a confirmation of a pin at epoch or later.
 func (t *recentTable) getSize(key ids.FileKey, epoch uint64) (size int64, isFound bool) {
 	slot := t.lockSlot(key)
 	defer slot.mutex.Unlock()
-	return slot.file.Size, slot.file.Key == key && slot.epoch >= epoch && monotime.ReadClock() < slot.expiry
+	return slot.file.Size, slot.file.Key == key && slot.epoch >= epoch && clock.ReadClock() < slot.expiry
 }
 
 func (t *recentTable) removeFile(key ids.FileKey) {

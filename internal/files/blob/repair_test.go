@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/placement"
@@ -137,7 +137,7 @@ func TestAcknowledgedFilesSurviveRandomFaults(t *testing.T) {
 		for site, reader := range []*testNode{writer, c.getNode(ids.SiteB, 1)} {
 			clients.Go(func() {
 				random := rand.New(rand.NewPCG(1, uint64(site)))
-				for ctxtime.Sleep(ctx, 5*time.Millisecond) == nil {
+				for clock.Sleep(ctx, 5*time.Millisecond) == nil {
 					file := c.newFile(64)
 					if err := writer.Quorum.writeToSite(c.ctx, file.Key, file.data); err != nil {
 						continue

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/pack"
 )
 
@@ -44,7 +44,7 @@ func (l *lostFileSet) addKey(key ids.FileKey) {
 	l.wakeRestore()
 }
 
-func (l *lostFileSet) wakeRestore() { wakeup.Notify(l.added) }
+func (l *lostFileSet) wakeRestore() { syncutil.Notify(l.added) }
 
 func (l *lostFileSet) takeKeys() []ids.FileKey {
 	l.mutex.Lock()
@@ -76,10 +76,10 @@ func (r *Repairer) restoreLostFiles(ctx context.Context) {
 		case <-r.losses.recheckLosses(ctx):
 		case <-ctx.Done():
 		}
-		if ctxtime.Sleep(ctx, restoreDelay) != nil {
+		if clock.Sleep(ctx, restoreDelay) != nil {
 			return
 		}
-		r.Doubts.announceLosses(ctx)
+		r.SuspectFiles.announceLosses(ctx)
 		for keys := range slices.Chunk(lost.takeKeys(), maxFlightsPerCall) {
 			_ = runThrottled(ctx, func() error { // fails only if ctx ends
 				for _, key := range r.restoreFiles(ctx, keys) {
@@ -113,10 +113,10 @@ func (r *Repairer) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed
 			failed = append(failed, missing[index].Key)
 		}
 	}
-	for index, kind := range r.Doubts.classifyDamage(ctx, lost) {
+	for index, kind := range r.SuspectFiles.classifyDamage(ctx, lost) {
 		r.losses.recordLoss(ctx, lost[index], kind)
 	}
-	r.Doubts.announceLosses(ctx)
+	r.SuspectFiles.announceLosses(ctx)
 	return failed
 }
 

@@ -16,7 +16,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
@@ -123,7 +123,7 @@ func TestFetchOfSmallFileIsNoProgress(t *testing.T) {
 	c := newTestCluster(t, 3)
 	file := c.newFile(smallSize)
 	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
-	ctx, cancel := progress.WithTimeout(c.ctx, timeout)
+	ctx, cancel := watchdog.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	restartedTimeout := time.After(timeout + timeout/2)
 	time.Sleep(timeout / 2)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/placement"
@@ -112,7 +112,7 @@ func (s *NodeSelector) tryPartners(ctx context.Context, attempt func(ids.NodeID)
 				break
 			}
 			tried = nil
-			_ = ctxtime.Sleep(ctx, transfer.CheckInterval)
+			_ = clock.Sleep(ctx, transfer.CheckInterval)
 		}
 	}
 	return newUnavailableError(problem.ReasonPeerUnreachable, "the other site did not complete a file transfer", failure)

@@ -6,7 +6,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -23,7 +23,7 @@ func (e *environment) writeLeadingSegments(ctx context.Context, source io.Reader
 			return segment, nil
 		}
 		if offset += int64(size); err == nil {
-			progress.ReportFile(ctx, offset)
+			watchdog.ReportFile(ctx, offset)
 			err = write(segment)
 		}
 		segment.Release()

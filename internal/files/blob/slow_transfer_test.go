@@ -13,7 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
 )
@@ -37,7 +37,7 @@ func TestFetchKeepsItsChunksWhileQueuedBehindOtherReads(t *testing.T) {
 func TestQueuedFlightTimesOutOnlyWithoutWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const waitDuration = time.Minute
-		flightCtx, cancelFlight := progress.WithTimeout(t.Context(), flightTimeout)
+		flightCtx, cancelFlight := watchdog.WithTimeout(t.Context(), flightTimeout)
 		defer cancelFlight()
 		waiterCtx, cancelWaiter := context.WithTimeout(t.Context(), waitDuration)
 		defer cancelWaiter()

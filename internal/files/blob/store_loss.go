@@ -16,7 +16,7 @@ import (
 
 // Equal file sets prove nothing if both sites have lost copies and the last ones are on absent nodes. So a node that
 // has lost its file store keeps a durable marker until it has compared with a complete source.
-// See journal/bug-sites-vouch-for-each-other.md.
+// See journal/bugs/sites-vouch-for-each-other.md.
 
 // siteGaps lists the members of one site whose acknowledged copies cannot be compared.
 type siteGaps struct{ absentNodes, storeLossNodes []uint32 }

@@ -20,10 +20,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/pack"
 )
 
@@ -66,7 +66,7 @@ func (t *tombstoneTable) setKeyLocked(key ids.FileKey, uploadTime time.Time) {
 	default:
 		t.revivedKeys[group][key] = struct{}{}
 	}
-	wakeup.Notify(t.changed)
+	syncutil.Notify(t.changed)
 }
 
 // listRevivedKeys returns the keys of group for which the node has both a tombstone and a copy.
@@ -95,7 +95,7 @@ func (t *tombstoneTable) removeKey(key ids.FileKey) (isRemoved bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if isRemoved = t.uploadTimes.Remove(key); isRemoved {
-		wakeup.Notify(t.changed)
+		syncutil.Notify(t.changed)
 	}
 	return isRemoved
 }
@@ -125,7 +125,7 @@ func (r *LocalReplica) ClearTombstones() {
 	defer t.mutex.Unlock()
 	if t.uploadTimes.Len() > 0 {
 		t.uploadTimes.Purge()
-		wakeup.Notify(t.changed)
+		syncutil.Notify(t.changed)
 	}
 }
 
@@ -143,7 +143,7 @@ func (r *LocalReplica) loadTombstones() {
 	records := data[:len(data)-len(data)%tombstoneRecordLength]
 	if err != nil || !bytes.Equal(r.appendStoreChecksum(records), data) {
 		slog.Warn("ignoring a list of deleted files that is damaged or belongs to another disk", "path", r.options.TombstonePath, "error", err)
-		wakeup.Notify(r.tombstones.changed)
+		syncutil.Notify(r.tombstones.changed)
 		return
 	}
 	for record := range slices.Chunk(records, tombstoneRecordLength) {
@@ -168,7 +168,7 @@ func (r *LocalReplica) saveTombstones() time.Duration {
 	data := r.appendStoreChecksum(r.tombstones.encodeRecords())
 	if err := atomicfile.Write(r.options.TombstonePath, data, atomicfile.Sync); err != nil {
 		slog.Warn("cannot store the list of deleted files", "error", err)
-		wakeup.Notify(r.tombstones.changed)
+		syncutil.Notify(r.tombstones.changed)
 		return saveRetryDelay
 	}
 	return minSavePause + time.Duration(len(data))*savePausePerByte
@@ -179,7 +179,7 @@ func (r *LocalReplica) runTombstoneSaves(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-r.tombstones.changed:
-			_ = ctxtime.Sleep(ctx, r.saveTombstones()) // The loop's condition notices the end of ctx.
+			_ = clock.Sleep(ctx, r.saveTombstones()) // The loop's condition notices the end of ctx.
 		case <-ctx.Done():
 		}
 	}

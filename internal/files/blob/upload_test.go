@@ -17,7 +17,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 )
@@ -99,7 +99,7 @@ func TestRejectedUploadStoresNothing(t *testing.T) {
 
 func TestDigestEnforcesMaxFileSize(t *testing.T) {
 	digest := newFileDigest()
-	digest.size = service.MaxFileSize - 1
+	digest.size = storeapi.MaxFileSize - 1
 	require.NoError(t, digest.addChunk([]byte{0}))
 	requireCode(t, problem.TooLarge, digest.addChunk([]byte{0}))
 }

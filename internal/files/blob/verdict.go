@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 // verdictSignal ends the waits for the peer site at the moment when it is found gone. Without it they
@@ -19,7 +19,7 @@ type verdictSignal struct {
 // NotifyLivenessChanged must be called when a result of Options.IsUp or Options.IsPeerSiteGone has changed.
 func (s *Service) NotifyLivenessChanged() {
 	s.Coverage.gate.applyLiveness()
-	wakeup.Notify(s.Coverage.changed)
+	syncutil.Notify(s.Coverage.changed)
 	s.Peer.connectToPartner()
 	s.verdict.mutex.Lock()
 	defer s.verdict.mutex.Unlock()

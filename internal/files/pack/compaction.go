@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 )
@@ -35,7 +35,7 @@ const (
 func (s *Store) RunCompaction(ctx context.Context) {
 	ticker := time.NewTicker(progressCheckpointInterval)
 	defer ticker.Stop()
-	for delay := compactionDelay; ctxtime.Sleep(ctx, delay) == nil; {
+	for delay := compactionDelay; clock.Sleep(ctx, delay) == nil; {
 		delay = compactionDelay
 		err := s.Compact(ctx)
 		if err == nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/iobuffer"
 )
 
@@ -89,7 +89,7 @@ func (c *packCopier) flushBatch() error {
 	if c.store.index.packs.getDueCount() > 1 {
 		pause = backlogIdleFactor * time.Since(c.startTime)
 	}
-	err := ctxtime.Sleep(c.ctx, pause)
+	err := clock.Sleep(c.ctx, pause)
 	c.batch, c.visitCount, c.startTime = nil, 0, time.Now()
 	return err
 }

@@ -9,7 +9,7 @@ import (
 	"math/bits"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -98,7 +98,7 @@ func (s *scrubber) scrubFilesInPacks(ctx context.Context, packs map[packID]int64
 			return err
 		}
 		cursor = getNextKey(files[len(files)-1].key)
-		if err := ctxtime.Sleep(ctx, idleFactor*time.Since(startTime)); err != nil {
+		if err := clock.Sleep(ctx, idleFactor*time.Since(startTime)); err != nil {
 			return err
 		}
 	}

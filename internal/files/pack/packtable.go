@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 // See journal/pack-compaction.md.
@@ -117,7 +117,7 @@ func (t *packTable) trackStateLocked(id packID, state *packState) {
 		return
 	}
 	t.due[id] = struct{}{}
-	wakeup.Notify(t.dueAdded)
+	syncutil.Notify(t.dueAdded)
 }
 
 // updateState ignores streamed packs and the zero id.

@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 )
@@ -72,7 +72,7 @@ func (s *Store) RunScrub(ctx context.Context, guard ScrubGuard) {
 	scrub := newScrubber(s, guard)
 	scrub.checkAllPacks(ctx)
 	checkTime := time.Now().Add(packCheckInterval)
-	for stepTime := checkTime; ctxtime.Sleep(ctx, min(time.Until(checkTime), time.Until(stepTime), activePackCheckInterval)) == nil; {
+	for stepTime := checkTime; clock.Sleep(ctx, min(time.Until(checkTime), time.Until(stepTime), activePackCheckInterval)) == nil; {
 		s.RestoreActivePack()
 		var checkErr, stepErr error
 		if !time.Now().Before(checkTime) {

@@ -24,7 +24,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/disk/wal"
 	"serafin.example/store/internal/flow/admission"
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // ChunkSize is the maximum length of a chunk, the unit of checksums and reads.
@@ -84,7 +84,7 @@ var defaultLimits = limits{
 	checkpointBytes:   256 << 20,
 	checkpointChanges: 64 << 10,
 	queueBytes:        256 << 20,
-	writerCount:       int64(min(connlimit.ReadDescriptorLimit()/8, 2048)),
+	writerCount:       int64(min(tcpsocket.ReadDescriptorLimit()/8, 2048)),
 	cachedFileCount:   128,
 }
 

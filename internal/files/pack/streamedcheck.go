@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -25,7 +25,7 @@ func (s *scrubber) checkStreamedPacks(ctx context.Context) error {
 		if _, err = s.checkStreamedPage(); s.streamedCursor == (ids.FileKey{}) {
 			break
 		}
-		err = errors.Join(err, ctxtime.Sleep(ctx, idleFactor*time.Since(startTime)))
+		err = errors.Join(err, clock.Sleep(ctx, idleFactor*time.Since(startTime)))
 	}
 	return err
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 // ErrCongested is the error of a write that was not sent because earlier ones were still pending.
@@ -19,7 +19,7 @@ func (l *Links) WaitForAdmission(ctx context.Context, node ids.NodeID, timeout t
 	if len(state.admission) == 0 && !l.IsCongested(node) {
 		return nil
 	}
-	defer func(startTime time.Time) { progress.AddQueueTime(ctx, time.Since(startTime)) }(time.Now())
+	defer func(startTime time.Time) { watchdog.AddQueueTime(ctx, time.Since(startTime)) }(time.Now())
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrCongested)
 	defer cancel()
 	select {

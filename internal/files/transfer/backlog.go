@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
 )
@@ -200,9 +200,9 @@ func (b *Backlog) requestFragments(ctx context.Context, state *pull) {
 		case size > 0:
 			b.requestFragment(state, offset, size, now)
 			offset += size
-			progress.Report(ctx)
+			watchdog.ReportProgress(ctx)
 		case delay > 0:
-			_ = ctxtime.Sleep(ctx, delay)
+			_ = clock.Sleep(ctx, delay)
 		default:
 			select {
 			case <-b.fragmentFinished:
@@ -226,7 +226,7 @@ func (b *Backlog) requestFragment(state *pull, offset, size int, sendTime time.D
 		b.pacerMutex.Lock()
 		b.pacer.FinishFragment(time.Since(b.origin), sendTime, size, err == nil)
 		b.pacerMutex.Unlock()
-		wakeup.Notify(b.fragmentFinished)
+		syncutil.Notify(b.fragmentFinished)
 		switch {
 		case err != nil:
 			state.fail(err)

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/monotime"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -50,10 +50,10 @@ func (s *inboundStream) abortIfIdle() {
 	timeout := s.receiver.options.IdleTimeout
 	readTime := s.getReadTime()
 	s.mutex.Lock()
-	isExtended := readTime != 0 && monotime.ReadClock()-readTime < timeout && s.idleExtensionCount < maxIdleExtensions && !s.hasEnded
+	isExtended := readTime != 0 && clock.ReadClock()-readTime < timeout && s.idleExtensionCount < maxIdleExtensions && !s.hasEnded
 	if isExtended {
 		s.idleExtensionCount++
-		s.idleTimer.Reset(readTime + timeout - monotime.ReadClock())
+		s.idleTimer.Reset(readTime + timeout - clock.ReadClock())
 	}
 	s.mutex.Unlock()
 	if !isExtended {

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/monotime"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -147,7 +147,7 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 	for _, part := range parts {
 		byteCount += len(part)
 	}
-	sendTime := monotime.ReadClock()
+	sendTime := clock.ReadClock()
 	if message.IsWrite {
 		startTime = state.recordWriteStart(byteCount)
 	}
@@ -160,7 +160,7 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 			l.RecordSiteWrite(now, message.Node, now.Sub(startTime))
 		}
 		if l.options.RecordCall != nil && message.Channel != transport.ChannelBulkBacklog && (err == nil || errors.Is(err, transport.ErrTimeout)) {
-			l.options.RecordCall(message.Node, monotime.ReadClock()-sendTime)
+			l.options.RecordCall(message.Node, clock.ReadClock()-sendTime)
 		}
 		done(reply, err)
 	}, parts, message.Body)
@@ -193,7 +193,7 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 		k.pendingWriteCount--
 		k.pendingWriteBytes -= byteCount
 		k.isLastWritePending = k.isLastWritePending && writeStartTime.Before(k.lastStartTime)
-		wakeup.Notify(k.writeEnded)
+		syncutil.Notify(k.writeEnded)
 		if !k.isFailed {
 			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
 		}

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -13,7 +13,7 @@ import (
 const probeReplySize = 8
 
 func answerProbe(request *transport.Request) {
-	request.Reply(binary.BigEndian.AppendUint64(nil, uint64(monotime.ReadClock())))
+	request.Reply(binary.BigEndian.AppendUint64(nil, uint64(clock.ReadClock())))
 }
 
 // MeasureRoundTrip sends a probe that waits behind no file, and calls done only if node answers.
@@ -23,7 +23,7 @@ func (l *Links) MeasureRoundTrip(node ids.NodeID, done func(roundTrip, returnDel
 	l.options.Transport.StartCall(node, transport.ChannelControl, methodProbe, probeTimeout, func(reply []byte, err error) {
 		var returnDelay time.Duration
 		if len(reply) == probeReplySize {
-			returnDelay = monotime.ReadClock() - time.Duration(binary.BigEndian.Uint64(reply))
+			returnDelay = clock.ReadClock() - time.Duration(binary.BigEndian.Uint64(reply))
 		}
 		if err == nil {
 			done(time.Since(startTime), returnDelay)

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/monotime"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -192,7 +192,7 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 	header, length := s.encodeHeader(kindSegment, s.segmentCount), len(segment.Data)
 	s.segmentCount++
 	s.addLaneBytes(length)
-	s.lastSendTime.Store(int64(monotime.ReadClock()))
+	s.lastSendTime.Store(int64(clock.ReadClock()))
 	if s.size += int64(length); s.size < InitialWindow {
 		s.oneWayBytes += length
 		s.sendOneWay(header, transport.Body{Shared: segment, IsCanceled: &s.isCanceled})

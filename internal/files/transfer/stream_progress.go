@@ -6,7 +6,7 @@ package transfer
 import (
 	"time"
 
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -27,14 +27,14 @@ type progressWatcher struct {
 }
 
 func (s *Stream) startProgressWatcher() {
-	watcher := &progressWatcher{stream: s, checkTime: monotime.ReadClock()}
+	watcher := &progressWatcher{stream: s, checkTime: clock.ReadClock()}
 	s.watchStartTime.Store(int64(watcher.checkTime))
 	time.AfterFunc(progressInterval, watcher.checkProgress)
 }
 
 // checkProgress runs until the stream has ended. Bytes that follow its last segment are no progress.
 func (w *progressWatcher) checkProgress() {
-	s, network, now := w.stream, w.stream.links.options.Transport, monotime.ReadClock()
+	s, network, now := w.stream, w.stream.links.options.Transport, clock.ReadClock()
 	if s.IsFinished() {
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Stream) isAdvancing() bool {
 	if watchStartTime == 0 || !s.links.options.IsUp(s.message.Node) {
 		return false
 	}
-	return monotime.ReadClock()-max(watchStartTime, s.links.options.Transport.GetReadTime(s.message.Node, s.message.Channel)) < maxConnectionSilence
+	return clock.ReadClock()-max(watchStartTime, s.links.options.Transport.GetReadTime(s.message.Node, s.message.Channel)) < maxConnectionSilence
 }
 
 // AwaitsUnresponsiveNode reports whether a segment is unacknowledged and its destination is silent. Any goroutine may call it.
@@ -70,6 +70,6 @@ func (s *Stream) AwaitsUnresponsiveNode() bool {
 	if s.window.unacknowledgedBytes.Load() == 0 {
 		return false
 	}
-	waitDuration := monotime.ReadClock() - time.Duration(s.lastSendTime.Load())
+	waitDuration := clock.ReadClock() - time.Duration(s.lastSendTime.Load())
 	return waitDuration > maxConnectionSilence && !s.isAdvancing() && s.links.IsUnresponsive(s.message.Node, time.Now().Add(-waitDuration))
 }

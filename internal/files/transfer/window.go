@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 const (
@@ -32,7 +32,7 @@ func (s *Stream) addUnacknowledgedBytes(count int) {
 	s.link.unacknowledgedBytes.Add(int64(count))
 	s.window.unacknowledgedBytes.Add(int64(count))
 	if changed, ok := s.window.changed.Load().(chan struct{}); ok {
-		wakeup.Notify(changed)
+		syncutil.Notify(changed)
 	}
 }
 

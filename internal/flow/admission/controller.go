@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 )
@@ -110,7 +110,7 @@ func (c *Controller) GetStates() map[problem.Reason]State {
 // RunProbes provides the signal for Link until ctx ends. It probes an idle link too, which shows the base round trip.
 func (c *Controller) RunProbes(ctx context.Context, startProbe StartProbe) {
 	c.startProbe.Store(&startProbe)
-	for ctxtime.Sleep(ctx, idleProbeInterval) == nil {
+	for clock.Sleep(ctx, idleProbeInterval) == nil {
 		c.sendProbe(true)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 type ticketKey struct{}
@@ -35,7 +35,7 @@ func (g *SegmentGate) AdmitSegment(ctx context.Context, length int) (release fun
 	release = func() {
 		held.releaseAll()
 		// On a slow link, the last segments leave long after the body has ended.
-		progress.Report(ctx)
+		watchdog.ReportProgress(ctx)
 	}
 	if g.hasStarted {
 		held, err = g.Controller.acquirePermits(ctx, (*Limiter).WaitForPermit, Demand{Account: account, BodyBytes: int64(length), FileBytes: int64(length)})

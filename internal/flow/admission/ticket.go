@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 // slowBodyDuration is the time after which a request whose body is still arriving returns its permits.
@@ -102,7 +102,7 @@ func (t *Ticket) AdmitRecord(ctx context.Context, recordBytes int64) error {
 		return nil
 	}
 	defer func(startTime time.Time) {
-		progress.AddQueueTime(ctx, time.Since(startTime))
+		watchdog.AddQueueTime(ctx, time.Since(startTime))
 		t.startTime = time.Now()
 	}(time.Now())
 	return t.acquireRecordPermit(ctx, recordBytes)
@@ -114,7 +114,7 @@ func (t *Ticket) acquireRecordPermit(ctx context.Context, recordBytes int64) err
 	}
 	startTime := time.Now()
 	// The record needs the rest of the request's timeout to cross the link, so the waits in other queues count too.
-	timeout := maxBurstWait - max(t.recordWait, progress.GetUsedTime(ctx))
+	timeout := maxBurstWait - max(t.recordWait, watchdog.GetUsedTime(ctx))
 	permit, err := t.controller.acquireRecordPermit(ctx, t.demand.Tenant, recordBytes, t.arrivalCount, timeout)
 	t.recordWait += time.Since(startTime)
 	t.mutex.Lock()

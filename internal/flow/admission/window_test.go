@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 func (s *simulation) admitLargeRecord() (*Ticket, error) {
@@ -79,7 +79,7 @@ func TestLargeRecordIsRefusedAfterAnotherWaitOnSaturatedLink(t *testing.T) {
 			if isSaturated {
 				s.occupyResource(5 * linkCapacity)
 			}
-			ctx, cancel := progress.WithTimeout(s.t.Context(), 2*maxBurstWait)
+			ctx, cancel := watchdog.WithTimeout(s.t.Context(), 2*maxBurstWait)
 			defer cancel()
 			ticket := new(Ticket)
 			defer ticket.ReleasePermits()

@@ -4,7 +4,7 @@ import (
 	"net"
 	"time"
 
-	"serafin.example/store/internal/net/rawsocket"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // maxTimeoutFactor bounds the extensions of one read, because duplicate segments also count as arrivals.
@@ -21,7 +21,7 @@ type arrivalObserver struct {
 
 // computeExtension returns how much longer a read may wait that began at startTime and has reached its timeout. It may be negative.
 func (o *arrivalObserver) computeExtension(startTime time.Time, timeout time.Duration) time.Duration {
-	info, previousCount := rawsocket.ReadTCPInfo(o.accepted), o.segmentCount
+	info, previousCount := tcpsocket.ReadTCPInfo(o.accepted), o.segmentCount
 	if info == nil {
 		return 0
 	}

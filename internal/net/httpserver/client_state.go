@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"serafin.example/store/internal/net/rawsocket"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // ClientState tells whether the client of a request still waits. It asks the kernel, which goes on receiving while
@@ -21,7 +21,7 @@ type ClientState struct {
 
 // HasDisconnected reports whether the client has closed its side of the connection, or has reset the HTTP/2 stream.
 func (s ClientState) HasDisconnected() bool {
-	info := rawsocket.ReadTCPInfo(s.accepted)
+	info := tcpsocket.ReadTCPInfo(s.accepted)
 	return info != nil && info.State != unix.BPF_TCP_ESTABLISHED || s.HasResetStream()
 }
 
@@ -33,7 +33,7 @@ func (s ClientState) HasResetStream() bool {
 // GetLastArrivalTime returns when this machine last received data on the connection.
 func (s ClientState) GetLastArrivalTime() time.Time {
 	now := time.Now()
-	if info := rawsocket.ReadTCPInfo(s.accepted); info != nil {
+	if info := tcpsocket.ReadTCPInfo(s.accepted); info != nil {
 		return now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
 	}
 	return now

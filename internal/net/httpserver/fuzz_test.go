@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // scriptedConn delivers input in reads of at most readSize bytes, and discards its output.
@@ -38,7 +38,7 @@ func parseWithServer(input []byte, readSize int) (requests []parsedRequest) {
 		}
 	}
 	server := New(Options{Handler: handle, MaxHeaderLength: 2 * readBufferSize})
-	(&connection{entry: new(connlimit.Entry), server: server}).serveRequests(&scriptedConn{input: bytes.NewReader(input), readSize: readSize})
+	(&connection{entry: new(tcpsocket.TrackedConnection), server: server}).serveRequests(&scriptedConn{input: bytes.NewReader(input), readSize: readSize})
 	return requests
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // readBufferSize holds the head and body of an action with a small file, so one read gets both.
@@ -34,7 +34,7 @@ type connection struct {
 	server *Server
 	// accepted is the TCP connection below TLS.
 	accepted net.Conn
-	entry    *connlimit.Entry
+	entry    *tcpsocket.TrackedConnection
 	state    atomic.Int32
 	socket   timedSocket
 	reader   *bufio.Reader
@@ -97,12 +97,12 @@ func (c *connection) serveRequest() {
 		return
 	}
 	c.mustClose = c.head.ConnectionClose()
-	c.entry.SetState(connlimit.StateActive)
+	c.entry.SetState(tcpsocket.StateActive)
 	c.openBody()
 	c.server.options.Handler(c)
 	c.stopWatch()
 	c.finishResponse()
-	c.entry.SetState(connlimit.StateIdle)
+	c.entry.SetState(tcpsocket.StateIdle)
 	if !c.mustClose {
 		c.discardBody()
 	}

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // A connection's flow-control window is the sum of its streams' windows, so a body that is not being read blocks no other.
@@ -55,12 +55,12 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 
 func (s *http2Server) updateEntry(secured net.Conn, state http.ConnState) {
 	found, isFound := s.entries.Load(secured)
-	switch entry, _ := found.(*connlimit.Entry); {
+	switch entry, _ := found.(*tcpsocket.TrackedConnection); {
 	case !isFound:
 	case state == http.StateActive:
-		entry.SetState(connlimit.StateActive)
+		entry.SetState(tcpsocket.StateActive)
 	case state == http.StateIdle:
-		entry.SetState(connlimit.StateIdle)
+		entry.SetState(tcpsocket.StateIdle)
 	case state == http.StateClosed:
 		entry.Remove()
 		s.entries.Delete(secured)
@@ -71,7 +71,7 @@ func (s *http2Server) serveConnections() {
 	_ = s.server.Serve(s) // Accept fails only at shutdown.
 }
 
-func (s *http2Server) addConnection(secured *tls.Conn, entry *connlimit.Entry) {
+func (s *http2Server) addConnection(secured *tls.Conn, entry *tcpsocket.TrackedConnection) {
 	s.entries.Store(secured, entry)
 	select {
 	case s.pending <- secured:

@@ -16,8 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"serafin.example/store/internal/net/connlimit"
-	"serafin.example/store/internal/net/rawsocket"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 const (
@@ -48,7 +47,7 @@ type Server struct {
 	options Options
 	http2   *http2Server
 	date    dateCache
-	tracker *connlimit.Tracker
+	tracker *tcpsocket.ConnectionLimiter
 	// warnings limits the log lines that clients can cause.
 	warnings rate.Sometimes
 
@@ -64,7 +63,7 @@ type Server struct {
 // New returns a Server. The caller runs Serve, and Shutdown or Close.
 func New(options Options) *Server {
 	s := &Server{options: options, stopping: make(chan struct{}), connections: map[*connection]struct{}{}}
-	s.tracker, s.warnings.Interval = connlimit.NewTracker("api", options.GetConnectionLimit), connlimit.LogInterval
+	s.tracker, s.warnings.Interval = tcpsocket.NewConnectionLimiter("api", options.GetConnectionLimit), tcpsocket.LogInterval
 	if options.TLSConfig != nil {
 		s.options.TLSConfig = options.TLSConfig.Clone()
 		s.options.TLSConfig.NextProtos = []string{http2Protocol, "http/1.1"}
@@ -124,7 +123,7 @@ func (s *Server) startConnection(accepted net.Conn) {
 func (s *Server) serveConnection(c *connection) (isHTTP2 bool) {
 	stream := c.accepted
 	if s.options.TLSConfig != nil {
-		rawsocket.EnableReadAhead(stream)
+		tcpsocket.EnableReadAhead(stream)
 		secured := tls.Server(stream, s.options.TLSConfig)
 		if !s.completeHandshake(secured) {
 			stream.Close()

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 )
 
 // maxReordering is the time by which a reply may follow that of a later call and still count as queued.
@@ -23,7 +23,7 @@ type connectionProgress struct {
 // startTimer does nothing for a nil call or a zero timeout.
 func (p *pendingCall) startTimer(timeout time.Duration) {
 	if p != nil && timeout != 0 {
-		p.startTime = monotime.ReadClock()
+		p.startTime = clock.ReadClock()
 		p.timer.Store(time.AfterFunc(timeout, func() { p.checkTimeout(timeout) }))
 	}
 }
@@ -35,7 +35,7 @@ func (p *pendingCall) checkTimeout(timeout time.Duration) {
 		return
 	}
 	progress := &p.connection.progress
-	switch remaining := time.Duration(progress.readTime.Load()) + timeout - monotime.ReadClock(); {
+	switch remaining := time.Duration(progress.readTime.Load()) + timeout - clock.ReadClock(); {
 	case remaining <= 0:
 		p.finish(nil, ErrTimeout)
 	case time.Duration(progress.answeredStartTime.Load()) > p.startTime+maxReordering:
@@ -77,6 +77,6 @@ func (t *Transport) trackReadTime(key route, tracked *connection, onRead func())
 	}
 	return func() {
 		onRead()
-		tracked.progress.readTime.Store(int64(monotime.ReadClock()))
+		tracked.progress.readTime.Store(int64(clock.ReadClock()))
 	}
 }

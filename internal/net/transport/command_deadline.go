@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 )
 
 const (
@@ -27,7 +27,7 @@ func (t *Transport) MarkOperatorMethod(method Method) { t.isOperatorMethod[metho
 func (t *Transport) serveCommandDeadlines() {
 	t.commandDeadlineID = rand.Uint64()
 	t.Handle(methodGetCommandDeadline, ScopeSite, func(request *Request) {
-		request.Reply(binary.BigEndian.AppendUint64(nil, t.commandDeadlineID), binary.BigEndian.AppendUint64(nil, uint64(monotime.ReadClock()+commandTimeout)))
+		request.Reply(binary.BigEndian.AppendUint64(nil, t.commandDeadlineID), binary.BigEndian.AppendUint64(nil, uint64(clock.ReadClock()+commandTimeout)))
 	})
 }
 
@@ -45,7 +45,7 @@ func (t *Transport) enforceCommandDeadline(handler Handler) Handler {
 	return func(request *Request) {
 		payload := request.Payload
 		isInTime := len(payload) == commandDeadlineSize && binary.BigEndian.Uint64(payload) == t.commandDeadlineID &&
-			uint64(monotime.ReadClock()) < binary.BigEndian.Uint64(payload[commandDeadlineSize/2:])
+			uint64(clock.ReadClock()) < binary.BigEndian.Uint64(payload[commandDeadlineSize/2:])
 		if len(payload) > 0 && !isInTime {
 			request.Fail(fmt.Errorf("the operator's command took over %s to reach node %s", commandTimeout, t.options.Self))
 			return

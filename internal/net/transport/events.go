@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
 )
 
 const (
@@ -47,11 +47,11 @@ func (t *Transport) runObservedSession(channel Channel, s *session) error {
 	var exitDeadline atomic.Int64
 	handleFrame := s.handleFrame
 	s.handleFrame = func(received frame) {
-		exitDeadline.Store(int64(monotime.ReadClock() + maxSilenceBeforeExit))
+		exitDeadline.Store(int64(clock.ReadClock() + maxSilenceBeforeExit))
 		handleFrame(received)
 	}
 	err := runSession(channel, s)
-	if s.socket.hasEnded.Load() && int64(monotime.ReadClock()) < exitDeadline.Load() {
+	if s.socket.hasEnded.Load() && int64(clock.ReadClock()) < exitDeadline.Load() {
 		t.reportEvent(s.connection.peer, EventExited)
 	}
 	return err

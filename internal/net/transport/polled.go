@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/eventloop"
-	"serafin.example/store/internal/net/rawsocket"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // receiveBuffers holds the buffers of the reads that are running, so an idle connection has none.
@@ -46,7 +46,7 @@ func runPolled(s *session) error {
 	s.socket.Conn = d
 	var err error
 	// The runtime's poller must forget the socket, or it would wake a thread for every message.
-	if d.descriptor, err = rawsocket.Detach(s.tcp); err != nil {
+	if d.descriptor, err = tcpsocket.Detach(s.tcp); err != nil {
 		return err
 	}
 	defer d.closeDescriptor()
@@ -109,7 +109,7 @@ func (d *polledDriver) Read(buffer []byte) (int, error) {
 func (d *polledDriver) readFrames() {
 	buffer := receiveBuffers.Get().(*[maxWriteSize]byte)
 	defer receiveBuffers.Put(buffer)
-	count, err := d.transferBytes("read", rawsocket.Receive, buffer[:])
+	count, err := d.transferBytes("read", tcpsocket.Receive, buffer[:])
 	if d.received = buffer[:count]; err == nil {
 		err = d.session.handleFrames()
 	}
@@ -132,7 +132,7 @@ func (d *polledDriver) writeFrames() {
 		// The flag precedes the call, so that no event after a short write is ignored.
 		d.isOutput.Store(true)
 		var count int
-		count, err = d.transferBytes("write", rawsocket.Send, d.ciphertext)
+		count, err = d.transferBytes("write", tcpsocket.Send, d.ciphertext)
 		if d.ciphertext = d.ciphertext[count:]; len(d.ciphertext) == 0 {
 			d.isOutput.Store(false)
 			d.ciphertext = nil

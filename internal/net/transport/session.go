@@ -13,9 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/net/connlimit"
-	"serafin.example/store/internal/net/dialer"
-	"serafin.example/store/internal/net/rawsocket"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 const (
@@ -59,13 +57,13 @@ func (t *Transport) runOutbound(key route, outbound *connection) {
 func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	tcp, err := dialer.DialContext(ctx, "tcp", t.options.GetAddress(key.node))
+	tcp, err := tcpsocket.DialContext(ctx, "tcp", t.options.GetAddress(key.node))
 	if err != nil {
 		return err
 	}
 	config := t.newTLSConfig()
 	config.ServerName, config.NextProtos = key.node.GetCertificateName(), listProtocolNames(key.channel)
-	raw := &socket{Conn: rawsocket.Wrap(tcp)}
+	raw := &socket{Conn: tcpsocket.Wrap(tcp)}
 	secure := tls.Client(raw, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return errors.Join(err, tcp.Close())
@@ -102,8 +100,8 @@ func (t *Transport) acceptConnections() {
 	config := t.newTLSConfig()
 	config.NextProtos = protocolNames
 	// Only members complete the handshake, so established connections need no limit.
-	handshakes := connlimit.NewTracker("peer", func() int { return min(connlimit.ReadDescriptorLimit()/8, maxHandshakeCount) })
-	warnings := rate.Sometimes{Interval: connlimit.LogInterval}
+	handshakes := tcpsocket.NewConnectionLimiter("peer", func() int { return min(tcpsocket.ReadDescriptorLimit()/8, maxHandshakeCount) })
+	warnings := rate.Sometimes{Interval: tcpsocket.LogInterval}
 	for {
 		tcp, err := t.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -123,10 +121,10 @@ func (t *Transport) acceptConnections() {
 	}
 }
 
-func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *connlimit.Entry) error {
+func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *tcpsocket.TrackedConnection) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	raw := &socket{Conn: rawsocket.Wrap(tcp)}
+	raw := &socket{Conn: tcpsocket.Wrap(tcp)}
 	secure := tls.Server(raw, config)
 	err := secure.HandshakeContext(ctx)
 	if handshake.Remove(); err != nil {

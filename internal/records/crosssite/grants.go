@@ -1,7 +1,7 @@
 package crosssite
 
 // A Takeover precedes the peer's Detach number Closed+1, and the peer ingests it before the Resync with that number.
-// It therefore bars no grant for a later Detach of the peer (journal/bug-cut-during-catch-up.md).
+// It therefore bars no grant for a later Detach of the peer (journal/bugs/cut-during-catch-up.md).
 
 // GetNextBarredNumber returns the highest detach number of the peer that a Takeover bars if it is appended
 // now. The result 0 bars all numbers: the group may have forgotten a later Resync of the peer.

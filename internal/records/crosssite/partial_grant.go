@@ -2,7 +2,7 @@ package crosssite
 
 // A confirmation of the open Detach is no grant while a Takeover before it has not arrived. But the peer appends no
 // further Takeover while its mirror is open, so the kept creates above its watermark stay homed here. A partial
-// grant makes their envelopes private (journal/bug-kept-create-behind-backlog.md).
+// grant makes their envelopes private (journal/bugs/kept-create-behind-backlog.md).
 
 // getTakeoverWatermark returns the value of Confirmation.PeerWatermark.
 func (s *State) getTakeoverWatermark() *uint64 {

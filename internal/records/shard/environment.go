@@ -11,7 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/flow/pacing"
 )
 
@@ -74,7 +74,7 @@ type Files interface {
 	// PushFiles makes files of this site durable at the peer.
 	PushFiles(files []ids.FileInfo, done func(error))
 	// DrainFiles is EnsureFiles at backlog priority.
-	DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure))
+	DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure))
 	// FindAbsentFiles returns the files that no running node of this site has. It fails if a write quorum has not answered.
 	FindAbsentFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error))
 	// ListFiles pages through this shard's share of the site's files. An empty cursor is the start and the end.

@@ -9,12 +9,12 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// doubtingGroup observes calls to the peer, and doubts every file while hasDoubts is set.
+// doubtingGroup observes calls to the peer, and doubts every file while hasSuspectFiles is set.
 type doubtingGroup struct {
 	*instantGroup
-	observeCall  func(*Call)
-	hasDoubts    bool
-	ensuredFiles []ids.FileInfo
+	observeCall     func(*Call)
+	hasSuspectFiles bool
+	ensuredFiles    []ids.FileInfo
 }
 
 func (g *doubtingGroup) CallPeer(call *Call, timeout time.Duration, done func(*Reply, error)) {
@@ -22,9 +22,9 @@ func (g *doubtingGroup) CallPeer(call *Call, timeout time.Duration, done func(*R
 	g.instantGroup.CallPeer(call, timeout, done)
 }
 
-func (g *doubtingGroup) HasDoubtfulFiles() bool { return g.hasDoubts }
+func (g *doubtingGroup) HasDoubtfulFiles() bool { return g.hasSuspectFiles }
 
-func (g *doubtingGroup) IsFileDoubtful(ids.FileInfo) bool { return g.hasDoubts }
+func (g *doubtingGroup) IsFileDoubtful(ids.FileInfo) bool { return g.hasSuspectFiles }
 
 func (g *doubtingGroup) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
 	g.ensuredFiles = append(g.ensuredFiles, files...)
@@ -45,9 +45,9 @@ func TestReceiptOfAMirroredBacklogStepCoversDoubtfulEarlierFiles(t *testing.T) {
 		if steps := home.machine.histories.findHistory(key).steps; len(steps) == 2 {
 			steps[1].location.IsBacklog = true
 		}
-		peer.hasDoubts = peer.hasDoubts || call.Express != nil && call.Express.Copy == nil
+		peer.hasSuspectFiles = peer.hasSuspectFiles || call.Express != nil && call.Express.Copy == nil
 	}}
 	require.True(t, pair.submitCall(ids.SiteA, encodeWriteCall(action))[0].Receipt.GetIsTwoSite())
-	require.True(t, peer.hasDoubts, "the home sent no request without a copy")
+	require.True(t, peer.hasSuspectFiles, "the home sent no request without a copy")
 	require.Equal(t, create.Request.GetFileInfos(key.GetTenant()), peer.ensuredFiles)
 }

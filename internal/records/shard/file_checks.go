@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // fileChecks is what an operation has learned about the files of its envelope. The gates that those files
@@ -107,8 +107,8 @@ func (o *operation) removeStagedFiles(files []ids.FileInfo) []ids.FileInfo {
 func (o *operation) isExpiry() bool { return o.Request.GetType() == envelope.StepType_STEP_TYPE_EXPIRE }
 
 // findLostFilesError returns nil unless err says that neither site has a file.
-func findLostFilesError(err error) *service.LostFilesError {
-	lost, _ := errors.AsType[*service.LostFilesError](err)
+func findLostFilesError(err error) *storeapi.LostFilesError {
+	lost, _ := errors.AsType[*storeapi.LostFilesError](err)
 	return lost
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -39,7 +39,7 @@ func TestOpenMirrorIsEvidenceOfGrant(t *testing.T) {
 		survivor.environment = group
 		group.postEvent(func() {})
 		pair.runEvents()
-		group.replicas[0].DeclarePeerDestroyed(func([]service.LostStep, error) {})
+		group.replicas[0].DeclarePeerDestroyed(func([]storeapi.LostStep, error) {})
 		assert.Equal(t, isMirrorOpen, survivor.proposer.inFlight[0].command.Reseed.LossCause != "", "declaration")
 	}
 }

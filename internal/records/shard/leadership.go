@@ -24,8 +24,8 @@ type leadership struct {
 	// individualStepTime is when the latest step outside a bulk send applied.
 	individualStepTime time.Time
 	pages              pagePacer
-	// cutBackCounts counts the owed records of each envelope that are between a declaration's lookup and its CutBack.
-	cutBackCounts map[ids.CreateKey]int
+	// truncationCounts counts the owed records of each envelope that are between a declaration's lookup and its Truncate.
+	truncationCounts map[ids.CreateKey]int
 }
 
 // isDue reports whether deadline has passed, and otherwise arranges a Flush for it.

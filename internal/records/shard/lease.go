@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"serafin.example/store/internal/base/monotime"
+	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -34,7 +34,7 @@ type peerLease struct {
 	// expiry only decides whether a create is appended before the peer has answered.
 	expiry time.Time
 	// requestClocks is from the start of the lease, and ends it even if the monotonic clock stops.
-	requestClocks monotime.Reading
+	requestClocks clock.Reading
 	detachNumber  uint64
 	// requiredMirrorPosition is the end of the peer's log at this leader's first lease, if the group has had a cold
 	// start. A restored copy may have shown entries up to there, although the peer never got their confirmation.

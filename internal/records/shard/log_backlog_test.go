@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // distantGroup is site a of a pair. Its calls to the peer take until the next runRoundTrip.
@@ -33,7 +33,7 @@ func (g *distantGroup) IsPeerSiteGone() bool { return g.isPeerGone }
 
 func (*distantGroup) RequestGrant(witness.GrantRequest, func(witness.Grant)) {}
 
-func (*instantGroup) DrainFiles([]ids.FileInfo, func([]service.DrainFailure)) {}
+func (*instantGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
 
 func (g *distantGroup) CallPeer(call *Call, timeout time.Duration, done func(*Reply, error)) {
 	g.inFlightBytes += call.SizeVT()

@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // pinningGroup is an Environment that records the cleanup epoch of each pin.
@@ -21,7 +21,7 @@ type pinningGroup struct {
 
 func (g *pinningGroup) GetPinEpoch() uint64 { return g.epoch }
 
-func (*pinningGroup) DrainFiles([]ids.FileInfo, func([]service.DrainFailure)) {}
+func (*pinningGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
 
 func (g *pinningGroup) EnsureFiles(files []ids.FileInfo, _ bool, done func(error)) {
 	g.pinEpochs = append(g.pinEpochs, g.epoch)
@@ -56,7 +56,7 @@ func TestMergePinsItsFilesAtTheEpochOfARunningCleanupRound(t *testing.T) {
 func TestMergeRestoresNoStepWhoseStagedFileCleanupHasDeleted(t *testing.T) {
 	for site := range ids.Site(2) {
 		pair, home, merge := newPinningPair(t)
-		home.afterPin = func(files []ids.FileInfo) error { return &service.LostFilesError{Files: files} }
+		home.afterPin = func(files []ids.FileInfo) error { return &storeapi.LostFilesError{Files: files} }
 		require.Error(t, pair.submitCall(site, mustEncode(merge))[0].GetError())
 		require.Zero(t, home.replicas[0].machine.header.Protocol.LogPosition)
 	}

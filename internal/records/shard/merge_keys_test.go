@@ -10,7 +10,7 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -42,7 +42,7 @@ func (g backlogGroup) InspectGroup(done func(GroupInspection, error)) {
 	g.postEvent(func() { done(GroupInspection{Sources: &crosssite.Sources{IsPending: true}}, nil) })
 }
 
-func (backlogGroup) DrainFiles([]ids.FileInfo, func([]service.DrainFailure)) {}
+func (backlogGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
 
 // newBacklogPair returns a pair whose site a has lost site b.
 func newBacklogPair(t *testing.T) *backlogPair {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestOwedBatchEndsAtItsRecordOrByteLimit(t *testing.T) {
@@ -46,5 +46,5 @@ func TestAbsenceAtPeerSettlesOnlyADifference(t *testing.T) {
 		return owedItem{record: &OwedRecord{Files: []*FileReference{{Key: key[:]}}, IsDifference: isDifference}}
 	}
 	items := []owedItem{newItem(fetched, false), newItem(absent, true), newItem(unreachable, true), newItem(absent, false)}
-	require.Equal(t, items[:2], selectSettledItems(items, []service.DrainFailure{{Key: absent, IsAbsentAtPeer: true}, {Key: unreachable}}, func(*OwedRecord, *FileReference) bool { return false }))
+	require.Equal(t, items[:2], selectSettledItems(items, []storeapi.DrainFailure{{Key: absent, IsAbsentAtPeer: true}, {Key: unreachable}}, func(*OwedRecord, *FileReference) bool { return false }))
 }

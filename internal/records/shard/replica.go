@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // ErrNotLeader is the error of an operation that only the leader of a seeded group performs.
@@ -162,11 +162,11 @@ func (r *Replica) GetWitnessReport(done func(witness.Report)) {
 }
 
 // ListLostSteps returns the steps that declarations have removed since the last acknowledgement of loss.
-func (r *Replica) ListLostSteps() []service.LostStep { return r.machine.readLostSteps() }
+func (r *Replica) ListLostSteps() []storeapi.LostStep { return r.machine.readLostSteps() }
 
 // DeclarePeerDestroyed gives up on the peer's group and on the files that only the peer site held.
 // done is called once, with the steps that were removed so far. Repeating it is safe.
-func (r *Replica) DeclarePeerDestroyed(done func([]service.LostStep, error)) {
+func (r *Replica) DeclarePeerDestroyed(done func([]storeapi.LostStep, error)) {
 	switch {
 	case r.leader != nil:
 		r.leader.owedFiles.declarePeerDestroyed(done)

@@ -19,8 +19,8 @@ import (
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/disk/filewatch"
 	"serafin.example/store/internal/disk/inventory"
+	"serafin.example/store/internal/disk/monitor"
 	"serafin.example/store/internal/disk/wal"
 	"serafin.example/store/internal/recovery/quarantine"
 )
@@ -64,7 +64,7 @@ type Directory struct {
 	// handle is the directory itself, and holds its lock.
 	handle    vfs.File
 	inventory *inventory.Inventory
-	watcher   *filewatch.Watcher
+	watcher   *monitor.FileWatcher
 
 	damageReport sync.Once
 	compactions  *pausableScheduler
@@ -75,7 +75,7 @@ type Directory struct {
 
 // Open creates the directory if it is missing. It changes nothing in that of another node or cluster.
 func Open(options Options) (*Directory, error) {
-	d := &Directory{options: options, watcher: filewatch.New(options.OnLoss), stopSignal: make(chan struct{})}
+	d := &Directory{options: options, watcher: monitor.NewFileWatcher(options.OnLoss), stopSignal: make(chan struct{})}
 	if err := d.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Path, err), d.Close())
 	}

@@ -10,7 +10,6 @@ import (
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/disk/inventory"
-	"serafin.example/store/internal/disk/pebblefile"
 	"serafin.example/store/internal/disk/wal"
 	"serafin.example/store/internal/multiraft"
 )
@@ -97,7 +96,7 @@ func (i *inspection) compareWithInventory(o *Options, listed *inventory.Content)
 
 // inspectWithoutInventory accepts an empty directory, and one of release 05315de whose files agree with each other.
 func (i *inspection) inspectWithoutInventory(o *Options) error {
-	names, err := pebblefile.List(o.FS, o.getPath(dbName))
+	names, err := inventory.ListPebbleFiles(o.FS, o.getPath(dbName))
 	if err != nil || len(names) == 0 && i.log.IsEmpty() {
 		return err
 	}

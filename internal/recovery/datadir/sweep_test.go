@@ -18,7 +18,7 @@ import (
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/disk/pebblefile"
+	"serafin.example/store/internal/disk/inventory"
 	"serafin.example/store/internal/disk/wal"
 )
 
@@ -126,7 +126,7 @@ func listDamagedContents(random *rand.Rand, name string, content []byte, others 
 	}
 	for source, other := range others {
 		for otherName, otherContent := range other {
-			if kind := pebblefile.GetKind(path.Base(name)); otherName == name || kind != pebblefile.Other && kind == pebblefile.GetKind(path.Base(otherName)) {
+			if kind := inventory.GetPebbleFileKind(path.Base(name)); otherName == name || kind != inventory.PebbleOther && kind == inventory.GetPebbleFileKind(path.Base(otherName)) {
 				versions[fmt.Sprintf("replaced by %s of %s", otherName, source)] = otherContent
 			}
 		}

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 )
@@ -42,11 +42,11 @@ func (l *LiveSite) submitOperations(ctx context.Context, id ids.Shard, operation
 		case <-ctx.Done():
 		case reply := <-replies:
 			if results := reply.GetResults(); len(results) == len(operations) && !slices.ContainsFunc(results, (*shard.Result).GetNeedsRetry) {
-				progress.Report(ctx)
+				watchdog.ReportProgress(ctx)
 				return results, nil
 			}
 		}
-		if err := ctxtime.Sleep(ctx, callRetryDelay); err != nil {
+		if err := clock.Sleep(ctx, callRetryDelay); err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +133,7 @@ func (l *LiveSite) isAnyFileAbsent(ctx context.Context, files []ids.FileInfo) (b
 	if len(absent) == 0 || l.IsPeerSiteGone() {
 		return len(absent) > 0, err
 	}
-	ctx, cancel := progress.WithTimeout(ctx, callTimeout)
+	ctx, cancel := watchdog.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, file := range absent {
 		if sizes, err := l.Files.Resolve(ctx, []ids.FileKey{file.Key}); err != nil || sizes[0] < 0 {

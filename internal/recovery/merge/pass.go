@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/shard"
@@ -84,7 +84,7 @@ func (p *pass) mergeSource(ctx context.Context) error {
 	}
 	for batch := range p.readBatches {
 		startTime := time.Now()
-		if err := cmp.Or(p.mergeBatch(ctx, batch), ctxtime.Sleep(ctx, min(time.Since(startTime), maxBatchRest))); err != nil {
+		if err := cmp.Or(p.mergeBatch(ctx, batch), clock.Sleep(ctx, min(time.Since(startTime), maxBatchRest))); err != nil {
 			return err
 		}
 		if p.comparedCount += int64(len(batch)); p.comparedCount > p.state.comparedCount.Load() {
@@ -213,7 +213,7 @@ func (p *pass) runTasks(ctx context.Context, tasks []task) error {
 				tasks = append(tasks, unfinished[index])
 			}
 		}
-		if err = cmp.Or(err, ctxtime.Sleep(ctx, time.Duration(round)*callRetryDelay)); err != nil {
+		if err = cmp.Or(err, clock.Sleep(ctx, time.Duration(round)*callRetryDelay)); err != nil {
 			return err
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -31,7 +31,7 @@ func (s *Service) Start(live *LiveSite) (stop func()) {
 	s.live.Store(live)
 	ctx, cancel := context.WithCancel(context.Background())
 	changes := make(chan struct{}, 1)
-	s.options.Quarantine.Subscribe(func() { wakeup.Notify(changes) })
+	s.options.Quarantine.Subscribe(func() { syncutil.Notify(changes) })
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		for ctx.Err() == nil {
@@ -47,7 +47,7 @@ func (s *Service) Start(live *LiveSite) (stop func()) {
 		}
 	})
 	workers.Go(func() {
-		for ctxtime.Sleep(ctx, releaseInterval) == nil {
+		for clock.Sleep(ctx, releaseInterval) == nil {
 			s.releaseCoveredSources(ctx)
 		}
 	})
@@ -59,7 +59,7 @@ func (s *Service) Start(live *LiveSite) (stop func()) {
 }
 
 func (s *Service) runReadRetries(ctx context.Context) {
-	for delay := minReadRetryDelay; ctxtime.Sleep(ctx, delay) == nil; {
+	for delay := minReadRetryDelay; clock.Sleep(ctx, delay) == nil; {
 		startTime := time.Now()
 		if err := s.options.Quarantine.RetryFailedReads(); err != nil {
 			slog.Warn("cannot load quarantined records again", "error", err)
@@ -86,7 +86,7 @@ func (s *Service) mergeUntilDone(ctx context.Context, state *sourceState) {
 			err, readFailureCount = damage, readFailureCount+1
 		}
 		state.failure.Store(&err)
-		_ = ctxtime.Sleep(ctx, passRetryDelay) // The loop's condition notices the end of ctx.
+		_ = clock.Sleep(ctx, passRetryDelay) // The loop's condition notices the end of ctx.
 	}
 }
 

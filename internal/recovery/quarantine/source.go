@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/disk/pebblefile"
+	"serafin.example/store/internal/disk/inventory"
 	"serafin.example/store/internal/disk/salvage"
 	"serafin.example/store/internal/multiraft"
 )
@@ -95,7 +95,7 @@ func (s *Store) writeCheckpoint(db *pebble.DB, added *source, path string) error
 	// After the flush, Pebble's logs hold only writes of other replicas.
 	names, err := s.fs.List(path)
 	for _, name := range names {
-		if pebblefile.GetKind(name) == pebblefile.Log {
+		if inventory.GetPebbleFileKind(name) == inventory.PebbleLog {
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(path, name)))
 		}
 	}

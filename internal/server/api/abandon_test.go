@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // abandonCountingStore is also the Transfer of each file that it stages.
@@ -19,7 +19,7 @@ type abandonCountingStore struct {
 
 func (s *abandonCountingStore) Abandon() { s.abandonedCount.Add(1) }
 
-func (s *abandonCountingStore) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (service.StagedFile, error) {
+func (s *abandonCountingStore) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
 	staged, err := s.fakeStore.StageFile(ctx, tenant, target, content)
 	staged.Transfer = s
 	return staged, err

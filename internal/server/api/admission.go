@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/flow/admission"
 )
 
@@ -22,7 +22,7 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 	if err := c.ticket.AdmitRequest(c.ctx, c.Admission, demand); err != nil {
 		return err
 	}
-	progress.AddQueueTime(c.ctx, time.Since(c.startTime))
+	watchdog.AddQueueTime(c.ctx, time.Since(c.startTime))
 	err := handle(c)
 	if c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
 		c.ticket.RecordWrite()

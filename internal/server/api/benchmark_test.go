@@ -14,23 +14,23 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // discardingStore accepts writes at no cost.
 type discardingStore struct{ *fakeStore }
 
-func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ service.StageTarget, content service.FileContent) (service.StagedFile, error) {
+func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
 	_, err := io.Copy(io.Discard, content.Body)
-	return service.StagedFile{}, err
+	return storeapi.StagedFile{}, err
 }
 
-func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []service.StagedFile, bool) (service.Receipt, error) {
-	return service.Receipt{}, nil
+func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []storeapi.StagedFile, bool) (storeapi.Receipt, error) {
+	return storeapi.Receipt{}, nil
 }
 
-func (discardingStore) ApplyAction(context.Context, ids.EnvelopeKey, *envelope.Request, []service.StagedFile) (service.Receipt, error) {
-	return service.Receipt{}, nil
+func (discardingStore) ApplyAction(context.Context, ids.EnvelopeKey, *envelope.Request, []storeapi.StagedFile) (storeapi.Receipt, error) {
+	return storeapi.Receipt{}, nil
 }
 
 // BenchmarkRequest measures requests over loopback, with a client that only writes and reads bytes.
@@ -96,7 +96,7 @@ func BenchmarkBulkSend(b *testing.B) {
 		parties = append(parties, fmt.Sprintf(`{"id":"p%d","name":"Person Number 12345","email":"person12345@example.com","role":"signer","order":%[1]d}`, index))
 	}
 	data := []byte(newBulkJSON(`{"parties":[`+strings.Join(parties, ",")+
-		`],"metadata":{"employee":"12345","department":"sales","note":"`+strings.Repeat("n", 180)+`"}}`, service.MaxBulkRowCount))
+		`],"metadata":{"employee":"12345","department":"sales","note":"`+strings.Repeat("n", 180)+`"}}`, storeapi.MaxBulkRowCount))
 	bulk, err := parseBulkSend(data)
 	require.NoError(b, err)
 	b.Run("parse", func(b *testing.B) {

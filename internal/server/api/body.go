@@ -9,8 +9,8 @@ import (
 
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // initialBufferSize is the first capacity for a body of unknown length.
@@ -34,13 +34,13 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	c := r.call
 	startTime := time.Now()
-	pause := progress.StartPause(c.ctx)
+	pause := watchdog.StartPause(c.ctx)
 	length, err := c.exchange.ReadBody(buffer)
 	pause.EndPause()
 	r.waitDuration += time.Since(startTime)
 	if r.readLength += int64(length); length > 0 {
 		// A small body may have arrived long before the store reads it, so only the wait for it extends the timeout.
-		progress.ReportFile(c.ctx, max(r.readLength, c.request.ContentLength))
+		watchdog.ReportFile(c.ctx, max(r.readLength, c.request.ContentLength))
 	}
 	switch {
 	case err == nil:
@@ -128,8 +128,8 @@ type fileReader struct {
 
 func (r *fileReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer)
-	if r.size += int64(length); r.size > service.MaxFileSize {
-		return 0, problem.Errorf(problem.TooLarge, "the file exceeds the limit of %d bytes", service.MaxFileSize)
+	if r.size += int64(length); r.size > storeapi.MaxFileSize {
+		return 0, problem.Errorf(problem.TooLarge, "the file exceeds the limit of %d bytes", storeapi.MaxFileSize)
 	}
 	return length, err
 }

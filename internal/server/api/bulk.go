@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strconv"
 
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/httpserver"
 )
 
@@ -21,7 +21,7 @@ func (c *call) sendBulk() error {
 	if err != nil {
 		return err
 	}
-	send := service.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}
+	send := storeapi.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}
 	if send.MayExistAtPeer, err = parseOtherSiteHeader(c.exchange); err != nil {
 		return err
 	}
@@ -63,8 +63,8 @@ func (c *call) readBulkSend() (*bulkSend, error) {
 		return nil, err
 	}
 	// Parsing is progress, and 64 MiB can take seconds on a busy node.
-	progress.Suspend(c.ctx)
-	defer progress.Resume(c.ctx)
+	watchdog.Suspend(c.ctx)
+	defer watchdog.Resume(c.ctx)
 	bulk, err := parseBulkSend(data)
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ type rowStream struct {
 	writeErr    error
 }
 
-func (s *rowStream) emitResults(results []service.RowResult) error {
+func (s *rowStream) emitResults(results []storeapi.RowResult) error {
 	for _, result := range results {
 		s.startLine(result.RowIndex)
 		if result.Err == nil {

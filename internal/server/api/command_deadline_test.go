@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/commanddeadline"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/httpserver"
 )
 
@@ -53,7 +53,7 @@ func TestCommandOfDisconnectedSenderIsNotApplied(t *testing.T) {
 	close(released)
 	connection.receiveResponse().requireProblem(http.StatusServiceUnavailable, problem.Unavailable)
 	<-finished
-	require.Equal(t, service.ModeActive, f.store.mode)
+	require.Equal(t, storeapi.ModeActive, f.store.mode)
 }
 
 func TestCommandThatWaitedInSocketIsNotApplied(t *testing.T) {
@@ -62,7 +62,7 @@ func TestCommandThatWaitedInSocketIsNotApplied(t *testing.T) {
 	finished := f.startGatedServer(func(httpserver.Exchange) { time.Sleep(commanddeadline.Timeout + time.Second) })
 	f.sendRawFence().receiveResponse().requireProblem(http.StatusServiceUnavailable, problem.Unavailable)
 	<-finished
-	require.Equal(t, service.ModeActive, f.store.mode)
+	require.Equal(t, storeapi.ModeActive, f.store.mode)
 }
 
 func TestCommandOnResetStreamIsNotApplied(t *testing.T) {

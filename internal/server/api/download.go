@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // http.ServeContent does not fit here: it sends the status before the first read, ignores read
@@ -78,7 +78,7 @@ func (c *call) writeFileHeader(entityTag string, selected byteRange, size int64)
 
 // sendRange calls writeHeader after the first successful read, so that a file that cannot be read at
 // all still gets a problem document. A later failure aborts the connection.
-func (c *call) sendRange(file service.FileReader, selected byteRange, writeHeader func()) error {
+func (c *call) sendRange(file storeapi.FileReader, selected byteRange, writeHeader func()) error {
 	if _, err := file.Seek(selected.start, io.SeekStart); err != nil {
 		return c.convertReadError(err)
 	}

@@ -8,7 +8,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // requestParser is parseCreate or parseAction.
@@ -24,7 +24,7 @@ func (c *call) createEnvelope() error {
 		return err
 	}
 	if err := c.refuseAbandonedCreate(request); err != nil {
-		service.AbandonFiles(staged)
+		storeapi.AbandonFiles(staged)
 		return err
 	}
 	c.hasSubmittedWrite = true
@@ -105,7 +105,7 @@ func (c *call) getEnvelopeKey() (ids.EnvelopeKey, error) {
 }
 
 // readEnvelopeRequest reads a multipart body, or a JSON body under any other Content-Type.
-func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
+func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []storeapi.StagedFile, err error) {
 	key, err := parseIdempotencyKey(c.exchange)
 	if err != nil {
 		return nil, nil, err
@@ -123,12 +123,12 @@ func (c *call) readEnvelopeRequest(envelopeKey ids.EnvelopeKey, parse requestPar
 		return nil, nil, err
 	}
 	if err = c.ticket.AdmitRecord(c.ctx, int64(jsonLength)); err != nil {
-		service.AbandonFiles(staged)
+		storeapi.AbandonFiles(staged)
 	}
 	return request, staged, err
 }
 
-func (c *call) readEnvelopeBody(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []service.StagedFile, err error) {
+func (c *call) readEnvelopeBody(envelopeKey ids.EnvelopeKey, parse requestParser) (request *envelope.Request, staged []storeapi.StagedFile, err error) {
 	if contentType := c.exchange.GetHeader("Content-Type"); isMultipart(contentType) {
 		return c.readMultipart(contentType, envelopeKey, parse)
 	}
@@ -139,7 +139,7 @@ func (c *call) readEnvelopeBody(envelopeKey ids.EnvelopeKey, parse requestParser
 	return request, nil, err
 }
 
-func (c *call) writeReceipt(status int, receipt service.Receipt) {
+func (c *call) writeReceipt(status int, receipt storeapi.Receipt) {
 	c.hasStoredData = true
 	c.writeAppended(status, func(buffer []byte) []byte {
 		return append(appendReceiptMembers(append(buffer, '{'), receipt), '}')
@@ -147,7 +147,7 @@ func (c *call) writeReceipt(status int, receipt service.Receipt) {
 }
 
 // appendReceiptMembers appends the members without braces. None of the values needs escaping.
-func appendReceiptMembers(buffer []byte, receipt service.Receipt) []byte {
+func appendReceiptMembers(buffer []byte, receipt storeapi.Receipt) []byte {
 	buffer = append(append(buffer, `"envelope_id":"`...), receipt.EnvelopeID.String()...)
 	buffer = strconv.AppendUint(append(buffer, `","version":`...), uint64(receipt.Version), 10)
 	buffer = append(append(buffer, `,"status":"`...), receipt.Status.GetName()...)

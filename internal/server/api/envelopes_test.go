@@ -15,7 +15,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestEnvelopeLifecycle(t *testing.T) {
@@ -194,18 +194,18 @@ func TestBulkSend(t *testing.T) {
 // scriptedBulkStore replaces SendBulk.
 type scriptedBulkStore struct {
 	*fakeStore
-	sendBulk func(ctx context.Context, emit func([]service.RowResult) error) error
+	sendBulk func(ctx context.Context, emit func([]storeapi.RowResult) error) error
 }
 
-func (s scriptedBulkStore) SendBulk(ctx context.Context, _ ids.Tenant, _ service.BulkSend, emit func([]service.RowResult) error) error {
+func (s scriptedBulkStore) SendBulk(ctx context.Context, _ ids.Tenant, _ storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
 	return s.sendBulk(ctx, emit)
 }
 
 func TestBulkSendGivesEveryRowOneLine(t *testing.T) {
 	for _, finalErr := range []error{nil, errors.New("private cause"), context.DeadlineExceeded} {
 		f := newFixture(t)
-		f.options.Store = scriptedBulkStore{f.store, func(_ context.Context, emit func([]service.RowResult) error) error {
-			return errors.Join(emit([]service.RowResult{{RowIndex: 2}, {RowIndex: 0, Err: problem.Errorf(problem.Overloaded, "busy")}}), finalErr)
+		f.options.Store = scriptedBulkStore{f.store, func(_ context.Context, emit func([]storeapi.RowResult) error) error {
+			return errors.Join(emit([]storeapi.RowResult{{RowIndex: 2}, {RowIndex: 0, Err: problem.Errorf(problem.Overloaded, "busy")}}), finalErr)
 		}}
 		response := f.startServer().sendRequest("POST", "/v1/bulk-sends", bulkJSON, nil)
 		require.NotContains(t, response.body, "private")

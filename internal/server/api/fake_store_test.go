@@ -11,7 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // fakeStore is a service.Store in memory. Tests embed it to replace single methods.
@@ -23,8 +23,8 @@ type fakeStore struct {
 	mutex     sync.Mutex
 	files     map[ids.FileKey][]byte
 	envelopes map[ids.EnvelopeKey]*fakeEnvelope
-	staged    []service.StagedFile
-	mode      service.SiteMode
+	staged    []storeapi.StagedFile
+	mode      storeapi.SiteMode
 }
 
 type fakeEnvelope struct {
@@ -59,7 +59,7 @@ func (s *fakeStore) getCounts() (fileCount, envelopeCount int) {
 	return len(s.files), len(s.envelopes)
 }
 
-func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file service.FileContent) (receipt service.FileReceipt, err error) {
+func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file storeapi.FileContent) (receipt storeapi.FileReceipt, err error) {
 	content, err := io.ReadAll(file.Body)
 	if err != nil {
 		return receipt, err
@@ -68,7 +68,7 @@ func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file service
 	if file.ExpectedHash != nil && *file.ExpectedHash != hash {
 		return receipt, problem.Errorf(problem.HashMismatch, "the content has the SHA-256 %s", hash)
 	}
-	receipt = service.FileReceipt{FileInfo: ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: int64(len(content))}, Durability: service.TwoSite}
+	receipt = storeapi.FileReceipt{FileInfo: ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: int64(len(content))}, Durability: storeapi.TwoSite}
 	err = s.runLocked(ctx, func() error {
 		receipt.IsNew = s.files[receipt.Key] == nil
 		s.files[receipt.Key] = content
@@ -77,12 +77,12 @@ func (s *fakeStore) PutFile(ctx context.Context, tenant ids.Tenant, file service
 	return receipt, err
 }
 
-func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ service.StageTarget, file service.FileContent) (service.StagedFile, error) {
+func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ storeapi.StageTarget, file storeapi.FileContent) (storeapi.StagedFile, error) {
 	receipt, err := s.PutFile(ctx, tenant, file)
-	return service.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
+	return storeapi.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
 }
 
-func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
+func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
 	var content []byte
 	err := s.runLocked(ctx, func() error {
 		if content = s.files[key]; content == nil {
@@ -93,7 +93,7 @@ func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (service.File
 	return fakeFile{bytes.NewReader(content)}, int64(len(content)), err
 }
 
-func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile, _ bool) (service.Receipt, error) {
+func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ bool) (storeapi.Receipt, error) {
 	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged)
 }
 
@@ -101,13 +101,13 @@ func newFakeKey(tenant ids.Tenant, request *envelope.Request, rowIndex int) ids.
 	return ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, string(request.RequestId), rowIndex))
 }
 
-func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []service.StagedFile) (receipt service.Receipt, err error) {
+func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []storeapi.StagedFile) (receipt storeapi.Receipt, err error) {
 	err = s.runLocked(ctx, func() error {
 		s.staged = staged
 		step, err := s.appendStep(key, request)
 		if err == nil {
-			receipt = service.Receipt{
-				EnvelopeID: key.GetID(), Version: step.Version, Status: step.Status, StepHash: ids.Hash(step.Hash), Durability: service.TwoSite,
+			receipt = storeapi.Receipt{
+				EnvelopeID: key.GetID(), Version: step.Version, Status: step.Status, StepHash: ids.Hash(step.Hash), Durability: storeapi.TwoSite,
 			}
 		}
 		return err
@@ -144,21 +144,21 @@ func (s *fakeStore) appendStep(key ids.EnvelopeKey, request *envelope.Request) (
 	return step, stored.state.ApplyStep(step)
 }
 
-func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
+func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
 	for rowIndex := range bulk.RowCount {
 		request := bulk.GetRow(rowIndex)
 		receipt, err := s.ApplyAction(ctx, newFakeKey(tenant, request, rowIndex), request, nil)
 		if err != nil {
 			return err
 		}
-		if err := emit([]service.RowResult{{RowIndex: rowIndex, Receipt: receipt}}); err != nil {
+		if err := emit([]storeapi.RowResult{{RowIndex: rowIndex, Receipt: receipt}}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (record service.Record, err error) {
+func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (record storeapi.Record, err error) {
 	err = s.runLocked(ctx, func() error {
 		stored := s.envelopes[key]
 		if stored == nil {
@@ -186,11 +186,11 @@ func (s *fakeStore) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) erro
 }
 
 // ListEnvelopes ignores the query.
-func (s *fakeStore) ListEnvelopes(ctx context.Context, _ ids.Tenant, _ service.ListQuery) (service.ListPage, error) {
-	page := service.ListPage{NextCursor: "next"}
+func (s *fakeStore) ListEnvelopes(ctx context.Context, _ ids.Tenant, _ storeapi.ListQuery) (storeapi.ListPage, error) {
+	page := storeapi.ListPage{NextCursor: "next"}
 	err := s.runLocked(ctx, func() error {
 		for key, stored := range s.envelopes {
-			page.Items = append(page.Items, service.ListItem{EnvelopeID: key.GetID(), Summary: stored.state.BuildSummary(stored.steps[0].Request, nil)})
+			page.Items = append(page.Items, storeapi.ListItem{EnvelopeID: key.GetID(), Summary: stored.state.BuildSummary(stored.steps[0].Request, nil)})
 		}
 		return nil
 	})
@@ -198,21 +198,21 @@ func (s *fakeStore) ListEnvelopes(ctx context.Context, _ ids.Tenant, _ service.L
 }
 
 // ReadFeed returns a constant event, after the wait.
-func (s *fakeStore) ReadFeed(ctx context.Context, _ ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
+func (s *fakeStore) ReadFeed(ctx context.Context, _ ids.Tenant, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
 	err := s.runLocked(ctx, func() error { return nil })
 	select {
 	case <-time.After(query.Wait):
 	case <-query.StopWaiting:
 	}
-	return service.FeedPage{Cursor: "next", Events: []service.Event{{
+	return storeapi.FeedPage{Cursor: "next", Events: []storeapi.Event{{
 		ID: "event", EnvelopeID: "id", Version: 2, Type: "sign", Status: "sent", Time: exampleTime, Site: "a",
 		PartyID: "p1", PendingPartyIDs: []string{"p2"}, ExternalID: "order-17",
 	}}}, err
 }
 
-func (s *fakeStore) GetStatus(ctx context.Context) (status service.Status, err error) {
+func (s *fakeStore) GetStatus(ctx context.Context) (status storeapi.Status, err error) {
 	err = s.runLocked(ctx, func() error {
-		status = service.Status{Site: "a", Node: "a1", State: service.InSync, Mode: s.mode}
+		status = storeapi.Status{Site: "a", Node: "a1", State: storeapi.InSync, Mode: s.mode}
 		return nil
 	})
 	return status, err
@@ -223,15 +223,15 @@ func (s *fakeStore) CheckReadiness() error {
 	return err
 }
 
-func (s *fakeStore) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
+func (s *fakeStore) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) error {
 	return s.runLocked(ctx, func() error {
 		s.mode = mode
 		return nil
 	})
 }
 
-func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) (service.DeclarationReport, error) {
-	return service.DeclarationReport{LostSteps: []service.LostStep{}}, s.runLocked(ctx, func() error { return nil })
+func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) (storeapi.DeclarationReport, error) {
+	return storeapi.DeclarationReport{LostSteps: []storeapi.LostStep{}}, s.runLocked(ctx, func() error { return nil })
 }
 
 func (s *fakeStore) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {

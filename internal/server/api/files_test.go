@@ -12,7 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestFileRoundTrip(t *testing.T) {
@@ -83,7 +83,7 @@ type syntheticFile struct {
 	readableSize int64
 }
 
-func (s syntheticFileStore) OpenFile(ctx context.Context, _ ids.FileKey) (service.FileReader, int64, error) {
+func (s syntheticFileStore) OpenFile(ctx context.Context, _ ids.FileKey) (storeapi.FileReader, int64, error) {
 	return fakeFile{io.NewSectionReader(syntheticFile{ctx, s.readableSize}, 0, s.size)}, s.size, nil
 }
 
@@ -115,7 +115,7 @@ func TestReadErrorAfterFirstByteAbortsConnection(t *testing.T) {
 
 func TestDeclaredLengthOverLimitIsRefusedBeforeBody(t *testing.T) {
 	f := newFixture(t).startServer()
-	for path, limit := range map[string]int{"/v1/files": service.MaxFileSize, "/v1/envelopes": maxJSONLength, "/v1/bulk-sends": maxBulkLength} {
+	for path, limit := range map[string]int{"/v1/files": storeapi.MaxFileSize, "/v1/envelopes": maxJSONLength, "/v1/bulk-sends": maxBulkLength} {
 		for _, extraLines := range [][]string{nil, {"Expect: 100-continue"}} {
 			connection := f.openConnection()
 			connection.sendHeader("POST", path, limit+1, extraLines...)
@@ -125,10 +125,10 @@ func TestDeclaredLengthOverLimitIsRefusedBeforeBody(t *testing.T) {
 }
 
 func TestFileReaderLimitsUndeclaredLength(t *testing.T) {
-	source := syntheticFile{t.Context(), 2 * service.MaxFileSize}
-	_, err := io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, service.MaxFileSize)})
+	source := syntheticFile{t.Context(), 2 * storeapi.MaxFileSize}
+	_, err := io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, storeapi.MaxFileSize)})
 	require.NoError(t, err)
-	_, err = io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, service.MaxFileSize+1)})
+	_, err = io.Copy(io.Discard, &fileReader{source: io.NewSectionReader(source, 0, storeapi.MaxFileSize+1)})
 	require.True(t, problem.HasCode(err, problem.TooLarge))
 }
 

@@ -13,17 +13,17 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // ambiguousStore applies each create, and then reports a timeout.
 type ambiguousStore struct{ *fakeStore }
 
-func (s ambiguousStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []service.StagedFile, _ bool) (service.Receipt, error) {
+func (s ambiguousStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ bool) (storeapi.Receipt, error) {
 	if _, err := s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged); err != nil {
-		return service.Receipt{}, err
+		return storeapi.Receipt{}, err
 	}
-	return service.Receipt{}, problem.Unavailablef(problem.ReasonTimeout, "the step is not confirmed")
+	return storeapi.Receipt{}, problem.Unavailablef(problem.ReasonTimeout, "the step is not confirmed")
 }
 
 func TestRequestWithInvalidTrailerIsRefusedBeforeItIsSubmitted(t *testing.T) {
@@ -63,12 +63,12 @@ func TestEmptyLineAfterBodyGetsNoResponse(t *testing.T) {
 // idleFeedStore ends a long poll only when its client disconnects.
 type idleFeedStore struct{ *fakeStore }
 
-func (idleFeedStore) ReadFeed(ctx context.Context, _ ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
+func (idleFeedStore) ReadFeed(ctx context.Context, _ ids.Tenant, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
 	select {
 	case <-query.Disconnected:
 	case <-ctx.Done():
 	}
-	return service.FeedPage{}, ctx.Err()
+	return storeapi.FeedPage{}, ctx.Err()
 }
 
 func TestLongPollOfHalfClosedConnectionGetsAPage(t *testing.T) {

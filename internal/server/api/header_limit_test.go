@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestLongestFeedCursorIsWithinTheHeaderLimit(t *testing.T) {
-	path := "/v1/events?cursor=" + strings.Repeat("0", config.MaxShardCount*service.MaxFeedCursorLengthPerShard)
+	path := "/v1/events?cursor=" + strings.Repeat("0", config.MaxShardCount*storeapi.MaxFeedCursorLengthPerShard)
 	for name, startServer := range map[string]func(*fixture){"plain": func(f *fixture) { f.startServer() }, "TLS": (*fixture).startTLSServer} {
 		f := newFixture(t)
 		f.options.ShardCount = config.MaxShardCount

@@ -24,7 +24,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -80,8 +80,8 @@ func newFixture(t testing.TB) *fixture {
 		require.NoError(t, err)
 		return token
 	}
-	store := &fakeStore{sealer: sealer, files: map[ids.FileKey][]byte{}, envelopes: map[ids.EnvelopeKey]*fakeEnvelope{}, mode: service.ModeActive}
-	_, err = store.PutFile(t.Context(), ids.NewTenant("demo"), service.FileContent{Body: strings.NewReader(documentContent)})
+	store := &fakeStore{sealer: sealer, files: map[ids.FileKey][]byte{}, envelopes: map[ids.EnvelopeKey]*fakeEnvelope{}, mode: storeapi.ModeActive}
+	_, err = store.PutFile(t.Context(), ids.NewTenant("demo"), storeapi.FileContent{Body: strings.NewReader(documentContent)})
 	require.NoError(t, err)
 	keys := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key}}
 	return &fixture{

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/flow/admission"
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // The limits of one request that belong to the public contract, besides those of package service.
@@ -51,7 +51,7 @@ func computeConnectionLimit(memory *admission.Budget) int {
 	// connectionSize covers the buffers, the TLS state and the stack.
 	const connectionSize, minConnectionCount = 64 << 10, 1024
 	_, capacity := memory.GetUsage()
-	return min(connlimit.ReadDescriptorLimit()/2, max(int(capacity/connectionSize), minConnectionCount))
+	return min(tcpsocket.ReadDescriptorLimit()/2, max(int(capacity/connectionSize), minConnectionCount))
 }
 
 // slotBudgets bound the number of requests at a node.

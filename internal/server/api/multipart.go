@@ -14,7 +14,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/httpserver"
 )
 
@@ -46,7 +46,7 @@ func parseBoundary(contentType []byte) (string, error) {
 	return parameters["boundary"], nil
 }
 
-func (c *call) readMultipart(contentType []byte, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
+func (c *call) readMultipart(contentType []byte, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []storeapi.StagedFile, error) {
 	boundary, err := parseBoundary(contentType)
 	if err != nil {
 		return nil, nil, err
@@ -64,7 +64,7 @@ func (c *call) readMultipart(contentType []byte, envelopeKey ids.EnvelopeKey, pa
 }
 
 // readRequestParts parses the first part, and stages the others only if that one is valid.
-func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []service.StagedFile, error) {
+func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, parse requestParser) (*envelope.Request, []storeapi.StagedFile, error) {
 	name, found, err := parts.openNextPart()
 	if err != nil {
 		return nil, nil, err
@@ -80,12 +80,12 @@ func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, 
 	if err != nil {
 		return nil, nil, err
 	}
-	staged, err := c.stageParts(parts, service.StageTarget{Key: envelopeKey, Request: request})
+	staged, err := c.stageParts(parts, storeapi.StageTarget{Key: envelopeKey, Request: request})
 	if err == nil {
 		err = parts.discardEpilogue()
 	}
 	if err != nil {
-		service.AbandonFiles(staged)
+		storeapi.AbandonFiles(staged)
 	}
 	return request, staged, err
 }

@@ -14,8 +14,8 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // maxConcurrentParts bounds the buffered parts of one request that wait for their disk commit.
@@ -28,7 +28,7 @@ const maxConcurrentPartBytes = 2 * transferBufferSize
 type partStager struct {
 	call   *call
 	ctx    context.Context
-	target service.StageTarget
+	target storeapi.StageTarget
 	// group is nil if the request lists only one hash, which is then staged directly.
 	group      *errgroup.Group
 	partBudget *semaphore.Weighted
@@ -37,7 +37,7 @@ type partStager struct {
 	// references has one entry for each distinct hash in the request.
 	references []fileReference
 	// staged never grows beyond its capacity, so goroutines can hold pointers into it.
-	staged []service.StagedFile
+	staged []storeapi.StagedFile
 }
 
 type fileReference struct {
@@ -56,9 +56,9 @@ func (s *partStager) findReference(hash ids.Hash) *fileReference {
 }
 
 // stageParts returns one StagedFile for each distinct hash that has a part.
-func (c *call) stageParts(parts *partReader, target service.StageTarget) ([]service.StagedFile, error) {
+func (c *call) stageParts(parts *partReader, target storeapi.StageTarget) ([]storeapi.StagedFile, error) {
 	files := target.Request.Files
-	s := &partStager{call: c, ctx: c.ctx, target: target, staged: make([]service.StagedFile, 0, len(files))}
+	s := &partStager{call: c, ctx: c.ctx, target: target, staged: make([]storeapi.StagedFile, 0, len(files))}
 	for _, file := range files {
 		if known := s.findReference(ids.Hash(file.Sha256)); known != nil {
 			known.referenceCount++
@@ -89,7 +89,7 @@ func (s *partStager) readParts(parts *partReader) error {
 		if err != nil || reference == nil {
 			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
 		}
-		content := service.FileContent{ExpectedHash: &hash, Body: &fileReader{source: parts}}
+		content := storeapi.FileContent{ExpectedHash: &hash, Body: &fileReader{source: parts}}
 		switch reference.partCount++; {
 		case reference.partCount == 1:
 			err = s.stagePart(content)
@@ -108,8 +108,8 @@ func (s *partStager) readParts(parts *partReader) error {
 // stagePart reads the part to its end. It buffers a small part and stages it in the background, so
 // that the parts of one request share disk commits. It streams a large part, the last one, and any
 // part for which the node has no spare memory.
-func (s *partStager) stagePart(content service.FileContent) error {
-	s.staged = append(s.staged, service.StagedFile{})
+func (s *partStager) stagePart(content storeapi.FileContent) error {
+	s.staged = append(s.staged, storeapi.StagedFile{})
 	result := &s.staged[len(s.staged)-1]
 	memory, account := s.call.Admission.Memory, s.call.account
 	if len(s.staged) == len(s.references) || memory.ReserveAmount(account, transferBufferSize) != nil {
@@ -144,21 +144,21 @@ func (s *partStager) stagePart(content service.FileContent) error {
 	return s.streamPart(content, result)
 }
 
-func (s *partStager) streamPart(content service.FileContent, result *service.StagedFile) error {
+func (s *partStager) streamPart(content storeapi.FileContent, result *storeapi.StagedFile) error {
 	err := s.stageFile(s.target, content, result)
 	s.target.PrecedingBytes += result.Size
 	return err
 }
 
-func (s *partStager) stageFile(target service.StageTarget, content service.FileContent, result *service.StagedFile) (err error) {
+func (s *partStager) stageFile(target storeapi.StageTarget, content storeapi.FileContent, result *storeapi.StagedFile) (err error) {
 	if *result, err = s.call.Store.StageFile(s.ctx, s.call.identity.Tenant, target, content); err == nil {
-		progress.ReportFile(s.ctx, s.stagedBytes.Add(result.Size))
+		watchdog.ReportFile(s.ctx, s.stagedBytes.Add(result.Size))
 	}
 	return err
 }
 
 // verifyRepeatedPart checks a further part for a file that the request lists under several names.
-func verifyRepeatedPart(content service.FileContent) error {
+func verifyRepeatedPart(content storeapi.FileContent) error {
 	hasher, expected := sha256.New(), *content.ExpectedHash
 	if _, err := io.Copy(hasher, content.Body); err != nil {
 		return err

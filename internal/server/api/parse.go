@@ -9,7 +9,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/httpserver"
 )
 
@@ -234,16 +234,16 @@ func (d *decoder) readMetadata() (metadata []*envelope.MetadataEntry) {
 }
 
 // parseSiteMode parses the JSON of PUT /v1/admin/site/mode.
-func parseSiteMode(data []byte) (mode service.SiteMode, err error) {
+func parseSiteMode(data []byte) (mode storeapi.SiteMode, err error) {
 	err = decodeJSON(data, func(d *decoder) {
 		d.readObject(func(name []byte) {
 			if string(name) != "mode" {
 				d.rejectMember("mode")
 			}
-			mode = service.SiteMode(d.readBytes())
+			mode = storeapi.SiteMode(d.readBytes())
 		})
 	})
-	if err == nil && mode != service.ModeActive && mode != service.ModeDraining && mode != service.ModeFenced {
+	if err == nil && mode != storeapi.ModeActive && mode != storeapi.ModeDraining && mode != storeapi.ModeFenced {
 		err = problem.Errorf(problem.InvalidRequest, "mode is %.80q; expected active, draining or fenced", mode)
 	}
 	return mode, err

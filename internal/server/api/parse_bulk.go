@@ -8,7 +8,7 @@ import (
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -68,7 +68,7 @@ func (b *bulkSend) indexRows(d *decoder) []byte {
 	hasher := sha256.New()
 	var encoded []byte
 	var row envelope.Request
-	d.readOptionalArray(service.MaxBulkRowCount, func() {
+	d.readOptionalArray(storeapi.MaxBulkRowCount, func() {
 		previousEnd := d.getOffset()
 		row.Reset()
 		if d.readRow(&row); d.err != nil {

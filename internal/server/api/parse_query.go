@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -99,9 +99,9 @@ func (p *queryParser) readTerm() envelope.Term {
 }
 
 // parseListQuery parses the query of GET /v1/envelopes.
-func parseListQuery(rawQuery string) (service.ListQuery, error) {
+func parseListQuery(rawQuery string) (storeapi.ListQuery, error) {
 	p := newQueryParser(rawQuery, "status", "pending_email", "bulk_send_id", "external_id", "created_from", "created_before", "limit", "cursor")
-	query := service.ListQuery{
+	query := storeapi.ListQuery{
 		Term: p.readTerm(), CreatedFrom: p.readTime("created_from"), CreatedBefore: p.readTime("created_before"),
 		Limit: p.readInteger("limit", defaultListLimit, 1, maxPageLimit), Cursor: p.values.Get("cursor"),
 	}
@@ -119,9 +119,9 @@ func parseListQuery(rawQuery string) (service.ListQuery, error) {
 }
 
 // parseFeedQuery parses the query of GET /v1/events.
-func parseFeedQuery(rawQuery string) (service.FeedQuery, error) {
+func parseFeedQuery(rawQuery string) (storeapi.FeedQuery, error) {
 	p := newQueryParser(rawQuery, "cursor", "limit", "wait_seconds")
-	query := service.FeedQuery{
+	query := storeapi.FeedQuery{
 		Cursor: p.values.Get("cursor"), Limit: p.readInteger("limit", defaultFeedLimit, 1, maxPageLimit),
 		Wait: time.Duration(p.readInteger("wait_seconds", 0, 0, maxWaitSeconds)) * time.Second,
 	}

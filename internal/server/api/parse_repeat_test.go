@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestInvalidHeadersOfARepeatAreRefused(t *testing.T) {
@@ -28,8 +28,8 @@ func TestFailedBulkSendAnswersOnlyForSelectedRows(t *testing.T) {
 	failure := problem.Unavailablef(problem.ReasonFenced, "planted")
 	for _, finalErr := range []*problem.Error{failure, failure.WithNotApplied()} {
 		f := newFixture(t)
-		f.options.Store = scriptedBulkStore{f.store, func(_ context.Context, emit func([]service.RowResult) error) error {
-			_ = emit([]service.RowResult{{RowIndex: 2}})
+		f.options.Store = scriptedBulkStore{f.store, func(_ context.Context, emit func([]storeapi.RowResult) error) error {
+			_ = emit([]storeapi.RowResult{{RowIndex: 2}})
 			return finalErr
 		}}
 		lines := f.startServer().sendRequest("POST", "/v1/bulk-sends", bulkJSON, headers{rowsHeaderName: "1-1, 2"}).decodeLines()

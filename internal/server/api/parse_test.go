@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func newMetadataJSON(keyPrefix string, entryCount int) string {
@@ -75,8 +75,8 @@ func TestParseBulkSendLimits(t *testing.T) {
 	newBody := func(shared, row string) string { return `{` + shared + `,` + newBulkJSON(`{`+row+`}`, 1)[1:] }
 	halfLimit := strings.Repeat("x", maxJSONLength/2)
 	for _, test := range []struct{ body, expected string }{
-		{newBulkJSON(`{`+parties+`}`, service.MaxBulkRowCount), ""},
-		{newBulkJSON(`{`+parties+`}`, service.MaxBulkRowCount+1), "too_large: rows[100000]"},
+		{newBulkJSON(`{`+parties+`}`, storeapi.MaxBulkRowCount), ""},
+		{newBulkJSON(`{`+parties+`}`, storeapi.MaxBulkRowCount+1), "too_large: rows[100000]"},
 		{newBulkJSON(``, 1), "invalid_request: rows is empty"},
 		{newBulkJSON(`{`+parties+`},{}`, 1), "invalid_request: rows[1].parties has no entry"},
 		{newBulkJSON(`{"title":"a"}`, 1), "invalid_request: rows[0].title is an unknown member"},

@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func (c *call) listEnvelopes() error {
@@ -26,7 +26,7 @@ func (c *call) listEnvelopes() error {
 	return c.writePage(size, func() ([]byte, error) { return appendListPage(make([]byte, 0, size), page), nil })
 }
 
-func appendListPage(buffer []byte, page service.ListPage) []byte {
+func appendListPage(buffer []byte, page storeapi.ListPage) []byte {
 	buffer = append(buffer, `{"envelopes":[`...)
 	for index, item := range page.Items {
 		if index > 0 {

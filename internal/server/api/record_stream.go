@@ -5,14 +5,14 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/httpserver"
 )
 
 const recordChunkSize = 64 << 10
 
 // streamRecord sends a large record without holding its JSON, which can be six times its stored size.
-func (c *call) streamRecord(id ids.EnvelopeID, record service.Record) error {
+func (c *call) streamRecord(id ids.EnvelopeID, record storeapi.Record) error {
 	c.ticket.ReleasePermits() // The store paces the pages.
 	steps, err := record.LoadSteps()
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 // transferBufferSize holds a file of the average size, 400 KB, in one piece.
@@ -76,8 +76,8 @@ func (c *call) writeValue(value any) error {
 // streamBytes sends one piece of a streamed response. The time that the client takes to read it does
 // not count against the store.
 func (c *call) streamBytes(data []byte) error {
-	progress.Suspend(c.ctx)
-	defer progress.Resume(c.ctx)
+	watchdog.Suspend(c.ctx)
+	defer watchdog.Resume(c.ctx)
 	if err := c.exchange.WriteBody(data); err != nil {
 		return err
 	}

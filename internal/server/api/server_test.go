@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/flow/admission"
 )
 
@@ -86,7 +86,7 @@ func TestStalledStoreTimesOut(t *testing.T) {
 
 func TestSmallFileAndItsStepShareOneTimeout(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, f *fixture) {
-		f.store.intercept = func(ctx context.Context) error { return ctxtime.Sleep(ctx, shortTimeout-shortPause) }
+		f.store.intercept = func(ctx context.Context) error { return clock.Sleep(ctx, shortTimeout-shortPause) }
 		body := encodeMultipart(testPart{"request", newCreateJSON(computeHash("new"))}, testPart{content: "new"})
 		response := f.startPipeServer().sendRequest("POST", "/v1/envelopes", body, multipartHeaders)
 		require.Equal(t, problem.ReasonTimeout, response.requireProblem(503, problem.Unavailable).Reason)
@@ -142,10 +142,10 @@ func TestSlowUploadContinues(t *testing.T) {
 
 func TestSlowBulkSendContinuesUntilItStalls(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, f *fixture) {
-		f.options.Store = scriptedBulkStore{f.store, func(ctx context.Context, emit func([]service.RowResult) error) error {
+		f.options.Store = scriptedBulkStore{f.store, func(ctx context.Context, emit func([]storeapi.RowResult) error) error {
 			for rowIndex := range pauseCount {
 				time.Sleep(shortPause)
-				if err := errors.Join(ctx.Err(), emit([]service.RowResult{{RowIndex: rowIndex}})); err != nil {
+				if err := errors.Join(ctx.Err(), emit([]storeapi.RowResult{{RowIndex: rowIndex}})); err != nil {
 					return err
 				}
 			}

@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func (c *call) putFile() error {
@@ -15,7 +15,7 @@ func (c *call) putFile() error {
 	if err != nil {
 		return err
 	}
-	return c.storeFile(service.FileContent{ExpectedHash: &hash})
+	return c.storeFile(storeapi.FileContent{ExpectedHash: &hash})
 }
 
 // postFile refuses a form, an encoded body and a range, which would be stored as the file. In putFile the hash rules that out.
@@ -34,7 +34,7 @@ func (c *call) postFile() error {
 	if len(c.exchange.GetHeader("Content-Range")) > 0 || c.exchange.CountHeaders("Content-Range") > 1 {
 		return problem.Errorf(problem.InvalidRequest, "header Content-Range is not supported; the body must be the whole file")
 	}
-	return c.storeFile(service.FileContent{})
+	return c.storeFile(storeapi.FileContent{})
 }
 
 // hasMultipartFraming takes a lowercase contentType. Without a boundary, multipart/related is the media type of an MHTML file.
@@ -51,9 +51,9 @@ func (c *call) getPathHash() (ids.Hash, error) {
 	return hash, nil
 }
 
-func (c *call) storeFile(content service.FileContent) error {
-	if c.request.ContentLength > service.MaxFileSize {
-		return newLengthError(c.request.ContentLength, service.MaxFileSize)
+func (c *call) storeFile(content storeapi.FileContent) error {
+	if c.request.ContentLength > storeapi.MaxFileSize {
+		return newLengthError(c.request.ContentLength, storeapi.MaxFileSize)
 	}
 	if err := c.reserveUploadBuffer(); err != nil {
 		return err

@@ -3,7 +3,7 @@ package diagnostics
 import (
 	"fmt"
 
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const summaryHiddenByFence = "Site %s is fenced, so it does not contact site %s."
@@ -22,11 +22,11 @@ func describeSiteRecovery(site, peer *SiteReport) string {
 	switch {
 	case site.isWaitingForDisks():
 		return fmt.Sprintf(actionMissingDisks, site.Site)
-	case site.Mode == service.ModeFenced:
+	case site.Mode == storeapi.ModeFenced:
 		return fmt.Sprintf(actionResumeSite, site.Site)
 	case site.State != StateUnreachable:
 		return fmt.Sprintf("Resolve the other findings on site %s, or restore the link.", site.Site)
-	case peer.Mode == service.ModeFenced || peer.State == StateUnreachable:
+	case peer.Mode == storeapi.ModeFenced || peer.State == StateUnreachable:
 		return fmt.Sprintf(actionAskSite, site.Site)
 	default:
 		return fmt.Sprintf(actionRestoreSite, site.Site)

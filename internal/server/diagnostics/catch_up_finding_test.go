@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestCatchUpFindingNamesDecommissionOnlyIfFilesMayAwaitADownNode(t *testing.T) {
 	getFinding := func(change func(site, peer *SiteReport)) Finding {
-		site := &SiteReport{Site: "b", State: service.CatchingUp, Owed: Backlog{Files: 5}, hasFileBacklog: true}
-		peer := &SiteReport{Site: "a", State: service.CatchingUp, Nodes: []NodeReport{
+		site := &SiteReport{Site: "b", State: storeapi.CatchingUp, Owed: Backlog{Files: 5}, hasFileBacklog: true}
+		peer := &SiteReport{Site: "a", State: storeapi.CatchingUp, Nodes: []NodeReport{
 			{Name: ids.NewNodeID(ids.SiteA, 1), State: NodeReady}, {Name: ids.NewNodeID(ids.SiteA, 2), State: NodeDown},
 		}}
 		change(site, peer)

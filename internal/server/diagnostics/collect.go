@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/store/coordinator"
 )
@@ -78,23 +78,23 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	report.FilesStored, report.FilesLost, report.UnderReplicated = status.FilesStored, status.FilesLost, status.UnderReplicated
 	report.UncoveredFileGroups = own.UncoveredFileGroups
 	report.MovingShards, report.MovingFileGroups, report.GCRoundsCompleted = own.MovingShards, own.MovingFileGroups, own.GCRoundsCompleted
-	if report.State == service.CatchingUp {
+	if report.State == storeapi.CatchingUp {
 		report.State = refineCatchingUp(own, peer, shardCount)
 	}
 	return report
 }
 
 // refineCatchingUp separates the cases of service.CatchingUp in which no catch-up can finish.
-func refineCatchingUp(own, peer *siteSample, shardCount int) service.SiteState {
+func refineCatchingUp(own, peer *siteSample, shardCount int) storeapi.SiteState {
 	switch {
 	case own.lacksLeaders(shardCount):
 		return StateNoQuorum
 	case len(own.Nodes) > 0 && !slices.ContainsFunc(own.Nodes, func(node *NodeSample) bool { return !node.IsPeerSiteGone }):
-		return service.Alone
+		return storeapi.Alone
 	case peer.lacksLeaders(shardCount):
 		return StateAwaitingPeer
 	default:
-		return service.CatchingUp
+		return storeapi.CatchingUp
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
 )
@@ -23,7 +23,7 @@ func TestTimeLeft(t *testing.T) {
 	var history backlogHistory
 	startTime := time.Now()
 	measureAt := func(seconds int, owed Backlog, storedCount, peerStoredCount int64, shardsLed int) *SiteReport {
-		site := &SiteReport{State: service.CatchingUp, Owed: owed, FilesStored: storedCount, Shards: ShardCounts{Led: shardsLed}}
+		site := &SiteReport{State: storeapi.CatchingUp, Owed: owed, FilesStored: storedCount, Shards: ShardCounts{Led: shardsLed}}
 		history.updateEstimate(site, &SiteReport{FilesStored: peerStoredCount}, startTime.Add(time.Duration(seconds)*time.Second))
 		return site
 	}
@@ -50,7 +50,7 @@ func TestTimeLeft(t *testing.T) {
 func TestHaltedShardAndFullDiskAreReported(t *testing.T) {
 	node := ids.NewNodeID(ids.SiteA, 1)
 	serving := shard.Condition{Summary: &shard.Summary{Header: &shard.Header{Protocol: &crosssite.State{}}}}
-	sample := &siteSample{Mode: service.ModeActive, Nodes: []*NodeSample{{
+	sample := &siteSample{Mode: storeapi.ModeActive, Nodes: []*NodeSample{{
 		NodeReport: NodeReport{Name: node, State: NodeNotReady, Witness: WitnessReachable, DiskFreeBytes: 9, DiskTotalBytes: 100},
 		Conditions: []shard.Condition{serving, serving, {Summary: &shard.Summary{Shard: 1}, HaltReason: "hashes differ"}, {Summary: &shard.Summary{Shard: 2}}},
 	}}}
@@ -100,7 +100,7 @@ func TestFormatBytes(t *testing.T) {
 
 func TestFencedSiteKeepsItsFindings(t *testing.T) {
 	fenced := SiteReport{
-		Mode: service.ModeFenced, State: service.Alone, Witness: WitnessUnreachable, UnderReplicated: 5, FilesLost: 1, UncoveredFileGroups: 1,
+		Mode: storeapi.ModeFenced, State: storeapi.Alone, Witness: WitnessUnreachable, UnderReplicated: 5, FilesLost: 1, UncoveredFileGroups: 1,
 		Shards: ShardCounts{Led: 3, Empty: 1, Detached: 2},
 	}
 	report := &Report{ShardCount: 4, Sites: [2]SiteReport{fenced, {State: StateUnreachable}}}

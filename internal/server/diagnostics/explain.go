@@ -10,7 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -37,9 +37,9 @@ type Explanation struct {
 
 // SiteDiagnosis is the state of an envelope at one site. An unreachable site has only its name and WaitingNodes.
 type SiteDiagnosis struct {
-	Site        string           `json:"site"`
-	IsReachable bool             `json:"reachable"`
-	Mode        service.SiteMode `json:"mode,omitempty"`
+	Site        string            `json:"site"`
+	IsReachable bool              `json:"reachable"`
+	Mode        storeapi.SiteMode `json:"mode,omitempty"`
 	// WaitingNodes holds the nodes of an unreachable site that run, but await admission.
 	WaitingNodes []ids.NodeID `json:"waiting_nodes,omitempty"`
 	// ReadResult is "ok", or the reason or code with which a read of the envelope failed.

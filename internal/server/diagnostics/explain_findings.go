@@ -5,7 +5,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func listEnvelopeFindings(explanation *Explanation) []Finding {
@@ -35,11 +35,11 @@ func (l *findingList) addEnvelopeFindings(site, peer *SiteDiagnosis, shard ids.S
 	switch {
 	case len(site.WaitingNodes) > 0:
 		l.addFinding(SeverityCritical, "node_not_admitted", describePeerRecovery(site), summaryNotAdmitted, site.Site, formatNodeNames(site.WaitingNodes))
-	case !site.IsReachable && peer.Mode == service.ModeFenced:
+	case !site.IsReachable && peer.Mode == storeapi.ModeFenced:
 		l.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionAskSite, site.Site), summaryHiddenByFence, peer.Site, site.Site)
 	case !site.IsReachable:
 		l.addFinding(SeverityWarning, "site_unreachable", fmt.Sprintf(actionRestoreSite, site.Site), "Site %s does not answer.", site.Site)
-	case site.Mode == service.ModeFenced:
+	case site.Mode == storeapi.ModeFenced:
 		l.addFinding(SeverityCritical, "site_fenced", fmt.Sprintf(actionResumeSite, site.Site), "Site %s is fenced and refuses requests.", site.Site)
 	case site.HaltReason != "":
 		l.addFinding(SeverityCritical, "shard_halted", actionHaltedShard, "Shard %d has halted at site %s: %s.", shard, site.Site, site.HaltReason)

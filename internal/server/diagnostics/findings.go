@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // A disk is nearly full below 1/minFreeDiskDivisor of free space.
@@ -47,7 +47,7 @@ func (l findingList) sortBySeverity() []Finding {
 func listClusterFindings(report *Report) []Finding {
 	var findings findingList
 	a, b := &report.Sites[ids.SiteA], &report.Sites[ids.SiteB]
-	if a.State == service.Alone && b.State == service.Alone && a.Mode != service.ModeFenced && b.Mode != service.ModeFenced {
+	if a.State == storeapi.Alone && b.State == storeapi.Alone && a.Mode != storeapi.ModeFenced && b.Mode != storeapi.ModeFenced {
 		findings.addFinding(SeverityWarning, "link_down", "Restore the link. The sites then catch up by themselves.",
 			"Both sites run, but cannot reach each other. Writes are stored at one site only.")
 	}
@@ -55,17 +55,17 @@ func listClusterFindings(report *Report) []Finding {
 		peer := &report.Sites[ids.Site(index).GetPeer()]
 		findings.addAdmissionFindings(site, report.ShardCount)
 		findings.addCertificateFindings(site)
-		if site.Shards.AwaitingTakeover > 0 && site.Mode != service.ModeFenced && (peer.Shards.Led == 0 || peer.Mode == service.ModeFenced) {
+		if site.Shards.AwaitingTakeover > 0 && site.Mode != storeapi.ModeFenced && (peer.Shards.Led == 0 || peer.Mode == storeapi.ModeFenced) {
 			findings.addFinding(SeverityCritical, "no_takeover", describeSiteRecovery(peer, site),
 				"Site %s has not taken over %d of %d shards. There, open envelopes whose home is site %s answer 503.", site.Site, site.Shards.AwaitingTakeover, report.ShardCount, peer.Site)
 		}
 		switch {
-		case site.State == StateUnreachable && peer.Mode == service.ModeFenced:
+		case site.State == StateUnreachable && peer.Mode == storeapi.ModeFenced:
 			findings.addFinding(SeverityWarning, "site_unreachable", describeSiteRecovery(site, peer), summaryHiddenByFence, peer.Site, site.Site)
 		case site.State == StateUnreachable:
 			findings.addFinding(SeverityWarning, "site_unreachable", describeSiteRecovery(site, peer),
 				"Site %s does not answer. Writes are stored at one site only.", site.Site)
-		case site.Mode == service.ModeFenced:
+		case site.Mode == storeapi.ModeFenced:
 			findings.addFinding(SeverityCritical, "site_fenced", describeSiteRecovery(site, peer), "Site %s is fenced and refuses requests.", site.Site)
 			findings.addShardFindings(site, report.ShardCount)
 			findings.addNodeFindings(site)
@@ -78,7 +78,7 @@ func listClusterFindings(report *Report) []Finding {
 			findings.addSiteFindings(site, peer)
 		}
 	}
-	if a.State == service.CatchingUp && len(findings) == 0 {
+	if a.State == storeapi.CatchingUp && len(findings) == 0 {
 		findings.addFinding(SeverityWarning, "catching_up", "None.", "The sites are resuming synchronous replication.")
 	}
 	findings.addProgramFindings(report)
@@ -101,7 +101,7 @@ func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 	if shards.Empty > 0 {
 		l.addFinding(SeverityCritical, "shard_empty", actionEmptyShard, "%d of %d shards are empty at site %s, and await a copy from the other site.", shards.Empty, shardCount, site.Site)
 	}
-	if site.State == service.Alone && site.Mode != service.ModeFenced && shards.Granted < shards.Detached {
+	if site.State == storeapi.Alone && site.Mode != storeapi.ModeFenced && shards.Granted < shards.Detached {
 		l.addFinding(SeverityCritical, "no_grant", "Restore the link, the other site or the witness. If the other site runs and has the grants, send requests there.",
 			"%d of %d shards at site %s have no grant from the witness. There, envelopes that were open before the outage answer 503.", shards.Detached-shards.Granted, shardCount, site.Site)
 	}
@@ -143,14 +143,14 @@ func (l *findingList) addWitnessFindings(site *SiteReport) {
 
 // isFileFetchStalled reports whether only files are owed, of which none counts as lost or is known to arrive.
 func (s *SiteReport) isFileFetchStalled() bool {
-	return s.State == service.CatchingUp && s.hasFileBacklog && s.Owed.Records == 0 && s.FilesLost == 0 && s.Rate == nil
+	return s.State == storeapi.CatchingUp && s.hasFileBacklog && s.Owed.Records == 0 && s.FilesLost == 0 && s.Rate == nil
 }
 
 func (l *findingList) addSiteFindings(site, peer *SiteReport) {
-	if site.Mode == service.ModeDraining {
+	if site.Mode == storeapi.ModeDraining {
 		l.addFinding(SeverityWarning, "site_draining", fmt.Sprintf("After the maintenance, run 'serafin site resume %s'.", site.Site), "Site %s is draining.", site.Site)
 	}
-	if site.Owed.Files > 0 && site.State == service.Alone {
+	if site.Owed.Files > 0 && site.State == storeapi.Alone {
 		l.addFinding(SeverityCritical, "files_missing", describeSiteRecovery(peer, site),
 			"Site %s lacks up to %d files that only site %s has. They and their envelopes answer 503.", site.Site, site.Owed.Files, peer.Site)
 	} else if downNodes := peer.listNodes(NodeDown); len(downNodes) > 0 && site.isFileFetchStalled() {

@@ -10,7 +10,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/liveness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
@@ -33,13 +33,13 @@ func TestExpiredCertificateIsCritical(t *testing.T) {
 }
 
 func TestMissingFilesAreCriticalAtSiteThatIsAlone(t *testing.T) {
-	finding := listFindingsOfSite(SiteReport{State: service.Alone, Owed: Backlog{Files: 1}}, 0)[0]
+	finding := listFindingsOfSite(SiteReport{State: storeapi.Alone, Owed: Backlog{Files: 1}}, 0)[0]
 	require.Equal(t, "files_missing", finding.Code)
 	require.Equal(t, SeverityCritical, finding.Severity)
 }
 
 func TestRunningNodeWithoutSampleIsNotReportedDown(t *testing.T) {
-	sample := &siteSample{Mode: service.ModeActive, UnresponsiveNodes: []ids.NodeID{nodeA1}}
+	sample := &siteSample{Mode: storeapi.ModeActive, UnresponsiveNodes: []ids.NodeID{nodeA1}}
 	site := buildSiteReport(ids.SiteA, []config.Node{{ID: nodeA1}}, sample, nil, 1)
 	require.Equal(t, NodeUnknown, site.Nodes[0].State)
 	require.Equal(t, 1, site.NodesUp)
@@ -71,8 +71,8 @@ func TestNodeThatCountsAsDownIsStillSampled(t *testing.T) {
 func TestRateIsMeasuredWhileLiveWritesRaiseOwedFiles(t *testing.T) {
 	var history backlogHistory
 	now, peer := time.Now(), &SiteReport{FilesStored: 1000}
-	history.updateEstimate(&SiteReport{State: service.CatchingUp, Owed: Backlog{Files: 1000}}, peer, now)
-	site := &SiteReport{State: service.CatchingUp, Owed: Backlog{Files: 1005}, FilesStored: 20}
+	history.updateEstimate(&SiteReport{State: storeapi.CatchingUp, Owed: Backlog{Files: 1000}}, peer, now)
+	site := &SiteReport{State: storeapi.CatchingUp, Owed: Backlog{Files: 1005}, FilesStored: 20}
 	history.updateEstimate(site, peer, now.Add(2*time.Second))
 	require.Equal(t, &BacklogRate{Files: 10}, site.Rate)
 }

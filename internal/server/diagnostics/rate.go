@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -34,7 +34,7 @@ func (h *backlogHistory) needsSecondMeasurement() bool {
 
 // updateEstimate records the amount that site owes, and sets its Rate and SecondsLeft.
 func (h *backlogHistory) updateEstimate(site, peer *SiteReport, now time.Time) {
-	if site.State != service.CatchingUp || site.Owed == (Backlog{}) {
+	if site.State != storeapi.CatchingUp || site.Owed == (Backlog{}) {
 		*h = backlogHistory{}
 		return
 	}

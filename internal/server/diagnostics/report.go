@@ -6,7 +6,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/health"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // Report is the body of GET /v1/admin/status.
@@ -24,21 +24,21 @@ type Report struct {
 // The states that a SiteReport has beyond those of package service.
 const (
 	// StateUnreachable means that no admitted node answered. Only the site's name and nodes are known.
-	StateUnreachable service.SiteState = "unreachable"
+	StateUnreachable storeapi.SiteState = "unreachable"
 	// StateNoQuorum means that some of the site's shards have no leader, and StateAwaitingPeer that some of the other site's have none.
-	StateNoQuorum     service.SiteState = "no_quorum"
-	StateAwaitingPeer service.SiteState = "awaiting_peer"
+	StateNoQuorum     storeapi.SiteState = "no_quorum"
+	StateAwaitingPeer storeapi.SiteState = "awaiting_peer"
 )
 
 // SiteReport describes one site.
 type SiteReport struct {
-	Site    string            `json:"site"`
-	State   service.SiteState `json:"state"`
-	Mode    service.SiteMode  `json:"mode,omitempty"`
-	Nodes   []NodeReport      `json:"nodes"`
-	NodesUp int               `json:"nodes_up"`
-	Witness WitnessState      `json:"witness,omitempty"`
-	Shards  ShardCounts       `json:"shards"`
+	Site    string             `json:"site"`
+	State   storeapi.SiteState `json:"state"`
+	Mode    storeapi.SiteMode  `json:"mode,omitempty"`
+	Nodes   []NodeReport       `json:"nodes"`
+	NodesUp int                `json:"nodes_up"`
+	Witness WitnessState       `json:"witness,omitempty"`
+	Shards  ShardCounts        `json:"shards"`
 	// HaltedShards lists the shards that Shards.Halted counts.
 	HaltedShards []HaltedShard `json:"halted_shards,omitempty"`
 	// ShardDoubt is a sentence on the first shard that Shards.InDoubt counts.

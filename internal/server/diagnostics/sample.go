@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/base/buildinfo"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/version"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/store/coordinator"
@@ -31,7 +31,7 @@ type NodeSample struct {
 	KeyChangeDigest      uint64
 
 	// The remaining fields are this node's view of its site.
-	Mode                           service.SiteMode
+	Mode                           storeapi.SiteMode
 	IsPeerSiteGone                 bool
 	SiteNodeCount, SiteNodeUpCount int
 	SiteNodeDegradedCount          int
@@ -41,7 +41,7 @@ type NodeSample struct {
 // siteSample holds the samples of the nodes of one site that answered.
 type siteSample struct {
 	Nodes                          []*NodeSample
-	Mode                           service.SiteMode
+	Mode                           storeapi.SiteMode
 	MovingShards, MovingFileGroups int
 	UncoveredFileGroups            int
 	GCRoundsCompleted              uint64
@@ -73,7 +73,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	stats := options.Files.GetStats()
 	sample := &NodeSample{
 		NodeReport: NodeReport{
-			Name: s.self, State: NodeReady, Version: version.GetVersion(), UptimeSeconds: int64(time.Since(s.startTime).Seconds()),
+			Name: s.self, State: NodeReady, Version: buildinfo.GetVersion(), UptimeSeconds: int64(time.Since(s.startTime).Seconds()),
 			Witness: getWitnessState(options.Witness.IsReachable(), options.Witness.IsRecovering()), ShardsLed: len(conditions),
 			DiskFreeBytes: disk.AvailBytes, DiskTotalBytes: getUsableSize(disk), KeyChangeCount: options.GetKeyChangeCount(),
 		},

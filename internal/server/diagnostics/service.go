@@ -16,13 +16,13 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/cluster/health"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/recovery/merge"
@@ -65,7 +65,7 @@ type Options struct {
 	Files         *blob.Service
 	Witness       *witness.Client
 	Merge         *merge.Service
-	Store         service.Store
+	Store         storeapi.Store
 	// Certificates holds the certificates in use, by file name.
 	Certificates map[string]*x509.Certificate
 
@@ -132,7 +132,7 @@ func (s *Service) serveExplanation(writer http.ResponseWriter, request *http.Req
 func writeResult[T any](writer http.ResponseWriter, request *http.Request, compute func() T) error {
 	go func() {
 		for ctx := request.Context(); ctx.Err() == nil; time.Sleep(time.Second) {
-			progress.Report(ctx)
+			watchdog.ReportProgress(ctx)
 		}
 	}()
 	return api.WriteJSON(writer, compute())

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/net/transport"
 )
@@ -186,7 +186,7 @@ func (e *Exchanger) WaitForChanges(ctx context.Context, reportWait func()) bool 
 			e.fetchFromMajority(ctx, self.GetSite().GetPeer())
 			return ctx.Err() == nil
 		}
-		if ctxtime.Sleep(ctx, fetchRetryDelay) != nil {
+		if clock.Sleep(ctx, fetchRetryDelay) != nil {
 			return false
 		}
 		reportWait()
@@ -256,12 +256,12 @@ func (e *Exchanger) RequestKey(keyID string) (isStored bool) {
 	e.missingKeyLog.Do(func() {
 		slog.Warn("replicas wait for a seal key, which is being fetched from the other nodes", "kid", keyID)
 	})
-	wakeup.Notify(e.keyRequested)
+	syncutil.Notify(e.keyRequested)
 	return false
 }
 
 func (e *Exchanger) runKeyFetches() {
-	for ctxtime.Sleep(e.ctx, missingKeyRetryDelay) == nil {
+	for clock.Sleep(e.ctx, missingKeyRetryDelay) == nil {
 		select {
 		case <-e.ctx.Done():
 		case <-e.keyRequested:

@@ -20,7 +20,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/auth"
 )
 
@@ -133,7 +133,7 @@ func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 	slog.Info("keys changed", "change_count", len(changes), "seal_key_id", next.sealer.GetKeyID(),
 		"token_key_count", len(next.tokenKeys.Keys), "revoked_token_count", len(next.revokedIDs))
 	r.wakeExchanger()
-	wakeup.Notify(r.storeSignal)
+	syncutil.Notify(r.storeSignal)
 	return invalidErr
 }
 
@@ -155,4 +155,4 @@ func (r *Ring) storeChanges() error {
 	return nil
 }
 
-func (r *Ring) wakeExchanger() { wakeup.Notify(r.wakeSignal) }
+func (r *Ring) wakeExchanger() { syncutil.Notify(r.wakeSignal) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/diagnostics"
 )
 
@@ -34,7 +34,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("key_changes", "Key changes and revocations that this node has applied.", float64(sample.KeyChangeCount))
 	emitGauge("key_changes_digest", "Equal on nodes that have applied the same key changes and revocations.", float64(sample.KeyChangeDigest))
 
-	for _, mode := range []service.SiteMode{service.ModeActive, service.ModeDraining, service.ModeFenced} {
+	for _, mode := range []storeapi.SiteMode{storeapi.ModeActive, storeapi.ModeDraining, storeapi.ModeFenced} {
 		emitMetric(prometheus.GaugeValue, "site_mode", "1 for the site's current mode.", toFloat(sample.Mode == mode), prometheus.Labels{"mode": string(mode)})
 	}
 	emitGauge("site_nodes", "Members of this site.", float64(sample.SiteNodeCount))

@@ -5,7 +5,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/cluster/rollback"
 )
 
 // checkShardDisks refuses to give up on the peer site if all reachable replicas of some shard are on old disks.
@@ -26,7 +26,7 @@ func (n *node) checkSiteDisks() error {
 
 func (n *node) checkNodeDisks(nodes []ids.NodeID) error {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !n.evidence.IsConnected(node) })
-	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return n.evidence.GetVerdict(node) != evidence.Behind }) {
+	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return n.evidence.GetVerdict(node) != rollback.Behind }) {
 		return nil
 	}
 	return problem.Errorf(problem.InvalidTransition,

@@ -6,7 +6,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/health"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/pack"
 )
 
@@ -24,7 +24,7 @@ func (n *node) setWitnessSilent(isSilent bool) {
 
 // healthStore adds the verdicts on degraded nodes to the answers about a node.
 type healthStore struct {
-	service.Store
+	storeapi.Store
 	self    ids.NodeID
 	monitor *health.Monitor
 }
@@ -39,7 +39,7 @@ func (s healthStore) CheckReadiness() error {
 }
 
 // GetStatus implements service.Store.
-func (s healthStore) GetStatus(ctx context.Context) (service.Status, error) {
+func (s healthStore) GetStatus(ctx context.Context) (storeapi.Status, error) {
 	status, err := s.Store.GetStatus(ctx)
 	status.DegradedNodes = s.monitor.ListDegraded(s.self.GetSite())
 	status.NodesDegraded = len(status.DegradedNodes)

@@ -7,7 +7,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/api"
 )
 
@@ -18,7 +18,7 @@ func (n *node) getMembershipRoutes() []api.Route {
 
 // HasUnmergedData is true until the node is up, because r.files may not exist before.
 func (r diskRecovery) HasUnmergedData() bool {
-	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedStrays()
+	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedMisplacedFiles()
 }
 
 // collectFileEvidence has no evidence until the node serves.
@@ -31,12 +31,12 @@ func (n *node) collectFileEvidence() placement.FileEvidence {
 
 // memberStore adapts the answers about a node to its decommission.
 type memberStore struct {
-	service.Store
+	storeapi.Store
 	self                         ids.NodeID
 	isDecommissioning, isRemoved func(ids.NodeID) bool
 }
 
-func (n *node) newMemberStore(store service.Store) memberStore {
+func (n *node) newMemberStore(store storeapi.Store) memberStore {
 	isDecommissioning := func(node ids.NodeID) bool { return n.siteMap.GetMap().IsDecommissioning(node) }
 	return memberStore{Store: store, self: n.process.Self, isDecommissioning: isDecommissioning, isRemoved: n.members.IsRemoved}
 }
@@ -50,10 +50,10 @@ func (s memberStore) CheckReadiness() error {
 }
 
 // GetStatus fails if the node is removed meanwhile. The other nodes then refuse its queries, which looks like an outage.
-func (s memberStore) GetStatus(ctx context.Context) (service.Status, error) {
+func (s memberStore) GetStatus(ctx context.Context) (storeapi.Status, error) {
 	status, err := s.Store.GetStatus(ctx)
 	if s.isRemoved(s.self) {
-		return service.Status{}, problem.Unavailablef(problem.ReasonDraining, "node %s has been decommissioned", s.self)
+		return storeapi.Status{}, problem.Unavailablef(problem.ReasonDraining, "node %s has been decommissioned", s.self)
 	}
 	return status, err
 }

@@ -8,18 +8,18 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // aloneStore calls onQuery, and then reports that the peer site has not answered.
 type aloneStore struct {
-	service.Store
+	storeapi.Store
 	onQuery func()
 }
 
-func (s aloneStore) GetStatus(context.Context) (service.Status, error) {
+func (s aloneStore) GetStatus(context.Context) (storeapi.Status, error) {
 	s.onQuery()
-	return service.Status{State: service.Alone}, nil
+	return storeapi.Status{State: storeapi.Alone}, nil
 }
 
 func TestNodeThatIsRemovedDuringAQueryReportsNoStatus(t *testing.T) {
@@ -27,7 +27,7 @@ func TestNodeThatIsRemovedDuringAQueryReportsNoStatus(t *testing.T) {
 	store := memberStore{Store: aloneStore{onQuery: func() {}}, isRemoved: func(ids.NodeID) bool { return isRemoved }}
 	status, err := store.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, service.Alone, status.State)
+	require.Equal(t, storeapi.Alone, status.State)
 
 	store.Store = aloneStore{onQuery: func() { isRemoved = true }}
 	_, err = store.GetStatus(t.Context())

@@ -13,7 +13,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/coverage"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/multiraft"
@@ -37,7 +37,7 @@ func TestQuarantinedOldCopyLeavesItsShardUncoveredAtTheInitialVersion(t *testing
 	}
 	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), self.String())
 	defer anchorFile.Close()
-	tracker, err := evidence.Open(evidence.Options{Anchor: anchorFile, Transport: transporttest.NewNetwork(t).StartTransport(self), DB: records})
+	tracker, err := rollback.Open(rollback.Options{Anchor: anchorFile, Transport: transporttest.NewNetwork(t).StartTransport(self), DB: records})
 	require.NoError(t, err)
 	version, err := clusterversion.Open(clusterversion.Options{})
 	require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/internal/server/metrics"
-	"serafin.example/store/internal/server/statuspage"
 )
 
 // openKeys loads the token and seal keys, and starts to exchange their changes with the other nodes.
@@ -53,6 +52,6 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.CheckDisks = n.checkShardDisks
-	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), statuspage.NewRoute())
+	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
 	return options
 }

@@ -18,7 +18,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/coverage"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/quarantine"
@@ -47,7 +47,7 @@ func (r diskRecovery) TrySkipVerification() bool {
 }
 
 func (r diskRecovery) isDiskCompared() bool {
-	return r.evidence.GetVerdict(r.process.Self) >= evidence.ComparedByWitness
+	return r.evidence.GetVerdict(r.process.Self) >= rollback.ComparedByWitness
 }
 
 func (r diskRecovery) getMarkerPath() string {
@@ -99,14 +99,14 @@ func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
 func (r diskRecovery) hasQuarantinedOldCopy(id ids.Shard) bool {
 	return slices.ContainsFunc(r.quarantine.ListReplicas(), func(replica quarantine.Replica) bool {
 		verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID)
-		return replica.Group == multiraft.GroupID(id) && (replica.IsOldCopy || isFound && verdict == evidence.Behind)
+		return replica.Group == multiraft.GroupID(id) && (replica.IsOldCopy || isFound && verdict == rollback.Behind)
 	})
 }
 
 func (r diskRecovery) IsDiskProvenBySite() bool { return r.evidence.IsProvenBySite() }
 
 func (r diskRecovery) IsDiskBehind() bool {
-	return r.evidence.GetVerdict(r.process.Self) == evidence.Behind
+	return r.evidence.GetVerdict(r.process.Self) == rollback.Behind
 }
 
 func (r diskRecovery) IsDiskComparisonPending() bool { return r.evidence.IsComparisonPending() }
@@ -121,7 +121,7 @@ func (r diskRecovery) MarkDiskAdmitted() { r.evidence.MarkAdmitted() }
 
 func (r diskRecovery) HasDiskLastWrites() bool {
 	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)
-	return verdict != evidence.Behind && !mayLackLastWrites
+	return verdict != rollback.Behind && !mayLackLastWrites
 }
 
 func (r diskRecovery) IsPastUnknown() bool { return r.evidence.IsPastUnknown() }
@@ -163,7 +163,7 @@ func (r diskRecovery) ListIntactQuarantined(id multiraft.GroupID, generation uin
 			continue
 		}
 		// A reset does not wait for the observers, so IsOldCopy may predate their answers.
-		if verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID); !isFound || verdict >= evidence.ComparedByWitness {
+		if verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID); !isFound || verdict >= rollback.ComparedByWitness {
 			members = append(members, replica.Member)
 		}
 	}

@@ -7,14 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
-	"serafin.example/store/internal/server/statuspage"
 	"serafin.example/store/internal/store/coordinator"
 )
 
@@ -62,13 +61,13 @@ func (n *node) serveStartupAPI(admission context.Context) (stop func()) {
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if ctxtime.Sleep(admission, startupAPIDelay) != nil || !n.keys.WaitForChanges(admission, sync.OnceFunc(n.reportKeyWait)) {
+		if clock.Sleep(admission, startupAPIDelay) != nil || !n.keys.WaitForChanges(admission, sync.OnceFunc(n.reportKeyWait)) {
 			return
 		}
 		server := api.NewStartupServer(api.Options{
 			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS, ShardCount: n.process.ShardCount,
 			Routes: []api.Route{
-				n.getRecoveryRoute(), n.keys.GetRoute(), statusRoute, statuspage.NewRoute(),
+				n.getRecoveryRoute(), n.keys.GetRoute(), statusRoute, diagnostics.NewStatusPageRoute(),
 				{Pattern: "/v1/admin/site/declare-peer-destroyed", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: n.deferDeclaration}},
 				{Pattern: "/v1/admin/{path...}", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: refuse, http.MethodPost: refuse}},
 			},
@@ -96,7 +95,7 @@ func (n *node) deferDeclaration(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	n.declaration.RecordOnNodes(request.Context(), n.members.GetNodeIDs(n.process.Self.GetSite()))
-	report := service.DeclarationReport{LostSteps: []service.LostStep{}}
+	report := storeapi.DeclarationReport{LostSteps: []storeapi.LostStep{}}
 	for id := range ids.Shard(n.process.ShardCount) {
 		report.PendingShards = append(report.PendingShards, id)
 	}

@@ -13,7 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/cluster/sitemap"
-	"serafin.example/store/internal/disk/diskwatch"
+	"serafin.example/store/internal/disk/monitor"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/recovery/datadir"
@@ -47,7 +47,7 @@ func (n *node) openStorage() error {
 	n.closeOnStop(n.packs)
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	n.cleanups = append(n.cleanups, endLifetime)
-	go diskwatch.WatchDisk(lifetime, n.dataDirectory, &n.isDiskSlow, stopProcess)
+	go monitor.WatchDisk(lifetime, n.dataDirectory, &n.isDiskSlow, stopProcess)
 	return nil
 }
 

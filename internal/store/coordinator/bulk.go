@@ -9,8 +9,8 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -37,7 +37,7 @@ func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRow
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 // If its origin may be the peer, the other rows may exist there too.
-func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, emit func([]service.RowResult) error) error {
+func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
 	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
 		return problem.MarkNotApplied(err)
@@ -60,7 +60,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 		}
 	}
 	for results := range c.submitBatches(ctx, tenant, batches) {
-		progress.Report(ctx)
+		watchdog.ReportProgress(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
 				cancel()
@@ -77,7 +77,7 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk serv
 }
 
 // sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
-func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk service.BulkSend, pins pinResult, emit func([]service.RowResult) error) (ids.Site, error) {
+func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
 	key := c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(bulk.MayExistAtPeer))
 	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins)}, size: request.SizeVT()}
@@ -100,14 +100,14 @@ func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk 
 		return c.site, problem.MarkNotApplied(first.Err)
 	}
 	if isSelected {
-		err = emit([]service.RowResult{first})
+		err = emit([]storeapi.RowResult{first})
 	}
 	// The answer for a purged row 0 names no origin.
 	return c.selectOrigin(bulk.MayExistAtPeer || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
 }
 
 // batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
-func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
+func (c *Coordinator) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
 	return func(yield func(*rowBatch) bool) {
 		batches := map[ids.Shard]*rowBatch{}
 		for rowIndex := 1; rowIndex < bulk.RowCount; rowIndex++ {
@@ -138,8 +138,8 @@ func (c *Coordinator) batchRows(tenant ids.Tenant, bulk service.BulkSend, origin
 }
 
 // submitBatches closes the returned channel after the last result. The caller must drain it.
-func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []service.RowResult {
-	results := make(chan []service.RowResult)
+func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []storeapi.RowResult {
+	results := make(chan []storeapi.RowResult)
 	go func() {
 		defer close(results)
 		var running sync.WaitGroup
@@ -161,11 +161,11 @@ func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batc
 	return results
 }
 
-func (c *Coordinator) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []service.RowResult {
+func (c *Coordinator) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []storeapi.RowResult {
 	results, err := permit.runBatch(ctx, func() ([]*shard.Result, error) { return c.submitOperations(ctx, batch.shard, batch.operations) })
-	rows := make([]service.RowResult, len(batch.rowIndexes))
+	rows := make([]storeapi.RowResult, len(batch.rowIndexes))
 	for index, rowIndex := range batch.rowIndexes {
-		rows[index] = service.RowResult{RowIndex: rowIndex, Err: err}
+		rows[index] = storeapi.RowResult{RowIndex: rowIndex, Err: err}
 		if err == nil {
 			rows[index].Receipt, rows[index].Err = decodeReceipt(ids.EnvelopeKey(batch.operations[index].EnvelopeKey), results[index])
 		}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/shard"
 )
@@ -47,7 +47,7 @@ func (s *bulkScheduler) waitForPermit(ctx context.Context, tenant ids.Tenant, co
 	}
 	var delay time.Duration
 	s.updateWindow(func(now time.Time) { delay = s.window.reserveStart(now, cost) })
-	if ctxtime.Sleep(ctx, delay) != nil {
+	if clock.Sleep(ctx, delay) != nil {
 		releaseCost()
 		return batchPermit{}, context.Cause(ctx)
 	}

@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -78,7 +78,7 @@ type Coordinator struct {
 	references           *referenceBatcher
 }
 
-var _ service.Store = (*Coordinator)(nil)
+var _ storeapi.Store = (*Coordinator)(nil)
 
 // New requires a site map manager that has started.
 func New(options Options) *Coordinator {
@@ -107,7 +107,7 @@ func (c *Coordinator) handleInBackground(method transport.Method, scope transpor
 // checkNotFencedOrIsolated keeps a fenced site, and a node that cannot reach a majority of its site,
 // from accepting work that it could not replicate.
 func (c *Coordinator) checkNotFencedOrIsolated() error {
-	if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
+	if c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced {
 		return shard.NewFencedError(c.site, false)
 	}
 	if c.options.Liveness.IsIsolated() {
@@ -152,7 +152,7 @@ func (c *Coordinator) submitOperations(ctx context.Context, id ids.Shard, operat
 		if time.Until(deadline) < 2*retryDelay || c.options.Liveness.IsIsolated() {
 			return nil, markIfNotApplied(problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site), operations, pending)
 		}
-		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+		if err := clock.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
 		}
 	}

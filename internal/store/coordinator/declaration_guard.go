@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/net/transport"
 )
@@ -30,12 +30,12 @@ func (c *Coordinator) checkPeerStopped(ctx context.Context) (isSilent bool, err 
 // CheckPeerSilent fails unless the witness hears no node of the peer site.
 func CheckPeerSilent(ctx context.Context, network *transport.Transport) error {
 	for deadline := time.Now().Add(peerSilenceTimeout); ; {
-		progress.Report(ctx)
+		watchdog.ReportProgress(ctx)
 		presence, err := witness.QueryPresence(ctx, network, witness.FenceUnchanged)
 		if err == nil {
 			err = checkSiteSilent(network.GetSelf().GetSite().GetPeer(), presence)
 		}
-		if err == nil || time.Now().After(deadline) || ctxtime.Sleep(ctx, presencePollInterval) != nil {
+		if err == nil || time.Now().After(deadline) || clock.Sleep(ctx, presencePollInterval) != nil {
 			return err
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -22,7 +22,7 @@ type declarationTally struct {
 	canDefer bool
 
 	completed []ids.Shard
-	lostSteps []service.LostStep
+	lostSteps []storeapi.LostStep
 	// The other fields describe the last round.
 	refused    []ids.Shard
 	failure    error
@@ -46,7 +46,7 @@ func (t *declarationTally) addRound(replies [][]byte) error {
 			t.failure = shard.NewVerdictError(t.peerSite)
 		}
 	}
-	slices.SortFunc(t.lostSteps, func(a, b service.LostStep) int {
+	slices.SortFunc(t.lostSteps, func(a, b storeapi.LostStep) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.EnvelopeID, b.EnvelopeID), cmp.Compare(a.Version, b.Version), cmp.Compare(a.IdempotencyKey, b.IdempotencyKey))
 	})
 	t.lostSteps = slices.Compact(t.lostSteps)
@@ -70,18 +70,18 @@ func (t *declarationTally) listPendingShards() (pending []ids.Shard) {
 
 func (t *declarationTally) isDecided() bool { return len(t.listPendingShards()) == 0 }
 
-func (t *declarationTally) getReport() (service.DeclarationReport, error) {
+func (t *declarationTally) getReport() (storeapi.DeclarationReport, error) {
 	pending := t.listPendingShards()
 	switch {
 	case t.isRefused():
-		return service.DeclarationReport{}, shard.NewLivePeerError(t.peerSite)
+		return storeapi.DeclarationReport{}, shard.NewLivePeerError(t.peerSite)
 	case len(pending) == 0, t.canDefer && t.failure == nil && t.replyCount > 0:
-		return service.DeclarationReport{LostSteps: append([]service.LostStep{}, t.lostSteps...), PendingShards: pending}, nil
+		return storeapi.DeclarationReport{LostSteps: append([]storeapi.LostStep{}, t.lostSteps...), PendingShards: pending}, nil
 	case t.isPeerSilent && !t.canDefer && t.failure == nil:
-		return service.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. "+
+		return storeapi.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. "+
 			"A shard that is empty or has lost its majority cannot do so %s", len(pending), t.shardCount, pending[0], clusterversion.UpgradeAdvice)
 	default:
-		return service.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. Cause: %v",
+		return storeapi.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. Cause: %v",
 			len(pending), t.shardCount, pending[0], cmp.Or(t.failure, shard.ErrNotLeader))
 	}
 }

@@ -8,11 +8,11 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestDeclarationReportsOnlyWhatEveryShardHasDone(t *testing.T) {
-	lostSteps := []service.LostStep{{EnvelopeID: "e", Version: 2}}
+	lostSteps := []storeapi.LostStep{{EnvelopeID: "e", Version: 2}}
 	partlyRefused := declaration{Shards: []ids.Shard{0}, Refused: []ids.Shard{1}, LostSteps: lostSteps}
 	for name, test := range map[string]struct {
 		isPeerSilent    bool
@@ -41,7 +41,7 @@ func TestDeclarationReportsOnlyWhatEveryShardHasDone(t *testing.T) {
 				return
 			}
 			require.NoError(t, err)
-			require.Equal(t, service.DeclarationReport{LostSteps: lostSteps, PendingShards: test.expectedPending}, report)
+			require.Equal(t, storeapi.DeclarationReport{LostSteps: lostSteps, PendingShards: test.expectedPending}, report)
 		})
 	}
 }

@@ -8,14 +8,14 @@ import (
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
 const drainCheckInterval = 2 * time.Second
 
 func (c *Coordinator) isDraining() bool {
-	return c.options.SiteMap.GetMap().GetSiteMode() == service.ModeDraining
+	return c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeDraining
 }
 
 // runDrainMonitor lets a node of a draining site pass its readiness check while the peer site has no ready node. It returns when ctx ends.

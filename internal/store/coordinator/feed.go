@@ -11,7 +11,7 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -59,29 +59,29 @@ type feedResult struct {
 }
 
 // ReadFeed implements service.Store.
-func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query service.FeedQuery) (service.FeedPage, error) {
-	key := feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != service.CursorNow}
+func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
+	key := feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != storeapi.CursorNow}
 	return c.feedReads.readPage(ctx, key, query, c.runFeedRead)
 }
 
 // runFeedRead returns from a long poll only with events or an error.
-func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (service.FeedPage, error) {
+func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (storeapi.FeedPage, error) {
 	shardCount, key := c.options.ShardCount, shared.key
 	read := &feedRead{
 		Coordinator: c, tenant: key.tenant, isLongPoll: key.isLongPoll, limit: getShardLimit(key.limit, shardCount), feedCursor: newFeedCursor(shardCount),
 		results: make(chan feedResult, shardCount), pages: make([]*shard.FeedPage, shardCount),
 	}
-	if key.cursor == service.CursorNow {
+	if key.cursor == storeapi.CursorNow {
 		read.mode = shard.FeedMode_FEED_MODE_FIND_END
 	} else if key.cursor != "" && !read.decodeText(read.getScope(), key.cursor) {
-		return service.FeedPage{}, newCursorError(key.cursor)
+		return storeapi.FeedPage{}, newCursorError(key.cursor)
 	}
 	if err := c.checkNotFencedOrIsolated(); err != nil {
-		return service.FeedPage{}, err
+		return storeapi.FeedPage{}, err
 	}
 	endFanOut, err := c.startFanOut(ctx, key.tenant)
 	if err != nil {
-		return service.FeedPage{}, err
+		return storeapi.FeedPage{}, err
 	}
 	if read.startTime = time.Now(); !key.isLongPoll {
 		// The answer could be older than a later request. A long poll's watches report what its first calls miss.
@@ -98,7 +98,7 @@ func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (
 		err = read.waitForEvents(ctx, &shared.hasMore)
 	}
 	if err != nil {
-		return service.FeedPage{}, err
+		return storeapi.FeedPage{}, err
 	}
 	shared.eventReadTime = read.eventReadTime
 	return read.buildPage(key.limit), nil
@@ -113,7 +113,7 @@ func (r *feedRead) canExtendCursor() bool {
 	return r.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
 }
 
-func (r *feedRead) buildPage(limit int) service.FeedPage {
+func (r *feedRead) buildPage(limit int) storeapi.FeedPage {
 	next := r.cloneCursor()
 	page := mergeFeedPages(r.pages, next, limit)
 	if !r.canExtendCursor() {
@@ -255,8 +255,8 @@ func mayOmitEvents(page *shard.FeedPage) bool { return page == nil || page.HasMo
 
 // mergeFeedPages takes up to limit events and advances cursor over them. It keeps each shard's order
 // and otherwise takes the oldest event first, so that no shard starves.
-func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) service.FeedPage {
-	merged := service.FeedPage{Events: []service.Event{}}
+func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) storeapi.FeedPage {
+	merged := storeapi.FeedPage{Events: []storeapi.Event{}}
 	remaining := make([][]*shard.FeedEvent, len(pages))
 	for id, page := range pages {
 		remaining[id], merged.HasMore = page.GetEvents(), merged.HasMore || mayOmitEvents(page)
@@ -283,12 +283,12 @@ func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) servi
 
 // convertEvent derives the event's id from its first log position. Unlike a version, that is not used again
 // after a step was lost with a destroyed site. A log can reuse a position after a cold start, so an extended id adds the version and the time.
-func convertEvent(event *shard.FeedEvent) service.Event {
+func convertEvent(event *shard.FeedEvent) storeapi.Event {
 	row, envelopeID, site, position := event.Row, event.GetEnvelopeID().String(), ids.Site(event.Site).String(), event.Position
 	if row.GetOriginalPosition() != 0 {
 		site, position = ids.Site(row.OriginalSite).String(), row.OriginalPosition
 	}
-	converted := service.Event{
+	converted := storeapi.Event{
 		ID: envelopeID + "-" + site + strconv.FormatUint(position, 16), EnvelopeID: envelopeID, Version: row.GetVersion(),
 		Type: row.GetType().GetName(), Status: row.GetStatus().GetName(), Time: time.UnixMicro(row.GetTimeUnixMicro()).UTC().Format(timeLayout), Site: site,
 		PartyID: event.PartyId, PendingPartyIDs: append([]string{}, event.PendingPartyIds...), ExternalID: event.ExternalId, DuplicateOf: event.DuplicateOf,

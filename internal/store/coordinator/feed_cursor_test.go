@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -45,7 +45,7 @@ func TestFeedCursorLengthIsBoundedPerShard(t *testing.T) {
 	// The last position of a log after 500 re-seedings.
 	const position = 501<<positionSplitBits - 1
 	longest := computeLength(position, 100*365*24*time.Hour, &shard.DeferredPurges{FirstPosition: position, LastPosition: position})
-	require.LessOrEqual(t, longest, config.MaxShardCount*service.MaxFeedCursorLengthPerShard)
+	require.LessOrEqual(t, longest, config.MaxShardCount*storeapi.MaxFeedCursorLengthPerShard)
 }
 
 // A log that the answering site does not hold keeps its time, while the events of another log raise the newest time.

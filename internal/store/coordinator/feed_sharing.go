@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // feedReadKey is equal for requests that can have the same answer. A tenant's idle consumers all have one cursor.
@@ -26,18 +26,18 @@ type sharedFeedRead struct {
 	memberCount int
 	// waiting is closed, with emptyPage set, when a long poll has found no event at any shard.
 	waiting   chan struct{}
-	emptyPage service.FeedPage
+	emptyPage storeapi.FeedPage
 	// hasMore is the present value for emptyPage.
 	hasMore atomic.Bool
 	// done is closed with page and err set.
 	done chan struct{}
-	page service.FeedPage
+	page storeapi.FeedPage
 	err  error
 	// eventReadTime is set with page, and precedes the reads that found its events.
 	eventReadTime time.Time
 }
 
-type feedReadFunction func(context.Context, *sharedFeedRead) (service.FeedPage, error)
+type feedReadFunction func(context.Context, *sharedFeedRead) (storeapi.FeedPage, error)
 
 // sharedFeedReads lets equal requests share a read. The zero value is ready for use.
 type sharedFeedReads struct {
@@ -46,7 +46,7 @@ type sharedFeedReads struct {
 }
 
 // readPage takes no events that were read before the request arrived, since a purge may have removed their ids meanwhile.
-func (s *sharedFeedReads) readPage(ctx context.Context, key feedReadKey, query service.FeedQuery, runRead feedReadFunction) (service.FeedPage, error) {
+func (s *sharedFeedReads) readPage(ctx context.Context, key feedReadKey, query storeapi.FeedQuery, runRead feedReadFunction) (storeapi.FeedPage, error) {
 	for arrivalTime := time.Now(); ; {
 		shared := s.joinRead(key, runRead)
 		page, err := shared.waitForPage(ctx, arrivalTime.Add(query.Wait), query)
@@ -100,16 +100,16 @@ func (s *sharedFeedReads) leaveRead(shared *sharedFeedRead) {
 }
 
 // waitForPage ends a long poll with the empty page at deadline, or when a channel of query is closed.
-func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, query service.FeedQuery) (service.FeedPage, error) {
+func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
 	select {
 	case <-r.waiting:
 	case <-r.done:
 		return r.page, r.err
 	case <-ctx.Done():
-		return service.FeedPage{}, ctx.Err()
+		return storeapi.FeedPage{}, ctx.Err()
 	}
-	progress.Suspend(ctx)
-	defer progress.Resume(ctx)
+	watchdog.Suspend(ctx)
+	defer watchdog.Resume(ctx)
 	select {
 	case <-time.After(time.Until(deadline)):
 	case <-query.StopWaiting:
@@ -117,12 +117,12 @@ func (r *sharedFeedRead) waitForPage(ctx context.Context, deadline time.Time, qu
 	case <-r.done:
 		return r.page, r.err
 	case <-ctx.Done():
-		return service.FeedPage{}, ctx.Err()
+		return storeapi.FeedPage{}, ctx.Err()
 	}
 	return r.getEmptyPage(), nil
 }
 
-func (r *sharedFeedRead) getEmptyPage() service.FeedPage {
+func (r *sharedFeedRead) getEmptyPage() storeapi.FeedPage {
 	page := r.emptyPage
 	page.HasMore = r.hasMore.Load()
 	return page

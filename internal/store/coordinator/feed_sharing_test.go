@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 func TestEqualLongPollsShareOneReadAndKeepTheirDeadlines(t *testing.T) {
@@ -20,15 +20,15 @@ func TestEqualLongPollsShareOneReadAndKeepTheirDeadlines(t *testing.T) {
 		var reads sharedFeedReads
 		var readCount atomic.Int64
 		active := ids.NewTenant("active")
-		runRead := func(ctx context.Context, shared *sharedFeedRead) (service.FeedPage, error) {
+		runRead := func(ctx context.Context, shared *sharedFeedRead) (storeapi.FeedPage, error) {
 			readCount.Add(1)
 			shared.emptyPage.Cursor = "empty"
 			if close(shared.waiting); shared.key.tenant != active {
 				<-ctx.Done()
-				return service.FeedPage{}, ctx.Err()
+				return storeapi.FeedPage{}, ctx.Err()
 			}
 			time.Sleep(10 * time.Second)
-			return service.FeedPage{Cursor: "event"}, nil
+			return storeapi.FeedPage{Cursor: "event"}, nil
 		}
 		var polls sync.WaitGroup
 		var cursors [4]string
@@ -36,7 +36,7 @@ func TestEqualLongPollsShareOneReadAndKeepTheirDeadlines(t *testing.T) {
 			polls.Go(func() {
 				shared := reads.joinRead(feedReadKey{tenant: tenant, isLongPoll: true}, runRead)
 				defer reads.leaveRead(shared)
-				page, _ := shared.waitForPage(t.Context(), time.Now().Add(time.Second+time.Duration(index)*time.Minute), service.FeedQuery{})
+				page, _ := shared.waitForPage(t.Context(), time.Now().Add(time.Second+time.Duration(index)*time.Minute), storeapi.FeedQuery{})
 				cursors[index] = page.Cursor
 			})
 			synctest.Wait()
@@ -50,12 +50,12 @@ func TestEqualLongPollsShareOneReadAndKeepTheirDeadlines(t *testing.T) {
 
 func TestLongPollOutlastsTheRestOfItsRequestTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var watchdog progress.Watchdog
+		var watchdog watchdog.Watchdog
 		ctx := watchdog.StartQueuedOperation(t.Context(), 4*time.Second, 3100*time.Millisecond)
 		defer watchdog.EndOperation()
 		shared := &sharedFeedRead{waiting: make(chan struct{})}
 		close(shared.waiting)
-		_, err := shared.waitForPage(ctx, time.Now().Add(10*time.Second), service.FeedQuery{})
+		_, err := shared.waitForPage(ctx, time.Now().Add(10*time.Second), storeapi.FeedQuery{})
 		require.NoError(t, err)
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -41,11 +41,11 @@ func TestLongPollTakesNoEventsThatWereReadBeforeItArrived(t *testing.T) {
 		externalIDs := make(chan string, 2)
 		externalIDs <- "before the purge"
 		externalIDs <- ""
-		readPage := func() (service.FeedPage, error) {
-			return reads.readPage(t.Context(), feedReadKey{isLongPoll: true}, service.FeedQuery{}, func(_ context.Context, shared *sharedFeedRead) (service.FeedPage, error) {
+		readPage := func() (storeapi.FeedPage, error) {
+			return reads.readPage(t.Context(), feedReadKey{isLongPoll: true}, storeapi.FeedQuery{}, func(_ context.Context, shared *sharedFeedRead) (storeapi.FeedPage, error) {
 				shared.eventReadTime = time.Now()
 				time.Sleep(slowShardTimeout)
-				return service.FeedPage{Events: []service.Event{{ExternalID: <-externalIDs}}}, nil
+				return storeapi.FeedPage{Events: []storeapi.Event{{ExternalID: <-externalIDs}}}, nil
 			})
 		}
 		var earlier sync.WaitGroup
@@ -56,7 +56,7 @@ func TestLongPollTakesNoEventsThatWereReadBeforeItArrived(t *testing.T) {
 		earlier.Wait()
 		require.NoError(t, earlierErr)
 		require.NoError(t, err)
-		require.Equal(t, []service.Event{{}}, page.Events)
+		require.Equal(t, []storeapi.Event{{}}, page.Events)
 	})
 }
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/sitemap"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -40,7 +40,7 @@ func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
 // waitForChange returns nil once getValue differs from previous, or after timeout.
 func waitForChange(ctx context.Context, timeout time.Duration, getValue func() bool, previous bool) error {
 	for deadline := time.Now().Add(timeout); ; {
-		if err := ctxtime.Sleep(ctx, changePollInterval); err != nil || getValue() != previous || time.Now().After(deadline) {
+		if err := clock.Sleep(ctx, changePollInterval); err != nil || getValue() != previous || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -52,7 +52,7 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	siteMap, self := c.options.SiteMap.GetMap(), c.options.Transport.GetSelf()
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
-	if siteMap.GetSiteMode() == service.ModeFenced {
+	if siteMap.GetSiteMode() == storeapi.ModeFenced {
 		if isFirstLiveNode && siteMap.IsFencedForSpace() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.collectSiteSummary(false), c.options.ShardCount) {
 			return actionResume
 		}

@@ -10,7 +10,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -30,7 +30,7 @@ var (
 )
 
 func (c *Coordinator) isFenced() bool {
-	return c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced
+	return c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced
 }
 
 // fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness

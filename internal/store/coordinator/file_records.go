@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/files/blob"
@@ -108,7 +108,7 @@ func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.Fil
 	defer cancel()
 	total := newEmptyFileReply(request)
 	for index, file := range request.Files {
-		if len(file.Key) == ids.FileKeyLength && r.options.Files.Coverage.HasUnreachableStrayHolder(ids.FileKey(file.Key)) {
+		if len(file.Key) == ids.FileKeyLength && r.options.Files.Coverage.HasUnreachableMisplacedHolder(ids.FileKey(file.Key)) {
 			total.UncertainIndexes = append(total.UncertainIndexes, uint32(index))
 		}
 	}
@@ -252,7 +252,7 @@ func (r *fileRecords) callShard(ctx context.Context, id ids.Shard, request *shar
 			}
 		case <-ctx.Done():
 		}
-		if ctxtime.Sleep(ctx, delay) != nil {
+		if clock.Sleep(ctx, delay) != nil {
 			return nil, problem.Unavailablef(problem.ReasonNoQuorum, "shard %d at site %s does not answer for its files", id, r.site)
 		}
 	}

@@ -7,18 +7,18 @@ import (
 	"log/slog"
 	"slices"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/records/shard"
 )
 
 // uploadFile takes the zero target for a file that arrives without a step.
-func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (*blob.Upload, error) {
+func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target 
 // minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
 const minAnnouncedSize = 16 << 10
 
-func (c *Coordinator) announceFile(target service.StageTarget, file ids.FileInfo) {
+func (c *Coordinator) announceFile(target storeapi.StageTarget, file ids.FileInfo) {
 	if file.Size < minAnnouncedSize {
 		return
 	}
@@ -44,12 +44,12 @@ func (c *Coordinator) announceFile(target service.StageTarget, file ids.FileInfo
 
 // PutFile implements service.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
-func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content service.FileContent) (service.FileReceipt, error) {
-	upload, err := c.uploadFile(ctx, tenant, service.StageTarget{}, content)
+func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
+	upload, err := c.uploadFile(ctx, tenant, storeapi.StageTarget{}, content)
 	if err != nil {
-		return service.FileReceipt{}, err
+		return storeapi.FileReceipt{}, err
 	}
-	receipt := service.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: service.TwoSite}
+	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: storeapi.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return receipt, convertLateRefusal(err)
@@ -57,10 +57,10 @@ func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content se
 		err := c.recordUpload(ctx, upload.FileInfo, upload.IsNew)
 		// The shard's leader may learn of the verdict, or of its withdrawal, at another time than this node.
 		if refusal, ok := errors.AsType[*problem.Error](err); !ok || refusal.Reason != problem.ReasonPeerUnreachable {
-			receipt.Durability = service.SingleSite
+			receipt.Durability = storeapi.SingleSite
 			return receipt, convertLateRefusal(err)
 		}
-		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+		if err := clock.Sleep(ctx, retryDelay); err != nil {
 			return receipt, err
 		}
 	}
@@ -107,18 +107,18 @@ func (t stagedTransfer) Abandon() {
 }
 
 // StageFile implements service.Store.
-func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target service.StageTarget, content service.FileContent) (service.StagedFile, error) {
+func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
 	epoch := c.options.SiteMap.GetMap().GetEpoch()
 	c.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
 	upload, err := c.uploadFile(ctx, tenant, target, content)
 	if err != nil {
-		return service.StagedFile{}, err
+		return storeapi.StagedFile{}, err
 	}
 	isUnsent, err := waitBeforeStep(ctx, upload, target.PrecedingBytes+upload.Size)
 	if err != nil {
-		return service.StagedFile{}, err
+		return storeapi.StagedFile{}, err
 	}
-	return service.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload, isUnsent}}, nil
+	return storeapi.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload, isUnsent}}, nil
 }
 
 // maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.
@@ -139,7 +139,7 @@ func (c *Coordinator) prefetchPins(tenant ids.Tenant, files []*envelope.File, st
 }
 
 // OpenFile implements service.Store.
-func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.FileReader, int64, error) {
+func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
@@ -155,7 +155,7 @@ func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (service.Fi
 		return nil, 0, cmp.Or(checkErr, err)
 	}
 	if reader, size, err = c.options.Files.Downloader.Open(ctx, key); problem.HasCode(err, problem.NotFound) {
-		err = &service.LostFilesError{Files: []ids.FileInfo{{Key: key}}}
+		err = &storeapi.LostFilesError{Files: []ids.FileInfo{{Key: key}}}
 	}
 	return reader, size, err
 }

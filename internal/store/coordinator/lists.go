@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -29,18 +29,18 @@ func getShardLimit(pageLimit, shardCount int) uint32 {
 }
 
 // ListEnvelopes implements service.Store.
-func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, query service.ListQuery) (service.ListPage, error) {
+func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, query storeapi.ListQuery) (storeapi.ListPage, error) {
 	scope := cursorScope{format: cursorFormatList, clusterID: c.options.ClusterID, tenant: tenant, filter: query.Term[:]}
 	after, before, err := getListRange(query, scope)
 	if err == nil {
 		err = c.checkNotFencedOrIsolated()
 	}
 	if err != nil {
-		return service.ListPage{}, err
+		return storeapi.ListPage{}, err
 	}
 	endFanOut, err := c.startFanOut(ctx, tenant)
 	if err != nil {
-		return service.ListPage{}, err
+		return storeapi.ListPage{}, err
 	}
 	defer endFanOut()
 	merge := newListMerge(c.options.ShardCount, after, query.Limit)
@@ -54,7 +54,7 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 		for _, id := range shards {
 			endCall, err := c.startFanOutCall(groupContext, tenant)
 			if err != nil {
-				return service.ListPage{}, cmp.Or(group.Wait(), err)
+				return storeapi.ListPage{}, cmp.Or(group.Wait(), err)
 			}
 			group.Go(func() error {
 				defer endCall()
@@ -68,14 +68,14 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return service.ListPage{}, err
+			return storeapi.ListPage{}, err
 		}
 		merge.sortAndTrimItems()
 	}
 	items, lastPosition := merge.cutPage()
-	page := service.ListPage{IsComplete: !merge.isIncomplete}
+	page := storeapi.ListPage{IsComplete: !merge.isIncomplete}
 	for _, item := range items {
-		page.Items = append(page.Items, service.ListItem{EnvelopeID: shard.ListPosition(item.Position).GetEnvelopeID(), Summary: item.Summary})
+		page.Items = append(page.Items, storeapi.ListItem{EnvelopeID: shard.ListPosition(item.Position).GetEnvelopeID(), Summary: item.Summary})
 	}
 	if lastPosition != nil {
 		page.NextCursor = scope.encodeCursor(lastPosition)
@@ -84,7 +84,7 @@ func (c *Coordinator) ListEnvelopes(ctx context.Context, tenant ids.Tenant, quer
 }
 
 // getListRange returns the exclusive bounds of the positions that query selects.
-func getListRange(query service.ListQuery, scope cursorScope) (after, before []byte, err error) {
+func getListRange(query storeapi.ListQuery, scope cursorScope) (after, before []byte, err error) {
 	// Creation times are whole microseconds, so rounding up keeps the meaning of both bounds.
 	getBoundary := func(bound time.Time) shard.ListPosition {
 		return shard.GetListBoundary(bound.Add(time.Microsecond - 1).UnixMicro())

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -24,11 +24,11 @@ const (
 )
 
 // SetSiteMode implements service.Store.
-func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) error {
-	if mode == service.ModeFenced {
+func (c *Coordinator) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) error {
+	if mode == storeapi.ModeFenced {
 		return c.fenceAllNodes(ctx)
 	}
-	if mode == service.ModeDraining && !c.isDraining() && !c.isFenced() {
+	if mode == storeapi.ModeDraining && !c.isDraining() && !c.isFenced() {
 		if err := c.checkPeerNotDraining(); err != nil {
 			return err
 		}
@@ -38,10 +38,10 @@ func (c *Coordinator) SetSiteMode(ctx context.Context, mode service.SiteMode) er
 
 // declaration is one node's reply to methodDeclareDestroyed.
 type declaration struct {
-	Shards    []ids.Shard        `json:"shards"`
-	Refused   []ids.Shard        `json:"refused"`
-	LostSteps []service.LostStep `json:"lost_steps"`
-	Problem   *problem.Error     `json:"problem"`
+	Shards    []ids.Shard         `json:"shards"`
+	Refused   []ids.Shard         `json:"refused"`
+	LostSteps []storeapi.LostStep `json:"lost_steps"`
+	Problem   *problem.Error      `json:"problem"`
 }
 
 func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
@@ -53,11 +53,11 @@ func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
 }
 
 // DeclarePeerDestroyed implements service.Store.
-func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (service.DeclarationReport, error) {
+func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (storeapi.DeclarationReport, error) {
 	// The site's own verdict on the peer would not do, because it needs a majority of admitted nodes.
 	isPeerSilent, err := c.checkPeerStopped(ctx)
 	if err != nil {
-		return service.DeclarationReport{}, err
+		return storeapi.DeclarationReport{}, err
 	}
 	tally := declarationTally{
 		shardCount: c.options.ShardCount, peerSite: c.options.Transport.GetSelf().GetSite().GetPeer(), isPeerSilent: isPeerSilent,
@@ -65,15 +65,15 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (service.Declara
 	}
 	for roundCount := 1; ; roundCount++ {
 		if err := tally.addRound(c.runDeclarationRound(ctx)); err != nil {
-			return service.DeclarationReport{}, err
+			return storeapi.DeclarationReport{}, err
 		}
-		if tally.isDecided() || roundCount == maxDeclarationRounds || ctxtime.Sleep(ctx, declarationRoundDelay) != nil {
+		if tally.isDecided() || roundCount == maxDeclarationRounds || clock.Sleep(ctx, declarationRoundDelay) != nil {
 			break
 		}
 	}
 	report, err := tally.getReport()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return service.DeclarationReport{}, err
+		return storeapi.DeclarationReport{}, err
 	}
 	if tally.canDefer {
 		c.options.Shards.DeferDeclaration(ctx)
@@ -87,7 +87,7 @@ func (c *Coordinator) runDeclarationRound(ctx context.Context) [][]byte {
 	replies := make(chan [][]byte)
 	go func() { replies <- c.callSiteNodes(ctx, methodDeclareDestroyed, nil) }()
 	for {
-		progress.Report(ctx)
+		watchdog.ReportProgress(ctx)
 		select {
 		case <-time.After(time.Second):
 		case collected := <-replies:

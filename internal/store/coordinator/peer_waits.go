@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"serafin.example/store/internal/base/progress"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/records/shard"
@@ -44,7 +44,7 @@ func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) (
 }
 
 // sendUnsentFiles sends the files that were staged during an outage. hasUnsentFiles means that the peer site is still gone.
-func (c *Coordinator) sendUnsentFiles(ctx context.Context, staged []service.StagedFile) (hasUnsentFiles bool, err error) {
+func (c *Coordinator) sendUnsentFiles(ctx context.Context, staged []storeapi.StagedFile) (hasUnsentFiles bool, err error) {
 	for _, file := range staged {
 		transfer, _ := file.Transfer.(stagedTransfer)
 		if !transfer.isUnsent {
@@ -60,7 +60,7 @@ func (c *Coordinator) sendUnsentFiles(ctx context.Context, staged []service.Stag
 		case err != nil:
 			return false, err
 		}
-		progress.Report(ctx)
+		watchdog.ReportProgress(ctx)
 	}
 	return false, nil
 }

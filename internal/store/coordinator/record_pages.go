@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/shard"
 )
@@ -37,7 +37,7 @@ func (p *recordPager) readRemainder(ctx context.Context, steps []*envelope.Step,
 	readPage func(*shard.RecordRange) ([]*envelope.Step, error),
 ) ([]*envelope.Step, error) {
 	for len(steps) < int(remainder.LastVersion) {
-		if err := ctxtime.Sleep(ctx, p.reservePage(time.Now())); err != nil {
+		if err := clock.Sleep(ctx, p.reservePage(time.Now())); err != nil {
 			return nil, err
 		}
 		page, err := readPage(&shard.RecordRange{AfterVersion: uint32(len(steps)), LastVersion: remainder.LastVersion})
@@ -48,7 +48,7 @@ func (p *recordPager) readRemainder(ctx context.Context, steps []*envelope.Step,
 			break
 		}
 		steps = append(steps, page...)
-		progress.Report(ctx)
+		watchdog.ReportProgress(ctx)
 	}
 	if !bytes.Equal(steps[len(steps)-1].Hash, remainder.LastHash) {
 		return nil, problem.Unavailablef(problem.ReasonVersionUnavailable, "the steps up to version %d changed during the read", remainder.LastVersion)

@@ -42,7 +42,7 @@ func TestLookupsShareOnlyASearchThatStartsAfterThem(t *testing.T) {
 	})
 }
 
-func TestOnlyAnUnreferencedFileWithAnUnreachableStrayHolderIsUnavailable(t *testing.T) {
+func TestOnlyAnUnreferencedFileWithAnUnreachableMisplacedHolderIsUnavailable(t *testing.T) {
 	batch := &referenceBatch{keys: make([]ids.FileKey, 3), finished: make(chan struct{}), reply: &shard.FileReply{IsReferenced: []bool{false, true, false}}}
 	close(batch.finished)
 	peerReply := &shard.FileReply{IsReferenced: make([]bool, 3), UncertainIndexes: []uint32{1, 2}}

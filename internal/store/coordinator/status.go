@@ -2,7 +2,7 @@ package coordinator
 
 import (
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -57,9 +57,9 @@ func (s *Summary) reachesWitness() bool {
 }
 
 // computeStatus combines the summaries of both sites. peer is nil if that site cannot be reached.
-func computeStatus(local, peer *Summary, shardCount int) service.Status {
-	status := service.Status{
-		State: service.InSync, NodesUp: int(local.NodeCount + local.UnresponsiveNodeCount), WitnessReachable: local.reachesWitness(),
+func computeStatus(local, peer *Summary, shardCount int) storeapi.Status {
+	status := storeapi.Status{
+		State: storeapi.InSync, NodesUp: int(local.NodeCount + local.UnresponsiveNodeCount), WitnessReachable: local.reachesWitness(),
 		FilesStored: local.FilesStored, UnderReplicated: int(local.UnderReplicated), ShardsTotal: shardCount,
 		FilesLost: len(ids.SplitFileKeySet(local.LostFileKeys)),
 	}
@@ -81,15 +81,15 @@ func computeStatus(local, peer *Summary, shardCount int) service.Status {
 	}
 	switch {
 	case peer == nil:
-		status.State = service.Alone
+		status.State = storeapi.Alone
 	case !isInSync:
-		status.State = service.CatchingUp
+		status.State = storeapi.CatchingUp
 	}
 	return status
 }
 
 // addShardStatus counts what this site lacks of one shard. Either header is nil if that side is unavailable.
-func addShardStatus(status *service.Status, own, other *shard.Header) {
+func addShardStatus(status *storeapi.Status, own, other *shard.Header) {
 	if own == nil {
 		status.ShardsUnavailable++
 		return

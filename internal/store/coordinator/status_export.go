@@ -1,10 +1,10 @@
 package coordinator
 
-import "serafin.example/store/internal/domain/service"
+import "serafin.example/store/internal/domain/storeapi"
 
 // ComputeSiteStatus applies the rules of GetStatus to the summaries of single nodes. peerNodes is
 // empty if the peer site cannot be reached. The fields that come from the site map stay zero.
-func ComputeSiteStatus(localNodes, peerNodes []*Summary, shardCount int) service.Status {
+func ComputeSiteStatus(localNodes, peerNodes []*Summary, shardCount int) storeapi.Status {
 	addSummaries := func(nodes []*Summary) *Summary {
 		total := &Summary{}
 		for _, node := range nodes {

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -28,7 +28,7 @@ const (
 )
 
 // GetStatus implements service.Store. Concurrent calls share one query of the cluster.
-func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
+func (c *Coordinator) GetStatus(context.Context) (storeapi.Status, error) {
 	shared, _, _ := c.statusCalls.Do("", func() (any, error) {
 		var local, peer *Summary
 		var queries sync.WaitGroup
@@ -49,7 +49,7 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 				status.DownNodes = append(status.DownNodes, node)
 			}
 		}
-		if status.Mode == service.ModeDraining {
+		if status.Mode == storeapi.ModeDraining {
 			status.TakeoverObstacle = findTakeoverObstacle(peer, len(c.options.GetPeerNodes()))
 			if peer.isDraining() {
 				status.TakeoverObstacle = "the other site is draining too; run 'serafin site resume' for one of them"
@@ -60,7 +60,7 @@ func (c *Coordinator) GetStatus(context.Context) (service.Status, error) {
 		}
 		return status, nil
 	})
-	return shared.(service.Status), nil
+	return shared.(storeapi.Status), nil
 }
 
 // waitForStalledNodes returns once each node that has just missed a heartbeat is up again or has failed a call, or after stalledNodeTimeout.
@@ -70,7 +70,7 @@ func (c *Coordinator) waitForStalledNodes() {
 	isStalled := func(node ids.NodeID) bool { return c.options.Liveness.HasFailedWithin(node, maxStallDuration) }
 	for node := range c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), isStalled, methodNodeSummary, nil) {
 		for isStalled(node) {
-			if ctxtime.Sleep(ctx, livenessPollInterval) != nil {
+			if clock.Sleep(ctx, livenessPollInterval) != nil {
 				return
 			}
 		}
@@ -89,7 +89,7 @@ func (c *Coordinator) CheckReadiness() error {
 		return problem.Unavailablef(problem.ReasonStarting, "a shard on node %s is being rebuilt or has halted", c.options.Transport.GetSelf())
 	}
 	if err := c.checkNotFencedOrIsolated(); err != nil {
-		if c.options.SiteMap.GetMap().GetSiteMode() == service.ModeFenced {
+		if c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced {
 			c.rejoin.reset()
 		}
 		return err

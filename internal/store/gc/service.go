@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/base/ctxtime"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -85,7 +85,7 @@ func (s *Service) Close() {
 }
 
 func (s *Service) runRounds() {
-	for delay := s.options.Interval; ctxtime.Sleep(s.ctx, delay) == nil; {
+	for delay := s.options.Interval; clock.Sleep(s.ctx, delay) == nil; {
 		if delay = s.options.Interval; !s.options.SiteMap.IsLeader() {
 			continue
 		}
@@ -194,7 +194,7 @@ func callAll[Target comparable, Message, Result any](ctx context.Context, reques
 			return nil
 		}
 	}
-	_ = ctxtime.Sleep(ctx, workDuration) // the next call notices the end of ctx
+	_ = clock.Sleep(ctx, workDuration) // the next call notices the end of ctx
 	return results
 }
 

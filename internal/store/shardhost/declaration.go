@@ -9,10 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
-	"serafin.example/store/internal/base/wakeup"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -45,15 +44,15 @@ func NewPeerDeclaration(network *transport.Transport) *PeerDeclaration {
 	d := &PeerDeclaration{transport: network, wakeValidator: make(chan struct{}, 1)}
 	network.MarkOperatorMethod(methodRecordDeclaration)
 	network.Handle(methodRecordDeclaration, transport.ScopeSite, func(request *transport.Request) {
-		now := monotime.ReadClock()
+		now := clock.ReadClock()
 		d.record.Store(&declarationRecord{recordTime: now, validationTime: now})
-		wakeup.Notify(d.wakeValidator)
+		syncutil.Notify(d.wakeValidator)
 		request.Reply()
 	})
 	network.Handle(methodGetPeerSilence, transport.ScopeSite, func(request *transport.Request) {
 		silence := time.Duration(math.MaxInt64)
 		if contactTime := time.Duration(d.peerContactTime.Load()); contactTime != 0 {
-			silence = monotime.ReadClock() - contactTime
+			silence = clock.ReadClock() - contactTime
 		}
 		request.Answer(json.Marshal(silence))
 	})
@@ -79,7 +78,7 @@ func (d *PeerDeclaration) callNodes(ctx context.Context, nodes []ids.NodeID, met
 
 func (d *PeerDeclaration) isDeclared() bool {
 	record := d.record.Load()
-	return record != nil && monotime.ReadClock()-record.validationTime < declarationLifetime
+	return record != nil && clock.ReadClock()-record.validationTime < declarationLifetime
 }
 
 // runValidator validates each declaration until ctx ends. It calls onRenewal when a lapsed one applies again.
@@ -90,7 +89,7 @@ func (d *PeerDeclaration) runValidator(ctx context.Context, listSiteNodes func()
 			return
 		case <-d.wakeValidator:
 		}
-		for d.record.Load() != nil && ctxtime.Sleep(ctx, validationInterval) == nil {
+		for d.record.Load() != nil && clock.Sleep(ctx, validationInterval) == nil {
 			wasDeclared := d.isDeclared()
 			if d.validateDeclaration(ctx, listSiteNodes()); !wasDeclared && d.isDeclared() {
 				onRenewal()
@@ -101,7 +100,7 @@ func (d *PeerDeclaration) runValidator(ctx context.Context, listSiteNodes func()
 
 // validateDeclaration asks siteNodes, because this node may have been paused, cut off or not admitted while the peer site was rebuilt.
 func (d *PeerDeclaration) validateDeclaration(ctx context.Context, siteNodes []ids.NodeID) {
-	record, startTime := d.record.Load(), monotime.ReadClock()
+	record, startTime := d.record.Load(), clock.ReadClock()
 	if record == nil {
 		return
 	}
@@ -125,7 +124,7 @@ func (d *PeerDeclaration) validateDeclaration(ctx context.Context, siteNodes []i
 
 // observePeerSite runs for every call of the peer's shards, so it rarely writes.
 func (d *PeerDeclaration) observePeerSite() {
-	if now, last := monotime.ReadClock(), time.Duration(d.peerContactTime.Load()); last == 0 || now-last > validationInterval {
+	if now, last := clock.ReadClock(), time.Duration(d.peerContactTime.Load()); last == 0 || now-last > validationInterval {
 		d.peerContactTime.Store(int64(now))
 	}
 	if d.record.Load() != nil {

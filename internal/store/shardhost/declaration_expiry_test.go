@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/monotime"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/net/transport/transporttest"
@@ -27,7 +27,7 @@ func TestDeclarationLastsOnlyWhileNoNodeHasHeardThePeer(t *testing.T) {
 			return isDone()
 		}, 15*time.Second, 10*time.Millisecond)
 	}
-	now := monotime.ReadClock()
+	now := clock.ReadClock()
 	own.record.Store(&declarationRecord{recordTime: now, validationTime: now - declarationLifetime})
 	own.validateDeclaration(t.Context(), nodes)
 	require.False(t, own.isDeclared(), "without a majority")
@@ -47,7 +47,7 @@ func TestDeclarationReachesMembersThatARestoredMapLacks(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), "a1")
 	t.Cleanup(anchorFile.Close)
-	tracker, err := evidence.Open(evidence.Options{Anchor: anchorFile, Transport: ownTransport, DB: db})
+	tracker, err := rollback.Open(rollback.Options{Anchor: anchorFile, Transport: ownTransport, DB: db})
 	require.NoError(t, err)
 	tracker.SetNodes(members, nil)
 	host := &Host{options: Options{

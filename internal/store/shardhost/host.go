@@ -15,7 +15,7 @@ import (
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
@@ -189,14 +189,14 @@ func (h *Host) GetSummaries(ctx context.Context) ([]*shard.Summary, error) {
 
 // DeclarePeerDestroyed acts on the shards that this node leads, and returns those that it completed
 // and those that refused because their peer group answers.
-func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed, refused []ids.Shard, lostSteps []service.LostStep, err error) {
+func (h *Host) DeclarePeerDestroyed(ctx context.Context) (completed, refused []ids.Shard, lostSteps []storeapi.LostStep, err error) {
 	type declaration struct {
 		shard     ids.Shard
-		lostSteps []service.LostStep
+		lostSteps []storeapi.LostStep
 		err       error
 	}
 	declarations, err := collectFromLeaders(ctx, h, func(leader *hostedReplica, done func(declaration)) {
-		leader.replica.DeclarePeerDestroyed(func(lost []service.LostStep, err error) {
+		leader.replica.DeclarePeerDestroyed(func(lost []storeapi.LostStep, err error) {
 			if !errors.Is(err, shard.ErrNotLeader) {
 				// Only lost has the steps at the initial cluster version. The caller removes duplicates.
 				lost = append(lost, leader.replica.ListLostSteps()...)

@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/progress"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -148,11 +148,11 @@ func (r *hostedReplica) RequestGrant(request witness.GrantRequest, done func(wit
 func (r *hostedReplica) IsPeerSiteGone() bool { return r.host.options.Liveness.IsPeerSiteGone() }
 
 func (r *hostedReplica) IsDraining() bool {
-	return r.host.options.GetMap().GetSiteMode() == service.ModeDraining
+	return r.host.options.GetMap().GetSiteMode() == storeapi.ModeDraining
 }
 
 func (r *hostedReplica) IsFenced() bool {
-	return r.host.options.GetMap().GetSiteMode() == service.ModeFenced
+	return r.host.options.GetMap().GetSiteMode() == storeapi.ModeFenced
 }
 
 func (r *hostedReplica) GetPinEpoch() uint64 { return r.host.options.GetMap().GetEpoch() }
@@ -164,7 +164,7 @@ func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, done 
 // runInBackground runs a blocking file operation on its own goroutine, and the function that it returns on the group's.
 func (r *hostedReplica) runInBackground(operation func(context.Context) func()) {
 	go func() {
-		ctx, cancel := progress.WithTimeout(r.host.ctx, fileTimeout)
+		ctx, cancel := watchdog.WithTimeout(r.host.ctx, fileTimeout)
 		defer cancel()
 		r.runTask(operation(ctx))
 	}()
@@ -178,7 +178,7 @@ func (r *hostedReplica) PushFiles(files []ids.FileInfo, done func(error)) {
 }
 
 // DrainFiles has no timeout, because the pacer may hold the files back for long.
-func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure)) {
+func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure)) {
 	go func() {
 		failures := r.host.options.Files.Backlog.Drain(r.host.ctx, files)
 		r.runTask(func() { done(failures) })

@@ -13,10 +13,10 @@ func (r *hostedReplica) VerifyFiles(files []ids.FileInfo, done func(error)) {
 	})
 }
 
-func (r *hostedReplica) HasDoubtfulFiles() bool { return r.host.options.Files.Doubts.HasAny() }
+func (r *hostedReplica) HasDoubtfulFiles() bool { return r.host.options.Files.SuspectFiles.HasAny() }
 
 func (r *hostedReplica) IsFileDoubtful(file ids.FileInfo) bool {
-	return r.host.options.Files.Doubts.IsDoubtful(file)
+	return r.host.options.Files.SuspectFiles.IsDoubtful(file)
 }
 
 func (r *hostedReplica) PrefetchPins(files []ids.FileInfo) {

@@ -4,22 +4,22 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
 )
 
 // countVoters takes a disk's verdict only for a voter that replicates, whose log the leader's is known to include.
-func countVoters(status multiraft.GroupStatus, sources []shard.Source, getDiskEvidence func(ids.NodeID) (evidence.Verdict, bool), isUp func(ids.NodeID) bool) crosssite.VoterCounts {
-	counts, verdictCounts := crosssite.VoterCounts{Total: len(status.Voters)}, map[evidence.Verdict]int{}
+func countVoters(status multiraft.GroupStatus, sources []shard.Source, getDiskEvidence func(ids.NodeID) (rollback.Verdict, bool), isUp func(ids.NodeID) bool) crosssite.VoterCounts {
+	counts, verdictCounts := crosssite.VoterCounts{Total: len(status.Voters)}, map[rollback.Verdict]int{}
 	for _, voter := range status.Voters {
 		switch {
 		case slices.Contains(status.Current, voter):
 			verdict, mayLackLastWrites := getDiskEvidence(voter.Node)
-			if verdictCounts[verdict]++; mayLackLastWrites && verdict >= evidence.ComparedByWitness {
+			if verdictCounts[verdict]++; mayLackLastWrites && verdict >= rollback.ComparedByWitness {
 				counts.MayLackLastWrites++
-			} else if !mayLackLastWrites && verdict >= evidence.Stale {
+			} else if !mayLackLastWrites && verdict >= rollback.Stale {
 				counts.HasLastWrites++
 			}
 		case slices.ContainsFunc(sources, func(source shard.Source) bool { return source.Node == voter.Node && !source.IsNodeDown }):
@@ -34,9 +34,9 @@ func countVoters(status multiraft.GroupStatus, sources []shard.Source, getDiskEv
 			counts.TailCopies++
 		}
 	}
-	counts.Unknown, counts.Behind, counts.Current = verdictCounts[evidence.Unknown], verdictCounts[evidence.Behind], verdictCounts[evidence.Current]
-	counts.Stale, counts.ComparedByWitness = verdictCounts[evidence.Stale], verdictCounts[evidence.ComparedByWitness]
-	counts.Compared = counts.ComparedByWitness + verdictCounts[evidence.Compared] + counts.Current
+	counts.Unknown, counts.Behind, counts.Current = verdictCounts[rollback.Unknown], verdictCounts[rollback.Behind], verdictCounts[rollback.Current]
+	counts.Stale, counts.ComparedByWitness = verdictCounts[rollback.Stale], verdictCounts[rollback.ComparedByWitness]
+	counts.Compared = counts.ComparedByWitness + verdictCounts[rollback.Compared] + counts.Current
 	return counts
 }
 

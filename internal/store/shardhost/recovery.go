@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/evidence"
+	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/records/shard"
 )
@@ -18,7 +18,7 @@ const inspectionTimeout = 2 * time.Second
 
 // RecoveryOptions connects the shards to the evidence on old and lost disks.
 type RecoveryOptions struct {
-	Evidence    *evidence.Tracker
+	Evidence    *rollback.Tracker
 	Declaration *PeerDeclaration
 	// ListSources returns the quarantined replicas of a shard on all live nodes of this site.
 	ListSources         func(context.Context, ids.Shard) ([]shard.Source, error)

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/ctxtime"
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -93,7 +93,7 @@ func isWrite(operation *shard.Operation) bool {
 func (h *Host) WaitForOpenWrites(ctx context.Context) error {
 	const pollInterval = 5 * time.Millisecond
 	for h.openWriteCount.Load() > 0 {
-		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("wait for %d calls with writes: %w", h.openWriteCount.Load(), err)
 		}
 	}

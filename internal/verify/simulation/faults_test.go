@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -232,7 +232,7 @@ func (s *site) declarePeerDestroyed() {
 		loss := &s.getPeer().loss
 		loss.declarationCount++
 		previousCount := s.coverage["step cut back"]
-		leader.replica.DeclarePeerDestroyed(func(lostSteps []service.LostStep, err error) {
+		leader.replica.DeclarePeerDestroyed(func(lostSteps []storeapi.LostStep, err error) {
 			removedCount := s.coverage["step cut back"] - previousCount
 			if err == nil && loss.declarationCount == 1 && len(lostSteps) != removedCount {
 				s.failCheck("reported losses", "%s reports %d lost steps, but removed %d", leader, len(lostSteps), removedCount)

@@ -67,7 +67,7 @@ func (c *feedConsumer) checkFinality(reply *shard.Reply) {
 	for _, delivered := range reply.FeedPage.GetEvents() {
 		steps := c.oracle.chainsByPosition[logPosition{ids.Site(delivered.Site), delivered.Position}]
 		// A deposed leader may still deliver a step that was cut back.
-		if int(delivered.Row.Version) == len(steps) && !c.oracle.isCutBack[getLogPosition(steps[len(steps)-1])] {
+		if int(delivered.Row.Version) == len(steps) && !c.oracle.isTruncated[getLogPosition(steps[len(steps)-1])] {
 			c.oracle.recordShown(ids.NewEnvelopeKey(tenant, delivered.GetEnvelopeID()), steps)
 		}
 	}

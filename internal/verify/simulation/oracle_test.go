@@ -46,7 +46,7 @@ type oracle struct {
 	chains map[ids.Hash]chain
 	// chainsByPosition is the same by log position. For a purge it holds the steps before it.
 	chainsByPosition map[logPosition]chain
-	isCutBack        map[logPosition]bool
+	isTruncated      map[logPosition]bool
 	// openWriteCounts counts the submissions of a write that were not rejected.
 	openWriteCounts map[writeIdentity]int
 	creates         map[ids.CreateKey]*createRecord
@@ -65,7 +65,7 @@ type oracle struct {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, envelopes: map[ids.EnvelopeKey]*shownEnvelope{}, chains: map[ids.Hash]chain{},
-		chainsByPosition: map[logPosition]chain{}, isCutBack: map[logPosition]bool{},
+		chainsByPosition: map[logPosition]chain{}, isTruncated: map[logPosition]bool{},
 		openWriteCounts: map[writeIdentity]int{}, creates: map[ids.CreateKey]*createRecord{}, pinEpochs: map[string]uint64{},
 		isDeleted: map[ids.FileInfo]bool{},
 	}
@@ -161,10 +161,10 @@ func (o *oracle) recordShown(key ids.EnvelopeKey, steps chain) {
 }
 
 // recordRemoval takes the removal of steps[keptCount:] from the state of a site.
-func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, keptCount int, isCutBack bool) {
+func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, keptCount int, isTruncated bool) {
 	shown, removed := o.getEnvelope(key), steps[keptCount:]
 	isShown := shown.steps.getCommonLength(steps) > keptCount
-	if !isCutBack {
+	if !isTruncated {
 		o.coverage["step voided"] += len(removed)
 		if isShown && !owner.retainsForgottenStep(removed[0]) && !owner.getPeer().hasRestoredSteps(key, steps[:shown.steps.getCommonLength(steps)]) {
 			o.failCheck("nothing shown is lost", "site %s voids %v of %v, which a client has seen", owner.id, stepDescription{removed[0]}, keyDescription(key))
@@ -177,7 +177,7 @@ func (o *oracle) recordRemoval(owner *site, key ids.EnvelopeKey, steps chain, ke
 		o.failCheck("nothing shown is lost", "site %s cuts %v back to version %d, and removes a two_site step or one of its own", owner.id, keyDescription(key), keptCount)
 	}
 	for _, stored := range removed {
-		o.isCutBack[getLogPosition(stored)] = true
+		o.isTruncated[getLogPosition(stored)] = true
 	}
 	o.lastLossTime = o.now
 	o.forgetLostSteps(key, min(keptCount, len(shown.steps)))

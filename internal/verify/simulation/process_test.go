@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/service"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -272,13 +272,13 @@ func (p *process) PushFiles(files []ids.FileInfo, done func(error)) {
 	p.site.getPeer().files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
 
-func (p *process) DrainFiles(files []ids.FileInfo, done func([]service.DrainFailure)) {
+func (p *process) DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure)) {
 	store, epoch := p.site.files, p.pinEpoch
 	p.schedule(p.drawDuration(time.Millisecond, p.profile.maxDrainDelay), func() {
 		store.fetchFiles(files, epoch, func(failed []ids.FileInfo) {
-			var failures []service.DrainFailure
+			var failures []storeapi.DrainFailure
 			for _, file := range failed {
-				failures = append(failures, service.DrainFailure{Key: file.Key})
+				failures = append(failures, storeapi.DrainFailure{Key: file.Key})
 			}
 			p.postTask(func() { done(failures) })
 		})

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/net/connlimit"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 const (
@@ -37,7 +37,7 @@ type failureQueue chan error
 func (q failureQueue) reportExhaustion(err error) {
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
 		select {
-		case q <- fmt.Errorf("%w; the limit is %d file descriptors per process: raise `ulimit -Hn`, lower --nodes-per-site, or do not cap the link", err, connlimit.ReadDescriptorLimit()):
+		case q <- fmt.Errorf("%w; the limit is %d file descriptors per process: raise `ulimit -Hn`, lower --nodes-per-site, or do not cap the link", err, tcpsocket.ReadDescriptorLimit()):
 		default:
 		}
 	}

@@ -104,7 +104,7 @@ func TestShortStallExcusesNoLateSingleSiteAnswer(t *testing.T) {
 }
 
 func TestEachCheckIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/guarantees.md")
+	page, err := os.ReadFile("../../../../docs/guarantees.md")
 	require.NoError(t, err)
 	for _, current := range checks {
 		require.True(t, strings.Contains(string(page), "`"+current.name+"`"), current.name)

@@ -36,7 +36,7 @@ func (w *world) getBirth(s *site, index int) crosssite.Birth {
 
 // isAdmitted reports whether s answers a request for an envelope with anything but 503.
 func (w *world) isAdmitted(s *site, index int) bool {
-	return !w.mutation.weakenDoubts(s.protocol).IsInDoubt(w.getBirth(s, index), false) && (!s.envelopes[index].isForked() || w.mutation == forkIsServed)
+	return !w.mutation.downgradeSuspectFiles(s.protocol).IsInDoubt(w.getBirth(s, index), false) && (!s.envelopes[index].isForked() || w.mutation == forkIsServed)
 }
 
 // listCreated returns the indexes of the envelopes with key that s has.

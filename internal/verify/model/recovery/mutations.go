@@ -122,8 +122,8 @@ var rollbackMutations = []mutation{takeoverIsNeverDoubtful, missedTakeoverIsTrus
 // anchorMutations need a model with anchors.
 var anchorMutations = []mutation{trustIgnoresAnchor, retirementIgnoresAnchor, seedIgnoresAnchor, emptyMirrorHasNoHash}
 
-// weakenDoubts returns the state by which requests are admitted.
-func (m mutation) weakenDoubts(protocol *crosssite.State) *crosssite.State {
+// downgradeSuspectFiles returns the state by which requests are admitted.
+func (m mutation) downgradeSuspectFiles(protocol *crosssite.State) *crosssite.State {
 	switch m {
 	case ownHoldIsIgnored:
 		protocol = cloneProtocol(protocol)

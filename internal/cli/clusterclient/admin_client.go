@@ -1,0 +1,176 @@
+package clusterclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"serafin.example/store/internal/base/commanddeadline"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cli/clusterfile"
+)
+
+// This file calls the operator endpoints of chosen nodes.
+
+const (
+	// requestTimeout exceeds the time for which a node waits for unresponsive nodes of both sites.
+	requestTimeout = 8 * time.Second
+	// hedgeDelay is the wait before another node is asked as well.
+	hedgeDelay = 1500 * time.Millisecond
+)
+
+// AdminClient is safe for concurrent use.
+type AdminClient struct {
+	http  *http.Client
+	token string
+}
+
+// NewAdminClient returns a client that trusts the certificates of cluster and sends token.
+func NewAdminClient(cluster *clusterfile.File, token string) (*AdminClient, error) {
+	tlsConfig, err := cluster.NewTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	return &AdminClient{http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: token}, nil
+}
+
+type refusalError struct {
+	status int
+	detail string
+}
+
+func (e *refusalError) Error() string { return e.detail }
+
+// IsRefusal reports whether err wraps a problem document that is not retryable.
+func IsRefusal(err error) bool {
+	_, isRefusal := errors.AsType[*refusalError](err)
+	return isRefusal
+}
+
+// IsTokenRejected reports whether err wraps a 401.
+func IsTokenRejected(err error) bool {
+	refusal, isRefusal := errors.AsType[*refusalError](err)
+	return isRefusal && refusal.status == http.StatusUnauthorized
+}
+
+func (c *AdminClient) sendRequest(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return c.http.Do(request)
+	}
+	return commanddeadline.SendRequest(request.Context(), request, c.http.Do)
+}
+
+// ErrOutcomeUnknown is in the error of a request that a node has proposed, and that can still take effect.
+var ErrOutcomeUnknown = errors.New("the outcome is unknown")
+
+// CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
+func CallNode[T any](ctx context.Context, c *AdminClient, baseURL, path string, body any) (*T, error) {
+	method, payload := http.MethodGet, &bytes.Buffer{}
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(payload).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, payload)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.sendRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		result := new(T)
+		if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+			return nil, fmt.Errorf("decode the response of %s: %w", baseURL, err)
+		}
+		return result, nil
+	}
+	var document struct {
+		Detail      string         `json:"detail"`
+		Reason      problem.Reason `json:"reason"`
+		IsRetryable bool           `json:"retryable"`
+	}
+	if json.NewDecoder(response.Body).Decode(&document) == nil && !document.IsRetryable && document.Detail != "" {
+		return nil, &refusalError{response.StatusCode, document.Detail}
+	}
+	err = &retryableResponseError{fmt.Sprintf("%s answered %s: %s", baseURL, response.Status, document.Detail)}
+	if document.Reason == problem.ReasonOutcomeUnknown {
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return nil, err
+}
+
+type retryableResponseError struct{ message string }
+
+func (e *retryableResponseError) Error() string { return e.message }
+
+func isRetryableResponse(err error) bool {
+	_, isResponse := errors.AsType[*retryableResponseError](err)
+	return isResponse
+}
+
+// selectReportedError prefers a response to a network error, unless the latter may have interrupted a write.
+func selectReportedError(previous, next error, isWrite bool) error {
+	networkError, isNetworkError := errors.AsType[*net.OpError](next)
+	hasNoEffect := !isWrite || isNetworkError && networkError.Op == "dial"
+	if IsTokenRejected(previous) || errors.Is(previous, ErrOutcomeUnknown) || isRetryableResponse(previous) && hasNoEffect && !IsTokenRejected(next) {
+		return previous
+	}
+	return next
+}
+
+// GetFromAnyNode is CallAnyNode without a body.
+func GetFromAnyNode[T any](ctx context.Context, c *AdminClient, baseURLs []string, path string) (*T, error) {
+	return CallAnyNode[T](ctx, c, baseURLs, path, nil)
+}
+
+// CallAnyNode returns the first response or refusal. It asks the next node when one fails or, without a body, is slow.
+// It returns a 401 only if no node accepts the token, because a node may have missed a rotation of the token key.
+func CallAnyNode[T any](ctx context.Context, c *AdminClient, baseURLs []string, path string, body any) (*T, error) {
+	type outcome struct {
+		result *T
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(baseURLs))
+	lastErr := errors.New("no node is listed")
+	for startedCount, failedCount := 0, 0; failedCount < len(baseURLs); {
+		if startedCount < len(baseURLs) && (body == nil || startedCount == failedCount) {
+			baseURL := baseURLs[startedCount]
+			startedCount++
+			go func() {
+				result, err := CallNode[T](ctx, c, baseURL, path, body)
+				outcomes <- outcome{result, err}
+			}()
+		}
+		select {
+		case finished := <-outcomes:
+			if finished.err == nil || IsRefusal(finished.err) && !IsTokenRejected(finished.err) {
+				return finished.result, finished.err
+			}
+			failedCount++
+			lastErr = selectReportedError(lastErr, finished.err, body != nil)
+		case <-time.After(hedgeDelay):
+		}
+	}
+	if IsTokenRejected(lastErr) {
+		return nil, lastErr
+	}
+	if isRetryableResponse(lastErr) {
+		return nil, fmt.Errorf("none of %d nodes served the request: %w", len(baseURLs), lastErr)
+	}
+	return nil, fmt.Errorf("none of %d nodes answered: %w", len(baseURLs), lastErr)
+}

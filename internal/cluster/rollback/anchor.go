@@ -1,0 +1,130 @@
+package rollback
+
+import (
+	"log/slog"
+	"maps"
+	"sync/atomic"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/disk/anchor"
+)
+
+// A node's anchor has the store id, run and counter of its last write at diskRecordIndex. Each shard's record has
+// the number of the last detachment in which the disk took entries, and the highest such number of a lost disk.
+// The stamp follows the last shard's record, and the record of diskAnchor.restoredRun follows the stamp.
+// The last record has a store id and its MapPosition.
+const diskRecordIndex = 0
+
+func getShardRecordIndex(shard ids.Shard) int { return diskRecordIndex + 1 + int(shard) }
+
+// diskAnchor is the observer on the node's own machine, which no cut hides a write from.
+type diskAnchor struct {
+	file *anchor.StampedFile
+	// savedRun is the store id and run of the durable History, or nil.
+	savedRun atomic.Pointer[Observation]
+
+	// Tracker.mutex guards the remaining fields.
+	isDiskAbsent bool
+	// isPastUnknown is the result of Tracker.IsPastUnknown, and hasPreviousRun that of Tracker.FindPreviousRun.
+	isPastUnknown, hasPreviousRun bool
+	// restoredRun is the last run that started on a machine which may have been restored, or 0.
+	restoredRun uint64
+	// lostDetachNumbers is replaced and never changed, because announcements share it.
+	lostDetachNumbers map[uint32]uint64
+}
+
+// compareDisk convicts history, whose run has just started with counter, if the disk lacks the last recorded write.
+func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount int) {
+	record := a.file.ReadRecord(diskRecordIndex)
+	last := &Observation{StoreId: record[0], Run: record[1], Counter: record[2]}
+	isLost := last.Counter > 0
+	a.isPastUnknown = last.Counter == 0 && counter == 0
+	if last.StoreId == history.StoreId {
+		isLost = history.lacksWrites(last)
+		history.compareAnswer(&Answer{Observations: []*Observation{last}})
+	} else {
+		history.compareAnswer(&Answer{OtherDiskRun: last.Run})
+	}
+	restoredRunIndex := getShardRecordIndex(0) + shardCount + 1
+	if a.restoredRun = a.file.ReadRecord(restoredRunIndex)[0]; a.file.MayBeRestored() {
+		a.restoredRun = max(a.restoredRun, history.Run)
+		a.file.WriteRecord(restoredRunIndex, anchor.Record{a.restoredRun})
+	}
+	if isLost {
+		slog.Warn("the data directory lacks the last write that the anchor file records",
+			"store_id", history.StoreId, "counter", counter, "anchor_store_id", last.StoreId, "anchor_counter", last.Counter)
+	}
+	a.isDiskAbsent, a.lostDetachNumbers = isLost && counter == 0, map[uint32]uint64{}
+	for shard := range ids.Shard(shardCount) {
+		record = a.file.ReadRecord(getShardRecordIndex(shard))
+		if isLost && record[0] != 0 {
+			record = anchor.Record{0, max(record[0], record[1])}
+			a.file.WriteRecord(getShardRecordIndex(shard), record)
+		}
+		if record[1] != 0 {
+			a.lostDetachNumbers[uint32(shard)] = record[1]
+		}
+	}
+}
+
+// MayBeOldCopy is IsOldCopy, and is also true if the machine may have been restored since this disk was last checked,
+// and no observer has the disk's final counter. Runs on other disks in between do not end that.
+func (t *Tracker) MayBeOldCopy() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	mayBeRestored := !t.history.isChecked() && t.history.getCheckedRun() < t.anchor.restoredRun
+	return t.history.IsOldCopy || mayBeRestored && !hasFinalCounters(t.history, t.links.iterateObserverReports)
+}
+
+// IsPastUnknown reports whether the node has started with neither a disk nor an anchor.
+// If it has run before, it may have acknowledged writes in isolation.
+func (t *Tracker) IsPastUnknown() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.anchor.isPastUnknown
+}
+
+// RecordWrite takes each new counter of the Disk, once it is durable and before the write is acknowledged.
+func (t *Tracker) RecordWrite(storeID, counter uint64) {
+	if saved := t.anchor.savedRun.Load(); saved.GetStoreId() == storeID {
+		t.anchor.file.WriteRecord(diskRecordIndex, anchor.Record{storeID, saved.Run, counter})
+	}
+}
+
+// RecordDetachment must precede the acknowledgement of any entry that shard appends under detachNumber.
+func (t *Tracker) RecordDetachment(shard ids.Shard, detachNumber uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.anchor.file.WriteRecord(getShardRecordIndex(shard), anchor.Record{detachNumber, t.anchor.lostDetachNumbers[uint32(shard)]})
+}
+
+// ForgetLostDetachment is for a shard whose replica on this node lacks no steps by its own state. It does nothing and
+// returns false while that state may be an old copy.
+func (t *Tracker) ForgetLostDetachment(shard ids.Shard) (isForgotten bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.anchor.lostDetachNumbers[uint32(shard)] == 0 {
+		return true
+	}
+	if !t.history.isChecked() {
+		return false
+	}
+	index := getShardRecordIndex(shard)
+	t.anchor.file.WriteRecord(index, anchor.Record{t.anchor.file.ReadRecord(index)[0]})
+	t.anchor.lostDetachNumbers = maps.Clone(t.anchor.lostDetachNumbers)
+	delete(t.anchor.lostDetachNumbers, uint32(shard))
+	t.version++
+	return true
+}
+
+// GetLostDetachNumber returns the highest detach number under which a connected node of this site has written entries
+// of shard to a disk that it no longer has, or 0.
+func (t *Tracker) GetLostDetachNumber(shard ids.Shard) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	number := t.anchor.lostDetachNumbers[uint32(shard)]
+	for _, l := range t.links[t.self.GetSite()] {
+		number = max(number, l.announcement.GetLostDetachNumbers()[uint32(shard)])
+	}
+	return number
+}

@@ -1,4 +1,0 @@
-package service
-
-// MaxFeedCursorLengthPerShard bounds the characters that each shard adds to a cursor of the feed.
-const MaxFeedCursorLengthPerShard = 80

@@ -1,0 +1,14 @@
+package storeapi
+
+import (
+	"io"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// FileContent is a file as a client sends it.
+type FileContent struct {
+	// ExpectedHash is the SHA-256 of the whole file, or nil if the store must compute it.
+	ExpectedHash *ids.Hash
+	Body         io.Reader
+}

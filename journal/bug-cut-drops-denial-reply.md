@@ -1,30 +1,0 @@
-# TW3: rows in flight at a link cut are refused at both sites
-
-**Found by** an independent tester of the fixes to bulk sends, a model, on `d4f6612`.
-
-**How it showed.** A send of 12,000 rows began at site b and was resumed at site a, and the link was cut during that call. In 1 of 3 rounds, 384 rows got 503 `key_in_doubt` at both sites,
-although no request had `Serafin-Tried-Other-Site`. The send finished after the cut, without loss or duplicates. This breaks the guarantee that a running site accepts repeats of creates in flight at a cut.
-
-**Cause.** Row 0 is from site b, so the other rows are [in doubt](../docs/protocol.md#denials) at site a. Site a denies each key and asks site b, which denies it too. Only that reply lets site a override its own denial.
-If the cut drops it, each site holds a denial and waits for the other. The simulation confirms this sequence. The denials of the tester's cluster were not inspected.
-
-A sweep in the simulation, which is not committed, cut the link at 12 times, 7.5 ms apart, with 10 seeds each and a round trip of 30 ms. Bulk rows and single creates gave the same counts.
-
-| First request | Runs of 120 in which both sites refused the key 1 min into the cut |
-| --- | --- |
-| At site a, key in doubt | 21, all with a cut 7.5 to 22.5 ms after the request |
-| At site b, key in doubt | 0 |
-| At either site, key not in doubt | 0 |
-
-**State.** Open. No fix was tried, because there was no time to model a change of the protocol and test it independently. A safe fix is probably possible. These options come from reading the code:
-
-| Option | Assessment |
-| --- | --- |
-| One site ignores its denial in a cut | Unsafe. Site a cannot tell a lost reply from a lost lookup, after which site b creates the key. Site b cannot tell a lost reply from a delivered one, after which site a creates it. |
-| Site a forwards the create, as site b does, and asks for a denial only if site b has one already | The most promising, since the sweep found no refusal in the direction that forwards. The rules for merges and abandoned creates depend on which site overrides a denial, and `internal/model` has no denials. |
-| The witness assigns such keys to one site | It needs new state at the witness and the sites, and does not help while the witness is down. |
-
-**Test.** `TestRowIsAcceptedInACutThatDropsTheDenialReply` is marked as expected to fail. It fails on all 10 seeds, after it has found both denials, and one envelope after the cut.
-`TestRowIsAcceptedAtOneSiteInACutThatDropsNoDenialReply` cuts one message earlier or later, and passes.
-
-**Cost.** None: no production code changed.

@@ -1,0 +1,28 @@
+# TA2: a shard waited for a disk that had returned
+
+**Found by** an independent tester of the fixes to cold starts, a model.
+
+**How it showed.** As in [TA1](committed-tail-is-dropped.md), but b2 knew its entries to be committed, and so quarantined its replicas. Most shards answered 503 until `site recover`, which restored everything and reported possible loss.
+
+**Cause.** A quarantined replica counted as compared only if its whole disk had been replaced.
+
+**Fix.** It also counts if it comes from the node's present disk, and this run started with all writes of that disk.
+
+**Test.** `TestCountersAndVerdictsTravel` covers the verdict. The tester's script, which failed 4 of 4 runs, passed both.
+
+**Cost.** None.
+
+**What failed.** The first version needed an unchecked disk. A node whose replicas are all quarantined marks its disk as checked at once, so it now remembers the verdict.
+
+## EE3, open: the disk is marked as checked before its counters are compared
+
+**Found by** a developer, a model, who checked what the fix of TA2 had left.
+
+**How it showed.** If the mark precedes the answers of the other site and the witness, the disk is never proven in that run. The shard answers 503 until `site recover`, which loses nothing but reports possible loss.
+
+**Cause.** The mark deletes the counters of the earlier runs, which the comparison needs.
+
+**Why it is open.** Delaying the mark also delays the renewal of the anchor's stamp, and leaves the node's verdict unknown for its other shards while both observers are down.
+Keeping the counters needs a second stored history. Either widens a rule that rebuilds a shard without an operator, and that rule has already [sealed envelopes twice](restored-disk-mounted-late.md).
+
+**Test.** `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` is expected to fail.

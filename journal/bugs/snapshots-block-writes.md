@@ -1,0 +1,23 @@
+# K38: a planned move blocks a node's shards for seconds
+
+**Found by** the work on [ambiguous attempts](../ambiguous-attempts.md), which suspected the installation of snapshots.
+
+**How it showed.** During a move on saturated cores, Raft groups were blocked for up to 4 s, and shards had no leader for 4 to 7 s.
+
+**Cause.** Each installed snapshot adds two entries to Pebble's queue of memtables, whose limit is six. An ingestion that finds the queue full waits for a flush, and every
+later write of the node waits for the ingestion. So a few snapshots during one slow flush stopped all groups of the node.
+
+**Fix.** A node installs one snapshot at a time, and only once the previous one is flushed. That wait is outside the group's goroutine and outside Pebble. After 10 s the transfer fails, and the leader repeats it.
+
+**Test.** `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites` holds a flush back while eight groups need a snapshot. Without the fix, a write blocks until the flush ends.
+
+**Cost.** Each snapshot takes one flush of the receiver before the next is installed. The effect on the duration of a move was not measured.
+
+**What remains** is a lack of CPU or disk time, and belongs to [K37](late-verdict.md). The original run was not repeated, so it is not proven that this was its only cause.
+Before the fix, on four shared cores at over three times their capacity, both sites answered `no_quorum`, and nodes logged stalled disks 197 times, while only five snapshots were installed.
+
+`TestSaturatedCoreCausesNoLossOfQuorumOrPeer` runs a cluster on one core under 2,000 clients, and is expected to fail. It got `no_quorum` in 3 of 5 runs. A leader that answers too late gives that reason too,
+so the test does not prove an election. No fix was tried: a node cannot tell a leader that is not scheduled from a dead one, and the timeouts already [grow with the stalls](../starvation.md).
+
+**Not reproduced: `under_replicated` for 50 s after a total power loss.** All processes were killed at 200 actions/s, at a load average of about 500. The count was 0 within 1 s of the
+first status, 8 s after the start. For 18 s more it rose with the shards that had no leader, while nodes logged stalled disks. A kill drops no unsynced write, and the case was not rerun on machines.
