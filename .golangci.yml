@@ -204,8 +204,6 @@ linters:
   exclusions:
     rules:
       - {linters: [depguard], path: internal/(records/shard|multiraft|recovery/datadir)/}
-
-      - {linters: [depguard], path: internal/(cli/(key|node|site)admin|recovery/merge|server/node)/}
     presets:
       # Unchecked errors of Close, Flush, os.Remove and the print functions.
       - std-error-handling

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/recovery/merge"
+	"serafin.example/store/internal/server/adminapi"
 )
 
 func newForkCommand() *cobra.Command {
@@ -39,13 +40,15 @@ func callAnyNode[T any](command *cobra.Command, flags *clusterclient.OperatorFla
 
 var bothSites = [2]string{"a", "b"}
 
-func getForkPath(envelopeID string) string { return merge.ForksPath + "/" + url.PathEscape(envelopeID) }
+func getForkPath(envelopeID string) string {
+	return adminapi.ForksPath + "/" + url.PathEscape(envelopeID)
+}
 
 func newForkListCommand(flags *clusterclient.OperatorFlags) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the forked envelopes and the last step of each branch", Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		list, err := callAnyNode[merge.ForkList](command, flags, bothSites, merge.ForksPath, nil)
+		list, err := callAnyNode[merge.ForkList](command, flags, bothSites, adminapi.ForksPath, nil)
 		if err != nil {
 			return err
 		}
@@ -96,7 +99,7 @@ func newForkResolveCommand(flags *clusterclient.OperatorFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "resolve ENVELOPE_ID BRANCH", Short: "Make one branch the envelope's history at both sites; export the fork first", Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			_, err := callAnyNode[merge.Resolution](command, flags, bothSites, getForkPath(arguments[0])+merge.ResolveSuffix, merge.Resolution{BranchID: arguments[1]})
+			_, err := callAnyNode[merge.Resolution](command, flags, bothSites, getForkPath(arguments[0])+adminapi.ResolveSuffix, merge.Resolution{BranchID: arguments[1]})
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Envelope %s now has branch %s.\n", arguments[0], arguments[1])
 			}

@@ -9,33 +9,33 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterclient"
-	"serafin.example/store/internal/cli/keyadmin"
 	"serafin.example/store/internal/cli/provision"
-	"serafin.example/store/internal/server/keyring"
+	"serafin.example/store/internal/domain/keychange"
 )
 
 func newKeysCommand() *cobra.Command {
 	command := &cobra.Command{Use: "keys", Short: "List and rotate the keys that sign tokens and seals"}
 	command.AddCommand(
 		newKeysListCommand(),
-		withDirectoryLock(newKeyProcedureCommand("rotate-seal-key", "Seal with a new key; old seals still verify", (*keyadmin.Administrator).RotateSealKey)),
-		withDirectoryLock(newKeyProcedureCommand("rotate-token-key", "Sign tokens with a new key; old tokens stay valid", (*keyadmin.Administrator).RotateTokenKey)),
-		withDirectoryLock(newKeyProcedureCommand("retire-token-keys", "Permanently reject the tokens of all keys but the current one", (*keyadmin.Administrator).RetireTokenKeys)),
+		withDirectoryLock(newKeyProcedureCommand("rotate-seal-key", "Seal with a new key; old seals still verify", (*admin.KeyAdministrator).RotateSealKey)),
+		withDirectoryLock(newKeyProcedureCommand("rotate-token-key", "Sign tokens with a new key; old tokens stay valid", (*admin.KeyAdministrator).RotateTokenKey)),
+		withDirectoryLock(newKeyProcedureCommand("retire-token-keys", "Permanently reject the tokens of all keys but the current one", (*admin.KeyAdministrator).RetireTokenKeys)),
 	)
 	return command
 }
 
 // setAdministratorRun adds the connection flags to command, and makes it call run. There are no token flags,
 // because the administrator issues its own token.
-func setAdministratorRun(command *cobra.Command, run func(context.Context, *keyadmin.Administrator, []string) error) {
+func setAdministratorRun(command *cobra.Command, run func(context.Context, *admin.KeyAdministrator, []string) error) {
 	flags := clusterclient.AddOperatorFlags(command, clusterclient.DirectoryFlag)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.ReadCluster()
 		if err != nil {
 			return err
 		}
-		administrator, err := keyadmin.Open(flags.GetDirectory(), cluster, command.OutOrStdout())
+		administrator, err := admin.OpenKeyAdministrator(flags.GetDirectory(), cluster, command.OutOrStdout())
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func setAdministratorRun(command *cobra.Command, run func(context.Context, *keya
 func withDirectoryLock(command *cobra.Command) *cobra.Command {
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		lock, err := provision.LockOperatorDirectory(command.Context(), keyadmin.FindOperatorDirectory(command.Flag("dir").Value.String()))
+		lock, err := provision.LockOperatorDirectory(command.Context(), admin.FindOperatorDirectory(command.Flag("dir").Value.String()))
 		if err != nil {
 			return err
 		}
@@ -57,9 +57,9 @@ func withDirectoryLock(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-func newKeyProcedureCommand(name, summary string, run func(*keyadmin.Administrator, context.Context) error) *cobra.Command {
+func newKeyProcedureCommand(name, summary string, run func(*admin.KeyAdministrator, context.Context) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --dir OPERATOR_DIR", Short: summary, Args: cobra.NoArgs}
-	setAdministratorRun(command, func(ctx context.Context, administrator *keyadmin.Administrator, _ []string) error {
+	setAdministratorRun(command, func(ctx context.Context, administrator *admin.KeyAdministrator, _ []string) error {
 		return run(administrator, ctx)
 	})
 	return command
@@ -67,7 +67,7 @@ func newKeyProcedureCommand(name, summary string, run func(*keyadmin.Administrat
 
 func newKeysListCommand() (command *cobra.Command) {
 	var isJSON bool
-	command = newKeyProcedureCommand("list", "Print the keys and the revoked tokens", func(administrator *keyadmin.Administrator, ctx context.Context) error {
+	command = newKeyProcedureCommand("list", "Print the keys and the revoked tokens", func(administrator *admin.KeyAdministrator, ctx context.Context) error {
 		result, err := administrator.QueryNodes(ctx)
 		if err != nil {
 			return err
@@ -81,12 +81,12 @@ func newKeysListCommand() (command *cobra.Command) {
 	return command
 }
 
-func hasEqualKeys(left, right *keyring.Summary) bool {
+func hasEqualKeys(left, right *keychange.Summary) bool {
 	return slices.Equal(left.RevokedTokenIDs, right.RevokedTokenIDs) && slices.Equal(left.RetiredTokenKeyIDs, right.RetiredTokenKeyIDs) &&
 		left.NewestTokenKeyID == right.NewestTokenKeyID && left.CurrentSealKeyID == right.CurrentSealKeyID
 }
 
-func printKeys(output io.Writer, result *keyadmin.Result, currentTokenKeyID string) error {
+func printKeys(output io.Writer, result *admin.KeyResult, currentTokenKeyID string) error {
 	table, newest := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), result.Newest
 	printRows := func(kind string, rowIDs []string, currentID, state string) {
 		for _, id := range rowIDs {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterclient"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/dev/devcluster"
 )
@@ -37,12 +37,12 @@ func newNodeSubcommands() (commands []*cobra.Command) {
 }
 
 // newClient reads cluster.json, which both kinds of directory have.
-func (f *nodeFlags) newClient() (client *nodeadmin.Client, isLocal bool, err error) {
+func (f *nodeFlags) newClient() (client *admin.NodeClient, isLocal bool, err error) {
 	cluster, err := f.ReadClusterWithToken()
 	if err != nil {
 		return nil, false, err
 	}
-	client, err = nodeadmin.NewClient(cluster)
+	client, err = admin.NewNodeClient(cluster)
 	return client, cluster.ProxyPID != 0, err
 }
 
@@ -129,7 +129,7 @@ For a local cluster, omit HOST: the only option is rack=NAME, and the node is st
 }
 
 // newNamedNodeCommand returns a subcommand whose argument is the name of a node.
-func (f *nodeFlags) newNamedNodeCommand(name, summary string, run func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, isLocal bool) error) *cobra.Command {
+func (f *nodeFlags) newNamedNodeCommand(name, summary string, run func(command *cobra.Command, client *admin.NodeClient, node ids.NodeID, isLocal bool) error) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " --dir DIR NAME", Short: summary, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -149,7 +149,7 @@ func (f *nodeFlags) newNamedNodeCommand(name, summary string, run func(command *
 func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 	var isRackLossAllowed, isDataLossConfirmed, isCanceling bool
 	command := f.newNamedNodeCommand("decommission", "Move all replicas off a node, and then remove it",
-		func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, isLocal bool) error {
+		func(command *cobra.Command, client *admin.NodeClient, node ids.NodeID, isLocal bool) error {
 			if isCanceling {
 				err := client.CancelDecommission(command.Context(), node)
 				if err == nil {
@@ -193,7 +193,7 @@ A node that is down is removed only once each of its files is known to have anot
 }
 
 // reportUnconfirmedRemoval fails no command, because a decommission must complete while the other site is down.
-func reportUnconfirmedRemoval(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID) {
+func reportUnconfirmedRemoval(command *cobra.Command, client *admin.NodeClient, node ids.NodeID) {
 	switch report, err := client.ConfirmRemoval(command.Context(), node); {
 	case err != nil:
 		command.PrintErrf("Cannot confirm that every process refuses the certificate of node %s: %v\n", node, err)
@@ -204,9 +204,9 @@ func reportUnconfirmedRemoval(command *cobra.Command, client *nodeadmin.Client, 
 }
 
 // newProgressPrinter returns a function that prints each change.
-func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(nodeadmin.Progress) {
-	var previous nodeadmin.Progress
-	return func(progress nodeadmin.Progress) {
+func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(admin.DecommissionProgress) {
+	var previous admin.DecommissionProgress
+	return func(progress admin.DecommissionProgress) {
 		const remaining = "Node %s is still in %d shards and %d file groups."
 		switch {
 		case reflect.DeepEqual(progress, previous):
@@ -234,7 +234,7 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(nodeadmin.Pr
 
 func (f *nodeFlags) newSafeToStopCommand() *cobra.Command {
 	return f.newNamedNodeCommand("safe-to-stop", "Exit with status 0 if stopping a node leaves every group a quorum and two current copies",
-		func(command *cobra.Command, client *nodeadmin.Client, node ids.NodeID, _ bool) error {
+		func(command *cobra.Command, client *admin.NodeClient, node ids.NodeID, _ bool) error {
 			verdict, err := client.CheckStop(command.Context(), node)
 			if err != nil {
 				return err

@@ -15,8 +15,8 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/cluster/sitemap"
 )
 
@@ -48,13 +48,13 @@ func createOperatorDirectory(t *testing.T, nodeURL string) string {
 
 func TestDecommissionReportsGivenUpFilesHoweverSoonTheNodeIsRemoved(t *testing.T) {
 	node := ids.NewNodeID(ids.SiteA, 4)
-	describeSite := func(state sitemap.MemberState, isUp, areFilesGivenUp bool) nodeadmin.SiteNodes {
+	describeSite := func(state sitemap.MemberState, isUp, areFilesGivenUp bool) nodeapi.SiteNodes {
 		member := sitemap.Member{Node: config.Node{ID: node}, State: state, AreFilesGivenUp: areFilesGivenUp}
-		return nodeadmin.SiteNodes{Nodes: []nodeadmin.NodeStatus{{Member: member, IsUp: isUp}}}
+		return nodeapi.SiteNodes{Nodes: []nodeapi.NodeStatus{{Member: member, IsUp: isUp}}}
 	}
-	removed := nodeadmin.SiteNodes{Removed: []ids.NodeID{node}}
+	removed := nodeapi.SiteNodes{Removed: []ids.NodeID{node}}
 	for name, testCase := range map[string]struct {
-		beforeConfirmation, confirmationResponse nodeadmin.SiteNodes
+		beforeConfirmation, confirmationResponse nodeapi.SiteNodes
 		expectedWarningCount                     int
 	}{
 		"removed after the response":  {describeSite(sitemap.StateActive, false, false), describeSite(sitemap.StateDecommissioning, false, true), 1},

@@ -7,8 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterclient"
-	"serafin.example/store/internal/cli/siteadmin"
 	"serafin.example/store/internal/server/diagnostics"
 )
 
@@ -19,10 +20,10 @@ func newSiteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "site", Short: "Drain, resume, fence, recover or give up on a site"}
 	flags := &siteFlags{clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)}
 	command.AddCommand(
-		flags.newProcedureCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", siteadmin.Operator.DrainSite),
-		flags.newProcedureCommand("resume", "Return a drained or fenced site to normal operation", siteadmin.Operator.ResumeSite),
-		flags.newProcedureCommand("fence", "Make a site refuse requests and go silent, so that the other site takes over", siteadmin.Operator.FenceSite),
-		flags.newProcedureCommand("accept-lost-files", "Stop waiting for the files that neither site has; an upload still restores them", siteadmin.Operator.AcceptLostFiles),
+		flags.newProcedureCommand("drain", "Move a site's homes to the other site and wait until it is safe to stop", admin.SiteOperator.DrainSite),
+		flags.newProcedureCommand("resume", "Return a drained or fenced site to normal operation", admin.SiteOperator.ResumeSite),
+		flags.newProcedureCommand("fence", "Make a site refuse requests and go silent, so that the other site takes over", admin.SiteOperator.FenceSite),
+		flags.newProcedureCommand("accept-lost-files", "Stop waiting for the files that neither site has; an upload still restores them", admin.SiteOperator.AcceptLostFiles),
 		flags.newRecoverCommand(),
 		flags.newDeclareDestroyedCommand(),
 		flags.newAcknowledgeLossCommand(),
@@ -37,7 +38,7 @@ func newSiteSubcommand(name, summary string) *cobra.Command {
 	}
 }
 
-func (f *siteFlags) newProcedureCommand(name, summary string, run func(siteadmin.Operator, context.Context, string) error) *cobra.Command {
+func (f *siteFlags) newProcedureCommand(name, summary string, run func(admin.SiteOperator, context.Context, string) error) *cobra.Command {
 	command := newSiteSubcommand(name, summary)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		operator, err := f.newOperator(command, arguments[0])
@@ -57,12 +58,13 @@ func (f *siteFlags) newRecoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		operator := siteadmin.Operator{Output: command.OutOrStdout()}
+		operator := admin.SiteOperator{Output: command.OutOrStdout()}
 		if operator.Client, err = client.New(options); err != nil {
 			return err
 		}
-		operator.FetchReport = func(ctx context.Context) (*diagnostics.Report, error) {
-			return fetchDiagnosis[diagnostics.Report](ctx, f.OperatorFlags, diagnostics.StatusPath)
+		operator.AwaitsRecovery = func(ctx context.Context, site ids.Site) bool {
+			report, err := fetchDiagnosis[diagnostics.Report](ctx, f.OperatorFlags, diagnostics.StatusPath)
+			return err == nil && report.Sites[site].AwaitsRecovery()
 		}
 		return operator.RecoverSite(command.Context(), arguments[0])
 	}
@@ -78,7 +80,7 @@ func (f *siteFlags) newDeclareDestroyedCommand() *cobra.Command {
 		if !*isConfirmed {
 			return fmt.Errorf("this irreversibly drops the single_site writes that only site %s held; add --confirm-data-loss to proceed", destroyedSite)
 		}
-		survivingSite, err := siteadmin.GetPeerSite(destroyedSite)
+		survivingSite, err := admin.GetPeerSite(destroyedSite)
 		if err != nil {
 			return err
 		}
@@ -92,8 +94,8 @@ func (f *siteFlags) newDeclareDestroyedCommand() *cobra.Command {
 }
 
 // newOperator returns an operator whose client reaches receivingSite.
-func (f *siteFlags) newOperator(command *cobra.Command, receivingSite string) (siteadmin.Operator, error) {
-	operator := siteadmin.Operator{Output: command.OutOrStdout()}
+func (f *siteFlags) newOperator(command *cobra.Command, receivingSite string) (admin.SiteOperator, error) {
+	operator := admin.SiteOperator{Output: command.OutOrStdout()}
 	options, err := f.BuildOptions(receivingSite)
 	if err != nil {
 		return operator, err

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/internal/recovery/merge"
+	"serafin.example/store/internal/server/adminapi"
 )
 
 func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {
@@ -16,7 +17,7 @@ func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {
 		if _, err := f.newOperator(command, site); err != nil {
 			return err
 		}
-		result, err := callAnyNode[merge.Acknowledgement](command, f.OperatorFlags, [2]string{site}, merge.AcknowledgeLossPath, struct{}{})
+		result, err := callAnyNode[merge.Acknowledgement](command, f.OperatorFlags, [2]string{site}, adminapi.AcknowledgeLossPath, struct{}{})
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Acknowledged at site %s. Lost steps: %d. Shards with possible loss: %d. Damaged replicas deleted: %d.\n",
 				site, result.Loss.LostStepCount, result.Loss.PossibleShardCount, result.ReleasedCount)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"serafin.example/store/internal/cli/keyadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/domain/auth"
 )
@@ -31,7 +31,7 @@ func newTokenCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		token, err := provision.IssueToken(keyadmin.FindOperatorDirectory(*directory), claims, lifetime)
+		token, err := provision.IssueToken(admin.FindOperatorDirectory(*directory), claims, lifetime)
 		if err != nil {
 			return err
 		}
@@ -91,7 +91,7 @@ func newTokenRevokeCommand() *cobra.Command {
 
 The exit status is 0 only once a majority of each site has stored the revocation. Otherwise the nodes that were
 reached reject the token, and the error names the site that may still accept it.`
-	setAdministratorRun(command, func(ctx context.Context, administrator *keyadmin.Administrator, arguments []string) error {
+	setAdministratorRun(command, func(ctx context.Context, administrator *admin.KeyAdministrator, arguments []string) error {
 		return administrator.RevokeToken(ctx, arguments[0])
 	})
 	return command

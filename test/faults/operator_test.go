@@ -10,18 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/siteadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
 // runProcedure applies a procedure of `serafin site` to site a.
-func (s *fixture) runProcedure(procedure func(siteadmin.Operator, context.Context, string) error) {
+func (s *fixture) runProcedure(procedure func(admin.SiteOperator, context.Context, string) error) {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
 	defer cancel()
-	require.NoError(s.t, procedure(siteadmin.Operator{Client: s.GetOperator(), Output: io.Discard}, ctx, "a"))
+	require.NoError(s.t, procedure(admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}, ctx, "a"))
 }
 
 // destroySiteA wipes site a and has site b give up on it. It returns the steps that site b reports as lost.
@@ -43,7 +43,7 @@ func TestDrainedSiteStopsWithoutFailedRequest(t *testing.T) {
 	stopSigner := s.StartSigner()
 	drainTime := s.Recorder.GetTime()
 	endDrain := s.RecordFault(history.Drain, "a")
-	s.runProcedure(siteadmin.Operator.DrainSite)
+	s.runProcedure(admin.SiteOperator.DrainSite)
 	require.Equal(t, "b", s.getHomeSite("a", id))
 	s.WaitForActions(client.TwoSite, "a", "b")
 	s.ReportFailures(drainTime)
@@ -51,7 +51,7 @@ func TestDrainedSiteStopsWithoutFailedRequest(t *testing.T) {
 	s.InjectFaults("kill a")
 	s.ViewEnvelope("b", id)
 	s.InjectFaults("start a")
-	s.runProcedure(siteadmin.Operator.ResumeSite)
+	s.runProcedure(admin.SiteOperator.ResumeSite)
 	endDrain()
 	s.WaitForStatus("a", "has its homes back", func(status client.SiteStatus) bool {
 		return status.State == client.StateInSync && status.ShardsHandedOff == 0
@@ -64,11 +64,11 @@ func TestFencedSiteIsHandedOff(t *testing.T) {
 	s := startScenario(t)
 	id := s.CreateEnvelope("a")
 	endFence := s.RecordFault(history.Fence, "a")
-	s.runProcedure(siteadmin.Operator.FenceSite)
+	s.runProcedure(admin.SiteOperator.FenceSite)
 	s.awaitHandoff("a")
 	s.ViewEnvelope("b", id)
 	s.RequireRefusals("a", s.NewRead(id), s.NewAction(id, client.StepView), s.NewCreate(history.NewFile(scenario.SmallFileSize)))
-	s.runProcedure(siteadmin.Operator.ResumeSite)
+	s.runProcedure(admin.SiteOperator.ResumeSite)
 	endFence()
 	s.FinishScenario()
 }
@@ -80,9 +80,9 @@ func TestDeclarationRightAfterARestartSucceeds(t *testing.T) {
 	s.InjectFaults("wipe a")
 	s.ViewEnvelope("b", id)
 	s.InjectFaults("stop b", "start b")
-	require.NoError(t, siteadmin.Operator{Client: s.GetOperator(), Output: io.Discard}.DeclareSiteDestroyed(t.Context(), "a", false))
+	require.NoError(t, admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}.DeclareSiteDestroyed(t.Context(), "a", false))
 	s.WaitForStatus("b", "has all leaders", func(status client.SiteStatus) bool { return status.ShardsUnavailable == 0 })
-	require.NoError(t, siteadmin.Operator{Client: s.GetOperator(), Output: io.Discard}.DeclareSiteDestroyed(t.Context(), "a", false))
+	require.NoError(t, admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}.DeclareSiteDestroyed(t.Context(), "a", false))
 	s.ViewEnvelope("b", id)
 }
 

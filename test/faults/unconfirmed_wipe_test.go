@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/siteadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/injector"
 )
@@ -31,7 +31,7 @@ func TestDiskIsWipedBeforeColdStartIsConfirmed(t *testing.T) {
 		return nil
 	})
 	s.RequireUnavailable("a", id)
-	s.runProcedure(siteadmin.Operator.RecoverSite)
+	s.runProcedure(admin.SiteOperator.RecoverSite)
 	// The checks of timing end the allowed wait at the first recorded in_sync.
 	s.WaitUntilHealthy()
 	s.WaitForSuccess("a", func(target history.Target) *history.Operation { return s.Recorder.ReadStatus(t.Context(), target) })

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/testcluster"
 )
@@ -62,7 +62,7 @@ func TestAbsentMachineIsReplaced(t *testing.T) {
 	s.waitForStatus("a", "has three copies again", func(status client.SiteStatus) bool { return status.NodesUp == 3 && status.UnderReplicated == 0 })
 
 	s.injectFaults("start a1", "start a2", "start b")
-	s.waitForNodes("a", "has given replicas back", func(site *nodeadmin.SiteNodes) bool {
+	s.waitForNodes("a", "has given replicas back", func(site *nodeapi.SiteNodes) bool {
 		return site.Nodes[0].IsUp && site.Nodes[1].IsUp && isBalanced(site)
 	})
 	s.finishScenario()
@@ -76,14 +76,14 @@ func TestCrashesDuringMovesLoseNothing(t *testing.T) {
 	// With five nodes a5 is in every list, so no file move can complete while it is paused.
 	s.injectFaults("pause a5")
 	waitForRemoval := s.startDecommission("a1")
-	s.waitForNodes("a", "moves files", func(site *nodeadmin.SiteNodes) bool { return site.MovingFileGroups > 0 })
+	s.waitForNodes("a", "moves files", func(site *nodeapi.SiteNodes) bool { return site.MovingFileGroups > 0 })
 	s.waitForActions(client.TwoSite, "a")
 	s.injectFaults("kill a1", "start a1", "kill a", "start a")
 
 	// These crashes hit sources and targets in whatever phase the resumed moves are.
 	for _, fault := range []string{"kill a2", "kill a3", "wipe a4"} {
-		site := s.waitForNodes("a", "has all nodes up", func(site *nodeadmin.SiteNodes) bool {
-			return !slices.ContainsFunc(site.Nodes, func(node nodeadmin.NodeStatus) bool { return !node.IsUp })
+		site := s.waitForNodes("a", "has all nodes up", func(site *nodeapi.SiteNodes) bool {
+			return !slices.ContainsFunc(site.Nodes, func(node nodeapi.NodeStatus) bool { return !node.IsUp })
 		})
 		t.Logf("%s while %d shards and %d file groups move", fault, site.MovingShards, site.MovingFileGroups)
 		s.injectFaults(fault, "start "+strings.Fields(fault)[1])

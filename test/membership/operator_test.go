@@ -9,10 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/test/testcluster"
@@ -78,12 +79,12 @@ func TestOperatorDirectoryIssuesNodes(t *testing.T) {
 	require.ErrorContains(t, runNodeCommand(t, directory, nil, "add", "a", "127.0.0.1", "api-port=1", "peer-port=3"), "are both 127.0.0.1:1")
 	require.ErrorContains(t, runNodeCommand(t, directory, nil, "safe-to-stop", "a9"), "a9 is not a member")
 	require.ErrorContains(t, runNodeCommand(t, directory, nil, "list", "--token", cluster.File.Tokens[testcluster.Tenant], "a"), "operator")
-	var site nodeadmin.SiteNodes
+	var site nodeapi.SiteNodes
 	require.NoError(t, runNodeCommand(t, directory, &site, "list", "a"))
 	require.Equal(t, sitemap.StateInvited, site.Nodes[3].State)
 	cluster.WaitUntilHealthy()
 
-	var progress nodeadmin.Progress
+	var progress admin.DecommissionProgress
 	require.NoError(t, runNodeCommand(t, directory, &progress, "decommission", "a4"))
 	require.True(t, progress.IsRemoved)
 	file, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))

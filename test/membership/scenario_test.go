@@ -18,7 +18,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/injector"
 	"serafin.example/store/internal/dev/history/trial"
@@ -112,7 +112,7 @@ func (s *scenario) startDecommission(nodes ...string) (wait func()) {
 	}
 }
 
-func (s *scenario) checkStop(node string) (verdict nodeadmin.StopVerdict, err error) {
+func (s *scenario) checkStop(node string) (verdict nodeapi.StopVerdict, err error) {
 	err = runNodeCommand(s.t, s.Directory, &verdict, "safe-to-stop", node)
 	return verdict, err
 }
@@ -133,10 +133,10 @@ func (s *scenario) readClusterFile() *clusterfile.File {
 }
 
 // waitForNodes polls the nodes of site until isExpected accepts them.
-func (s *scenario) waitForNodes(site, description string, isExpected func(*nodeadmin.SiteNodes) bool) (nodes *nodeadmin.SiteNodes) {
+func (s *scenario) waitForNodes(site, description string, isExpected func(*nodeapi.SiteNodes) bool) (nodes *nodeapi.SiteNodes) {
 	s.t.Helper()
 	duration := s.WaitUntil("site "+site+" "+description, func() error {
-		nodes = new(nodeadmin.SiteNodes)
+		nodes = new(nodeapi.SiteNodes)
 		if err := runNodeCommand(s.t, s.Directory, nodes, "list", site); err != nil || isExpected(nodes) {
 			return err
 		}
@@ -147,7 +147,7 @@ func (s *scenario) waitForNodes(site, description string, isExpected func(*nodea
 }
 
 // isBalanced reports that nothing moves, and that the nodes that are up share all file replicas equally.
-func isBalanced(site *nodeadmin.SiteNodes) bool {
+func isBalanced(site *nodeapi.SiteNodes) bool {
 	const replicaCount = 3 * 1024
 	upCount := 0
 	for _, node := range site.Nodes {

@@ -16,8 +16,8 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/internal/server/diagnostics"
-	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -37,7 +37,7 @@ func TestHealthyCluster(t *testing.T) {
 }
 
 func listOperatorPaths(envelopeID string) []string {
-	return []string{diagnostics.StatusPath, diagnostics.GetExplanationPath(envelopeID, testcluster.Tenant), keyring.Path, "/metrics"}
+	return []string{diagnostics.StatusPath, diagnostics.GetExplanationPath(envelopeID, testcluster.Tenant), keychange.Path, "/metrics"}
 }
 
 func testAccess(f *fixture, envelopeID string) {
@@ -49,7 +49,7 @@ func testAccess(f *fixture, envelopeID string) {
 			}
 		}
 	}
-	require.Equal(f.t, http.StatusForbidden, f.sendRequest("a1", http.MethodPost, keyring.Path, tenantToken, "{}").status)
+	require.Equal(f.t, http.StatusForbidden, f.sendRequest("a1", http.MethodPost, keychange.Path, tenantToken, "{}").status)
 	for _, arguments := range [][]string{{"status"}, {"status", "--watch"}, {"explain", envelopeID, "--tenant", testcluster.Tenant}} {
 		_, err := f.trySerafin(append(arguments, "--cluster", f.clusterPath, "--token", tenantToken)...)
 		require.ErrorContains(f.t, err, "requires an operator's token")
@@ -87,7 +87,7 @@ func testOpenAPI(f *fixture, envelopeID string) {
 	}
 	checkExchange(http.MethodGet, diagnostics.GetExplanationPath("x", testcluster.Tenant), http.StatusBadRequest)
 	checkExchange(http.MethodGet, diagnostics.GetExplanationPath(envelopeID, ""), http.StatusBadRequest)
-	checkExchange(http.MethodPost, keyring.Path, http.StatusBadRequest)
+	checkExchange(http.MethodPost, keychange.Path, http.StatusBadRequest)
 }
 
 func testMetrics(f *fixture, envelopeID string) {
@@ -140,7 +140,7 @@ func testRefusedRequests(f *fixture, envelopeID string) {
 		{http.MethodPost, "/v1/envelopes", token, `{"parties":[{"id":"p1","role":"` + personalMarker + `"}]}`},
 		{http.MethodPost, "/v1/envelopes/" + envelopeID + "/actions", token, `{"type":"sign","party_id":"` + personalMarker + `"}`},
 		{http.MethodPost, "/v1/bulk-sends", token, `{"rows":[{"parties":[{"email":"` + personalMarker + `"}]}]}`},
-		{http.MethodPost, keyring.Path, f.File.OperatorToken, `{"change":"` + token + `"}`},
+		{http.MethodPost, keychange.Path, f.File.OperatorToken, `{"change":"` + token + `"}`},
 	} {
 		require.GreaterOrEqual(f.t, f.sendRequest("a1", request.method, request.path, request.token, request.body).status, http.StatusBadRequest, request.path)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/server/keyring"
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
@@ -31,5 +31,5 @@ func TestRetirementCoversKeysThatAnEarlierReleaseReplaced(t *testing.T) {
 	})
 	f.ApplyFaults("start a")
 	f.waitForTokenStatus(http.StatusOK, f.issueOperatorToken(), siteANodes)
-	require.Equal(t, http.StatusUnauthorized, f.sendRequest("a1", http.MethodGet, keyring.Path, missed, "").status)
+	require.Equal(t, http.StatusUnauthorized, f.sendRequest("a1", http.MethodGet, keychange.Path, missed, "").status)
 }

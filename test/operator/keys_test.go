@@ -16,6 +16,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/internal/net/pki"
 	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
@@ -104,9 +105,9 @@ func TestTokenRevocationAndRotation(t *testing.T) {
 	t.Log("An operator token alone changes nothing, and neither does a minority of nodes suffice.")
 	foreignAuthority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	change, err := keyring.SignChange(foreignAuthority.PrivateKey, keyring.Change{Kind: keyring.RevokeToken, ID: revokedID})
+	change, err := keychange.SignChange(foreignAuthority.PrivateKey, keychange.Change{Kind: keychange.RevokeToken, ID: revokedID})
 	require.NoError(t, err)
-	require.Equal(t, http.StatusBadRequest, f.sendRequest("a1", http.MethodPost, keyring.Path, reissued.OperatorToken, `{"change":"`+change+`"}`).status)
+	require.Equal(t, http.StatusBadRequest, f.sendRequest("a1", http.MethodPost, keychange.Path, reissued.OperatorToken, `{"change":"`+change+`"}`).status)
 	_, err = f.trySerafin("token", "revoke", current, "--dir", f.Directory)
 	require.ErrorContains(t, err, "not a token id")
 	f.ApplyFaults("kill b", "kill a1", "kill a2")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/internal/server/keyring"
 	"serafin.example/store/test/testcluster"
 )
@@ -25,7 +26,7 @@ func TestNodeWithoutTheSealKeyKeepsRunning(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "a3", keyring.FileName)))
 	f.ApplyFaults("kill b", "pause a1", "pause a2", "start a3")
 	f.WaitUntil("a3 waits for the key changes", func() error {
-		result, err := f.tryRequest("a3", http.MethodGet, keyring.Path, f.File.OperatorToken, "")
+		result, err := f.tryRequest("a3", http.MethodGet, keychange.Path, f.File.OperatorToken, "")
 		if err == nil && !strings.Contains(result.body, "key changes") {
 			return fmt.Errorf("the answer is %s", result.body)
 		}

@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/server/keyring"
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -29,7 +29,7 @@ func (f *fixture) waitForTokenStatus(expectedStatus int, token string, nodes []s
 	f.t.Helper()
 	for _, node := range nodes {
 		f.WaitUntil(fmt.Sprint(node, " answers ", expectedStatus), func() error {
-			if result := f.sendRequest(node, http.MethodGet, keyring.Path, token, ""); result.status != expectedStatus {
+			if result := f.sendRequest(node, http.MethodGet, keychange.Path, token, ""); result.status != expectedStatus {
 				return fmt.Errorf("the answer is %d %s", result.status, result.body)
 			}
 			return nil
@@ -150,7 +150,7 @@ func TestStartingNodeWaitsForRevocations(t *testing.T) {
 	f.repeatSerafin("token", "revoke", revokedID, "--dir", f.Directory)
 	f.ApplyFaults("kill b", "kill a1", "pause a2", "start a3")
 	f.WaitUntil("a3 names what it waits for", func() error {
-		result, err := f.tryRequest("a3", http.MethodGet, keyring.Path, revoked, "")
+		result, err := f.tryRequest("a3", http.MethodGet, keychange.Path, revoked, "")
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
@@ -61,9 +61,11 @@ func (f *fixture) decommissionConcurrently(nodes ...ids.NodeID) {
 	defer cancel()
 	var decommissions errgroup.Group
 	for _, node := range nodes {
-		admin, err := nodeadmin.NewClient(f.File)
+		nodeClient, err := admin.NewNodeClient(f.File)
 		require.NoError(f.t, err)
-		decommissions.Go(func() error { return admin.DecommissionNode(ctx, node, false, func(nodeadmin.Progress) {}) })
+		decommissions.Go(func() error {
+			return nodeClient.DecommissionNode(ctx, node, false, func(admin.DecommissionProgress) {})
+		})
 	}
 	require.NoError(f.t, decommissions.Wait())
 	for _, node := range nodes {
@@ -85,13 +87,13 @@ func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
 func TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles(t *testing.T) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
 	f.storeFiles(12)
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	deadNodes := listSiteANodes(4, 5)
 	for _, node := range deadNodes {
 		f.InjectFaults("kill " + node.String())
 		f.WaitUntil(node.String()+" is replaced", func() error {
-			site, err := admin.ListNodes(t.Context(), ids.SiteA)
+			site, err := nodeClient.ListNodes(t.Context(), ids.SiteA)
 			if err == nil && site.FindNode(node).ShardCount+site.FindNode(node).FileGroupCount > 0 {
 				return errors.New("it still has a role")
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -24,10 +24,10 @@ func TestDecommissionEndsIfCleanupDeletesTheHandedOffFiles(t *testing.T) {
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.InjectFaults("kill a4")
 	f.SendConcurrently("a", len(envelopeIDs), func(index int) scenario.AttemptFunc { return f.NewPurge(envelopeIDs[index]) })
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	f.WaitUntil("a4 is in no file group", func() error {
-		if site, err := admin.ListNodes(t.Context(), ids.SiteA); err != nil || site.FindNode(ids.NewNodeID(ids.SiteA, 4)).FileGroupCount > 0 {
+		if site, err := nodeClient.ListNodes(t.Context(), ids.SiteA); err != nil || site.FindNode(ids.NewNodeID(ids.SiteA, 4)).FileGroupCount > 0 {
 			return errors.Join(err, errors.New("a4 may be in a file group"))
 		}
 		return nil
@@ -35,5 +35,5 @@ func TestDecommissionEndsIfCleanupDeletesTheHandedOffFiles(t *testing.T) {
 
 	f.InjectFaults("start a4")
 	f.WaitForSuccess("a4", f.NewUpload(history.NewFile(scenario.SmallFileSize)))
-	f.removeHolder(func(nodeadmin.Progress) {})
+	f.removeHolder(func(admin.DecommissionProgress) {})
 }

@@ -14,8 +14,8 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
@@ -43,13 +43,13 @@ func startWithDeadHolder(t *testing.T, faults ...string) (*fixture, []history.Fi
 }
 
 // removeHolder returns once a4 is removed.
-func (f *fixture) removeHolder(onProgress func(nodeadmin.Progress)) {
+func (f *fixture) removeHolder(onProgress func(admin.DecommissionProgress)) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
 	defer cancel()
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(f.t, err)
 	holder := ids.NewNodeID(ids.SiteA, 4)
-	require.NoError(f.t, admin.DecommissionNode(ctx, holder, false, onProgress))
+	require.NoError(f.t, nodeClient.DecommissionNode(ctx, holder, false, onProgress))
 	require.NoError(f.t, devcluster.RemoveNode(ctx, f.Directory, holder))
 	cluster, err := clusterfile.Read(filepath.Join(f.Directory, clusterfile.Name))
 	require.NoError(f.t, err)
@@ -59,7 +59,7 @@ func (f *fixture) removeHolder(onProgress func(nodeadmin.Progress)) {
 func TestDecommissionWaitsForTheNodeWithTheOnlyCopies(t *testing.T) {
 	f, files := startWithDeadHolder(t, "kill b")
 	isStarted := false
-	f.removeHolder(func(progress nodeadmin.Progress) {
+	f.removeHolder(func(progress admin.DecommissionProgress) {
 		if !isStarted && progress.ShardCount == 0 && progress.FileGroupCount <= len(files) {
 			require.False(t, progress.IsRemoved, "a4 was removed with the only copies of files")
 			isStarted = true
@@ -72,7 +72,7 @@ func TestDecommissionWaitsForTheNodeWithTheOnlyCopies(t *testing.T) {
 
 func TestDecommissionOfADeadNodeTakesItsFilesFromThePeerSite(t *testing.T) {
 	f, files := startWithDeadHolder(t)
-	f.removeHolder(func(nodeadmin.Progress) {})
+	f.removeHolder(func(admin.DecommissionProgress) {})
 	f.InjectFaults("kill b")
 	f.SendConcurrently("a", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
 	f.requireRightAnswers()
@@ -80,10 +80,10 @@ func TestDecommissionOfADeadNodeTakesItsFilesFromThePeerSite(t *testing.T) {
 
 func TestConfirmedDataLossEndsTheDecommissionOfADeadNode(t *testing.T) {
 	f, _ := startWithDeadHolder(t, "kill b")
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	f.WaitUntil("the replicas of a4 are being replaced", func() error {
-		if site, err := admin.ListNodes(t.Context(), ids.SiteA); err != nil || site.FindNode(ids.NewNodeID(ids.SiteA, 4)).ShardCount > 0 {
+		if site, err := nodeClient.ListNodes(t.Context(), ids.SiteA); err != nil || site.FindNode(ids.NewNodeID(ids.SiteA, 4)).ShardCount > 0 {
 			return errors.Join(err, errors.New("a4 may have shard replicas"))
 		}
 		return nil
@@ -109,7 +109,7 @@ func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 	}
 	f.InjectFaults("start a1", "start a2", "start a3")
 	isStarted := false
-	f.removeHolder(func(progress nodeadmin.Progress) {
+	f.removeHolder(func(progress admin.DecommissionProgress) {
 		if isStarted || progress.ShardCount+progress.FileGroupCount > 0 {
 			return
 		}
@@ -178,7 +178,7 @@ func requireDecommissionWaitsForStoppedNodes(t *testing.T, prepareNode func(*fix
 	}
 	f.InjectFaults(starts...)
 	isStarted := false
-	f.removeHolder(func(progress nodeadmin.Progress) {
+	f.removeHolder(func(progress admin.DecommissionProgress) {
 		if isStarted || progress.ShardCount > 0 {
 			return
 		}
@@ -207,13 +207,13 @@ func TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther(t *testing
 	f.storeFiles(100)
 	f.WaitUntilHealthy()
 	f.injectFaultOnEach("kill", []string{"a3", "a5", "a7", "b3", "b5", "b7"})
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	lostNodes := []ids.NodeID{ids.NewNodeID(ids.SiteB, 3), ids.NewNodeID(ids.SiteB, 5), ids.NewNodeID(ids.SiteB, 7)}
 	for _, node := range lostNodes {
 		f.WaitUntil("the files of "+node.String()+" are given up", func() error {
 			result := errors.New("the node counts as up")
-			err := admin.GiveUpFiles(t.Context(), node, true, func(nodeadmin.Progress) { result = nil })
+			err := nodeClient.GiveUpFiles(t.Context(), node, true, func(admin.DecommissionProgress) { result = nil })
 			return errors.Join(err, result)
 		})
 	}
@@ -222,9 +222,9 @@ func TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther(t *testing
 	defer cancel()
 	var removals errgroup.Group
 	for _, node := range listSiteANodes(3, 5, 7) {
-		admin, err := nodeadmin.NewClient(f.File)
+		nodeClient, err := admin.NewNodeClient(f.File)
 		require.NoError(t, err)
-		removals.Go(func() error { return admin.DecommissionNode(ctx, node, true, func(nodeadmin.Progress) {}) })
+		removals.Go(func() error { return nodeClient.DecommissionNode(ctx, node, true, func(admin.DecommissionProgress) {}) })
 	}
 	require.ErrorIs(t, removals.Wait(), context.DeadlineExceeded, "a3, a5 and a7 were removed with the only copies of files")
 }

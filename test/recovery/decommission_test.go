@@ -12,22 +12,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/test/testcluster"
 )
 
 // replaceFirstNode adds a node to site a, and returns once a1 is removed.
-func (f *fixture) replaceFirstNode(onProgress func(nodeadmin.Progress)) {
+func (f *fixture) replaceFirstNode(onProgress func(admin.DecommissionProgress)) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
 	defer cancel()
 	_, err := devcluster.AddNode(ctx, f.Directory, "a")
 	require.NoError(f.t, err)
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(f.t, err)
 	leavingNode := ids.NewNodeID(ids.SiteA, 1)
-	require.NoError(f.t, admin.DecommissionNode(ctx, leavingNode, false, onProgress))
+	require.NoError(f.t, nodeClient.DecommissionNode(ctx, leavingNode, false, onProgress))
 	require.NoError(f.t, devcluster.RemoveNode(ctx, f.Directory, leavingNode))
 }
 
@@ -45,7 +45,7 @@ func TestDecommissionWaitsForMergeOfQuarantine(t *testing.T) {
 		return err
 	})
 	isPeerStarted := false
-	f.replaceFirstNode(func(progress nodeadmin.Progress) {
+	f.replaceFirstNode(func(progress admin.DecommissionProgress) {
 		if !isPeerStarted && progress.ShardCount+progress.FileGroupCount == 0 {
 			isPeerStarted = true
 			f.InjectFaults("start b")
@@ -70,15 +70,15 @@ func TestRemovalOfADeadMergingNodeReportsLoss(t *testing.T) {
 	f.InjectFaults("cut a b", "remount a1", "start a1")
 	f.waitForProcessLog("a1", "has steps that the live shard lacks")
 	f.WaitUntil("the stop of a1 is refused for its quarantine", func() error {
-		admin, err := nodeadmin.NewClient(f.File)
+		nodeClient, err := admin.NewNodeClient(f.File)
 		require.NoError(t, err)
-		verdict, err := admin.CheckStop(t.Context(), ids.NewNodeID(ids.SiteA, 1))
+		verdict, err := nodeClient.CheckStop(t.Context(), ids.NewNodeID(ids.SiteA, 1))
 		if err == nil && !strings.Contains(strings.Join(verdict.Reasons, "\n"), "quarantined replicas") {
 			return fmt.Errorf("the verdict is %+v", verdict)
 		}
 		return err
 	})
 	f.InjectFaults("kill a1", "heal")
-	f.replaceFirstNode(func(nodeadmin.Progress) {})
+	f.replaceFirstNode(func(admin.DecommissionProgress) {})
 	f.waitForStatusText("node a1 was decommissioned before its quarantined replica was merged")
 }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/knownbug"
@@ -25,7 +25,7 @@ func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 4, 4, 3*time.Second
 	})
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	deadNode := ids.NewNodeID(ids.SiteA, 3)
 	f.storeFiles(12)
@@ -52,7 +52,7 @@ func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.
 	require.NoError(t, os.Remove(fifoPath))
 	// The file groups switch without a5 once ReplaceAfter has elapsed.
 	for {
-		site, err := admin.ListNodes(setupCtx, ids.SiteA)
+		site, err := nodeClient.ListNodes(setupCtx, ids.SiteA)
 		if err == nil && site.FindNode(deadNode).FileReplicaCount == 0 {
 			break
 		}
@@ -66,8 +66,8 @@ func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.
 
 	ctx, cancel := context.WithTimeout(t.Context(), decommissionTimeout)
 	defer cancel()
-	var lastProgress nodeadmin.Progress
-	err = admin.DecommissionNode(ctx, deadNode, false, func(progress nodeadmin.Progress) { lastProgress = progress })
+	var lastProgress admin.DecommissionProgress
+	err = nodeClient.DecommissionNode(ctx, deadNode, false, func(progress admin.DecommissionProgress) { lastProgress = progress })
 	_, markerErr := os.Stat(filepath.Join(dataDirectory, "file-store-lost"))
 	require.NoError(t, err, "last progress: %+v; a5 has the marker file-store-lost: %t", lastProgress, markerErr == nil)
 }

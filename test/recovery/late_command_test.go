@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -28,9 +28,9 @@ func (f *fixture) requireModeUnavailable(t *testing.T, node string, mode client.
 
 // requireStableMode first commits a change of the site map, which earlier proposals precede or cannot follow.
 func (f *fixture) requireStableMode(t *testing.T, expected client.SiteMode) {
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
-	require.NoError(t, admin.CancelDecommission(t.Context(), ids.NewNodeID(ids.SiteA, 1)))
+	require.NoError(t, nodeClient.CancelDecommission(t.Context(), ids.NewNodeID(ids.SiteA, 1)))
 	f.WaitForStatus("a", "answers", func(status client.SiteStatus) bool {
 		require.Equal(t, expected, status.Mode)
 		return true

@@ -10,8 +10,8 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -20,12 +20,12 @@ import (
 // restartSiteBInTurn holds the comparisons between the sites meanwhile, on which no renewal of a certificate may depend.
 func (f *fixture) restartSiteBInTurn() {
 	f.InjectFaults("hold bulk")
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(f.t, err)
 	for index := range uint16(3) {
 		node := ids.NewNodeID(ids.SiteB, index+1)
 		f.WaitUntil(node.String()+" is safe to stop", func() error {
-			verdict, err := admin.CheckStop(f.t.Context(), node)
+			verdict, err := nodeClient.CheckStop(f.t.Context(), node)
 			if err == nil && !verdict.IsSafe {
 				return fmt.Errorf("the reasons are %q", verdict.Reasons)
 			}

@@ -15,7 +15,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/dev/devcluster"
@@ -35,10 +35,10 @@ func listSiteANodes(numbers ...uint16) (nodes []ids.NodeID) {
 func (f *fixture) removeNodes(nodes ...ids.NodeID) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
 	defer cancel()
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(f.t, err)
 	for _, node := range nodes {
-		require.NoError(f.t, admin.DecommissionNode(ctx, node, true, func(nodeadmin.Progress) {}))
+		require.NoError(f.t, nodeClient.DecommissionNode(ctx, node, true, func(admin.DecommissionProgress) {}))
 		require.NoError(f.t, devcluster.RemoveNode(ctx, f.Directory, node))
 	}
 	f.reloadClusterFile()
@@ -79,10 +79,10 @@ func TestRestoredSiteKeepsLaterMemberChanges(t *testing.T) {
 			f.InjectFaults("start a")
 			f.requireCommand("site", "recover", "a")
 
-			admin, err := nodeadmin.NewClient(f.File)
+			nodeClient, err := admin.NewNodeClient(f.File)
 			require.NoError(t, err)
 			f.WaitUntil("site a has its latest members", func() error {
-				site, err := admin.ListNodes(t.Context(), ids.SiteA)
+				site, err := nodeClient.ListNodes(t.Context(), ids.SiteA)
 				if err != nil || len(site.Nodes) != len(members) || !slices.Equal(slices.Sorted(slices.Values(site.Removed)), change.removedNodes) {
 					return errors.Join(err, fmt.Errorf("the site is %+v", site))
 				}
@@ -124,23 +124,23 @@ func TestRestoreRevivesNoCanceledDecommission(t *testing.T) {
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 4, 2, time.Hour
 	})
-	admin, err := nodeadmin.NewClient(f.File)
+	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	node := ids.NewNodeID(ids.SiteA, 4)
 	f.InjectFaults("kill a4")
 	f.WaitUntil("the files of a4 are given up", func() error {
 		result := errors.New("a4 is up")
-		err := admin.GiveUpFiles(t.Context(), node, true, func(nodeadmin.Progress) { result = nil })
+		err := nodeClient.GiveUpFiles(t.Context(), node, true, func(admin.DecommissionProgress) { result = nil })
 		return errors.Join(err, result)
 	})
 	f.injectFaultOnEach("snapshot", initialNodes)
-	require.NoError(t, admin.CancelDecommission(t.Context(), node))
+	require.NoError(t, nodeClient.CancelDecommission(t.Context(), node))
 	f.createEnvelopes("a", 4)
 	for _, action := range []string{"stop", "rollback", "start"} {
 		f.injectFaultOnEach(action, initialNodes)
 	}
 	f.WaitUntil("a4 is an active member", func() error {
-		site, err := admin.ListNodes(t.Context(), ids.SiteA)
+		site, err := nodeClient.ListNodes(t.Context(), ids.SiteA)
 		if err == nil && site.FindNode(node).State != sitemap.StateActive {
 			return fmt.Errorf("a4 is %+v", site.FindNode(node))
 		}

@@ -13,7 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/testcluster"
@@ -47,15 +47,15 @@ func TestUpgradeFinishesWithADeadNodeAtEachSite(t *testing.T) {
 	}
 	var removals errgroup.Group
 	startRemoval := func(node ids.NodeID) {
-		admin, err := nodeadmin.NewClient(f.File)
+		nodeClient, err := admin.NewNodeClient(f.File)
 		require.NoError(t, err)
 		removals.Go(func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 			defer cancel()
-			return errors.Join(admin.DecommissionNode(ctx, node, true, func(nodeadmin.Progress) {}), devcluster.RemoveNode(ctx, f.Directory, node))
+			return errors.Join(nodeClient.DecommissionNode(ctx, node, true, func(admin.DecommissionProgress) {}), devcluster.RemoveNode(ctx, f.Directory, node))
 		})
 		f.WaitUntil(node.String()+" has no shard replica", func() error {
-			if site, err := admin.ListNodes(t.Context(), node.GetSite()); err != nil || site.FindNode(node) != nil && site.FindNode(node).ShardCount > 0 {
+			if site, err := nodeClient.ListNodes(t.Context(), node.GetSite()); err != nil || site.FindNode(node) != nil && site.FindNode(node).ShardCount > 0 {
 				return errors.Join(err, errors.New("it may have some"))
 			}
 			return nil

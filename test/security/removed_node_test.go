@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
@@ -65,10 +65,10 @@ func TestSiteThatMissedRemovalRefusesRemovedNode(t *testing.T) {
 
 func TestDecommissionNamesProcessesThatMissedRemoval(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, NodesPerSite: 4})
-	admin, err := nodeadmin.NewClient(cluster.File)
+	nodeClient, err := admin.NewNodeClient(cluster.File)
 	require.NoError(t, err)
 	a4 := ids.NewNodeID(ids.SiteA, 4)
-	_, err = admin.ConfirmRemoval(t.Context(), a4)
+	_, err = nodeClient.ConfirmRemoval(t.Context(), a4)
 	require.ErrorContains(t, err, "no removal of node a4")
 
 	cluster.ApplyFaults("kill b2")
@@ -78,7 +78,7 @@ func TestDecommissionNamesProcessesThatMissedRemoval(t *testing.T) {
 
 	cluster.ApplyFaults("start b2")
 	cluster.WaitUntil("every process has confirmed", func() error {
-		report, err := admin.ConfirmRemoval(t.Context(), a4)
+		report, err := nodeClient.ConfirmRemoval(t.Context(), a4)
 		if err == nil && len(report.UnconfirmedProcesses) > 0 {
 			return fmt.Errorf("processes %v have not", report.UnconfirmedProcesses)
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cli/nodeadmin"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/membership"
@@ -76,7 +76,7 @@ func (c *Cluster) addNode(site ids.Site, rack string) (ids.NodeID, error) {
 }
 
 // prepareAddition reserves the ports of a new node, and returns a client of the present nodes.
-func (c *Cluster) prepareAddition(site ids.Site, rack string) (machine provision.Machine, client *nodeadmin.Client, err error) {
+func (c *Cluster) prepareAddition(site ids.Site, rack string) (machine provision.Machine, client *admin.NodeClient, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isEnded {
@@ -92,7 +92,7 @@ func (c *Cluster) prepareAddition(site ids.Site, rack string) (machine provision
 	var apiErr, peerErr error
 	machine.APIPort, apiErr = c.ports.reservePreferredPort(preferred.String())
 	machine.PeerPort, peerErr = c.ports.reservePort(0)
-	client, err = nodeadmin.NewClient(c.newClusterFile())
+	client, err = admin.NewNodeClient(c.newClusterFile())
 	return machine, client, errors.Join(apiErr, peerErr, err)
 }
 

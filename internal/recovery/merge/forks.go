@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
-	"io"
 	"iter"
-	"net/http"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -20,7 +18,6 @@ const (
 	PurgedBranchID = "purged"
 	// maxListedForkCount bounds a ForkList.
 	maxListedForkCount = 1000
-	maxResolutionSize  = 1 << 10
 )
 
 // ForkList holds open forks without their records.
@@ -55,14 +52,17 @@ type Resolution struct {
 	BranchID string `json:"branch_id"`
 }
 
-// forkAdmin serves the operator's requests on forks.
-type forkAdmin struct {
+// ForkAdmin serves the operator's requests on forks.
+type ForkAdmin struct {
 	live       *LiveSite
 	shardCount int
 }
 
+// GetForkAdmin requires a service that has started.
+func (s *Service) GetForkAdmin() ForkAdmin { return ForkAdmin{s.live.Load(), s.options.ShardCount} }
+
 // scanForks ends after the first error.
-func (a forkAdmin) scanForks(ctx context.Context, id ids.Shard) iter.Seq2[ids.EnvelopeKey, error] {
+func (a ForkAdmin) scanForks(ctx context.Context, id ids.Shard) iter.Seq2[ids.EnvelopeKey, error] {
 	return func(yield func(ids.EnvelopeKey, error) bool) {
 		for key, hasMore := (ids.EnvelopeKey{}), true; hasMore; {
 			result, err := a.live.submitOperation(ctx, id, newOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_LIST_FORKS}))
@@ -78,14 +78,15 @@ func (a forkAdmin) scanForks(ctx context.Context, id ids.Shard) iter.Seq2[ids.En
 	}
 }
 
-func (a forkAdmin) listForks(request *http.Request) (*ForkList, error) {
+// ListForks returns the open forks of all shards.
+func (a ForkAdmin) ListForks(ctx context.Context) (*ForkList, error) {
 	list := &ForkList{Forks: []*Fork{}}
 	for id := range ids.Shard(a.shardCount) {
-		for key, err := range a.scanForks(request.Context(), id) {
+		for key, err := range a.scanForks(ctx, id) {
 			if list.HasMore = len(list.Forks) == maxListedForkCount; list.HasMore || err != nil {
 				return list, err
 			}
-			fork, err := a.readFork(request.Context(), key, false)
+			fork, err := a.readFork(ctx, key, false)
 			if err != nil {
 				return nil, err
 			}
@@ -95,7 +96,7 @@ func (a forkAdmin) listForks(request *http.Request) (*ForkList, error) {
 	return list, nil
 }
 
-func (a forkAdmin) readFork(ctx context.Context, key ids.EnvelopeKey, includesRecords bool) (*Fork, error) {
+func (a ForkAdmin) readFork(ctx context.Context, key ids.EnvelopeKey, includesRecords bool) (*Fork, error) {
 	id, tenant := key.GetID(), key.GetTenant()
 	result, err := a.live.submitOperation(ctx, id.GetShard(a.shardCount), newOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_READ_STEPS}))
 	if err != nil {
@@ -118,13 +119,13 @@ func (a forkAdmin) readFork(ctx context.Context, key ids.EnvelopeKey, includesRe
 	return fork, err
 }
 
-// findFork returns the forked envelope that the request's path names. Its id is a hash of the tenant, so no other tenant has it.
-func (a forkAdmin) findFork(request *http.Request) (ids.EnvelopeKey, error) {
-	id, err := ids.ParseEnvelopeID(request.PathValue("id"))
+// findFork returns the forked envelope with the id envelopeID. Its id is a hash of the tenant, so no other tenant has it.
+func (a ForkAdmin) findFork(ctx context.Context, envelopeID string) (ids.EnvelopeKey, error) {
+	id, err := ids.ParseEnvelopeID(envelopeID)
 	if err != nil {
 		return ids.EnvelopeKey{}, problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
-	for key, err := range a.scanForks(request.Context(), id.GetShard(a.shardCount)) {
+	for key, err := range a.scanForks(ctx, id.GetShard(a.shardCount)) {
 		if err != nil || key.GetID() == id {
 			return key, err
 		}
@@ -132,29 +133,28 @@ func (a forkAdmin) findFork(request *http.Request) (ids.EnvelopeKey, error) {
 	return ids.EnvelopeKey{}, problem.Errorf(problem.NotFound, "envelope %s has no open fork", id)
 }
 
-func (a forkAdmin) exportFork(request *http.Request) (*Fork, error) {
-	key, err := a.findFork(request)
+// ExportFork returns the fork of an envelope with the records of its branches.
+func (a ForkAdmin) ExportFork(ctx context.Context, envelopeID string) (*Fork, error) {
+	key, err := a.findFork(ctx, envelopeID)
 	if err != nil {
 		return nil, err
 	}
-	return a.readFork(request.Context(), key, true)
+	return a.readFork(ctx, key, true)
 }
 
-func (a forkAdmin) resolveFork(request *http.Request) (*Resolution, error) {
-	resolution, merge := &Resolution{}, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_RESOLVE}
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxResolutionSize)).Decode(resolution); err != nil {
-		return nil, problem.Errorf(problem.InvalidRequest, "the body must be a JSON object with branch_id: %v", err)
-	}
+// ResolveFork keeps the branch that resolution names.
+func (a ForkAdmin) ResolveFork(ctx context.Context, envelopeID string, resolution Resolution) error {
+	merge := &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_RESOLVE}
 	if resolution.BranchID != PurgedBranchID {
 		hash, err := ids.ParseHash(resolution.BranchID)
 		if err != nil {
-			return nil, problem.Errorf(problem.InvalidRequest, "branch_id: %v, nor %q", err, PurgedBranchID)
+			return problem.Errorf(problem.InvalidRequest, "branch_id: %v, nor %q", err, PurgedBranchID)
 		}
 		merge.LastHash = hash[:]
 	}
-	key, err := a.findFork(request)
+	key, err := a.findFork(ctx, envelopeID)
 	if err == nil {
-		_, err = a.live.submitOperation(request.Context(), key.GetID().GetShard(a.shardCount), newOperation(key, merge))
+		_, err = a.live.submitOperation(ctx, key.GetID().GetShard(a.shardCount), newOperation(key, merge))
 	}
-	return resolution, err
+	return err
 }

@@ -22,6 +22,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/internal/net/pki"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
@@ -55,8 +56,8 @@ func (f *fixture) openRing(dataDirectory, configDirectory string) *Ring {
 
 func (f *fixture) newRing() *Ring { return f.openRing(f.TempDir(), f.TempDir()) }
 
-func (f *fixture) signChange(change Change) []byte {
-	signed, err := SignChange(f.authority.PrivateKey, change)
+func (f *fixture) signChange(change keychange.Change) []byte {
+	signed, err := keychange.SignChange(f.authority.PrivateKey, change)
 	require.NoError(f, err)
 	return []byte(signed)
 }
@@ -64,14 +65,14 @@ func (f *fixture) signChange(change Change) []byte {
 func TestResultDoesNotDependOnOrder(t *testing.T) {
 	f := newFixture(t)
 	tokenKey, second, third, absent := newKey(t), newKey(t), newKey(t), newKey(t)
-	changes := []Change{
-		{Kind: AddTokenKey, Key: new(tokenKey.Public()), Sequence: 1}, {Kind: RetireTokenKey, ID: f.tokenKey.KeyID},
-		{Kind: AddTokenKey, Key: new(f.tokenKey.Public())}, {Kind: RevokeToken, ID: rand.Text()},
-		{Kind: AddSealKey, Key: &second}, {Kind: ActivateSealKey, ID: second.KeyID, Sequence: 5},
-		{Kind: AddSealKey, Key: &third}, {Kind: ActivateSealKey, ID: third.KeyID, Sequence: 7},
-		{Kind: ActivateSealKey, ID: absent.KeyID, Sequence: 9},
+	changes := []keychange.Change{
+		{Kind: keychange.AddTokenKey, Key: new(tokenKey.Public()), Sequence: 1}, {Kind: keychange.RetireTokenKey, ID: f.tokenKey.KeyID},
+		{Kind: keychange.AddTokenKey, Key: new(f.tokenKey.Public())}, {Kind: keychange.RevokeToken, ID: rand.Text()},
+		{Kind: keychange.AddSealKey, Key: &second}, {Kind: keychange.ActivateSealKey, ID: second.KeyID, Sequence: 5},
+		{Kind: keychange.AddSealKey, Key: &third}, {Kind: keychange.ActivateSealKey, ID: third.KeyID, Sequence: 7},
+		{Kind: keychange.ActivateSealKey, ID: absent.KeyID, Sequence: 9},
 	}
-	digests, random := map[digest]bool{}, mathrand.New(mathrand.NewPCG(1, 2))
+	digests, random := map[keychange.Digest]bool{}, mathrand.New(mathrand.NewPCG(1, 2))
 	for range 5 {
 		ring := f.newRing()
 		// Each change is applied twice, with different signatures.
@@ -93,9 +94,9 @@ func TestEitherCopySurvivesDamageToTheOther(t *testing.T) {
 	f := newFixture(t)
 	for damagedIndex := range 2 {
 		directories := []string{t.TempDir(), t.TempDir()}
-		ring, first := f.openRing(directories[0], directories[1]), f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})
+		ring, first := f.openRing(directories[0], directories[1]), f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()})
 		require.NoError(t, ring.applyChanges(first))
-		require.NoError(t, ring.applyChanges(f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})))
+		require.NoError(t, ring.applyChanges(f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()})))
 		require.NoError(t, ring.storeChanges())
 		require.NoError(t, os.WriteFile(filepath.Join(directories[damagedIndex], FileName), append(first, "\ndamaged"...), 0o600))
 		require.Equal(t, 2, f.openRing(directories[0], directories[1]).GetChangeCount())
@@ -110,7 +111,7 @@ func TestRevocationAppliesAlthoughTheWriteFails(t *testing.T) {
 	require.NoError(t, err)
 	info, err := auth.InspectToken(token)
 	require.NoError(t, err)
-	require.NoError(t, ring.applyChanges(f.signChange(Change{Kind: RevokeToken, ID: info.ID})))
+	require.NoError(t, ring.applyChanges(f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: info.ID})))
 	_, err = ring.GetVerifier().VerifyToken(token)
 	require.ErrorContains(t, err, "revoked")
 	require.Error(t, ring.storeChanges())
@@ -129,7 +130,7 @@ func TestOnlySealKeysWaitForAHungWrite(t *testing.T) {
 	require.NoError(t, err)
 
 	ring.storeMutex.Lock() // As a write that does not return holds it.
-	for _, change := range []Change{{Kind: AddSealKey, Key: &sealKey}, {Kind: ActivateSealKey, ID: sealKey.KeyID, Sequence: 1}, {Kind: RevokeToken, ID: info.ID}} {
+	for _, change := range []keychange.Change{{Kind: keychange.AddSealKey, Key: &sealKey}, {Kind: keychange.ActivateSealKey, ID: sealKey.KeyID, Sequence: 1}, {Kind: keychange.RevokeToken, ID: info.ID}} {
 		require.NoError(t, ring.applyChanges(f.signChange(change)))
 	}
 	_, err = ring.GetVerifier().VerifyToken(token)
@@ -154,9 +155,9 @@ func TestOnlyTheAuthorityIsTrusted(t *testing.T) {
 
 		certificate, err := pki.IssueCertificate(issuer.authority, node.GetCertificateName())
 		require.NoError(t, err)
-		_, err = EncryptChange("change", &Summary{Node: node, Certificate: certificate.Certificate[0]}, roots)
+		_, err = keychange.EncryptChange("change", &keychange.Summary{Node: node, Certificate: certificate.Certificate[0]}, roots)
 		require.Equal(t, isTrusted, err == nil)
-		_, err = EncryptChange("change", &Summary{Node: node + 1, Certificate: certificate.Certificate[0]}, roots)
+		_, err = keychange.EncryptChange("change", &keychange.Summary{Node: node + 1, Certificate: certificate.Certificate[0]}, roots)
 		require.Error(t, err)
 	}
 }
@@ -172,7 +173,7 @@ func TestReplicaFetchesAMissingSealKey(t *testing.T) {
 		t.Cleanup(exchanger.Close)
 		return exchanger
 	}
-	require.NoError(t, startExchanger(ids.SiteA, f.newRing()).applyChanges(f.signChange(Change{Kind: AddSealKey, Key: &key})))
+	require.NoError(t, startExchanger(ids.SiteA, f.newRing()).applyChanges(f.signChange(keychange.Change{Kind: keychange.AddSealKey, Key: &key})))
 	outdated := startExchanger(ids.SiteB, f.newRing())
 	require.Equal(t, key.KeyID, outdated.SelectKey(key.KeyID).GetKeyID())
 	require.Equal(t, f.sealKey.KeyID, outdated.GetKeyID())
@@ -180,7 +181,7 @@ func TestReplicaFetchesAMissingSealKey(t *testing.T) {
 
 func TestLostSealKeyIsAwaitedUntilItArrivesOrTheNodeStops(t *testing.T) {
 	f, key := newFixture(t), newKey(t)
-	ring, change := f.newRing(), f.signChange(Change{Kind: AddSealKey, Key: &key})
+	ring, change := f.newRing(), f.signChange(keychange.Change{Kind: keychange.AddSealKey, Key: &key})
 	synctest.Test(t, func(t *testing.T) {
 		stopping, fatalErrors, sealers := make(chan struct{}), make(chan error, 1), make(chan *envelope.Sealer, 1)
 		exchanger := &Exchanger{Ring: ring, options: ExchangeOptions{Stopping: stopping, OnFatal: func(err error) { fatalErrors <- err }}}
@@ -214,10 +215,10 @@ func TestPartnersConnectAllLiveNodes(t *testing.T) {
 
 func FuzzApplyChanges(fuzzer *testing.F) {
 	f := newFixture(fuzzer)
-	valid := f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})
+	valid := f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()})
 	fuzzer.Add(valid)
 	fuzzer.Add(valid[:len(valid)-2])
-	fuzzer.Add(newFixture(fuzzer).signChange(Change{Kind: RevokeToken, ID: rand.Text()}))
+	fuzzer.Add(newFixture(fuzzer).signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()}))
 	fuzzer.Add([]byte("e30..\n" + strings.Repeat(".", 9)))
 	ring := f.newRing()
 	require.NoError(fuzzer, ring.applyChanges(valid))
@@ -233,7 +234,7 @@ func BenchmarkOpen(b *testing.B) {
 			f, dataDirectory, configDirectory := newFixture(b), b.TempDir(), b.TempDir()
 			var encoded []byte
 			for range changeCount {
-				encoded = append(append(encoded, f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})...), '\n')
+				encoded = append(append(encoded, f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()})...), '\n')
 			}
 			ring := f.openRing(dataDirectory, configDirectory)
 			require.NoError(b, ring.applyChanges(encoded))
@@ -249,7 +250,7 @@ func BenchmarkOpen(b *testing.B) {
 func TestChangeDigestDistinguishesSetsOfEqualSize(t *testing.T) {
 	f := newFixture(t)
 	left, right := f.newRing(), f.newRing()
-	first, second := f.signChange(Change{Kind: RevokeToken, ID: rand.Text()}), f.signChange(Change{Kind: RevokeToken, ID: rand.Text()})
+	first, second := f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()}), f.signChange(keychange.Change{Kind: keychange.RevokeToken, ID: rand.Text()})
 	require.NoError(t, left.applyChanges(first))
 	require.NoError(t, right.applyChanges(second))
 	require.NotEqual(t, left.GetChangeDigest(), right.GetChangeDigest())

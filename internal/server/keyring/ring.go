@@ -1,3 +1,9 @@
+// Package keyring keeps the token keys, seal keys and revoked tokens of a running cluster equal on all nodes.
+//
+// The state is the keys of the configuration directory plus a grow-only set of changes, each signed
+// with the key of the cluster's certificate authority. Nodes store the set and exchange it with each
+// other. The result does not depend on the order of the changes, so merging is a set union, and no
+// outdated copy can undo a revocation or drop a seal key.
 package keyring
 
 import (
@@ -22,6 +28,7 @@ import (
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/auth"
+	"serafin.example/store/internal/domain/keychange"
 )
 
 // FileName is the file in which a node stores the changes. It contains private seal keys.
@@ -62,7 +69,7 @@ func Open(options Options) (*Ring, error) {
 		}
 	}
 	r.verifier = auth.NewVerifier(options.TokenKeys, r.authorityKeys...)
-	empty, err := computeState(options.InitialKeys, map[digest]signedChange{})
+	empty, err := computeState(options.InitialKeys, map[keychange.Digest]keychange.SignedChange{})
 	if err != nil {
 		return nil, err
 	}
@@ -109,13 +116,13 @@ func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 	previous := r.current.Load()
 	changes, isKnown := maps.Clone(previous.changes), map[string]bool{}
 	for _, change := range changes {
-		isKnown[change.encoded] = true
+		isKnown[change.Encoded] = true
 	}
 	for line := range strings.FieldsSeq(string(encoded)) {
 		if isKnown[line] {
 			continue
 		}
-		if id, change, err := verifyChange(r.authorityKeys, line); err != nil {
+		if id, change, err := keychange.VerifyChange(r.authorityKeys, line); err != nil {
 			invalidErr = err
 		} else {
 			changes[id], isKnown[line] = change, true

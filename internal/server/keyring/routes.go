@@ -11,60 +11,35 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/internal/server/api"
 )
-
-// Path returns a Summary. A POST first applies a Request.
-const Path = api.KeysPattern
 
 // maxRevokedTokenCount bounds the file and the messages to about 3 MB. Key rotation is never refused.
 const maxRevokedTokenCount = 10000
 
-// Request is the body of a POST to Path.
-type Request struct {
-	// Change is the result of SignChange or of EncryptChange.
-	Change string `json:"change"`
-}
-
-// Summary describes the keys of one node. It has no private part.
-type Summary struct {
-	Node ids.NodeID `json:"node"`
-	// Members lists the nodes of both sites.
-	Members     []ids.NodeID `json:"members"`
-	ChangeCount int          `json:"change_count"`
-	TokenKeyIDs []string     `json:"token_key_ids"`
-	// NewestTokenKeyID is empty until the first rotation.
-	NewestTokenKeyID   string   `json:"newest_token_key_id"`
-	RetiredTokenKeyIDs []string `json:"retired_token_key_ids"`
-	RevokedTokenIDs    []string `json:"revoked_token_ids"`
-	SealKeyIDs         []string `json:"seal_key_ids"`
-	CurrentSealKeyID   string   `json:"current_seal_key_id"`
-	// Certificate is in DER form. A node without one cannot decrypt a change.
-	Certificate []byte `json:"certificate,omitempty"`
-}
-
 // GetRoute returns the operator's endpoint.
 func (e *Exchanger) GetRoute() api.Route {
-	return api.Route{Pattern: Path, Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: e.getSummary, http.MethodPost: e.postChange}}
+	return api.Route{Pattern: keychange.Path, Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: e.getSummary, http.MethodPost: e.postChange}}
 }
 
 func (e *Exchanger) postChange(writer http.ResponseWriter, request *http.Request) error {
-	var body Request
-	if err := json.NewDecoder(io.LimitReader(request.Body, 2*maxChangeLength)).Decode(&body); err != nil {
-		return problem.Errorf(problem.InvalidRequest, `the body is not {"change": JWS} of at most %d bytes`, 2*maxChangeLength)
+	var body keychange.Request
+	if err := json.NewDecoder(io.LimitReader(request.Body, 2*keychange.MaxLength)).Decode(&body); err != nil {
+		return problem.Errorf(problem.InvalidRequest, `the body is not {"change": JWS} of at most %d bytes`, 2*keychange.MaxLength)
 	}
-	signed, err := decryptChange(e.Ring.options.Certificate.PrivateKey, body.Change)
+	signed, err := keychange.DecryptChange(e.Ring.options.Certificate.PrivateKey, body.Change)
 	if err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
-	_, change, err := verifyChange(e.authorityKeys, signed)
+	_, change, err := keychange.VerifyChange(e.authorityKeys, signed)
 	if err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
-	if revokedIDs := e.current.Load().revokedIDs; change.Kind == RevokeToken && !revokedIDs[change.ID] && len(revokedIDs) >= maxRevokedTokenCount {
+	if revokedIDs := e.current.Load().revokedIDs; change.Kind == keychange.RevokeToken && !revokedIDs[change.ID] && len(revokedIDs) >= maxRevokedTokenCount {
 		return problem.Errorf(problem.InvalidRequest, "the limit of %d revoked tokens is reached; retire the token's key instead", maxRevokedTokenCount)
 	}
-	if err := e.applyChanges([]byte(change.encoded)); err != nil {
+	if err := e.applyChanges([]byte(change.Encoded)); err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
 	if err := e.storeChanges(); err != nil {
@@ -75,7 +50,7 @@ func (e *Exchanger) postChange(writer http.ResponseWriter, request *http.Request
 
 func (e *Exchanger) getSummary(writer http.ResponseWriter, _ *http.Request) error {
 	current := e.current.Load()
-	return api.WriteJSON(writer, Summary{
+	return api.WriteJSON(writer, keychange.Summary{
 		Node: e.options.Transport.GetSelf(), Members: slices.Concat(e.options.GetNodes(ids.SiteA), e.options.GetNodes(ids.SiteB)),
 		ChangeCount: len(current.changes), TokenKeyIDs: listKeyIDs(current.tokenKeys), NewestTokenKeyID: current.newestTokenKeyID,
 		RetiredTokenKeyIDs: listMembers(current.retiredTokenKeyIDs),

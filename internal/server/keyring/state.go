@@ -11,6 +11,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/keychange"
 )
 
 // InitialKeys are the keys of the configuration directory.
@@ -22,8 +23,8 @@ type InitialKeys struct {
 
 // state is the immutable result of a set of changes.
 type state struct {
-	changes map[digest]signedChange
-	digest  digest
+	changes map[keychange.Digest]keychange.SignedChange
+	digest  keychange.Digest
 	// encoded holds the changes, one per line. It is the format of the file and of the messages.
 	encoded []byte
 
@@ -34,29 +35,29 @@ type state struct {
 	sealer           *envelope.Sealer
 }
 
-func computeState(initial InitialKeys, changes map[digest]signedChange) (_ *state, err error) {
+func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.SignedChange) (_ *state, err error) {
 	s := &state{changes: changes, retiredTokenKeyIDs: map[string]bool{}, revokedIDs: map[string]bool{}}
 	tokenKeys, sealKeys := slices.Clone(initial.TokenKeys.Keys), slices.Clone(initial.SealKeys.Keys)
 	privateSealKeys := map[string]jose.JSONWebKey{initial.SealKey.KeyID: initial.SealKey}
-	activations := []Change{{ID: initial.SealKey.KeyID}}
+	activations := []keychange.Change{{ID: initial.SealKey.KeyID}}
 	newestTokenKeySequence, hash := 0, sha256.New()
-	for _, id := range slices.SortedFunc(maps.Keys(changes), func(a, b digest) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, id := range slices.SortedFunc(maps.Keys(changes), func(a, b keychange.Digest) int { return bytes.Compare(a[:], b[:]) }) {
 		change := changes[id]
 		hash.Write(id[:])
-		s.encoded = append(append(s.encoded, change.encoded...), '\n')
+		s.encoded = append(append(s.encoded, change.Encoded...), '\n')
 		switch change.Kind {
-		case AddTokenKey:
+		case keychange.AddTokenKey:
 			tokenKeys = append(tokenKeys, *change.Key)
 			if change.Sequence > newestTokenKeySequence {
 				s.newestTokenKeyID, newestTokenKeySequence = change.Key.KeyID, change.Sequence
 			}
-		case RetireTokenKey:
+		case keychange.RetireTokenKey:
 			s.retiredTokenKeyIDs[change.ID] = true
-		case RevokeToken:
+		case keychange.RevokeToken:
 			s.revokedIDs[change.ID] = true
-		case AddSealKey:
+		case keychange.AddSealKey:
 			sealKeys, privateSealKeys[change.Key.KeyID] = append(sealKeys, change.Key.Public()), *change.Key
-		case ActivateSealKey:
+		case keychange.ActivateSealKey:
 			activations = append(activations, change.Change)
 		}
 	}
@@ -64,8 +65,10 @@ func computeState(initial InitialKeys, changes map[digest]signedChange) (_ *stat
 	s.tokenKeys = newKeySet(slices.DeleteFunc(tokenKeys, func(key jose.JSONWebKey) bool { return s.retiredTokenKeyIDs[key.KeyID] }))
 	s.sealKeys = newKeySet(sealKeys)
 	// An activation has no effect until its key has arrived.
-	activations = slices.DeleteFunc(activations, func(change Change) bool { return privateSealKeys[change.ID].Key == nil })
-	latest := slices.MaxFunc(activations, func(a, b Change) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), strings.Compare(a.ID, b.ID)) })
+	activations = slices.DeleteFunc(activations, func(change keychange.Change) bool { return privateSealKeys[change.ID].Key == nil })
+	latest := slices.MaxFunc(activations, func(a, b keychange.Change) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), strings.Compare(a.ID, b.ID))
+	})
 	s.sealer, err = envelope.NewSealer(privateSealKeys[latest.ID], slices.Collect(maps.Values(privateSealKeys))...)
 	return s, err
 }

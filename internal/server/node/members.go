@@ -5,14 +5,14 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/internal/server/api"
 )
 
 func (n *node) getMembershipRoutes() []api.Route {
-	server := &nodeadmin.Server{Site: n.process.Self.GetSite(), Cluster: n.process.Cluster, SiteMap: n.siteMap, Members: n.members, IsUp: n.liveness.IsUp, Transport: n.transport}
+	server := &adminapi.NodeServer{Site: n.process.Self.GetSite(), Cluster: n.process.Cluster, SiteMap: n.siteMap, Members: n.members, IsUp: n.liveness.IsUp, Transport: n.transport}
 	return server.GetRoutes()
 }
 

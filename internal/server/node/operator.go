@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/internal/server/keyring"
@@ -52,6 +53,6 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.CheckDisks = n.checkShardDisks
-	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), n.merge.GetRoutes()), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
+	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), adminapi.GetMergeRoutes(n.merge)), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
 	return options
 }

@@ -10,9 +10,9 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/nodeadmin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
 )
@@ -94,14 +94,14 @@ func (i *Injector) decommissionNode(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	admin, err := nodeadmin.NewClient(i.recorder.GetCluster())
+	nodeClient, err := admin.NewNodeClient(i.recorder.GetCluster())
 	if err != nil {
 		return err
 	}
 	defer i.startFault(history.Decommission, name)()
-	var progress nodeadmin.Progress
+	var progress admin.DecommissionProgress
 	err = retryProcedure(ctx, "the decommission of node "+name, func() error {
-		if err := admin.DecommissionNode(ctx, node, false, func(latest nodeadmin.Progress) { progress = latest }); err != nil {
+		if err := nodeClient.DecommissionNode(ctx, node, false, func(latest admin.DecommissionProgress) { progress = latest }); err != nil {
 			return fmt.Errorf("%w; the last progress was %+v", err, progress)
 		}
 		return devcluster.RemoveNode(ctx, i.directory, node)

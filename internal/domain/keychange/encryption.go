@@ -1,4 +1,4 @@
-package keyring
+package keychange
 
 import (
 	"crypto"
@@ -34,8 +34,8 @@ func EncryptChange(signed string, summary *Summary, roots *x509.CertPool) (strin
 	return encrypted.CompactSerialize()
 }
 
-// decryptChange returns a change that is not a compact JWE as it is.
-func decryptChange(nodeKey crypto.PrivateKey, encoded string) (string, error) {
+// DecryptChange returns a change that is not a compact JWE as it is.
+func DecryptChange(nodeKey crypto.PrivateKey, encoded string) (string, error) {
 	const separatorCount = 4
 	if strings.Count(encoded, ".") != separatorCount {
 		return encoded, nil

@@ -1,9 +1,8 @@
-package siteadmin
+package admin
 
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/server/diagnostics"
 )
 
@@ -41,11 +41,8 @@ func runRecovery(t *testing.T, report *diagnostics.Report, listWaits func(pollCo
 		require.NoError(t, clientErr)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		err = Operator{Client: operatorClient, Output: io.Discard, FetchReport: func(context.Context) (*diagnostics.Report, error) {
-			if report == nil {
-				return nil, errors.New("no node answers")
-			}
-			return report, nil
+		err = SiteOperator{Client: operatorClient, Output: io.Discard, AwaitsRecovery: func(_ context.Context, site ids.Site) bool {
+			return report != nil && report.Sites[site].AwaitsRecovery()
 		}}.RecoverSite(ctx, "a")
 	})
 	return err
@@ -59,7 +56,7 @@ func TestRecoveryAtANodeWithoutTheRouteNamesTheUpgrade(t *testing.T) {
 	defer server.Close()
 	operatorClient, err := client.New(client.Options{Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}, Token: "operator"})
 	require.NoError(t, err)
-	require.ErrorContains(t, Operator{Client: operatorClient, Output: io.Discard}.RecoverSite(t.Context(), "a"), "Upgrade all nodes of site a")
+	require.ErrorContains(t, SiteOperator{Client: operatorClient, Output: io.Discard}.RecoverSite(t.Context(), "a"), "Upgrade all nodes of site a")
 }
 
 func TestRecoveryEndsIfItsWaitsOnlyAlternate(t *testing.T) {

@@ -1,4 +1,4 @@
-package siteadmin
+package admin
 
 import "regexp"
 

@@ -1,5 +1,4 @@
-// Package keyadmin implements the operator's procedures on keys and tokens. Each is safe to repeat.
-package keyadmin
+package admin
 
 import (
 	"cmp"
@@ -21,7 +20,7 @@ import (
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/domain/auth"
-	"serafin.example/store/internal/server/keyring"
+	"serafin.example/store/internal/domain/keychange"
 )
 
 // tokenKeySequenceFileName holds the sequence of the last rotation, which the reachable nodes may have missed.
@@ -39,8 +38,8 @@ const (
 // commandTokenLifetime is that of the operator token which each command issues for itself.
 const commandTokenLifetime = 10 * time.Minute
 
-// Administrator runs procedures with the keys of an operator directory, and prints their results.
-type Administrator struct {
+// KeyAdministrator runs procedures with the keys of an operator directory, and prints their results.
+type KeyAdministrator struct {
 	directory string
 	operator  *provision.Operator
 	nodes     []clusterfile.Node
@@ -59,9 +58,9 @@ func FindOperatorDirectory(directory string) string {
 	return directory
 }
 
-// Open takes an operator directory, or the directory of a running local cluster, and its cluster file.
-func Open(directory string, cluster *clusterfile.File, output io.Writer) (_ *Administrator, err error) {
-	a := &Administrator{directory: FindOperatorDirectory(directory), output: output}
+// OpenKeyAdministrator takes an operator directory, or the directory of a running local cluster, and its cluster file.
+func OpenKeyAdministrator(directory string, cluster *clusterfile.File, output io.Writer) (_ *KeyAdministrator, err error) {
+	a := &KeyAdministrator{directory: FindOperatorDirectory(directory), output: output}
 	if a.operator, err = provision.OpenOperator(a.directory); err != nil {
 		return nil, err
 	}
@@ -84,14 +83,14 @@ func Open(directory string, cluster *clusterfile.File, output io.Writer) (_ *Adm
 }
 
 // GetTokenKeyID returns the id of the key with which the operator directory signs tokens.
-func (a *Administrator) GetTokenKeyID() string { return a.tokenKey.KeyID }
+func (a *KeyAdministrator) GetTokenKeyID() string { return a.tokenKey.KeyID }
 
 // RevokeToken makes every node reject the token with the given id.
-func (a *Administrator) RevokeToken(ctx context.Context, tokenID string) error {
+func (a *KeyAdministrator) RevokeToken(ctx context.Context, tokenID string) error {
 	if !auth.IsTokenID(tokenID) {
 		return errors.New("the argument is not a token id of 26 capital letters and digits; 'serafin token inspect' prints the id of a token")
 	}
-	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.RevokeToken, ID: tokenID})
+	result, err := a.publishChange(ctx, keychange.Change{Kind: keychange.RevokeToken, ID: tokenID})
 	if err != nil {
 		return err
 	}
@@ -100,7 +99,7 @@ func (a *Administrator) RevokeToken(ctx context.Context, tokenID string) error {
 }
 
 // RotateTokenKey adds a token key, and signs all further tokens with it. Earlier tokens stay valid.
-func (a *Administrator) RotateTokenKey(ctx context.Context) error {
+func (a *KeyAdministrator) RotateTokenKey(ctx context.Context) error {
 	key, err := a.loadPendingKey(pendingTokenKeyFileName)
 	if err != nil {
 		return err
@@ -117,7 +116,7 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 		return err
 	}
 	sequence = max(sequence+1, known.getNextSequence())
-	result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: new(key.Public()), Sequence: sequence})
+	result, err := a.publishChange(ctx, keychange.Change{Kind: keychange.AddTokenKey, Key: new(key.Public()), Sequence: sequence})
 	if err != nil {
 		return err
 	}
@@ -141,7 +140,7 @@ func (a *Administrator) RotateTokenKey(ctx context.Context) error {
 }
 
 // addFormerTokenKeyIDs returns the sorted union of keyIDs and the ids of the keys that this directory has replaced.
-func (a *Administrator) addFormerTokenKeyIDs(keyIDs ...string) ([]string, error) {
+func (a *KeyAdministrator) addFormerTokenKeyIDs(keyIDs ...string) ([]string, error) {
 	var formerIDs []string
 	if err := config.ReadJSON(filepath.Join(a.directory, formerTokenKeysFileName), &formerIDs); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -150,16 +149,16 @@ func (a *Administrator) addFormerTokenKeyIDs(keyIDs ...string) ([]string, error)
 }
 
 // restoreTokenKey adds the key of the operator directory if no known node has heard of it, as after the loss of the only site that had.
-func (a *Administrator) restoreTokenKey(ctx context.Context, known *Result) error {
+func (a *KeyAdministrator) restoreTokenKey(ctx context.Context, known *KeyResult) error {
 	if slices.Contains(known.listTokenKeyIDs(), a.tokenKey.KeyID) {
 		return nil
 	}
-	_, err := a.publishChange(ctx, keyring.Change{Kind: keyring.AddTokenKey, Key: &a.tokenKey})
+	_, err := a.publishChange(ctx, keychange.Change{Kind: keychange.AddTokenKey, Key: &a.tokenKey})
 	return err
 }
 
 // RetireTokenKeys makes every node reject the tokens of all keys but that of the operator directory.
-func (a *Administrator) RetireTokenKeys(ctx context.Context) error {
+func (a *KeyAdministrator) RetireTokenKeys(ctx context.Context) error {
 	known, err := a.QueryNodes(ctx)
 	if err != nil {
 		return err
@@ -180,7 +179,7 @@ func (a *Administrator) RetireTokenKeys(ctx context.Context) error {
 	const subject = "the tokens of older keys"
 	incompleteErr := known.checkBothSites(subject)
 	for _, keyID := range keyIDs {
-		result, err := a.publishChange(ctx, keyring.Change{Kind: keyring.RetireTokenKey, ID: keyID})
+		result, err := a.publishChange(ctx, keychange.Change{Kind: keychange.RetireTokenKey, ID: keyID})
 		if err != nil {
 			return err
 		}
@@ -194,7 +193,7 @@ func (a *Administrator) RetireTokenKeys(ctx context.Context) error {
 }
 
 // RotateSealKey distributes a new seal key, and activates it once every node has stored and published it.
-func (a *Administrator) RotateSealKey(ctx context.Context) error {
+func (a *KeyAdministrator) RotateSealKey(ctx context.Context) error {
 	key, err := a.loadPendingKey(pendingSealKeyFileName)
 	if err != nil {
 		return err
@@ -203,7 +202,7 @@ func (a *Administrator) RotateSealKey(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("seal key %s is not activated: %w", key.KeyID, err)
 	}
-	if result, err = a.publishChange(ctx, keyring.Change{Kind: keyring.ActivateSealKey, ID: key.KeyID, Sequence: result.getNextSequence()}); err != nil {
+	if result, err = a.publishChange(ctx, keychange.Change{Kind: keychange.ActivateSealKey, ID: key.KeyID, Sequence: result.getNextSequence()}); err != nil {
 		return err
 	}
 	a.printResult(result, "Seal key %s is current", key.KeyID)
@@ -211,7 +210,7 @@ func (a *Administrator) RotateSealKey(ctx context.Context) error {
 }
 
 // loadPendingKey returns the key of an interrupted rotation, or stores and returns a new one.
-func (a *Administrator) loadPendingKey(fileName string) (key jose.JSONWebKey, err error) {
+func (a *KeyAdministrator) loadPendingKey(fileName string) (key jose.JSONWebKey, err error) {
 	path := filepath.Join(a.directory, fileName)
 	if err = config.ReadJSON(path, &key); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
@@ -222,7 +221,7 @@ func (a *Administrator) loadPendingKey(fileName string) (key jose.JSONWebKey, er
 	return key, atomicfile.WriteJSON(path, key, atomicfile.Sync)
 }
 
-func (a *Administrator) printResult(result *Result, format string, arguments ...any) {
+func (a *KeyAdministrator) printResult(result *KeyResult, format string, arguments ...any) {
 	fmt.Fprintf(a.output, "%s on %d of %d nodes.\n", fmt.Sprintf(format, arguments...), len(result.Newest.Members)-len(result.MissingNodes), len(result.Newest.Members))
 	if len(result.MissingNodes) > 0 {
 		fmt.Fprintf(a.output, "Nodes %v did not confirm. Each applies the change as soon as it reaches one that did.\n", result.MissingNodes)

@@ -1,4 +1,4 @@
-package nodeadmin
+package admin
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 )
 
 func TestLaterFailureDoesNotHideUnknownOutcome(t *testing.T) {
@@ -18,11 +19,11 @@ func TestLaterFailureDoesNotHideUnknownOutcome(t *testing.T) {
 		fmt.Fprintf(writer, `{"retryable":true,"reason":%q}`, request.URL.Path[1:])
 	}))
 	defer node.Close()
-	client, err := NewClient(&clusterfile.File{})
+	client, err := NewNodeClient(&clusterfile.File{})
 	require.NoError(t, err)
 	var reportedErr error
 	for _, path := range []string{"/timeout", "/outcome_unknown", "/no_quorum"} {
-		_, err := clusterclient.CallNode[SiteNodes](t.Context(), client.admin, node.URL, path, struct{}{})
+		_, err := clusterclient.CallNode[nodeapi.SiteNodes](t.Context(), client.admin, node.URL, path, struct{}{})
 		reportedErr = chooseReportedError(reportedErr, err)
 	}
 	require.ErrorIs(t, reportedErr, clusterclient.ErrOutcomeUnknown)

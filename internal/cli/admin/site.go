@@ -1,5 +1,5 @@
-// Package siteadmin implements the operator's procedures on a whole site.
-package siteadmin
+// Package admin implements the operator's procedures on sites, nodes, keys and tokens. Each is safe to repeat.
+package admin
 
 import (
 	"context"
@@ -12,7 +12,6 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/server/diagnostics"
 )
 
 const statusPollInterval = 250 * time.Millisecond
@@ -23,13 +22,13 @@ const waitNoticeInterval = 10 * time.Second
 // takeoverObstacleTimeout is how long a drain waits for the other site to become able to take over.
 const takeoverObstacleTimeout = 15 * time.Second
 
-// Operator runs procedures through the API and prints their progress.
-type Operator struct {
+// SiteOperator runs procedures through the API and prints their progress.
+type SiteOperator struct {
 	// Client has an operator's token.
 	Client *client.Client
 	Output io.Writer
-	// FetchReport may be nil. It returns the report of `serafin status`.
-	FetchReport func(context.Context) (*diagnostics.Report, error)
+	// AwaitsRecovery may be nil. It reports whether a site is known to wait for `serafin site recover`.
+	AwaitsRecovery func(context.Context, ids.Site) bool
 }
 
 // GetPeerSite returns the name of the other site.
@@ -42,7 +41,7 @@ func GetPeerSite(site string) (string, error) {
 }
 
 // DrainSite moves the site's homes to the other site and returns once the site is safe to stop.
-func (o Operator) DrainSite(ctx context.Context, site string) error {
+func (o SiteOperator) DrainSite(ctx context.Context, site string) error {
 	if err := o.setMode(ctx, site, client.ModeDraining); err != nil {
 		return err
 	}
@@ -53,7 +52,7 @@ func (o Operator) DrainSite(ctx context.Context, site string) error {
 	return nil
 }
 
-func (o Operator) waitUntilDrained(ctx context.Context, site string) error {
+func (o SiteOperator) waitUntilDrained(ctx context.Context, site string) error {
 	// A node may answer with a query that began before this command, so one safe status is not enough.
 	wasSafe := false
 	for previousProgress, obstacleStartTime := "", time.Now(); ; {
@@ -92,12 +91,12 @@ func isDrained(status client.SiteStatus) bool {
 }
 
 // ResumeSite returns a draining or fenced site to normal operation.
-func (o Operator) ResumeSite(ctx context.Context, site string) error {
+func (o SiteOperator) ResumeSite(ctx context.Context, site string) error {
 	return o.setMode(ctx, site, client.ModeActive)
 }
 
 // FenceSite makes a site refuse requests and go silent towards the other site and the witness.
-func (o Operator) FenceSite(ctx context.Context, site string) error {
+func (o SiteOperator) FenceSite(ctx context.Context, site string) error {
 	if err := o.setMode(ctx, site, client.ModeFenced); err != nil {
 		return err
 	}
@@ -111,7 +110,7 @@ func (o Operator) FenceSite(ctx context.Context, site string) error {
 	return nil
 }
 
-func (o Operator) setMode(ctx context.Context, site string, mode client.SiteMode) error {
+func (o SiteOperator) setMode(ctx context.Context, site string, mode client.SiteMode) error {
 	if err := o.Client.SetSiteMode(ctx, site, mode); err != nil {
 		return fmt.Errorf("set mode %s at site %s: %w", mode, site, err)
 	}
@@ -120,7 +119,7 @@ func (o Operator) setMode(ctx context.Context, site string, mode client.SiteMode
 }
 
 // DeclareSiteDestroyed tells the other site to give up on destroyedSite, and prints each lost step.
-func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string, acceptsOldDisks bool) error {
+func (o SiteOperator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string, acceptsOldDisks bool) error {
 	survivingSite, err := GetPeerSite(destroyedSite)
 	if err != nil {
 		return err
@@ -149,7 +148,7 @@ func (o Operator) DeclareSiteDestroyed(ctx context.Context, destroyedSite string
 }
 
 // startWaitNotices prints notice every waitNoticeInterval. Nothing is printed once stopNotices has returned.
-func (o Operator) startWaitNotices(ctx context.Context, notice string) (stopNotices func()) {
+func (o SiteOperator) startWaitNotices(ctx context.Context, notice string) (stopNotices func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var printer sync.WaitGroup
 	printer.Go(func() {
@@ -164,7 +163,7 @@ func (o Operator) startWaitNotices(ctx context.Context, notice string) (stopNoti
 }
 
 // AcceptLostFiles tells site to give up on the files that neither site has, and prints each.
-func (o Operator) AcceptLostFiles(ctx context.Context, site string) error {
+func (o SiteOperator) AcceptLostFiles(ctx context.Context, site string) error {
 	hashes, err := o.Client.AcceptLostFiles(ctx, site)
 	if err != nil {
 		return fmt.Errorf("accept the lost files of site %s: %w", site, err)
@@ -178,7 +177,7 @@ func (o Operator) AcceptLostFiles(ctx context.Context, site string) error {
 
 // CheckSiteIdentity returns an error if the nodes configured for site belong to the other one. It
 // prevents a mistyped URL from applying a procedure to the wrong site.
-func (o Operator) CheckSiteIdentity(ctx context.Context, site string) error {
+func (o SiteOperator) CheckSiteIdentity(ctx context.Context, site string) error {
 	status, err := o.Client.GetStatus(ctx, site)
 	if err != nil {
 		return fmt.Errorf("get the status of site %s: %w", site, err)

@@ -1,4 +1,4 @@
-package nodeadmin
+package admin
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 )
 
 const (
@@ -19,30 +20,30 @@ const (
 	retryDelay   = 100 * time.Millisecond
 )
 
-// Client calls the operator endpoints. Every call is idempotent, so it tries the nodes of a site in
+// NodeClient calls the operator endpoints. Every call is idempotent, so it tries the nodes of a site in
 // turn. It is not safe for concurrent use.
-type Client struct {
+type NodeClient struct {
 	cluster *clusterfile.File
 	admin   *clusterclient.AdminClient
 	// urlIndex stays at the node that last answered, so that answers do not go back to an older map.
 	urlIndex int
 }
 
-// NewClient returns a client of the nodes of cluster, with its operator token.
-func NewClient(cluster *clusterfile.File) (*Client, error) {
+// NewNodeClient returns a client of the nodes of cluster, with its operator token.
+func NewNodeClient(cluster *clusterfile.File) (*NodeClient, error) {
 	admin, err := clusterclient.NewAdminClient(cluster, cluster.OperatorToken)
-	return &Client{cluster: cluster, admin: admin}, err
+	return &NodeClient{cluster: cluster, admin: admin}, err
 }
 
-// callSite sends a GET, or a POST if body is not nil, to a path below nodesPath.
-func callSite[T any](ctx context.Context, c *Client, site ids.Site, suffix string, body any) (*T, error) {
+// callSite sends a GET, or a POST if body is not nil, to a path below nodeapi.Path.
+func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, suffix string, body any) (*T, error) {
 	urls := c.cluster.GetURLs(site.String())
 	if len(urls) == 0 {
 		return nil, fmt.Errorf("the cluster file lists no node of site %s", site)
 	}
 	var reportedErr error
 	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
-		result, err := clusterclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodesPath+suffix, body)
+		result, err := clusterclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodeapi.Path+suffix, body)
 		if err == nil || clusterclient.IsRefusal(err) {
 			return result, err
 		}
@@ -65,22 +66,22 @@ func chooseReportedError(earlier, latest error) error {
 }
 
 // ListNodes describes the nodes of site.
-func (c *Client) ListNodes(ctx context.Context, site ids.Site) (*SiteNodes, error) {
-	return callSite[SiteNodes](ctx, c, site, "", nil)
+func (c *NodeClient) ListNodes(ctx context.Context, site ids.Site) (*nodeapi.SiteNodes, error) {
+	return callSite[nodeapi.SiteNodes](ctx, c, site, "", nil)
 }
 
 // CancelDecommission makes node an ordinary member again.
-func (c *Client) CancelDecommission(ctx context.Context, node ids.NodeID) error {
-	_, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+cancelSuffix, struct{}{})
+func (c *NodeClient) CancelDecommission(ctx context.Context, node ids.NodeID) error {
+	_, err := callSite[nodeapi.SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.CancelSuffix, struct{}{})
 	return err
 }
 
 // ConfirmRemoval asks every process whether it knows that node is removed.
-func (c *Client) ConfirmRemoval(ctx context.Context, node ids.NodeID) (*RemovalReport, error) {
-	return callSite[RemovalReport](ctx, c, node.GetSite(), "/"+node.String()+removalSuffix, nil)
+func (c *NodeClient) ConfirmRemoval(ctx context.Context, node ids.NodeID) (*nodeapi.RemovalReport, error) {
+	return callSite[nodeapi.RemovalReport](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.RemovalSuffix, nil)
 }
 
 // CheckStop asks node's site whether node can be stopped now.
-func (c *Client) CheckStop(ctx context.Context, node ids.NodeID) (*StopVerdict, error) {
-	return callSite[StopVerdict](ctx, c, node.GetSite(), "/"+node.String()+safeToStopSuffix, nil)
+func (c *NodeClient) CheckStop(ctx context.Context, node ids.NodeID) (*nodeapi.StopVerdict, error) {
+	return callSite[nodeapi.StopVerdict](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.SafeToStopSuffix, nil)
 }

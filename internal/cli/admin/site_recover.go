@@ -1,4 +1,4 @@
-package siteadmin
+package admin
 
 import (
 	"context"
@@ -20,7 +20,7 @@ const (
 )
 
 // RecoverSite states that the missing disks of site will not return, until all its shards serve again.
-func (o Operator) RecoverSite(ctx context.Context, site string) error {
+func (o SiteOperator) RecoverSite(ctx context.Context, site string) error {
 	progress, changeTime, printTime := recoveryProgress{seenWaits: map[string]bool{}}, time.Now(), time.Now()
 	for settledCount := 0; settledCount < settledPollCount; {
 		list, err := o.Client.RequestRecovery(ctx, site)
@@ -55,12 +55,9 @@ func (o Operator) RecoverSite(ctx context.Context, site string) error {
 }
 
 // describePeerRecovery returns a line to append if the other site is known to wait for its own recovery, and otherwise "".
-func (o Operator) describePeerRecovery(ctx context.Context, site string) string {
+func (o SiteOperator) describePeerRecovery(ctx context.Context, site string) string {
 	parsed, err := ids.ParseSite(site)
-	if err != nil || o.FetchReport == nil {
-		return ""
-	}
-	if report, err := o.FetchReport(ctx); err != nil || !report.Sites[parsed.GetPeer()].AwaitsRecovery() {
+	if err != nil || o.AwaitsRecovery == nil || !o.AwaitsRecovery(ctx, parsed.GetPeer()) {
 		return ""
 	}
 	return fmt.Sprintf("\nSite %[1]s waits for a recovery too, which can block site %[2]s. Start its nodes on their newest disks or, "+

@@ -1,4 +1,4 @@
-package nodeadmin
+package admin
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/cluster/sitemap"
 )
 
@@ -22,29 +23,29 @@ const (
 
 // InviteMachine registers machine with its site, and returns the configuration to issue for it. A
 // repeated call for a machine that has not joined yet returns the same node.
-func (c *Client) InviteMachine(ctx context.Context, operator *provision.Operator, machine provision.Machine) (*provision.NodePlan, error) {
+func (c *NodeClient) InviteMachine(ctx context.Context, operator *provision.Operator, machine provision.Machine) (*provision.NodePlan, error) {
 	site, err := c.ListNodes(ctx, machine.Site)
 	if err != nil {
 		return nil, err
 	}
-	id, err := site.chooseNodeID(machine, operator.GetIssuedAddresses(machine.Site))
+	id, err := chooseNodeID(site, machine, operator.GetIssuedAddresses(machine.Site))
 	if err != nil {
 		return nil, err
 	}
 	// Other invited nodes are left out: they may never join.
-	site.Nodes = slices.DeleteFunc(site.Nodes, func(node NodeStatus) bool { return node.State == sitemap.StateInvited })
-	plan, err := operator.PlanNode(id, machine, site.getOtherNodes(id))
+	site.Nodes = slices.DeleteFunc(site.Nodes, func(node nodeapi.NodeStatus) bool { return node.State == sitemap.StateInvited })
+	plan, err := operator.PlanNode(id, machine, site.GetOtherNodes(id))
 	if err != nil {
 		return nil, err
 	}
-	_, err = callSite[SiteNodes](ctx, c, machine.Site, "", plan.Node)
+	_, err = callSite[nodeapi.SiteNodes](ctx, c, machine.Site, "", plan.Node)
 	return plan, err
 }
 
 // chooseNodeID also consults issuedAddresses, because a site that is restored or rebuilt forgets its invitations.
-func (s *SiteNodes) chooseNodeID(machine provision.Machine, issuedAddresses map[ids.NodeID]string) (ids.NodeID, error) {
-	used := slices.Clone(s.Removed)
-	for _, node := range s.Nodes {
+func chooseNodeID(site *nodeapi.SiteNodes, machine provision.Machine, issuedAddresses map[ids.NodeID]string) (ids.NodeID, error) {
+	used := slices.Clone(site.Removed)
+	for _, node := range site.Nodes {
 		if node.State == sitemap.StateInvited && node.PeerAddress == machine.GetPeerAddress() {
 			return node.ID, nil
 		}
@@ -63,8 +64,8 @@ func (s *SiteNodes) chooseNodeID(machine provision.Machine, issuedAddresses map[
 	return highest + 1, nil
 }
 
-// Progress describes a decommission.
-type Progress struct {
+// DecommissionProgress describes a decommission.
+type DecommissionProgress struct {
 	Node      ids.NodeID `json:"node"`
 	IsRemoved bool       `json:"removed"`
 	// ShardCount and FileGroupCount are the groups in which the node still has a role.
@@ -76,12 +77,12 @@ type Progress struct {
 	AreFilesGivenUp bool `json:"files_given_up,omitempty"`
 }
 
-func (s *SiteNodes) getProgress(id ids.NodeID) Progress {
-	progress := Progress{Node: id, IsRemoved: slices.Contains(s.Removed, id), DownNodes: []ids.NodeID{}}
-	if node := s.FindNode(id); node != nil {
+func getProgress(site *nodeapi.SiteNodes, id ids.NodeID) DecommissionProgress {
+	progress := DecommissionProgress{Node: id, IsRemoved: slices.Contains(site.Removed, id), DownNodes: []ids.NodeID{}}
+	if node := site.FindNode(id); node != nil {
 		progress.ShardCount, progress.FileGroupCount, progress.AreFilesGivenUp = node.ShardCount, node.FileGroupCount, node.AreFilesGivenUp
 	}
-	for _, node := range s.Nodes {
+	for _, node := range site.Nodes {
 		if !node.IsUp && node.State != sitemap.StateInvited {
 			progress.DownNodes = append(progress.DownNodes, node.ID)
 		}
@@ -91,13 +92,13 @@ func (s *SiteNodes) getProgress(id ids.NodeID) Progress {
 
 // DecommissionNode starts the decommission of node, and returns once node is removed. It calls report
 // after each poll. If ctx ends first, the site continues by itself.
-func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(Progress)) error {
-	site, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{IsRackLossAllowed: isRackLossAllowed})
+func (c *NodeClient) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(DecommissionProgress)) error {
+	site, err := callSite[nodeapi.SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.DecommissionSuffix, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed})
 	if err != nil {
 		return err
 	}
 	for lastConfirmation := time.Now(); err == nil; {
-		progress := site.getProgress(node)
+		progress := getProgress(site, node)
 		if report(progress); progress.IsRemoved {
 			return nil
 		}
@@ -115,17 +116,17 @@ func (c *Client) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLo
 
 // GiveUpFiles starts the decommission of node, and lets it complete without the files that only node holds.
 // It gives up nothing if node is up or has been removed. Otherwise it calls report, because the removal can precede the next poll.
-func (c *Client) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(Progress)) error {
+func (c *NodeClient) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(DecommissionProgress)) error {
 	before, err := c.ListNodes(ctx, node.GetSite())
 	if err != nil {
 		return err
 	}
-	after, err := callSite[SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+decommissionSuffix, decommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
+	after, err := callSite[nodeapi.SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.DecommissionSuffix, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
 	if err != nil {
 		return err
 	}
-	progress := after.getProgress(node)
-	if earlier := before.getProgress(node); progress.IsRemoved && slices.Contains(earlier.DownNodes, node) {
+	progress := getProgress(after, node)
+	if earlier := getProgress(before, node); progress.IsRemoved && slices.Contains(earlier.DownNodes, node) {
 		progress = earlier
 		progress.AreFilesGivenUp = true
 	}
@@ -136,7 +137,7 @@ func (c *Client) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLossAll
 }
 
 // WaitUntilJoined returns once node is a member of its site and up.
-func (c *Client) WaitUntilJoined(ctx context.Context, node ids.NodeID) error {
+func (c *NodeClient) WaitUntilJoined(ctx context.Context, node ids.NodeID) error {
 	for {
 		site, err := c.ListNodes(ctx, node.GetSite())
 		if err != nil {

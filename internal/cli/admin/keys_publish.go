@@ -1,4 +1,4 @@
-package keyadmin
+package admin
 
 import (
 	"context"
@@ -11,34 +11,34 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/clusterclient"
-	"serafin.example/store/internal/server/keyring"
+	"serafin.example/store/internal/domain/keychange"
 )
 
-// Result combines the responses of all nodes to one request.
-type Result struct {
-	Summaries []*keyring.Summary `json:"nodes"`
+// KeyResult combines the responses of all nodes to one request.
+type KeyResult struct {
+	Summaries []*keychange.Summary `json:"nodes"`
 	// MissingNodes lists the members that have no summary, and Failure is the error of one of them.
 	MissingNodes []ids.NodeID `json:"missing_nodes"`
 	Failure      error        `json:"-"`
 	// Newest is a copy of the summary with the most changes, with the members and revoked tokens of all summaries.
-	Newest *keyring.Summary `json:"-"`
+	Newest *keychange.Summary `json:"-"`
 
 	// byNodeIndex has the summary, or nil, of each node of the cluster file.
-	byNodeIndex []*keyring.Summary
+	byNodeIndex []*keychange.Summary
 }
 
 // QueryNodes returns the keys of every node that answers.
-func (a *Administrator) QueryNodes(ctx context.Context) (*Result, error) {
+func (a *KeyAdministrator) QueryNodes(ctx context.Context) (*KeyResult, error) {
 	return a.callNodes(ctx, func(int) any { return nil })
 }
 
 // publishChange fails unless a majority of one site has stored change. Starting nodes rely on that majority.
-func (a *Administrator) publishChange(ctx context.Context, change keyring.Change) (*Result, error) {
-	signed, err := keyring.SignChange(a.operator.GetAuthorityKey(), change)
+func (a *KeyAdministrator) publishChange(ctx context.Context, change keychange.Change) (*KeyResult, error) {
+	signed, err := keychange.SignChange(a.operator.GetAuthorityKey(), change)
 	if err != nil {
 		return nil, err
 	}
-	result, err := a.callNodes(ctx, func(int) any { return keyring.Request{Change: signed} })
+	result, err := a.callNodes(ctx, func(int) any { return keychange.Request{Change: signed} })
 	if err == nil && !result.hasMajority(ids.SiteA) && !result.hasMajority(ids.SiteB) {
 		err = fmt.Errorf("no majority of either site has stored the change, because nodes %v did not confirm; repeat this command: %w", result.MissingNodes, result.Failure)
 	}
@@ -47,8 +47,8 @@ func (a *Administrator) publishChange(ctx context.Context, change keyring.Change
 
 // distributeSealKey fails unless every member has stored key. It sends nothing while any node lists a member that
 // does not answer: that may be a decommissioned one, to which the node would pass the key on.
-func (a *Administrator) distributeSealKey(ctx context.Context, key jose.JSONWebKey) (*Result, error) {
-	signed, err := keyring.SignChange(a.operator.GetAuthorityKey(), keyring.Change{Kind: keyring.AddSealKey, Key: &key})
+func (a *KeyAdministrator) distributeSealKey(ctx context.Context, key jose.JSONWebKey) (*KeyResult, error) {
+	signed, err := keychange.SignChange(a.operator.GetAuthorityKey(), keychange.Change{Kind: keychange.AddSealKey, Key: &key})
 	if err != nil {
 		return nil, err
 	}
@@ -59,12 +59,12 @@ func (a *Administrator) distributeSealKey(ctx context.Context, key jose.JSONWebK
 	requests := make([]any, len(a.nodes))
 	for index, summary := range known.byNodeIndex {
 		// A URL that has not answered gets an invalid change, so that it cannot confirm.
-		var request keyring.Request
+		var request keychange.Request
 		if summary != nil {
 			if len(summary.Members) != len(known.Newest.Members) {
 				return nil, fmt.Errorf("node %s lists the members %v, but others list %v; repeat this command when they agree", summary.Node, summary.Members, known.Newest.Members)
 			}
-			if request.Change, err = keyring.EncryptChange(signed, summary, a.operator.GetRoots()); err != nil {
+			if request.Change, err = keychange.EncryptChange(signed, summary, a.operator.GetRoots()); err != nil {
 				return nil, err
 			}
 		}
@@ -73,7 +73,7 @@ func (a *Administrator) distributeSealKey(ctx context.Context, key jose.JSONWebK
 	return requireAllNodes(a.callNodes(ctx, func(nodeIndex int) any { return requests[nodeIndex] }))
 }
 
-func requireAllNodes(result *Result, err error) (*Result, error) {
+func requireAllNodes(result *KeyResult, err error) (*KeyResult, error) {
 	if err == nil && len(result.MissingNodes) > 0 {
 		err = fmt.Errorf("nodes %v have not confirmed; repeat this command when they are up or decommissioned: %w", result.MissingNodes, result.Failure)
 	}
@@ -81,17 +81,17 @@ func requireAllNodes(result *Result, err error) (*Result, error) {
 }
 
 // callNode uses the token of the certificate authority for a node that lacks the current token key.
-func (a *Administrator) callNode(ctx context.Context, url string, body any) (*keyring.Summary, error) {
-	summary, err := clusterclient.CallNode[keyring.Summary](ctx, a.client, url, keyring.Path, body)
+func (a *KeyAdministrator) callNode(ctx context.Context, url string, body any) (*keychange.Summary, error) {
+	summary, err := clusterclient.CallNode[keychange.Summary](ctx, a.client, url, keychange.Path, body)
 	if clusterclient.IsTokenRejected(err) {
-		return clusterclient.CallNode[keyring.Summary](ctx, a.authorityClient, url, keyring.Path, body)
+		return clusterclient.CallNode[keychange.Summary](ctx, a.authorityClient, url, keychange.Path, body)
 	}
 	return summary, err
 }
 
-func (a *Administrator) callNodes(ctx context.Context, getBody func(nodeIndex int) any) (*Result, error) {
-	result := &Result{MissingNodes: []ids.NodeID{}, Failure: errors.New("cluster.json does not list them")}
-	summaries, failures := make([]*keyring.Summary, len(a.nodes)), make([]error, len(a.nodes))
+func (a *KeyAdministrator) callNodes(ctx context.Context, getBody func(nodeIndex int) any) (*KeyResult, error) {
+	result := &KeyResult{MissingNodes: []ids.NodeID{}, Failure: errors.New("cluster.json does not list them")}
+	summaries, failures := make([]*keychange.Summary, len(a.nodes)), make([]error, len(a.nodes))
 	var calls sync.WaitGroup
 	for index, node := range a.nodes {
 		calls.Go(func() {
@@ -115,7 +115,7 @@ func (a *Administrator) callNodes(ctx context.Context, getBody func(nodeIndex in
 	if len(result.Summaries) == 0 {
 		return nil, fmt.Errorf("no node accepted the request: %w", result.Failure)
 	}
-	result.Newest = new(*slices.MaxFunc(result.Summaries, func(a, b *keyring.Summary) int { return a.ChangeCount - b.ChangeCount }))
+	result.Newest = new(*slices.MaxFunc(result.Summaries, func(a, b *keychange.Summary) int { return a.ChangeCount - b.ChangeCount }))
 	result.Newest.Members = slices.Compact(slices.Sorted(slices.Values(members)))
 	var revokedTokenIDs []string
 	for _, summary := range result.Summaries {
@@ -123,7 +123,7 @@ func (a *Administrator) callNodes(ctx context.Context, getBody func(nodeIndex in
 	}
 	result.Newest.RevokedTokenIDs = slices.Compact(slices.Sorted(slices.Values(revokedTokenIDs)))
 	for _, member := range result.Newest.Members {
-		if !slices.ContainsFunc(result.Summaries, func(summary *keyring.Summary) bool { return summary.Node == member }) {
+		if !slices.ContainsFunc(result.Summaries, func(summary *keychange.Summary) bool { return summary.Node == member }) {
 			result.MissingNodes = append(result.MissingNodes, member)
 		}
 	}
@@ -131,10 +131,10 @@ func (a *Administrator) callNodes(ctx context.Context, getBody func(nodeIndex in
 }
 
 // getNextSequence exceeds the sequence of every known change, because the set of changes only grows.
-func (r *Result) getNextSequence() int { return r.Newest.ChangeCount + 1 }
+func (r *KeyResult) getNextSequence() int { return r.Newest.ChangeCount + 1 }
 
 // listTokenKeyIDs returns the keys that any node accepts or has retired.
-func (r *Result) listTokenKeyIDs() (keyIDs []string) {
+func (r *KeyResult) listTokenKeyIDs() (keyIDs []string) {
 	for _, summary := range r.Summaries {
 		keyIDs = slices.Concat(keyIDs, summary.TokenKeyIDs, summary.RetiredTokenKeyIDs)
 	}
@@ -142,7 +142,7 @@ func (r *Result) listTokenKeyIDs() (keyIDs []string) {
 }
 
 // checkBothSites requires a majority of each site, because a site starts and serves without the other.
-func (r *Result) checkBothSites(subject string) error {
+func (r *KeyResult) checkBothSites(subject string) error {
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
 		if !r.hasMajority(site) {
 			return fmt.Errorf("site %s may still accept %s, because no majority of its nodes has confirmed; repeat this command when they can be reached: %w", site, subject, r.Failure)
@@ -151,7 +151,7 @@ func (r *Result) checkBothSites(subject string) error {
 	return nil
 }
 
-func (r *Result) hasMajority(site ids.Site) bool {
+func (r *KeyResult) hasMajority(site ids.Site) bool {
 	balance := 0
 	for _, member := range r.Newest.Members {
 		switch {

@@ -1,10 +1,5 @@
-// Package keyring keeps the token keys, seal keys and revoked tokens of a running cluster equal on all nodes.
-//
-// The state is the keys of the configuration directory plus a grow-only set of changes, each signed
-// with the key of the cluster's certificate authority. Nodes store the set and exchange it with each
-// other. The result does not depend on the order of the changes, so merging is a set union, and no
-// outdated copy can undo a revocation or drop a seal key.
-package keyring
+// Package keychange defines the signed changes of a cluster's keys, and the endpoint that receives them.
+package keychange
 
 import (
 	"crypto"
@@ -22,8 +17,8 @@ import (
 const (
 	// changeType is the JWS `typ` header, which carries the format version.
 	changeType = "serafin-key-change-v1"
-	// maxChangeLength is several times the length of the largest change, which has a private key.
-	maxChangeLength = 4 << 10
+	// MaxLength is several times the length of the largest change, which has a private key.
+	MaxLength = 4 << 10
 )
 
 // Kind selects the effect of a Change.
@@ -92,19 +87,21 @@ func SignChange(authorityKey crypto.PrivateKey, change Change) (string, error) {
 	return signature.CompactSerialize()
 }
 
-// digest identifies a change by its payload, or a set of changes.
-type digest [sha256.Size]byte
+// Digest identifies a change by its payload, or a set of changes.
+type Digest [sha256.Size]byte
 
-type signedChange struct {
+// SignedChange is a change whose signature is verified.
+type SignedChange struct {
 	Change
-	encoded string
+	// Encoded is the compact JWS.
+	Encoded string
 }
 
-// verifyChange accepts a signature by any of authorityKeys. Its errors never quote encoded, which may hold a private key.
-func verifyChange(authorityKeys []crypto.PublicKey, encoded string) (digest, signedChange, error) {
+// VerifyChange accepts a signature by any of authorityKeys. Its errors never quote encoded, which may hold a private key.
+func VerifyChange(authorityKeys []crypto.PublicKey, encoded string) (Digest, SignedChange, error) {
 	signature, err := jose.ParseSignedCompact(encoded, []jose.SignatureAlgorithm{jose.ES256})
-	if err != nil || len(encoded) > maxChangeLength || signature.Signatures[0].Protected.ExtraHeaders[jose.HeaderType] != changeType {
-		return digest{}, signedChange{}, fmt.Errorf("change is not a compact JWS with alg ES256 and typ %s", changeType)
+	if err != nil || len(encoded) > MaxLength || signature.Signatures[0].Protected.ExtraHeaders[jose.HeaderType] != changeType {
+		return Digest{}, SignedChange{}, fmt.Errorf("change is not a compact JWS with alg ES256 and typ %s", changeType)
 	}
 	for _, key := range authorityKeys {
 		payload, err := signature.Verify(key)
@@ -112,11 +109,11 @@ func verifyChange(authorityKeys []crypto.PublicKey, encoded string) (digest, sig
 			continue
 		}
 		// Serializing again removes characters that the parser ignores, such as line breaks.
-		verified := signedChange{}
-		if verified.encoded, err = signature.CompactSerialize(); err != nil || json.Unmarshal(payload, &verified.Change) != nil {
-			return digest{}, signedChange{}, errors.New("change has a malformed payload")
+		verified := SignedChange{}
+		if verified.Encoded, err = signature.CompactSerialize(); err != nil || json.Unmarshal(payload, &verified.Change) != nil {
+			return Digest{}, SignedChange{}, errors.New("change has a malformed payload")
 		}
 		return sha256.Sum256(payload), verified, verified.validate()
 	}
-	return digest{}, signedChange{}, errors.New("change is not signed by the certificate authority of this cluster")
+	return Digest{}, SignedChange{}, errors.New("change is not signed by the certificate authority of this cluster")
 }

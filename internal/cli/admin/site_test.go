@@ -1,4 +1,4 @@
-package siteadmin
+package admin
 
 import (
 	"bufio"
@@ -29,7 +29,7 @@ func TestDeclarationThatWaitsPrintsANotice(t *testing.T) {
 	require.NoError(t, err)
 	reader, writer := io.Pipe()
 	go func() {
-		writer.CloseWithError(Operator{Client: operatorClient, Output: writer}.DeclareSiteDestroyed(t.Context(), "b", false))
+		writer.CloseWithError(SiteOperator{Client: operatorClient, Output: writer}.DeclareSiteDestroyed(t.Context(), "b", false))
 	}()
 	output := bufio.NewReader(reader)
 	firstLine, err := output.ReadString('\n')
