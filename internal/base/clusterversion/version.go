@@ -19,9 +19,11 @@ const (
 	RevisedRules Version = 3
 	// FinalRules adds corrections of the replicated rules of RevisedRules.
 	FinalRules Version = 4
+	// ExtendedRules adds the replicated rules, messages and stored formats that release 0.2 lacks.
+	ExtendedRules Version = 5
 
 	// Current is the highest version that this program supports. A new cluster starts at it.
-	Current = FinalRules
+	Current = ExtendedRules
 )
 
 // UpgradeAdvice completes the description of a wait that only Recovery can end.
