@@ -11,7 +11,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z2 | open | | Operator commands follow a redirect and report success |
 | Z3 | open | | A withdrawn create returns in the recovery model after one fault |
 | Z4 | open | | An empty document is sealed |
-| Z5 | open | | Pack recovery drops the page cache from an unaligned offset |
+| Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
 | Z6 | open | | `token revoke` accepts a mistyped id |
 | Z7 | open | | The rebuild of a wiped site stops the healthy one |
 | Z8 | open | | Two dead machines stop their shards at both sites |
