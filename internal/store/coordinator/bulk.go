@@ -24,6 +24,13 @@ const (
 
 var errBulkQueueFull = problem.Errorf(problem.Overloaded, "the bulk sends in progress on this node leave no capacity for another")
 
+// BulkSender creates the envelopes of bulk sends, at a rate that leaves room for signers.
+type BulkSender struct {
+	*shardClient
+	envelopes     *EnvelopeService
+	bulkScheduler *bulkScheduler
+}
+
 // rowBatch holds rows of one shard.
 type rowBatch struct {
 	shard      ids.Shard
@@ -37,8 +44,8 @@ func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRow
 // SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 // If its origin may be the peer, the other rows may exist there too.
-func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
-	pins, err := c.pinFiles(ctx, tenant, bulk.Documents, nil)
+func (c *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
+	pins, err := c.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
 		return problem.MarkNotApplied(err)
 	}
@@ -77,9 +84,9 @@ func (c *Coordinator) SendBulk(ctx context.Context, tenant ids.Tenant, bulk stor
 }
 
 // sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
-func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
+func (c *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
-	key := c.newCreateKey(tenant, request, 0).WithOrigin(c.selectOrigin(bulk.MayExistAtPeer))
+	key := c.envelopes.newCreateKey(tenant, request, 0).WithOrigin(c.envelopes.selectOrigin(bulk.MayExistAtPeer))
 	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins)}, size: request.SizeVT()}
 	if !isSelected {
 		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
@@ -103,11 +110,11 @@ func (c *Coordinator) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk 
 		err = emit([]storeapi.RowResult{first})
 	}
 	// The answer for a purged row 0 names no origin.
-	return c.selectOrigin(bulk.MayExistAtPeer || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
+	return c.envelopes.selectOrigin(bulk.MayExistAtPeer || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
 }
 
 // batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
-func (c *Coordinator) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
+func (c *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
 	return func(yield func(*rowBatch) bool) {
 		batches := map[ids.Shard]*rowBatch{}
 		for rowIndex := 1; rowIndex < bulk.RowCount; rowIndex++ {
@@ -115,7 +122,7 @@ func (c *Coordinator) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origi
 				continue
 			}
 			request := bulk.GetRow(rowIndex)
-			key := c.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
+			key := c.envelopes.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
 			id := c.getShard(key)
 			if batches[id] == nil {
 				batches[id] = &rowBatch{shard: id}
@@ -138,7 +145,7 @@ func (c *Coordinator) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origi
 }
 
 // submitBatches closes the returned channel after the last result. The caller must drain it.
-func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []storeapi.RowResult {
+func (c *BulkSender) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []storeapi.RowResult {
 	results := make(chan []storeapi.RowResult)
 	go func() {
 		defer close(results)
@@ -161,7 +168,7 @@ func (c *Coordinator) submitBatches(ctx context.Context, tenant ids.Tenant, batc
 	return results
 }
 
-func (c *Coordinator) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []storeapi.RowResult {
+func (c *BulkSender) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []storeapi.RowResult {
 	results, err := permit.runBatch(ctx, func() ([]*shard.Result, error) { return c.submitOperations(ctx, batch.shard, batch.operations) })
 	rows := make([]storeapi.RowResult, len(batch.rowIndexes))
 	for index, rowIndex := range batch.rowIndexes {

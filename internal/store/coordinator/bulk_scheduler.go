@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/flow/fairqueue"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -16,7 +17,7 @@ const maxBatchHoldTime = 500 * time.Millisecond
 
 // bulkScheduler shares one bulkWindow among a node's bulk sends, by tenant. The zero value is ready for use.
 type bulkScheduler struct {
-	queue  fairQueue
+	queue  fairqueue.Queue
 	mutex  sync.Mutex
 	window bulkWindow
 }
@@ -32,7 +33,7 @@ func (s *bulkScheduler) updateWindow(update func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update(time.Now())
-	s.queue.setCapacity(s.window.getSize())
+	s.queue.SetCapacity(s.window.getSize())
 }
 
 func (s *bulkScheduler) recordSigners() {
@@ -41,7 +42,7 @@ func (s *bulkScheduler) recordSigners() {
 
 // waitForPermit fails with the cause of ctx.
 func (s *bulkScheduler) waitForPermit(ctx context.Context, tenant ids.Tenant, cost int) (batchPermit, error) {
-	releaseCost, err := s.queue.acquireCost(ctx, tenant, cost, maxBatchHoldTime)
+	releaseCost, err := s.queue.AcquireCost(ctx, tenant, cost, maxBatchHoldTime)
 	if err != nil {
 		return batchPermit{}, err
 	}

@@ -20,8 +20,8 @@ const (
 
 // checkPeerStopped refuses to give up on a site that may only be cut off from this one. If the site answers
 // this node, each shard decides by whether its peer group is empty.
-func (c *Coordinator) checkPeerStopped(ctx context.Context) (isSilent bool, err error) {
-	if c.fetchPeerSummary() != nil {
+func (c *SiteController) checkPeerStopped(ctx context.Context) (isSilent bool, err error) {
+	if c.status.fetchPeerSummary() != nil {
 		return false, nil
 	}
 	return true, CheckPeerSilent(ctx, c.options.Transport)

@@ -6,20 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
 
 const drainCheckInterval = 2 * time.Second
 
-func (c *Coordinator) isDraining() bool {
-	return c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeDraining
-}
-
 // runDrainMonitor lets a node of a draining site pass its readiness check while the peer site has no ready node. It returns when ctx ends.
-func (c *Coordinator) runDrainMonitor(ctx context.Context) {
+func (c *StatusAggregator) runDrainMonitor(ctx context.Context) {
 	for isGone := false; waitForChange(ctx, drainCheckInterval, c.options.Liveness.IsPeerSiteGone, isGone) == nil; {
 		isGone = c.options.Liveness.IsPeerSiteGone()
 		if isOverridden := c.isDraining() && c.isPeerUnready(ctx); isOverridden != c.isDrainOverridden.Swap(isOverridden) {
@@ -29,7 +23,7 @@ func (c *Coordinator) runDrainMonitor(ctx context.Context) {
 }
 
 // isPeerUnready repeats its last result if it finds no evidence.
-func (c *Coordinator) isPeerUnready(ctx context.Context) bool {
+func (c *StatusAggregator) isPeerUnready(ctx context.Context) bool {
 	if peer := c.fetchPeerSummary(); peer != nil {
 		return peer.UnreadyCount == peer.NodeCount
 	}
@@ -43,18 +37,10 @@ func (c *Coordinator) isPeerUnready(ctx context.Context) bool {
 }
 
 // hasTakenOver reports whether this site is the home of envelopes of the peer, which cannot get them back during a link cut.
-func (c *Coordinator) hasTakenOver() bool {
+func (c *StatusAggregator) hasTakenOver() bool {
 	return slices.ContainsFunc(c.collectSiteSummary(false).Shards, func(summary *shard.Summary) bool {
 		return summary.GetHeader().GetProtocol().GetPeerWatermark() != 0
 	})
-}
-
-// checkPeerNotDraining passes if the peer does not answer. Two concurrent drains can both pass: each then reports a takeover obstacle.
-func (c *Coordinator) checkPeerNotDraining() error {
-	if c.fetchPeerSummary().isDraining() {
-		return problem.Errorf(problem.InvalidTransition, "site %[1]s is draining, so it cannot take over; run 'serafin site resume %[1]s' first", c.site.GetPeer())
-	}
-	return nil
 }
 
 // isDraining needs all nodes, so that it is false once a resume has been acknowledged. s may be nil.

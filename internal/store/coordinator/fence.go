@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -20,9 +19,9 @@ const (
 
 // RunFenceMonitor fences this site if it blocks writes while the peer is healthy, so that the peer can
 // take over. It resumes a site that has space again, and runs runDrainMonitor. It returns when ctx ends.
-func (c *Coordinator) RunFenceMonitor(ctx context.Context) {
+func (c *SiteController) RunFenceMonitor(ctx context.Context) {
 	c.options.Transport.MarkRecoveryMethod(methodConsentToFence) // A fenced site must be able to refuse.
-	go c.runDrainMonitor(ctx)
+	go c.status.runDrainMonitor(ctx)
 	var current fenceAction
 	var startTime time.Time
 	for isFull := false; waitForChange(ctx, fenceCheckInterval, c.options.IsDiskFull, isFull) == nil; {
@@ -48,12 +47,12 @@ func waitForChange(ctx context.Context, timeout time.Duration, getValue func() b
 
 // chooseFenceAction queries the site only if this node has a reason to: its disk is full, or it is the
 // first live node and the site is fenced for space or has enough nodes down to break a quorum.
-func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
+func (c *SiteController) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	siteMap, self := c.options.SiteMap.GetMap(), c.options.Transport.GetSelf()
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
 	if siteMap.GetSiteMode() == storeapi.ModeFenced {
-		if isFirstLiveNode && siteMap.IsFencedForSpace() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.collectSiteSummary(false), c.options.ShardCount) {
+		if isFirstLiveNode && siteMap.IsFencedForSpace() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.status.collectSiteSummary(false), c.options.ShardCount) {
 			return actionResume
 		}
 		return actionNone
@@ -62,26 +61,22 @@ func (c *Coordinator) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	if !mayLackQuorums && !c.options.IsDiskFull() {
 		return actionNone
 	}
-	local := c.collectSiteSummary(false)
+	local := c.status.collectSiteSummary(false)
 	isFirstFullNode := len(local.FullNodes) > 0 && slices.Min(local.FullNodes) == uint32(self)
 	peerMemberCount := len(c.options.GetPeerNodes())
 	switch {
-	case mayLackQuorums && lacksLeaders(local, c.options.ShardCount) && shouldFenceForQuorums(local, c.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
+	case mayLackQuorums && lacksLeaders(local, c.options.ShardCount) && shouldFenceForQuorums(local, c.status.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
 	case (isFirstFullNode || hasBecomeFull) && lacksSpace(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, local, c.options.ShardCount):
 		// Without a delay, the heartbeats may not have noticed yet that the witness has failed.
-		peer := c.requestPeerSummary(&SummaryRequest{ProbesWitness: true})
+		peer := c.status.requestPeerSummary(&SummaryRequest{ProbesWitness: true})
 		return chooseSpaceAction(local, peer, c.options.ShardCount, len(siteMap.GetNodes()), peerMemberCount)
 	default:
 		return actionNone
 	}
 }
 
-func (c *Coordinator) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
-}
-
-func (c *Coordinator) runFenceAction(ctx context.Context, action fenceAction) {
+func (c *SiteController) runFenceAction(ctx context.Context, action fenceAction) {
 	ctx, cancel := context.WithTimeout(ctx, fenceCommitTimeout)
 	defer cancel()
 	if action == actionResume {

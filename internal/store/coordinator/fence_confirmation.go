@@ -8,10 +8,11 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/store/shardhost"
 )
 
 // fenceAllNodes returns nil once every node that can acknowledge a write has stored the fence.
-func (c *Coordinator) fenceAllNodes(ctx context.Context) (err error) {
+func (c *SiteController) fenceAllNodes(ctx context.Context) (err error) {
 	if c.isFenced() {
 		err = c.options.SiteMap.RenewFence(ctx)
 	} else {
@@ -24,7 +25,7 @@ func (c *Coordinator) fenceAllNodes(ctx context.Context) (err error) {
 	reports := []sitemap.DeliveryReport{c.options.SiteMap.DeliverMap(ctx)}
 	if confirmed := reports[0].ConfirmedNodes; len(confirmed) < len(members) {
 		// Another node may have a route that this one lacks.
-		ctx, cancel := context.WithTimeout(ctx, sitemap.DeliveryTimeout+replyMargin)
+		ctx, cancel := context.WithTimeout(ctx, sitemap.DeliveryTimeout+shardhost.ReplyMargin)
 		defer cancel()
 		for _, reply := range c.options.Transport.CallEach(ctx, confirmed, c.options.Liveness.IsUp, methodDeliverMap, nil) {
 			var report sitemap.DeliveryReport
@@ -37,7 +38,7 @@ func (c *Coordinator) fenceAllNodes(ctx context.Context) (err error) {
 	return checkFenceConfirmed(members, reports)
 }
 
-func (c *Coordinator) serveMapDelivery([]byte) ([]byte, error) {
+func (c *SiteController) serveMapDelivery([]byte) ([]byte, error) {
 	return json.Marshal(c.options.SiteMap.DeliverMap(context.Background()))
 }
 

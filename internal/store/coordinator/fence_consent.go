@@ -10,7 +10,6 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
-	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -29,13 +28,9 @@ var (
 	errPeerModeUnknown = errors.New("neither the other site nor the witness answers, so that site may be fenced too; restore a route, or stop this site's nodes instead")
 )
 
-func (c *Coordinator) isFenced() bool {
-	return c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced
-}
-
 // fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness
 // decides. It fails if neither answers.
-func (c *Coordinator) fenceForOperator(ctx context.Context) error {
+func (c *SiteController) fenceForOperator(ctx context.Context) error {
 	err := c.options.SiteMap.FenceSelf(ctx, sitemap.CauseOperator, func(ctx context.Context) error {
 		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
 		defer cancel()
@@ -63,7 +58,7 @@ func (c *Coordinator) fenceForOperator(ctx context.Context) error {
 }
 
 // requestFenceConsent returns nil, errSiteFenced or errNoConsent.
-func (c *Coordinator) requestFenceConsent(ctx context.Context) error {
+func (c *SiteController) requestFenceConsent(ctx context.Context) error {
 	nodes := c.selectLiveNodes(c.options.GetPeerNodes())
 	if len(nodes) < consentNodeCount {
 		nodes = slices.Clone(c.options.GetPeerNodes()) // The nodes of a fenced site count as down.
@@ -90,7 +85,7 @@ func (c *Coordinator) requestFenceConsent(ctx context.Context) error {
 	return refusal
 }
 
-func (c *Coordinator) serveFenceConsent([]byte) ([]byte, error) {
+func (c *SiteController) serveFenceConsent([]byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fenceCommitTimeout)
 	defer cancel()
 	err := c.options.SiteMap.ConsentToPeerFence(ctx)

@@ -10,7 +10,7 @@ import (
 )
 
 // CollectFileEvidence queries both sites for sitemap.Options.
-func (c *Coordinator) CollectFileEvidence() placement.FileEvidence {
+func (c *StatusAggregator) CollectFileEvidence() placement.FileEvidence {
 	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
 		// The sites do not compare their files yet.
 		return placement.FileEvidence{}
@@ -31,7 +31,7 @@ func (c *Coordinator) CollectFileEvidence() placement.FileEvidence {
 	return evidence
 }
 
-func (c *Coordinator) collectSummaryEvidence() placement.FileEvidence {
+func (c *StatusAggregator) collectSummaryEvidence() placement.FileEvidence {
 	var local, peer *Summary
 	// A comparison puts files on an owed list before it certifies their group, so the lists are read second.
 	uncomparedCount := c.options.Files.Coverage.CountUncompared(context.Background())

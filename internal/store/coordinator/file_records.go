@@ -14,7 +14,6 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 )
@@ -37,24 +36,22 @@ const (
 
 // fileRecords implements blob.Records with the shards of both sites.
 type fileRecords struct {
-	*Coordinator
+	*shardClient
+	status *StatusAggregator
 	// catchUp belongs to the single caller of IsCatchingUp.
 	catchUp catchUpProgress
 }
 
-func (c *Coordinator) startFileRecords() {
-	records := &fileRecords{Coordinator: c}
-	c.references = newReferenceBatcher(records.findClusterReferences)
-	c.handleInBackground(methodFindReferences, transport.ScopeCluster, records.serveReferences)
-	c.handleInBackground(methodFindNodeReferences, transport.ScopeSite, records.serveNodeReferences)
+func newFileRecords(shards *shardClient, status *StatusAggregator) *fileRecords {
+	r := &fileRecords{shardClient: shards, status: status}
+	r.handleInBackground(methodFindReferences, transport.ScopeCluster, r.serveReferences)
+	r.handleInBackground(methodFindNodeReferences, transport.ScopeSite, r.serveNodeReferences)
+	return r
 }
 
-// GetFileRecords returns the argument of blob.Coverage.RunComparisons.
-func (c *Coordinator) GetFileRecords() blob.Records { return &fileRecords{Coordinator: c} }
-
 func (r *fileRecords) IsCatchingUp(context.Context) bool {
-	peer := r.fetchPeerSummary()
-	return peer == nil || r.catchUp.isAdvancing(r.collectSiteSummary(false), peer, r.options.ShardCount, time.Now())
+	peer := r.status.fetchPeerSummary()
+	return peer == nil || r.catchUp.isAdvancing(r.status.collectSiteSummary(false), peer, r.options.ShardCount, time.Now())
 }
 
 func (r *fileRecords) OweFiles(ctx context.Context, files []ids.FileInfo) error {

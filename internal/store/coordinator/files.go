@@ -18,7 +18,7 @@ import (
 )
 
 // uploadFile takes the zero target for a file that arrives without a step.
-func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
+func (c *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (c *Coordinator) uploadFile(ctx context.Context, tenant ids.Tenant, target 
 // minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
 const minAnnouncedSize = 16 << 10
 
-func (c *Coordinator) announceFile(target storeapi.StageTarget, file ids.FileInfo) {
+func (c *EnvelopeService) announceFile(target storeapi.StageTarget, file ids.FileInfo) {
 	if file.Size < minAnnouncedSize {
 		return
 	}
@@ -44,7 +44,7 @@ func (c *Coordinator) announceFile(target storeapi.StageTarget, file ids.FileInf
 
 // PutFile implements service.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
-func (c *Coordinator) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
+func (c *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
 	upload, err := c.uploadFile(ctx, tenant, storeapi.StageTarget{}, content)
 	if err != nil {
 		return storeapi.FileReceipt{}, err
@@ -75,7 +75,7 @@ func convertLateRefusal(err error) error {
 }
 
 // recordUpload puts a file that no step lists on the owed list of a peer site that is gone.
-func (c *Coordinator) recordUpload(ctx context.Context, file ids.FileInfo, isNew bool) error {
+func (c *EnvelopeService) recordUpload(ctx context.Context, file ids.FileInfo, isNew bool) error {
 	_, err := c.submitOperation(ctx, c.getFileShard(file.Key), &shard.Operation{
 		Kind:        shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD,
 		StagedFiles: []*shard.FileReference{shard.NewFileReference(file, isNew)},
@@ -85,8 +85,8 @@ func (c *Coordinator) recordUpload(ctx context.Context, file ids.FileInfo, isNew
 
 // stagedTransfer is the Transfer of a service.StagedFile.
 type stagedTransfer struct {
-	coordinator *Coordinator
-	upload      *blob.Upload
+	envelopes *EnvelopeService
+	upload    *blob.Upload
 	// isUnsent is the result of waitBeforeStep.
 	isUnsent bool
 }
@@ -94,20 +94,20 @@ type stagedTransfer struct {
 // Abandon records a new file during an outage. A later request finds it at this site, so its step would not count it as owed.
 func (t stagedTransfer) Abandon() {
 	t.upload.Abandon()
-	if !t.upload.IsNew || !t.coordinator.options.Liveness.IsPeerSiteGone() {
+	if !t.upload.IsNew || !t.envelopes.options.Liveness.IsPeerSiteGone() {
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), fileRequestTimeout)
 		defer cancel()
-		if err := t.coordinator.recordUpload(ctx, t.upload.FileInfo, true); err != nil {
+		if err := t.envelopes.recordUpload(ctx, t.upload.FileInfo, true); err != nil {
 			slog.Debug("the file of a refused request is not counted as owed", "error", err)
 		}
 	}()
 }
 
 // StageFile implements service.Store.
-func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
+func (c *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
 	epoch := c.options.SiteMap.GetMap().GetEpoch()
 	c.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
 	upload, err := c.uploadFile(ctx, tenant, target, content)
@@ -125,7 +125,7 @@ func (c *Coordinator) StageFile(ctx context.Context, tenant ids.Tenant, target s
 const maxPrefetchedFileCount = 4
 
 // prefetchPins pins the other files of a request while the bytes of stagedHash arrive.
-func (c *Coordinator) prefetchPins(tenant ids.Tenant, files []*envelope.File, stagedHash ids.Hash) {
+func (c *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File, stagedHash ids.Hash) {
 	if len(files) < 2 || len(files) > maxPrefetchedFileCount {
 		return
 	}
@@ -139,7 +139,7 @@ func (c *Coordinator) prefetchPins(tenant ids.Tenant, files []*envelope.File, st
 }
 
 // OpenFile implements service.Store.
-func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
+func (c *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
@@ -162,7 +162,7 @@ func (c *Coordinator) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.F
 
 // findDeletedFile returns the index of a file that cleanup has deleted, even if a node has brought a copy back, or -1.
 // With an error, the deletion of that file cannot be confirmed.
-func (c *Coordinator) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
+func (c *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
 	deletedKeys, peerErr := c.options.Files.Downloader.FindDeletedFiles(ctx, keys)
 	for _, key := range deletedKeys {
 		// A merge may have restored a step that lists the file.
@@ -174,7 +174,7 @@ func (c *Coordinator) findDeletedFile(ctx context.Context, lookups *referenceLoo
 }
 
 // prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
-func (c *Coordinator) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
+func (c *EnvelopeService) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
 	lookups := &referenceLookups{batcher: c.references}
 	return blob.WithSiteMissObserver(ctx, func(key ids.FileKey) {
 		if c.canFindReferences() {
@@ -183,13 +183,13 @@ func (c *Coordinator) prepareReferenceLookups(ctx context.Context) (context.Cont
 	}), lookups
 }
 
-func (c *Coordinator) canFindReferences() bool {
+func (c *EnvelopeService) canFindReferences() bool {
 	return c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
 }
 
 // checkAbsentFile takes a file that neither site had. If an envelope lists it, the file is lost and not
 // unknown: then the error is nil only if it has been uploaded since.
-func (c *Coordinator) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
+func (c *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
 	if !c.canFindReferences() {
 		return false, nil
 	}
@@ -200,7 +200,7 @@ func (c *Coordinator) checkAbsentFile(ctx context.Context, lookups *referenceLoo
 }
 
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
-func (c *Coordinator) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+func (c *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	ctx, lookups := c.prepareReferenceLookups(ctx)
 	if index, err := c.findDeletedFile(ctx, lookups, keys); index >= 0 {
 		sizes := make([]int64, len(keys))
@@ -217,9 +217,4 @@ func (c *Coordinator) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]i
 			return sizes, err
 		}
 	}
-}
-
-// getFileShard returns the shard that owes a file which belongs to no envelope.
-func (c *Coordinator) getFileShard(key ids.FileKey) ids.Shard {
-	return ids.Shard(int(key.GetGroup()) % c.options.ShardCount)
 }

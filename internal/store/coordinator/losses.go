@@ -16,10 +16,10 @@ func (s *Summary) SetLostFiles(keys []ids.FileKey, isReferenced bool) {
 }
 
 // AcceptLostFiles implements service.Store.
-func (c *Coordinator) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {
-	summary := c.sumNodeSummaries(false)
+func (c *SiteController) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {
+	summary := c.status.sumNodeSummaries(false)
 	if len(summary.LostFileKeys) > 0 {
-		if err := checkPeerHasRecords(summary, c.fetchPeerSummary(), c.site.GetPeer()); err != nil {
+		if err := checkPeerHasRecords(summary, c.status.fetchPeerSummary(), c.site.GetPeer()); err != nil {
 			return nil, err
 		}
 	}
@@ -41,7 +41,7 @@ func checkPeerHasRecords(local, peer *Summary, peerSite ids.Site) error {
 }
 
 // acceptReportedLosses has every node store the decision, since any may lead the shard that owes a file, or serve its record.
-func (c *Coordinator) acceptReportedLosses(ctx context.Context, summary *Summary) (hashes []ids.Hash, err error) {
+func (c *SiteController) acceptReportedLosses(ctx context.Context, summary *Summary) (hashes []ids.Hash, err error) {
 	if len(summary.LostFileKeys) == 0 {
 		return nil, nil
 	}
@@ -56,7 +56,7 @@ func (c *Coordinator) acceptReportedLosses(ctx context.Context, summary *Summary
 	return hashes, nil
 }
 
-func (c *Coordinator) serveLossAcceptance(payload []byte) ([]byte, error) {
+func (c *SiteController) serveLossAcceptance(payload []byte) ([]byte, error) {
 	if len(payload)%ids.FileKeyLength != 0 {
 		return nil, fmt.Errorf("payload length %d is not a multiple of %d", len(payload), ids.FileKeyLength)
 	}

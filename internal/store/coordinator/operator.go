@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/net/transport"
 )
 
 const (
@@ -23,8 +24,24 @@ const (
 	declarationRoundDelay = 250 * time.Millisecond
 )
 
+// SiteController drains, fences and resumes this site, and gives up on a destroyed peer or on lost files.
+type SiteController struct {
+	*siteView
+	status *StatusAggregator
+}
+
+func newSiteController(view *siteView, status *StatusAggregator) *SiteController {
+	c := &SiteController{view, status}
+	c.options.Transport.MarkOperatorMethod(methodDeclareDestroyed)
+	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
+	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
+	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
+	c.handleInBackground(methodDeliverMap, transport.ScopeSite, c.serveMapDelivery)
+	return c
+}
+
 // SetSiteMode implements service.Store.
-func (c *Coordinator) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) error {
+func (c *SiteController) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) error {
 	if mode == storeapi.ModeFenced {
 		return c.fenceAllNodes(ctx)
 	}
@@ -36,6 +53,14 @@ func (c *Coordinator) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) e
 	return c.options.SiteMap.SetSiteMode(ctx, mode)
 }
 
+// checkPeerNotDraining passes if the peer does not answer. Two concurrent drains can both pass: each then reports a takeover obstacle.
+func (c *SiteController) checkPeerNotDraining() error {
+	if c.status.fetchPeerSummary().isDraining() {
+		return problem.Errorf(problem.InvalidTransition, "site %[1]s is draining, so it cannot take over; run 'serafin site resume %[1]s' first", c.site.GetPeer())
+	}
+	return nil
+}
+
 // declaration is one node's reply to methodDeclareDestroyed.
 type declaration struct {
 	Shards    []ids.Shard         `json:"shards"`
@@ -44,7 +69,7 @@ type declaration struct {
 	Problem   *problem.Error      `json:"problem"`
 }
 
-func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
+func (c *SiteController) serveDeclaration([]byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), declarationTimeout)
 	defer cancel()
 	shards, refused, lostSteps, err := c.options.Shards.DeclarePeerDestroyed(ctx)
@@ -53,7 +78,7 @@ func (c *Coordinator) serveDeclaration([]byte) ([]byte, error) {
 }
 
 // DeclarePeerDestroyed implements service.Store.
-func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (storeapi.DeclarationReport, error) {
+func (c *SiteController) DeclarePeerDestroyed(ctx context.Context) (storeapi.DeclarationReport, error) {
 	// The site's own verdict on the peer would not do, because it needs a majority of admitted nodes.
 	isPeerSilent, err := c.checkPeerStopped(ctx)
 	if err != nil {
@@ -79,11 +104,11 @@ func (c *Coordinator) DeclarePeerDestroyed(ctx context.Context) (storeapi.Declar
 		c.options.Shards.DeferDeclaration(ctx)
 	}
 	// The steps that listed these files are gone. After a failure the status still shows them.
-	_, _ = c.acceptReportedLosses(ctx, c.sumNodeSummaries(false))
+	_, _ = c.acceptReportedLosses(ctx, c.status.sumNodeSummaries(false))
 	return report, nil
 }
 
-func (c *Coordinator) runDeclarationRound(ctx context.Context) [][]byte {
+func (c *SiteController) runDeclarationRound(ctx context.Context) [][]byte {
 	replies := make(chan [][]byte)
 	go func() { replies <- c.callSiteNodes(ctx, methodDeclareDestroyed, nil) }()
 	for {

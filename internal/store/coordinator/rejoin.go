@@ -37,7 +37,7 @@ func (g *rejoinGuard) isComplete(hasRejoined func() bool) bool {
 }
 
 // hasRejoined is true if the peer site is gone, since clients then have no better choice.
-func (c *Coordinator) hasRejoined() bool {
+func (c *StatusAggregator) hasRejoined() bool {
 	peer := c.fetchPeerSummary()
 	if peer == nil {
 		return c.options.Liveness.IsPeerSiteGone()

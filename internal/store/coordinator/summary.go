@@ -3,10 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
@@ -27,8 +29,24 @@ const (
 	livenessPollInterval = 10 * time.Millisecond
 )
 
+// StatusAggregator sums the summaries of the nodes of both sites, and decides this node's readiness.
+type StatusAggregator struct {
+	*siteView
+	statusCalls       singleflight.Group
+	rejoin            rejoinGuard
+	isDrainOverridden atomic.Bool
+}
+
+func newStatusAggregator(view *siteView) *StatusAggregator {
+	c := &StatusAggregator{siteView: view}
+	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
+	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
+	c.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, c.relaySiteSummary)
+	return c
+}
+
 // GetStatus implements service.Store. Concurrent calls share one query of the cluster.
-func (c *Coordinator) GetStatus(context.Context) (storeapi.Status, error) {
+func (c *StatusAggregator) GetStatus(context.Context) (storeapi.Status, error) {
 	shared, _, _ := c.statusCalls.Do("", func() (any, error) {
 		var local, peer *Summary
 		var queries sync.WaitGroup
@@ -64,7 +82,7 @@ func (c *Coordinator) GetStatus(context.Context) (storeapi.Status, error) {
 }
 
 // waitForStalledNodes returns once each node that has just missed a heartbeat is up again or has failed a call, or after stalledNodeTimeout.
-func (c *Coordinator) waitForStalledNodes() {
+func (c *StatusAggregator) waitForStalledNodes() {
 	ctx, cancel := context.WithTimeout(context.Background(), stalledNodeTimeout)
 	defer cancel()
 	isStalled := func(node ids.NodeID) bool { return c.options.Liveness.HasFailedWithin(node, maxStallDuration) }
@@ -78,7 +96,7 @@ func (c *Coordinator) waitForStalledNodes() {
 }
 
 // CheckReadiness implements service.Store.
-func (c *Coordinator) CheckReadiness() error {
+func (c *StatusAggregator) CheckReadiness() error {
 	if c.isDraining() && !c.isDrainOverridden.Load() {
 		return problem.Unavailablef(problem.ReasonDraining, "site %s is draining", c.site)
 	}
@@ -104,7 +122,7 @@ func (c *Coordinator) CheckReadiness() error {
 }
 
 // isMostOfSiteDown differs from liveness.Monitor.IsIsolated in counting the nodes that answer but are not admitted.
-func (c *Coordinator) isMostOfSiteDown() bool {
+func (c *StatusAggregator) isMostOfSiteDown() bool {
 	const minDownTime = 2 * time.Second
 	nodes, downCount := c.options.SiteMap.GetMap().GetNodes(), 0
 	for _, node := range nodes {
@@ -115,26 +133,8 @@ func (c *Coordinator) isMostOfSiteDown() bool {
 	return 2*downCount > len(nodes)
 }
 
-// callSiteNodes calls every live node of this site, and returns the replies of those that answered.
-func (c *Coordinator) callSiteNodes(ctx context.Context, method transport.Method, payload []byte) [][]byte {
-	return slices.Collect(maps.Values(c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), c.options.Liveness.IsUp, method, payload)))
-}
-
-func (c *Coordinator) getRelay() transport.Relay {
-	return transport.Relay{Transport: c.options.Transport, Method: methodRelayNodeCall, IsUp: c.options.Liveness.IsUp}
-}
-
-// callReachableNodes is callSiteNodes, and also calls the nodes that only another live node reaches.
-func (c *Coordinator) callReachableNodes(ctx context.Context, method transport.Method, payload []byte) map[ids.NodeID][]byte {
-	nodes := c.options.SiteMap.GetMap().GetNodes()
-	waitForRelayed := c.getRelay().CallDownNodes(ctx, nodes, method, payload)
-	replies := c.options.Transport.CallEach(ctx, nodes, c.options.Liveness.IsUp, method, payload)
-	maps.Copy(replies, waitForRelayed())
-	return replies
-}
-
 // collectStatusSummary is collectSiteSummary with the coverage of the file groups.
-func (c *Coordinator) collectStatusSummary(includesRepair bool) *Summary {
+func (c *StatusAggregator) collectStatusSummary(includesRepair bool) *Summary {
 	counts := make(chan int, 1)
 	go func() { counts <- c.options.Files.Coverage.CountUncovered(context.Background()) }()
 	summary := c.collectSiteSummary(includesRepair)
@@ -143,7 +143,7 @@ func (c *Coordinator) collectStatusSummary(includesRepair bool) *Summary {
 }
 
 // collectSiteSummary waits out an election, so that one does not make the owed figures incomplete.
-func (c *Coordinator) collectSiteSummary(includesRepair bool) *Summary {
+func (c *StatusAggregator) collectSiteSummary(includesRepair bool) *Summary {
 	for deadline := time.Now().Add(electionTimeout); ; time.Sleep(electionTimeout / 8) {
 		summary := c.sumNodeSummaries(includesRepair)
 		if len(summary.indexShards()) == c.options.ShardCount || time.Now().After(deadline) {
@@ -152,11 +152,11 @@ func (c *Coordinator) collectSiteSummary(includesRepair bool) *Summary {
 	}
 }
 
-func (c *Coordinator) sumNodeSummaries(includesRepair bool) *Summary {
+func (c *StatusAggregator) sumNodeSummaries(includesRepair bool) *Summary {
 	return c.requestNodeSummaries(&SummaryRequest{IncludesRepair: includesRepair})
 }
 
-func (c *Coordinator) requestNodeSummaries(request *SummaryRequest) *Summary {
+func (c *StatusAggregator) requestNodeSummaries(request *SummaryRequest) *Summary {
 	deadline := time.Now().Add(nodeSummaryTimeout)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
@@ -179,7 +179,7 @@ func (c *Coordinator) requestNodeSummaries(request *SummaryRequest) *Summary {
 	return total
 }
 
-func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
+func (c *StatusAggregator) serveNodeSummary(payload []byte) ([]byte, error) {
 	var request SummaryRequest
 	ctx, cancel := context.WithTimeout(context.Background(), nodeSummaryTimeout)
 	defer cancel()
@@ -218,7 +218,7 @@ func (c *Coordinator) serveNodeSummary(payload []byte) ([]byte, error) {
 	return summary.MarshalVT()
 }
 
-func (c *Coordinator) serveSiteSummary(payload []byte) ([]byte, error) {
+func (c *StatusAggregator) serveSiteSummary(payload []byte) ([]byte, error) {
 	var request SummaryRequest
 	if err := request.UnmarshalVT(payload); err != nil {
 		return nil, err
@@ -233,7 +233,7 @@ func (c *Coordinator) serveSiteSummary(payload []byte) ([]byte, error) {
 	return summary.MarshalVT()
 }
 
-func (c *Coordinator) relaySiteSummary(payload []byte) ([]byte, error) {
+func (c *StatusAggregator) relaySiteSummary(payload []byte) ([]byte, error) {
 	if summary := c.queryPeerSite(nil, payload); summary != nil {
 		return summary.MarshalVT()
 	}
@@ -241,16 +241,18 @@ func (c *Coordinator) relaySiteSummary(payload []byte) ([]byte, error) {
 }
 
 // fetchPeerSummary returns nil if the peer site answers neither this node nor its neighbors.
-func (c *Coordinator) fetchPeerSummary() *Summary { return c.requestPeerSummary(&SummaryRequest{}) }
+func (c *StatusAggregator) fetchPeerSummary() *Summary {
+	return c.requestPeerSummary(&SummaryRequest{})
+}
 
-func (c *Coordinator) requestPeerSummary(request *SummaryRequest) *Summary {
+func (c *StatusAggregator) requestPeerSummary(request *SummaryRequest) *Summary {
 	payload, _ := request.MarshalVT()
 	neighbors := c.selectLiveNodes(c.options.SiteMap.GetMap().GetNodes())
 	return c.queryPeerSite(slices.DeleteFunc(neighbors, func(node ids.NodeID) bool { return node == c.options.Transport.GetSelf() }), payload)
 }
 
 // queryPeerSite also asks relays after the first hedge delay, in case only this node has lost its route.
-func (c *Coordinator) queryPeerSite(relays []ids.NodeID, payload []byte) *Summary {
+func (c *StatusAggregator) queryPeerSite(relays []ids.NodeID, payload []byte) *Summary {
 	candidates := c.selectLiveNodes(c.options.GetPeerNodes())
 	deadline := time.Now().Add(peerSummaryTimeout)
 	summaries := make(chan *Summary, len(candidates)+len(relays))

@@ -1,4 +1,4 @@
-package coordinator
+package query
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
+	"serafin.example/store/internal/store/shardhost"
 )
 
 const (
@@ -33,7 +34,7 @@ var errCursorLost = problem.Errorf(problem.InvalidRequest,
 // feedRead is one request for a page of the feed. Each shard has at most one call, timer or watch
 // outstanding, so a send to results never blocks.
 type feedRead struct {
-	*Coordinator
+	*Service
 	feedCursor
 	tenant     ids.Tenant
 	mode       shard.FeedMode
@@ -58,17 +59,17 @@ type feedResult struct {
 	callTime time.Time
 }
 
-// ReadFeed implements service.Store.
-func (c *Coordinator) ReadFeed(ctx context.Context, tenant ids.Tenant, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
+// ReadFeed implements storeapi.Store.
+func (s *Service) ReadFeed(ctx context.Context, tenant ids.Tenant, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
 	key := feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != storeapi.CursorNow}
-	return c.feedReads.readPage(ctx, key, query, c.runFeedRead)
+	return s.feedReads.readPage(ctx, key, query, s.runFeedRead)
 }
 
 // runFeedRead returns from a long poll only with events or an error.
-func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (storeapi.FeedPage, error) {
-	shardCount, key := c.options.ShardCount, shared.key
+func (s *Service) runFeedRead(ctx context.Context, shared *sharedFeedRead) (storeapi.FeedPage, error) {
+	shardCount, key := s.options.ShardCount, shared.key
 	read := &feedRead{
-		Coordinator: c, tenant: key.tenant, isLongPoll: key.isLongPoll, limit: getShardLimit(key.limit, shardCount), feedCursor: newFeedCursor(shardCount),
+		Service: s, tenant: key.tenant, isLongPoll: key.isLongPoll, limit: getShardLimit(key.limit, shardCount), feedCursor: newFeedCursor(shardCount),
 		results: make(chan feedResult, shardCount), pages: make([]*shard.FeedPage, shardCount),
 	}
 	if key.cursor == storeapi.CursorNow {
@@ -76,20 +77,20 @@ func (c *Coordinator) runFeedRead(ctx context.Context, shared *sharedFeedRead) (
 	} else if key.cursor != "" && !read.decodeText(read.getScope(), key.cursor) {
 		return storeapi.FeedPage{}, newCursorError(key.cursor)
 	}
-	if err := c.checkNotFencedOrIsolated(); err != nil {
+	if err := s.options.CheckServing(); err != nil {
 		return storeapi.FeedPage{}, err
 	}
-	endFanOut, err := c.startFanOut(ctx, key.tenant)
+	endFanOut, err := s.startFanOut(ctx, key.tenant)
 	if err != nil {
 		return storeapi.FeedPage{}, err
 	}
 	if read.startTime = time.Now(); !key.isLongPoll {
 		// The answer could be older than a later request. A long poll's watches report what its first calls miss.
-		c.feedReads.endJoining(shared)
+		s.feedReads.endJoining(shared)
 	}
 	hasEvents, err := read.readAllShards(ctx)
 	if err == nil && !hasEvents && !key.isLongPoll && slices.ContainsFunc(read.pages, (*shard.FeedPage).GetIsBlocked) {
-		err = problem.Unavailablef(problem.ReasonPeerUnreachable, "the next events follow a step that site %s has not confirmed", c.site.GetPeer())
+		err = problem.Unavailablef(problem.ReasonPeerUnreachable, "the next events follow a step that site %s has not confirmed", s.options.Site.GetPeer())
 	}
 	if endFanOut(); err == nil && !hasEvents && key.isLongPoll {
 		shared.emptyPage = read.buildPage(key.limit)
@@ -110,7 +111,7 @@ func (r *feedRead) getScope() cursorScope {
 
 // canExtendCursor is false while an older release must be able to read the cursor.
 func (r *feedRead) canExtendCursor() bool {
-	return r.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
+	return r.options.ClusterVersion.IsActive(clusterversion.Recovery)
 }
 
 func (r *feedRead) buildPage(limit int) storeapi.FeedPage {
@@ -141,7 +142,7 @@ func (r *feedRead) startRead(ctx context.Context, id ids.Shard) {
 	}
 	callTime := time.Now()
 	isLossCertain := callTime.Sub(r.startTime) >= shard.CursorDoubtTime
-	r.options.Shards.StartCall(id, &shard.Call{FeedRequest: r.newRequest(id, r.mode, r.limit)}, operationTimeout, func(reply *shard.Reply, err error) {
+	r.options.Shards.StartCall(id, &shard.Call{FeedRequest: r.newRequest(id, r.mode, r.limit)}, shardhost.OperationTimeout, func(reply *shard.Reply, err error) {
 		endCall()
 		switch page := reply.GetFeedPage(); {
 		case len(reply.GetResults()) > 0 && reply.Results[0].Problem != nil:
@@ -166,7 +167,7 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 	for id := range r.pages {
 		r.startRead(ctx, ids.Shard(id))
 	}
-	timer := time.NewTimer(operationTimeout)
+	timer := time.NewTimer(shardhost.OperationTimeout)
 	defer timer.Stop()
 	for missingCount := len(r.pages); missingCount > 0; {
 		select {
@@ -194,7 +195,7 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 			if hasEvents {
 				return true, nil
 			}
-			return false, problem.Unavailablef(problem.ReasonNoQuorum, "%d of %d shards have no working leader at site %s", missingCount, len(r.pages), r.site)
+			return false, problem.Unavailablef(problem.ReasonNoQuorum, "%d of %d shards have no working leader at site %s", missingCount, len(r.pages), r.options.Site)
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
@@ -202,7 +203,7 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 	return hasEvents, nil
 }
 
-// waitForEvents returns when a shard has events. It fails once a shard has failed its reads for about operationTimeout.
+// waitForEvents returns when a shard has events. It fails once a shard has failed its reads for about shardhost.OperationTimeout.
 // Meanwhile it keeps hasMore at the value for an empty page.
 func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) error {
 	defer r.feedWatches.removeReader(r)
@@ -228,8 +229,8 @@ func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) erro
 				*failureTime = time.Time{}
 			}
 			switch {
-			case !failureTime.IsZero() && time.Since(*failureTime) >= operationTimeout-replyMargin:
-				return problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", result.shard, r.site)
+			case !failureTime.IsZero() && time.Since(*failureTime) >= shardhost.OperationTimeout-shardhost.ReplyMargin:
+				return problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", result.shard, r.options.Site)
 			case result.page == nil:
 				r.startRead(ctx, result.shard)
 			case result.page.IsCursorLost:
@@ -241,7 +242,7 @@ func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) erro
 				return nil
 			}
 		case <-ticker.C:
-			if err := r.checkNotFencedOrIsolated(); err != nil {
+			if err := r.options.CheckServing(); err != nil {
 				return err
 			}
 		case <-ctx.Done():

@@ -1,4 +1,4 @@
-package coordinator
+package query
 
 import (
 	"context"
@@ -24,13 +24,13 @@ const (
 var errFanOutQueueFull = problem.Errorf(problem.Overloaded, "the lists and feed reads in progress on this node leave no capacity for another")
 
 // startFanOut waits for the tenant's turn to call every shard.
-func (c *Coordinator) startFanOut(ctx context.Context, tenant ids.Tenant) (endFanOut func(), err error) {
+func (s *Service) startFanOut(ctx context.Context, tenant ids.Tenant) (endFanOut func(), err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxFanOutWait, errFanOutQueueFull)
 	defer cancel()
-	return c.fanOuts.acquireCost(ctx, tenant, c.options.ShardCount, time.Duration(max(c.options.ShardCount, maxQueuedCallCount))*pageHoldTimePerShard)
+	return s.fanOuts.AcquireCost(ctx, tenant, s.options.ShardCount, time.Duration(max(s.options.ShardCount, maxQueuedCallCount))*pageHoldTimePerShard)
 }
 
 // startFanOutCall waits for the tenant's turn to call one shard.
-func (c *Coordinator) startFanOutCall(ctx context.Context, tenant ids.Tenant) (endCall func(), err error) {
-	return c.fanOutCalls.acquireCost(ctx, tenant, 1, maxCallHoldTime)
+func (s *Service) startFanOutCall(ctx context.Context, tenant ids.Tenant) (endCall func(), err error) {
+	return s.fanOutCalls.AcquireCost(ctx, tenant, 1, maxCallHoldTime)
 }

@@ -1,4 +1,5 @@
-package coordinator
+// Package fairqueue shares a capacity among tenants.
+package fairqueue
 
 import (
 	"context"
@@ -9,8 +10,8 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// fairQueue is a weighted semaphore that serves the waiting tenants in turn. The zero value admits one holder at a time.
-type fairQueue struct {
+// Queue is a weighted semaphore that serves the waiting tenants in turn. The zero value admits one holder at a time.
+type Queue struct {
 	mutex              sync.Mutex
 	capacity, usedCost int
 	// waitingTenants holds the keys of waiters, in the order in which they are served.
@@ -23,16 +24,16 @@ type queueWaiter struct {
 	admitted chan struct{}
 }
 
-func (q *fairQueue) setCapacity(capacity int) {
+func (q *Queue) SetCapacity(capacity int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.capacity = capacity
 	q.admitWaitersLocked()
 }
 
-// acquireCost waits until cost fits, or nothing else is held. The cost is released by the returned function or after
+// AcquireCost waits until cost fits, or nothing else is held. The cost is released by the returned function or after
 // maxHoldTime, so that calls to an unavailable shard do not block the others.
-func (q *fairQueue) acquireCost(ctx context.Context, tenant ids.Tenant, cost int, maxHoldTime time.Duration) (releaseCost func(), err error) {
+func (q *Queue) AcquireCost(ctx context.Context, tenant ids.Tenant, cost int, maxHoldTime time.Duration) (releaseCost func(), err error) {
 	waiter := &queueWaiter{cost: cost, admitted: make(chan struct{})}
 	q.addWaiter(tenant, waiter)
 	removeWaiter := sync.OnceFunc(func() { q.removeWaiter(waiter) })
@@ -49,7 +50,7 @@ func (q *fairQueue) acquireCost(ctx context.Context, tenant ids.Tenant, cost int
 	}, nil
 }
 
-func (q *fairQueue) addWaiter(tenant ids.Tenant, waiter *queueWaiter) {
+func (q *Queue) addWaiter(tenant ids.Tenant, waiter *queueWaiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.waiters == nil {
@@ -63,7 +64,7 @@ func (q *fairQueue) addWaiter(tenant ids.Tenant, waiter *queueWaiter) {
 }
 
 // removeWaiter takes a waiter that is queued or admitted.
-func (q *fairQueue) removeWaiter(waiter *queueWaiter) {
+func (q *Queue) removeWaiter(waiter *queueWaiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	select {
@@ -75,7 +76,7 @@ func (q *fairQueue) removeWaiter(waiter *queueWaiter) {
 	q.admitWaitersLocked()
 }
 
-func (q *fairQueue) admitWaitersLocked() {
+func (q *Queue) admitWaitersLocked() {
 	for len(q.waitingTenants) > 0 {
 		tenant := q.waitingTenants[0]
 		next, rest := q.waiters[tenant][0], q.waiters[tenant][1:]

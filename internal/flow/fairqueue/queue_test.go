@@ -1,4 +1,4 @@
-package coordinator
+package fairqueue
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 
 func TestFairQueueAlternatesTenantsAndExpiresHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, admitted := &fairQueue{capacity: 3}, make(chan string, 10)
+		queue, admitted := &Queue{capacity: 3}, make(chan string, 10)
 		abandoned, cancel := context.WithCancel(t.Context())
 		for _, name := range []string{"greedy", "greedy", "greedy", "greedy", "abandoned", "modest"} {
 			go func() {
@@ -21,7 +21,7 @@ func TestFairQueueAlternatesTenantsAndExpiresHolders(t *testing.T) {
 				if name == "abandoned" {
 					ctx = abandoned
 				}
-				if _, err := queue.acquireCost(ctx, ids.NewTenant(name), 2, time.Second); err == nil {
+				if _, err := queue.AcquireCost(ctx, ids.NewTenant(name), 2, time.Second); err == nil {
 					admitted <- name
 				}
 			}()
@@ -33,7 +33,7 @@ func TestFairQueueAlternatesTenantsAndExpiresHolders(t *testing.T) {
 			require.Equal(t, expected, <-admitted)
 			require.Equal(t, time.Duration(index)*time.Second, time.Since(startTime))
 		}
-		releaseCost, err := queue.acquireCost(t.Context(), ids.Tenant{}, 100, time.Second)
+		releaseCost, err := queue.AcquireCost(t.Context(), ids.Tenant{}, 100, time.Second)
 		require.NoError(t, err)
 		releaseCost()
 		releaseCost()
