@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	methodFrame = transport.MethodBaseMultiraft + iota
-	methodSnapshotChunk
+	methodFrame         = transport.MethodRaftFrame
+	methodSnapshotChunk = transport.MethodRaftSnapshotChunk
 )
 
 // A bootstrapped log starts after this entry, so an empty replica can only be filled by a snapshot.

@@ -23,8 +23,8 @@ var (
 // getTypePrefix selects the message types that are closest to what the handler of method expects.
 func getTypePrefix(method transport.Method) string {
 	return map[transport.Method]string{
-		transport.MethodBaseWitness: "witness", transport.MethodBaseMultiraft: "multiraft", transport.MethodBaseSiteMap: "sitemap",
-		transport.MethodBaseBlob: "blob", transport.MethodBaseShard: "shard.v1.Call", transport.MethodBaseGC: "gc",
+		transport.MethodWitnessHeartbeat: "witness", transport.MethodRaftFrame: "multiraft", transport.MethodSiteMapGetNodeState: "sitemap",
+		transport.MethodTransferSingleSegment: "blob", transport.MethodShardCall: "shard.v1.Call", transport.MethodGCCallNode: "gc",
 	}[method&0xf0]
 }
 

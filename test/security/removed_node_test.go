@@ -40,7 +40,7 @@ func removeNode(t *testing.T, cluster *testcluster.Cluster) *transport.Transport
 func requestKeyDigest(t *testing.T, network *transport.Transport) error {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	_, err := network.Call(ctx, ids.NewNodeID(ids.SiteB, 1), transport.ChannelRequest, transport.MethodBaseKeyring)
+	_, err := network.Call(ctx, ids.NewNodeID(ids.SiteB, 1), transport.ChannelRequest, transport.MethodKeyringGetDigest)
 	return err
 }
 

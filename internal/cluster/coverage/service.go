@@ -14,7 +14,7 @@ import (
 
 const (
 	// methodListMirrors returns a JSON array of Mirror.
-	methodListMirrors = transport.MethodBaseCoverage
+	methodListMirrors = transport.MethodCoverageListMirrors
 	callTimeout       = time.Second
 )
 

@@ -16,7 +16,7 @@ import (
 )
 
 // methodListDetachNumbers takes a JSON array of shards, and returns a JSON object with the detach number of each.
-const methodListDetachNumbers = methodListMirrors + 1
+const methodListDetachNumbers = transport.MethodCoverageListDetachNumbers
 
 // replayTimeout allows a node to replay the logged commands of its replicas.
 const replayTimeout = 5 * time.Second

@@ -17,10 +17,10 @@ import (
 // A program of cluster version 1 has none of these methods. It drops the messages, and is never judged.
 const (
 	// methodBallot carries a ballot in JSON, and has no reply. The receiver of methodForwardBallot broadcasts it.
-	methodBallot = transport.MethodBaseHealth + iota
-	methodForwardBallot
+	methodBallot        = transport.MethodHealthBallot
+	methodForwardBallot = transport.MethodHealthForwardBallot
 	// methodPingIndirectly carries the id of a process, and fails unless that answers the receiver.
-	methodPingIndirectly
+	methodPingIndirectly = transport.MethodHealthPingIndirectly
 )
 
 // Liveness is the part of liveness.Monitor that a Monitor uses.

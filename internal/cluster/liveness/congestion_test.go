@@ -12,7 +12,7 @@ import (
 	"serafin.example/store/internal/net/transport/transporttest"
 )
 
-const dataMethod = transport.MethodBaseShard
+const dataMethod = transport.MethodShardCall
 
 func answerDataCalls(callee *transport.Transport) {
 	callee.Handle(dataMethod, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
@@ -28,7 +28,7 @@ func TestRepliesOnDataConnectionPreventVerdictUnlessFencedSiteWouldSendThem(t *t
 	caller, callee := network.StartTransport(a1), network.StartTransport(b1)
 	answerDataCalls(callee)
 	var hasAnswered atomic.Bool
-	callee.Handle(transport.MethodBaseLiveness, transport.ScopeCluster, func(request *transport.Request) {
+	callee.Handle(transport.MethodLivenessHeartbeat, transport.ScopeCluster, func(request *transport.Request) {
 		if !hasAnswered.Swap(true) {
 			request.Reply() // Ends the caller's grace period.
 		}

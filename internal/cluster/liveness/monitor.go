@@ -25,9 +25,9 @@ import (
 const (
 	// methodHeartbeat carries the digest of the sender's table and padding inside a site. Across sites it is empty, except for an MTU check.
 	// The reply is the receiver's table if its digest differs, followed by padding inside a site or on request.
-	methodHeartbeat = transport.MethodBaseLiveness + iota
+	methodHeartbeat = transport.MethodLivenessHeartbeat
 	// methodTable carries the sender's table and has no reply.
-	methodTable
+	methodTable = transport.MethodLivenessTable
 )
 
 const (

@@ -145,7 +145,7 @@ func TestNodeThatReceivesOnlySmallFramesIsDown(t *testing.T) {
 	t.Parallel()
 	const maxFrameSize = 1500
 	network := transporttest.NewNetwork(t)
-	network.StartTransport(a2).Handle(transport.MethodBaseLiveness, transport.ScopeCluster, func(request *transport.Request) {
+	network.StartTransport(a2).Handle(transport.MethodLivenessHeartbeat, transport.ScopeCluster, func(request *transport.Request) {
 		if len(request.Payload) < maxFrameSize {
 			request.Reply(nil)
 		}
@@ -173,7 +173,7 @@ func startSingleNodeSite(t *testing.T, endpoint *transport.Transport, peer ids.N
 // As on a congested link, some connections stall while others deliver large frames in the same direction.
 func TestStalledDataConnectionGivesNoVerdictWhileLargeFramesArrive(t *testing.T) {
 	t.Parallel()
-	const method = transport.MethodBaseShard
+	const method = transport.MethodShardCall
 	network, payload := transporttest.NewNetwork(t), make([]byte, transport.LargePayloadSize)
 	caller, callee := network.StartTransport(a1), network.StartTransport(b1)
 	callee.Handle(method, transport.ScopeCluster, func(request *transport.Request) {
@@ -191,7 +191,7 @@ func TestStalledDataConnectionGivesNoVerdictWhileLargeFramesArrive(t *testing.T)
 
 func TestStalledDataConnectionRevealsMTUBlackHole(t *testing.T) {
 	t.Parallel()
-	const method = transport.MethodBaseShard
+	const method = transport.MethodShardCall
 	network := transporttest.NewNetwork(t)
 	caller, callee := network.StartTransport(a1), network.StartTransport(b1)
 	callee.Handle(method, transport.ScopeCluster, func(request *transport.Request) { request.Reply(make([]byte, 10_000)) })
@@ -218,7 +218,7 @@ func TestFencedSiteIsGone(t *testing.T) {
 
 func TestReturnOfPeerNodeResetsDataConnections(t *testing.T) {
 	c := startCluster(t)
-	const method = transport.MethodBaseShard
+	const method = transport.MethodShardCall
 	arrived := make(chan struct{})
 	c.transports[b1].Handle(method, transport.ScopeCluster, func(*transport.Request) { close(arrived) })
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)

@@ -91,10 +91,10 @@ func TestRemovedNodeCanOnlyReadTheRosters(t *testing.T) {
 	network := transporttest.NewNetwork(t)
 	member, memberEndpoint := openDirectory(t), network.StartTransport(b1)
 	member.Serve(memberEndpoint)
-	memberEndpoint.Handle(transport.MethodBaseShard, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
+	memberEndpoint.Handle(transport.MethodShardCall, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
 	removed, removedEndpoint := openDirectory(t), network.StartTransport(a2)
 	callMember := func() error {
-		_, err := removedEndpoint.Call(t.Context(), b1, transport.ChannelRequest, transport.MethodBaseShard)
+		_, err := removedEndpoint.Call(t.Context(), b1, transport.ChannelRequest, transport.MethodShardCall)
 		return err
 	}
 	require.NoError(t, callMember())

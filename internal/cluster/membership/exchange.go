@@ -18,7 +18,7 @@ import (
 )
 
 // methodExchange takes the sender's document, and returns the rosters that the receiver has in a newer version.
-const methodExchange = transport.MethodBaseMembership
+const methodExchange = transport.MethodMembershipExchange
 
 const (
 	exchangeTimeout = 3 * time.Second

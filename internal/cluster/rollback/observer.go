@@ -13,7 +13,7 @@ import (
 )
 
 // methodPublish takes a Publication and returns an Answer.
-const methodPublish = transport.MethodBaseEvidence
+const methodPublish = transport.MethodRollbackPublish
 
 // SaveInterval is the least time between two saves of an Observer.
 const SaveInterval = 500 * time.Millisecond

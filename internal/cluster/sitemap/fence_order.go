@@ -19,7 +19,7 @@ import (
 // so its change has a higher version. It also learns of the fence from those members, so that a drain or a consent is refused.
 
 // methodPrepareModeChange takes a committed MapRecord, and returns the receiver's pendingFence, if any.
-const methodPrepareModeChange = transport.MethodBaseSiteMap + 0xe
+const methodPrepareModeChange = transport.MethodSiteMapPrepareModeChange
 
 func (m *Manager) isFenceOrderActive() bool {
 	return m.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules)

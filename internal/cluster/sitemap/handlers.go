@@ -15,19 +15,19 @@ import (
 
 const (
 	// methodGetNodeState takes a NodeStateRequest and returns a NodeState.
-	methodGetNodeState = transport.MethodBaseSiteMap + iota
+	methodGetNodeState = transport.MethodSiteMapGetNodeState
 	// methodGetMap returns the receiver's MapRecord.
-	methodGetMap
+	methodGetMap = transport.MethodSiteMapGetMap
 	// methodInstallMap takes a committed MapRecord.
-	methodInstallMap
+	methodInstallMap = transport.MethodSiteMapInstallMap
 	// methodProposeMap takes a MapRecord, and succeeds only on the leader that has committed it.
-	methodProposeMap
+	methodProposeMap = transport.MethodSiteMapProposeMap
 	// methodGetReplicaStates takes a ReplicaStatesRequest and returns ReplicaStates.
-	methodGetReplicaStates
+	methodGetReplicaStates = transport.MethodSiteMapGetReplicaStates
 	// methodGetReport takes a ReportRequest and returns a Report.
-	methodGetReport
+	methodGetReport = transport.MethodSiteMapGetReport
 	// methodRequestRecovery returns a RecoveryReport.
-	methodRequestRecovery
+	methodRequestRecovery = transport.MethodSiteMapRequestRecovery
 )
 
 // callTimeout bounds each call, each handler and each change of a Raft configuration.

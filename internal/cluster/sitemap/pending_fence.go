@@ -14,7 +14,7 @@ import (
 )
 
 // methodInstallFence takes a pendingFence.
-const methodInstallFence = transport.MethodBaseSiteMap + 0xf
+const methodInstallFence = transport.MethodSiteMapInstallFence
 
 var pendingFenceKey = []byte("m/fence")
 

@@ -11,7 +11,7 @@ import (
 )
 
 // methodListVersionExemptNodes returns the JSON array of listVersionExemptNodes.
-const methodListVersionExemptNodes = transport.MethodBaseSiteMap + 0xd
+const methodListVersionExemptNodes = transport.MethodSiteMapListVersionExemptNodes
 
 // QuerySupportedVersion implements clusterversion.QueryFunc. A node does not hold the version if most of its site finds it
 // expired and decommissioning, because its removal may need the rules of that version. If it returns with an older program, it is refused.

@@ -19,13 +19,13 @@ import (
 
 const (
 	// methodHeartbeat takes a HeartbeatRequest and returns a HeartbeatReply.
-	methodHeartbeat = transport.MethodBaseWitness + iota
+	methodHeartbeat = transport.MethodWitnessHeartbeat
 	// methodQueryGrants takes a GrantQuery and returns a GrantQueryReply.
-	methodQueryGrants
+	methodQueryGrants = transport.MethodWitnessQueryGrants
 	// methodQueryPresence takes a PresenceQuery and returns a Presence.
-	methodQueryPresence
+	methodQueryPresence = transport.MethodWitnessQueryPresence
 	// methodConfirmDisk takes nothing and returns a Confirmation.
-	methodConfirmDisk
+	methodConfirmDisk = transport.MethodWitnessConfirmDisk
 )
 
 // maxWaitingReplyCount bounds the replies that wait for a stalled disk. It is 30 s of heartbeats of 100 nodes.

@@ -14,7 +14,7 @@ import (
 )
 
 // methodWasCollected takes a file key, and returns one byte if cleanup recently deleted the file.
-const methodWasCollected = transport.MethodBaseBlobCleanup
+const methodWasCollected = transport.MethodBlobWasCollected
 
 // cleanupState is the Service's part of file cleanup and of the scrub.
 type cleanupState struct {

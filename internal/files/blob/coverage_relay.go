@@ -10,8 +10,8 @@ import (
 
 const (
 	// methodReadCoverage is methodGetCoverage without the sender's token, so that it can be relayed.
-	methodReadCoverage = transport.MethodBaseBlobStatus + iota
-	methodRelayCoverage
+	methodReadCoverage  = transport.MethodBlobReadCoverage
+	methodRelayCoverage = transport.MethodBlobRelayCoverage
 )
 
 func (c *Coverage) getRelay() transport.Relay {

@@ -15,8 +15,8 @@ import (
 const probedNodeCount = 3
 
 const (
-	// methodIsOverloaded is the last method of this package. It returns the indexes in listLimiters of those that refuse requests.
-	methodIsOverloaded   = transport.MethodBaseBlobCleanup - 1
+	// methodIsOverloaded returns the indexes in listLimiters of those that refuse requests.
+	methodIsOverloaded   = transport.MethodBlobIsOverloaded
 	overloadQueryTimeout = time.Second
 )
 

@@ -20,7 +20,7 @@ import (
 // methodRelayPush takes an ids.FileInfo, and succeeds once the file is durable at the peer site.
 // With relayPollFlag after it, only an empty reply means that. If the transfer still runs after
 // relayPollInterval, the reply is the chunkCount of its flight as a varint, and the caller repeats the call.
-const methodRelayPush = transport.MethodBaseBlobRelay
+const methodRelayPush = transport.MethodBlobRelayPush
 
 const (
 	relayPollFlag     = 1

@@ -13,26 +13,24 @@ import (
 
 // The first three methods are hot and have fixed big-endian layouts. The next four use repair.proto.
 const (
-	// Package transfer handles the first method.
-	_ = transport.MethodBaseBlob + iota
 	// methodLookUp takes a lookup and returns one answer per key.
-	methodLookUp
+	methodLookUp = transport.MethodBlobLookUp
 	// methodRead takes chunk addresses and returns an answer for each, followed by the chunk if it is held.
-	methodRead
-	methodGetSummaries
-	methodGetBuckets
-	methodList
-	methodHint
+	methodRead         = transport.MethodBlobRead
+	methodGetSummaries = transport.MethodBlobGetSummaries
+	methodGetBuckets   = transport.MethodBlobGetBuckets
+	methodList         = transport.MethodBlobList
+	methodHint         = transport.MethodBlobHint
 	// methodGetCoverage takes and returns a CoverageReport.
-	methodGetCoverage
+	methodGetCoverage = transport.MethodBlobGetCoverage
 	// methodCompare takes a ComparisonRequest and returns a ComparisonReply.
-	methodCompare
+	methodCompare = transport.MethodBlobCompare
 	// methodExchangeLosses takes concatenated file keys, or for none returns an encoded lossTable.
-	methodExchangeLosses
+	methodExchangeLosses = transport.MethodBlobExchangeLosses
 	// methodRenew takes a GroupDifference, and lowers the age of each held file to at most the listed one.
-	methodRenew
+	methodRenew = transport.MethodBlobRenew
 	// methodAdoptTombstones takes concatenated keys of files that count as deleted. It needs cluster version 3.
-	methodAdoptTombstones
+	methodAdoptTombstones = transport.MethodBlobAdoptTombstones
 )
 
 const (

@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	methodProbe = transport.MethodBaseTransfer + iota
-	methodStream
-	methodPrepareExport
-	methodReadExport
-	// methodSingleSegment takes the description and all bytes of a stream. Its number is part of the wire format.
-	methodSingleSegment = transport.MethodBaseBlob
+	methodProbe         = transport.MethodTransferProbe
+	methodStream        = transport.MethodTransferStream
+	methodPrepareExport = transport.MethodTransferPrepareExport
+	methodReadExport    = transport.MethodTransferReadExport
+	// methodSingleSegment takes the description and all bytes of a stream.
+	methodSingleSegment = transport.MethodTransferSingleSegment
 )
 
 const (

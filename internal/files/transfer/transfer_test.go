@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	methodTest  = transport.MethodBaseBlob
+	methodTest  = transport.MethodTransferSingleSegment
 	testTimeout = 30 * time.Second
 )
 

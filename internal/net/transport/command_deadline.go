@@ -14,9 +14,9 @@ import (
 
 const (
 	// methodGetCommandDeadline returns a random id of the process, and a reading of its monotime.ReadClock.
-	methodGetCommandDeadline Method = 0x0c
-	commandDeadlineSize             = 16
-	commandTimeout                  = 3 * time.Second
+	methodGetCommandDeadline = MethodTransportGetCommandDeadline
+	commandDeadlineSize      = 16
+	commandTimeout           = 3 * time.Second
 )
 
 // MarkOperatorMethod keeps a call of method from taking effect long after it was sent, as at a node that was paused.

@@ -55,34 +55,6 @@ var channelNames = [channelCount]string{
 	"bulk-stream", "bulk-stream", "bulk-stream", "bulk-stream",
 }
 
-// Method selects a handler. Each package numbers its methods from its own base.
-type Method uint8
-
-// The first method of each package, whose range ends before the next base. The values are part of the
-// wire format. Package blob has further ranges for file cleanup and relays.
-const (
-	MethodBaseLiveness    Method = 0x10
-	MethodBaseClusterTime Method = 0x18
-	MethodBaseWitness     Method = 0x20
-	MethodBaseEvidence    Method = 0x28
-	MethodBaseMultiraft   Method = 0x30
-	MethodBaseSiteMap     Method = 0x40
-	MethodBaseCoverage    Method = 0x58
-	MethodBaseBlobStatus  Method = 0x5d
-	MethodBaseMembership  Method = 0x5f
-	MethodBaseBlob        Method = 0x60
-	MethodBaseBlobCleanup Method = 0x6f
-	MethodBaseTransfer    Method = 0x70
-	MethodBaseShard       Method = 0x80
-	MethodBaseCoordinator Method = 0x90
-	MethodBaseMerge       Method = 0xb0
-	MethodBaseKeyring     Method = 0xc0
-	MethodBaseDiagnostics Method = 0xd0
-	MethodBaseGC          Method = 0xe0
-	MethodBaseHealth      Method = 0xf0
-	MethodBaseBlobRelay   Method = 0xff
-)
-
 // Scope is the set of processes that may invoke a method.
 type Scope uint8
 

@@ -15,8 +15,8 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// methodGetSupportedVersion returns clusterversion.Current. It is the only method of this package.
-const methodGetSupportedVersion Method = 0x0f
+// methodGetSupportedVersion returns clusterversion.Current.
+const methodGetSupportedVersion = MethodTransportGetSupportedVersion
 
 // protocolNames lists the ALPN names of all channels, from the highest version to the lowest. So a
 // handshake selects the highest cluster version that both programs support.

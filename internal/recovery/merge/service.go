@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	methodGetInventory = transport.MethodBaseMerge + iota
-	methodListSources
-	methodCountUnderReplicated
-	methodReleaseDamaged
+	methodGetInventory         = transport.MethodMergeGetInventory
+	methodListSources          = transport.MethodMergeListSources
+	methodCountUnderReplicated = transport.MethodMergeCountUnderReplicated
+	methodReleaseDamaged       = transport.MethodMergeReleaseDamaged
 )
 
 // maxPassCount bounds the replicas that a node merges at a time.

@@ -34,12 +34,12 @@ import (
 const StatusPath = "/v1/admin/status"
 
 const (
-	methodSampleNode = transport.MethodBaseDiagnostics + iota
-	methodSampleSite
-	methodDiagnoseReplica
-	methodDiagnoseSite
-	methodGetAdmissionWait
-	methodRelayNodeCall
+	methodSampleNode       = transport.MethodDiagnosticsSampleNode
+	methodSampleSite       = transport.MethodDiagnosticsSampleSite
+	methodDiagnoseReplica  = transport.MethodDiagnosticsDiagnoseReplica
+	methodDiagnoseSite     = transport.MethodDiagnosticsDiagnoseSite
+	methodGetAdmissionWait = transport.MethodDiagnosticsGetAdmissionWait
+	methodRelayNodeCall    = transport.MethodDiagnosticsRelayNodeCall
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 
 const (
 	// methodGetDigest returns the digest of the receiver's changes.
-	methodGetDigest = transport.MethodBaseKeyring + iota
+	methodGetDigest = transport.MethodKeyringGetDigest
 	// methodMerge takes the sender's changes and returns the receiver's.
-	methodMerge
+	methodMerge = transport.MethodKeyringMerge
 )
 
 const (

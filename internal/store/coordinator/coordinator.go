@@ -15,16 +15,16 @@ import (
 )
 
 const (
-	methodNodeSummary = transport.MethodBaseCoordinator + iota
-	methodSiteSummary
-	methodDeclareDestroyed
-	methodConsentToFence
-	methodAcceptLostFiles
+	methodNodeSummary      = transport.MethodCoordinatorNodeSummary
+	methodSiteSummary      = transport.MethodCoordinatorSiteSummary
+	methodDeclareDestroyed = transport.MethodCoordinatorDeclareDestroyed
+	methodConsentToFence   = transport.MethodCoordinatorConsentToFence
+	methodAcceptLostFiles  = transport.MethodCoordinatorAcceptLostFiles
 	// methodRelaySiteSummary returns the summary of the peer site.
-	methodRelaySiteSummary
+	methodRelaySiteSummary = transport.MethodCoordinatorRelaySiteSummary
 	// methodDeliverMap returns a sitemap.DeliveryReport in JSON.
-	methodDeliverMap
-	methodRelayNodeCall
+	methodDeliverMap    = transport.MethodCoordinatorDeliverMap
+	methodRelayNodeCall = transport.MethodCoordinatorRelayNodeCall
 )
 
 // Options configures a Coordinator.

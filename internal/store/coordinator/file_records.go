@@ -20,9 +20,9 @@ import (
 
 const (
 	// methodFindNodeReferences takes a shard.FileRequest, and returns NodeReferences.
-	methodFindNodeReferences = transport.MethodBaseCoordinator + 0xe
+	methodFindNodeReferences = transport.MethodCoordinatorFindNodeReferences
 	// methodFindReferences takes a shard.FileRequest, and returns the shard.FileReply of the whole site.
-	methodFindReferences = transport.MethodBaseCoordinator + 0xf
+	methodFindReferences = transport.MethodCoordinatorFindReferences
 )
 
 const (

@@ -25,9 +25,9 @@ import (
 
 const (
 	// methodCallNode takes a Request and returns a Reply.
-	methodCallNode = transport.MethodBaseGC + iota
+	methodCallNode = transport.MethodGCCallNode
 	// methodCheckSite takes a Request with file_keys only, and returns a Reply with the site's states.
-	methodCheckSite
+	methodCheckSite = transport.MethodGCCheckSite
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	methodRecordDeclaration = methodRelay + 1
+	methodRecordDeclaration = transport.MethodShardRecordDeclaration
 	// methodGetPeerSilence returns the time since the node's last observePeerSite, as a JSON number of nanoseconds.
-	methodGetPeerSilence = transport.MethodBaseShard + 0xf
+	methodGetPeerSilence = transport.MethodShardGetPeerSilence
 	declarationTimeout   = time.Second
 	// A declaration applies for declarationLifetime after it was recorded or validated.
 	declarationLifetime = 4 * time.Second

@@ -12,9 +12,9 @@ import (
 // Both methods are one-way, and start with the shard (4 bytes). An older program ignores them.
 const (
 	// methodAnnounceFile continues with a file key.
-	methodAnnounceFile = methodCallForPeer + 1
+	methodAnnounceFile = transport.MethodShardAnnounceFile
 	// methodCorrectLeader continues with a node id (4 bytes).
-	methodCorrectLeader = methodAnnounceFile + 1
+	methodCorrectLeader = transport.MethodShardCorrectLeader
 )
 
 // FileAnnouncer tells a shard's leader at the peer site of a file that precedes its step, so that the gate's

@@ -17,11 +17,11 @@ import (
 // The payload of methodCall is the shard (4 bytes) and a shard.Call. The reply is statusServed and a
 // shard.Reply, or statusRedirected and a node id (4 bytes), which is 0 if no leader is known.
 const (
-	methodCall = transport.MethodBaseShard
+	methodCall = transport.MethodShardCall
 	// The payload of methodRelay is a timeout in milliseconds (4 bytes) and the payload of methodCall.
-	methodRelay = methodCall + 1
+	methodRelay = transport.MethodShardRelay
 	// methodCallForPeer is methodCall on behalf of a node of the peer site.
-	methodCallForPeer = methodRecordDeclaration + 1
+	methodCallForPeer = transport.MethodShardCallForPeer
 
 	statusServed     = 0
 	statusRedirected = 1
