@@ -202,8 +202,6 @@ linters:
         - name: var-declaration
         - name: var-naming
   exclusions:
-    rules:
-      - {linters: [depguard], path: internal/(records/shard|multiraft|recovery/datadir)/}
     presets:
       # Unchecked errors of Close, Flush, os.Remove and the print functions.
       - std-error-handling

@@ -60,7 +60,7 @@ func startBenchmarkHosts(b *testing.B, onApplied func(uint64)) (hosts []*Host, l
 	network := transporttest.NewNetwork(b)
 	for _, node := range threeNodes {
 		directory := b.TempDir()
-		db, err := OpenDB(vfs.Default, filepath.Join(directory, "records"))
+		db, err := OpenDB(vfs.Default, filepath.Join(directory, "records"), DefaultCacheBytes)
 		require.NoError(b, err)
 		host, err := NewHost(Options{
 			DB: db, FS: vfs.Default, SnapshotDirectory: filepath.Join(directory, "snapshots"), Transport: network.StartTransport(node),

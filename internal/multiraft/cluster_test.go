@@ -233,7 +233,7 @@ func (c *cluster) openNode(node ids.NodeID, memory *vfs.MemFS) *process {
 		return (*p.beforeOperation.Load())(operation)
 	}))
 	var err error
-	p.db, err = OpenDB(fs, "records")
+	p.db, err = OpenDB(fs, "records", DefaultCacheBytes)
 	require.NoError(c.tb, err)
 	if c.usesLog {
 		p.log = openTestLog(c.tb, fs, "commit.log")

@@ -26,7 +26,7 @@ func (d *backloggedDB) Schedule(pebble.CompactionGrantHandle) bool {
 
 func TestFlushThatRaisesConcurrencyStartsWaitingCompactions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		db, scheduler := &backloggedDB{}, newDBOptions(vfs.NewMem()).Experimental.CompactionScheduler
+		db, scheduler := &backloggedDB{}, newDBOptions(vfs.NewMem(), DefaultCacheBytes).Experimental.CompactionScheduler
 		db.allowedCount.Store(1)
 		scheduler.Register(1, db)
 		defer scheduler.Unregister()

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/logqueue"
-	"serafin.example/store/internal/flow/admission"
 )
 
 const (
@@ -22,13 +21,18 @@ const (
 	minMemTableSize     = 1 << 20
 	// bloomBitsPerKey gives about 1% false positives.
 	bloomBitsPerKey = 10
+	// readOnlyCacheBytes fits the smallest machine. A read-only DB is only inspected.
+	readOnlyCacheBytes = 64 << 20
 )
+
+// DefaultCacheBytes suits a node with at least 4 GiB of memory.
+const DefaultCacheBytes = 512 << 20
 
 // OpenDB opens or creates a node's records DB. A failed write or fsync of its WAL or manifest, and
 // detected corruption, end the process with exit status 1: after a failed fsync the kernel may have
 // dropped the dirty pages, so a retry would prove nothing.
-func OpenDB(fs vfs.FS, directory string, adjustments ...func(*pebble.Options)) (*pebble.DB, error) {
-	options := newDBOptions(fs)
+func OpenDB(fs vfs.FS, directory string, cacheBytes int64, adjustments ...func(*pebble.Options)) (*pebble.DB, error) {
+	options := newDBOptions(fs, cacheBytes)
 	if usage, err := fs.GetDiskUsage(directory); err == nil {
 		options.MemTableSize = min(options.MemTableSize, max(usage.TotalBytes/minMemTablesPerDisk, minMemTableSize))
 	}
@@ -44,15 +48,14 @@ func OpenDB(fs vfs.FS, directory string, adjustments ...func(*pebble.Options)) (
 
 // OpenReadOnlyDB opens a records DB without changing it. Its reads return a damaged or missing table as an error.
 func OpenReadOnlyDB(fs vfs.FS, directory string) (*pebble.DB, error) {
-	return OpenDB(fs, directory, func(options *pebble.Options) {
+	return OpenDB(fs, directory, readOnlyCacheBytes, func(options *pebble.Options) {
 		options.ReadOnly, options.DisableConsistencyCheck = true, true
 		options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
 	})
 }
 
-func newDBOptions(fs vfs.FS) *pebble.Options {
-	// The cache has half the size of the memory budget: 512 MiB from 4 GiB of memory.
-	memTableSize := admission.GetMemoryBudget() / 2 / memTablesPerCache
+func newDBOptions(fs vfs.FS, cacheBytes int64) *pebble.Options {
+	memTableSize := cacheBytes / memTablesPerCache
 	options := &pebble.Options{
 		FS:                 fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,

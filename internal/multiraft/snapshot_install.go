@@ -45,7 +45,7 @@ func (s *stagedSnapshot) startTable() error {
 		return err
 	}
 	s.paths, s.tableBytes = append(s.paths, path), 0
-	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), newDBOptions(options.FS).MakeWriterOptions(0, options.DB.TableFormat()))
+	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), newDBOptions(options.FS, DefaultCacheBytes).MakeWriterOptions(0, options.DB.TableFormat()))
 	return nil
 }
 

@@ -34,7 +34,7 @@ func writeRandomRow(t *testing.T, random *rand.Rand, batch *pebble.Batch, expect
 }
 
 func TestWriteSetHasTheEffectOfItsWritesInOrder(t *testing.T) {
-	db, err := OpenDB(vfs.NewMem(), "records")
+	db, err := OpenDB(vfs.NewMem(), "records", DefaultCacheBytes)
 	require.NoError(t, err)
 	defer db.Close()
 	random, expected := rand.New(rand.NewPCG(1, 2)), map[byte]byte{}

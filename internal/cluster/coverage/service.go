@@ -1,3 +1,5 @@
+// Package coverage finds out whether the peer site holds everything that this site may have acknowledged
+// for a shard. It needs no local disk, so a site can ask before it gives up one that is missing.
 package coverage
 
 import (
@@ -9,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -22,7 +25,7 @@ const (
 func AllowThroughFence(endpoint *transport.Transport) { endpoint.MarkRecoveryMethod(methodListMirrors) }
 
 // Serve answers the peer site's queries. listMirrors describes this node's replicas that have a state.
-func Serve(endpoint *transport.Transport, listMirrors func(context.Context) []Mirror) {
+func Serve(endpoint *transport.Transport, listMirrors func(context.Context) []failover.Mirror) {
 	endpoint.Handle(methodListMirrors, transport.ScopeCluster, func(request *transport.Request) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
@@ -33,28 +36,28 @@ func Serve(endpoint *transport.Transport, listMirrors func(context.Context) []Mi
 }
 
 // FindLevels asks the witness and peerNodes about shards. It waits for every node, since the first to answer may lag.
-func FindLevels(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]Level {
+func FindLevels(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel {
 	return compareWithPeer(ctx, endpoint, peerNodes, shards, nil)
 }
 
 // QueryDeclaration reports whether the peer site has recorded, for each of shards, that this site is destroyed.
 func QueryDeclaration(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) bool {
-	return hasLevel(compareWithPeer(ctx, endpoint, peerNodes, shards, nil), shards, LevelDeclared)
+	return hasLevel(compareWithPeer(ctx, endpoint, peerNodes, shards, nil), shards, failover.CoverageDeclared)
 }
 
-func hasLevel(levels map[ids.Shard]Level, shards []ids.Shard, minimum Level) bool {
+func hasLevel(levels map[ids.Shard]failover.CoverageLevel, shards []ids.Shard, minimum failover.CoverageLevel) bool {
 	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < minimum })
 }
 
-func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64) map[ids.Shard]Level {
+func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64) map[ids.Shard]failover.CoverageLevel {
 	replies := make(chan []byte, len(peerNodes))
 	for _, node := range peerNodes {
 		endpoint.StartCall(node, transport.ChannelRequest, methodListMirrors, callTimeout, func(payload []byte, _ error) { replies <- payload })
 	}
-	grants, levels := queryWitness(endpoint, shards), map[ids.Shard]Level{}
-	mirrorsByShard := map[ids.Shard][]Mirror{}
+	grants, levels := queryWitness(endpoint, shards), map[ids.Shard]failover.CoverageLevel{}
+	mirrorsByShard := map[ids.Shard][]failover.Mirror{}
 	for range peerNodes {
-		var mirrors []Mirror
+		var mirrors []failover.Mirror
 		select {
 		case payload := <-replies:
 			if json.Unmarshal(payload, &mirrors) != nil {
@@ -66,10 +69,10 @@ func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNod
 		for _, mirror := range mirrors {
 			if state, isRequested := grants[mirror.Shard]; isRequested {
 				mirrorsByShard[mirror.Shard] = append(mirrorsByShard[mirror.Shard], mirror)
-				levels[mirror.Shard] = combineMirrors(endpoint.GetSelf().GetSite(), mirrorsByShard[mirror.Shard], state, detachNumbers[mirror.Shard])
+				levels[mirror.Shard] = failover.CombineMirrors(endpoint.GetSelf().GetSite(), mirrorsByShard[mirror.Shard], state, detachNumbers[mirror.Shard])
 			}
 		}
-		if hasLevel(levels, shards, LevelDeclared) {
+		if hasLevel(levels, shards, failover.CoverageDeclared) {
 			break
 		}
 	}
@@ -77,13 +80,13 @@ func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNod
 }
 
 // queryWitness returns an entry for each of shards, which is nil if the query failed.
-func queryWitness(endpoint *transport.Transport, shards []ids.Shard) map[ids.Shard]*witness.GrantState {
+func queryWitness(endpoint *transport.Transport, shards []ids.Shard) map[ids.Shard]*failover.GrantState {
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
-	grants := map[ids.Shard]*witness.GrantState{}
+	grants := map[ids.Shard]*failover.GrantState{}
 	queries.Add(len(shards))
 	for _, shard := range shards {
-		witness.QueryGrants(endpoint, shard, func(state witness.GrantState, err error) {
+		witness.QueryGrants(endpoint, shard, func(state failover.GrantState, err error) {
 			defer queries.Done()
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -41,7 +42,7 @@ func ServeDetachNumbers(endpoint *transport.Transport, readDetachNumber func(ids
 
 // FindRebuildLevels is FindLevels for groups that have lost their majority. It also compares the replicas that
 // survive on siteNodes with the peer's mirror, and returns no level unless all of siteNodes answer.
-func FindRebuildLevels(ctx context.Context, endpoint *transport.Transport, siteNodes, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]Level {
+func FindRebuildLevels(ctx context.Context, endpoint *transport.Transport, siteNodes, peerNodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel {
 	detachNumbers, err := collectDetachNumbers(ctx, endpoint, siteNodes, shards)
 	if err != nil {
 		slog.Warn("cannot compare the surviving replicas with the peer site", "error", err)

@@ -12,7 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/coverage"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -48,15 +48,15 @@ func (m *Manager) checkDisksAreDispensable(ctx context.Context, replies survey) 
 	levels := m.options.Recovery.FindRebuildCoverage(ctx, slices.Collect(maps.Keys(replies.states)), shards)
 	for _, shard := range shards {
 		switch level := levels[shard]; {
-		case level < coverage.LevelPresumed:
+		case level < failover.CoveragePresumed:
 			return false, fmt.Errorf("nodes %v have no usable disk, and for shard %d %s; put their disks back, or run `serafin site recover %s` if those are lost",
 				nodes, shard, level, m.self.GetSite())
-		case level < coverage.LevelDeclared && len(replacedNodes) > 0:
+		case level < failover.CoverageDeclared && len(replacedNodes) > 0:
 			return false, fmt.Errorf("nodes %v have no usable disk and no anchor file, so %s; put their disks back, or run `serafin site recover %s` if those are lost",
-				replacedNodes, coverage.LevelDetached, m.self.GetSite())
+				replacedNodes, failover.CoverageDetached, m.self.GetSite())
 		}
 	}
-	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < coverage.LevelDeclared }), nil
+	return !slices.ContainsFunc(shards, func(shard ids.Shard) bool { return levels[shard] < failover.CoverageDeclared }), nil
 }
 
 // startBallot runs a ballot above all those in replies, unless it could not complete or would give up a disk.

@@ -58,7 +58,7 @@ func TestBootstrapSurvivesCrashes(t *testing.T) {
 
 // writeCache changes the cache of a node that is not running, to set up the state after a crash.
 func (s *testSite) writeCache(node ids.NodeID, change func(*cache) error) {
-	db, err := multiraft.OpenDB(s.disks[node], "records")
+	db, err := multiraft.OpenDB(s.disks[node], "records", multiraft.DefaultCacheBytes)
 	require.NoError(s.t, err)
 	opened, err := openCache(db, &Identity{ClusterId: "test", Node: uint32(node), ShardCount: testShardCount}, func() {})
 	require.NoError(s.t, err)

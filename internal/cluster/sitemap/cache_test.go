@@ -12,7 +12,7 @@ import (
 )
 
 func openTestDB(t *testing.T) *pebble.DB {
-	db, err := multiraft.OpenDB(vfs.NewMem(), "records")
+	db, err := multiraft.OpenDB(vfs.NewMem(), "records", multiraft.DefaultCacheBytes)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return db

@@ -23,7 +23,7 @@ func TestFailedSyncOfTheMapEndsTheProcess(t *testing.T) {
 				return errorfs.ErrInjected
 			}
 			return nil
-		})), "records")
+		})), "records", multiraft.DefaultCacheBytes)
 		require.NoError(t, err)
 		opened, err := openCache(db, &Identity{Node: 1, ShardCount: testShardCount}, func() {})
 		require.NoError(t, err)

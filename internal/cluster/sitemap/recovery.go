@@ -9,7 +9,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/coverage"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
@@ -33,9 +33,9 @@ type Recovery interface {
 	// QueryDeclaration reports whether the peer site has recorded that this site is destroyed.
 	QueryDeclaration(ctx context.Context, shards []ids.Shard) bool
 	// FindCoverage tells how much of this site's shards the peer site holds.
-	FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level
+	FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel
 	// FindRebuildCoverage is FindCoverage for shards without a majority, whose surviving replicas are on nodes.
-	FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]coverage.Level
+	FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool

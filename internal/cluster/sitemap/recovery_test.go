@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/coverage"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -79,7 +79,7 @@ func (r *fakeRecovery) ListIntactQuarantined(multiraft.GroupID, uint64) []multir
 	return nil
 }
 
-func (r *fakeRecovery) FindRebuildCoverage(ctx context.Context, _ []ids.NodeID, shards []ids.Shard) map[ids.Shard]coverage.Level {
+func (r *fakeRecovery) FindRebuildCoverage(ctx context.Context, _ []ids.NodeID, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel {
 	return r.FindCoverage(ctx, shards)
 }
 
@@ -114,15 +114,15 @@ func (r *fakeRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason st
 	return nil
 }
 
-func (r *fakeRecovery) FindCoverage(_ context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level {
-	level, levels := coverage.LevelProven, map[ids.Shard]coverage.Level{}
+func (r *fakeRecovery) FindCoverage(_ context.Context, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel {
+	level, levels := failover.CoverageProven, map[ids.Shard]failover.CoverageLevel{}
 	switch {
 	case r.site.isPeerSiteLost.Load():
-		level = coverage.LevelNone
+		level = failover.CoverageNone
 	case r.site.hasOpenGrant.Load():
-		level = coverage.LevelPartial
+		level = failover.CoveragePartial
 	case r.site.isDeclaredDestroyed.Load():
-		level = coverage.LevelDeclared
+		level = failover.CoverageDeclared
 	}
 	for _, shard := range shards {
 		levels[shard] = level

@@ -123,7 +123,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 			require.NoError(s.t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.Current))
 		}
 		var err error
-		node.db, err = multiraft.OpenDB(s.disks[id], "records")
+		node.db, err = multiraft.OpenDB(s.disks[id], "records", multiraft.DefaultCacheBytes)
 		require.NoError(s.t, err)
 		members, err := membership.Open(&config.Cluster{ID: "test", Nodes: newTestRoster(s.racks).Nodes})
 		require.NoError(s.t, err)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/coverage"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -112,7 +112,7 @@ func (v *verifier) waiveCoveredShards(ctx context.Context, shards []ids.Shard) {
 		return
 	}
 	for shard, level := range v.options.Recovery.FindCoverage(ctx, shards) {
-		if group := v.host.GetGroup(multiraft.GroupID(shard)); group != nil && level >= coverage.LevelDetached {
+		if group := v.host.GetGroup(multiraft.GroupID(shard)); group != nil && level >= failover.CoverageDetached {
 			group.WaiveMissingVoters("the peer site's copy")
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 )
 
 var (
@@ -64,12 +65,12 @@ func TestConfirmationWaitsForCountersOfBothSites(t *testing.T) {
 	answerQuery(a.ledger, siteA, 1)
 	runTicks(a, 100)
 	runTicks(a, reconnectTicks-1, a1)
-	require.Equal(t, TrustDisk, a.confirmDisk(), "other nodes may still reconnect")
+	require.Equal(t, failover.TrustDisk, a.confirmDisk(), "other nodes may still reconnect")
 	require.False(t, a.presence.exchangePresence(siteA, FenceUnchanged).IsSettled)
 	runTicks(a, 100, a1)
 	require.True(t, a.presence.exchangePresence(siteA, FenceUnchanged).IsSettled)
-	require.Equal(t, TrustDisk, a.ledger.GetTrust(), "an early confirmation has no effect")
-	require.Equal(t, TrustConfirmed, a.confirmDisk())
+	require.Equal(t, failover.TrustDisk, a.ledger.GetTrust(), "an early confirmation has no effect")
+	require.Equal(t, failover.TrustConfirmed, a.confirmDisk())
 	require.True(t, a.ledger.IsRecovering(siteA), "only a minority of site a was heard")
 	runTicks(a, reconnectTicks-1, a1, a2)
 	require.True(t, a.ledger.IsRecovering(siteA), "site b may still reconnect")
@@ -94,7 +95,7 @@ func TestOnlyOneSiteCanClaimAFence(t *testing.T) {
 type simulatedSite struct {
 	detachNumber, closed, seenCounter, committedCounter uint64
 	isDetached, isSilent                                bool
-	grant                                               GrantKind
+	grant                                               failover.GrantKind
 	answer                                              *HeartbeatRequest
 }
 
@@ -111,7 +112,7 @@ type witnessSimulation struct {
 	isRollbackHidden bool
 	hiddenBackups    []*LedgerState
 	runCount         uint64
-	grantCounts      [GrantTakeover + 1]int
+	grantCounts      [failover.GrantTakeover + 1]int
 }
 
 func (s *witnessSimulation) restartWitness(saved *LedgerState) {
@@ -137,7 +138,7 @@ func (s *witnessSimulation) backUpWitness() {
 
 func (s *witnessSimulation) advanceTick() {
 	s.arbiter.advanceTick()
-	if s.isRollbackHidden = s.isRollbackHidden && s.arbiter.ledger.GetTrust() != TrustConfirmed; !s.isRollbackHidden {
+	if s.isRollbackHidden = s.isRollbackHidden && s.arbiter.ledger.GetTrust() != failover.TrustConfirmed; !s.isRollbackHidden {
 		s.arbiter.confirmDisk()
 	}
 }
@@ -160,7 +161,7 @@ func (s *witnessSimulation) receiveReply(self *simulatedSite, reply *HeartbeatRe
 		self.answer = &HeartbeatRequest{QueryNonce: reply.QueryNonce, Answers: []*QueryAnswer{{DetachNumber: self.detachNumber, WitnessCounter: self.committedCounter}}}
 	}
 	for _, grant := range reply.Grants {
-		if kind := GrantKind(grant.Kind); self.isDetached && grant.DetachNumber == self.detachNumber && kind > self.grant {
+		if kind := failover.GrantKind(grant.Kind); self.isDetached && grant.DetachNumber == self.detachNumber && kind > self.grant {
 			self.grant, self.committedCounter = kind, max(self.committedCounter, grant.WitnessCounter)
 			s.grantCounts[kind]++
 		}
@@ -189,7 +190,7 @@ func (s *witnessSimulation) advanceStep() {
 	case draw < 975 && !self.isDetached:
 		self.detachNumber, self.isDetached = self.detachNumber+1, true
 	case draw < 982 && self.isDetached:
-		self.isDetached, self.grant, peer.closed = false, GrantNone, self.detachNumber
+		self.isDetached, self.grant, peer.closed = false, failover.GrantNone, self.detachNumber
 	case draw >= 982 && draw < 990:
 		self.isSilent = !self.isSilent
 	case draw >= 990 && draw < 994:
@@ -211,11 +212,11 @@ func TestTakeoverExcludesEveryGrantOfPeer(t *testing.T) {
 			s.restartWitness(nil)
 			for step := range 10_000 {
 				s.advanceStep()
-				if grantA, grantB := s.sites[0].grant, s.sites[1].grant; max(grantA, grantB) == GrantTakeover && min(grantA, grantB) != GrantNone {
+				if grantA, grantB := s.sites[0].grant, s.sites[1].grant; max(grantA, grantB) == failover.GrantTakeover && min(grantA, grantB) != failover.GrantNone {
 					t.Fatalf("step %d: site a holds grant kind %d and site b kind %d", step, grantA, grantB)
 				}
 			}
-			takeoverCount += s.grantCounts[GrantTakeover]
+			takeoverCount += s.grantCounts[failover.GrantTakeover]
 			for range 3 {
 				for site := range ids.Site(2) {
 					s.sendHeartbeat(site)

@@ -4,34 +4,17 @@ import (
 	"fmt"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/net/transport"
 )
-
-// Trust says how far the numbers of a shard can be relied on.
-type Trust uint8
-
-const (
-	// TrustNone means that the disk was empty or is known to be old.
-	TrustNone Trust = iota
-	// TrustDisk means that the ledger is intact, but may be an old copy.
-	TrustDisk
-	// TrustConfirmed means that no grant exceeds the numbers.
-	TrustConfirmed
-)
-
-// GrantState is what the witness holds for one shard. The arrays are indexed by ids.Site.
-type GrantState struct {
-	Granted, Takeover [2]uint64
-	Trust             Trust
-}
 
 // QueryGrants reads the state of a shard, also from a fenced site, and does not make this node count as up.
 // done is called exactly once, within a second and possibly before QueryGrants returns, and must not block.
 // With a witness of an older release the error wraps transport.ErrNoHandler.
-func QueryGrants(network *transport.Transport, shard ids.Shard, done func(GrantState, error)) {
+func QueryGrants(network *transport.Transport, shard ids.Shard, done func(failover.GrantState, error)) {
 	payload, err := (&GrantQuery{Shard: uint32(shard)}).MarshalVT()
 	if err != nil {
-		done(GrantState{}, err)
+		done(failover.GrantState{}, err)
 		return
 	}
 	network.MarkRecoveryMethod(methodQueryGrants)
@@ -41,22 +24,22 @@ func QueryGrants(network *transport.Transport, shard ids.Shard, done func(GrantS
 			err = reply.UnmarshalVT(encoded)
 		}
 		if err != nil {
-			done(GrantState{}, fmt.Errorf("query the witness for the grants of shard %d: %w", shard, err))
+			done(failover.GrantState{}, fmt.Errorf("query the witness for the grants of shard %d: %w", shard, err))
 			return
 		}
 		done(reply.getGrantState(), nil)
 	}, payload)
 }
 
-func (r *GrantQueryReply) getGrantState() GrantState {
-	return GrantState{
+func (r *GrantQueryReply) getGrantState() failover.GrantState {
+	return failover.GrantState{
 		Granted: [2]uint64{r.State.GetGrantedA(), r.State.GetGrantedB()}, Takeover: [2]uint64{r.State.GetTakeoverA(), r.State.GetTakeoverB()},
-		Trust: Trust(min(r.Trust, uint32(TrustConfirmed))),
+		Trust: failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))),
 	}
 }
 
 // GetGrantState returns what QueryGrants would.
-func (l *Ledger) GetGrantState(shard ids.Shard) GrantState {
+func (l *Ledger) GetGrantState(shard ids.Shard) failover.GrantState {
 	return l.newGrantQueryReply(shard).getGrantState()
 }
 

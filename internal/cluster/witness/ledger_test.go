@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 )
 
 const siteA, siteB = ids.SiteA, ids.SiteB
@@ -27,7 +28,7 @@ func restartLedger(l *Ledger) *Ledger { return startLedger(l, l.GetState()) }
 
 func answerQuery(l *Ledger, site ids.Site, detachNumber uint64) {
 	for shard := range ids.Shard(2) {
-		l.RecordReport(site, shard, l.GetNonce(), Report{DetachNumber: detachNumber})
+		l.RecordReport(site, shard, l.GetNonce(), failover.Report{DetachNumber: detachNumber})
 	}
 }
 
@@ -40,51 +41,51 @@ func newRecoveredLedger() *Ledger {
 	return l
 }
 
-func requestSolo(l *Ledger, site ids.Site, detachNumber, closed uint64) GrantKind {
-	return l.DecideGrant(site, GrantRequest{DetachNumber: detachNumber, Closed: closed}, true).Kind
+func requestSolo(l *Ledger, site ids.Site, detachNumber, closed uint64) failover.GrantKind {
+	return l.DecideGrant(site, failover.GrantRequest{DetachNumber: detachNumber, Closed: closed}, true).Kind
 }
 
-func requestTakeover(l *Ledger, site ids.Site, detachNumber, closed uint64) GrantKind {
-	return l.DecideGrant(site, GrantRequest{DetachNumber: detachNumber, Closed: closed, WantsTakeover: true}, true).Kind
+func requestTakeover(l *Ledger, site ids.Site, detachNumber, closed uint64) failover.GrantKind {
+	return l.DecideGrant(site, failover.GrantRequest{DetachNumber: detachNumber, Closed: closed, WantsTakeover: true}, true).Kind
 }
 
 func TestBothSitesGetSoloDuringLinkCut(t *testing.T) {
 	l := newRecoveredLedger()
 	for _, site := range []ids.Site{siteA, siteB} {
-		grant := l.DecideGrant(site, GrantRequest{DetachNumber: 1, WantsTakeover: true}, false)
-		require.Equal(t, Grant{GrantSolo, 1, l.GetCounter()}, grant)
+		grant := l.DecideGrant(site, failover.GrantRequest{DetachNumber: 1, WantsTakeover: true}, false)
+		require.Equal(t, failover.Grant{Kind: failover.GrantSolo, DetachNumber: 1, WitnessCounter: l.GetCounter()}, grant)
 	}
 }
 
 func TestSoloIsNotUnconditional(t *testing.T) {
 	l := newRecoveredLedger()
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteB, 1, 0))
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
-	require.Equal(t, GrantSolo, l.DecideGrant(siteA, GrantRequest{Shard: 1, DetachNumber: 1}, true).Kind, "another shard")
-	require.Equal(t, GrantSolo, requestSolo(l, siteA, 1, 1), "after the Resync of site b")
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteB, 1, 0))
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantSolo, l.DecideGrant(siteA, failover.GrantRequest{Shard: 1, DetachNumber: 1}, true).Kind, "another shard")
+	require.Equal(t, failover.GrantSolo, requestSolo(l, siteA, 1, 1), "after the Resync of site b")
 }
 
 func TestTakeoverIsNotUnconditional(t *testing.T) {
 	l := newRecoveredLedger()
-	require.Equal(t, GrantSolo, requestSolo(l, siteA, 1, 0))
-	require.Equal(t, GrantSolo, requestTakeover(l, siteB, 1, 0))
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteB, 1, 1))
+	require.Equal(t, failover.GrantSolo, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantSolo, requestTakeover(l, siteB, 1, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteB, 1, 1))
 }
 
 func TestTakeoverRaisesGranted(t *testing.T) {
 	l := newRecoveredLedger()
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteB, 3, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteB, 3, 0))
 	require.Equal(t, [2]uint64{0, 3}, l.shards[0].granted)
-	require.Equal(t, GrantNone, requestTakeover(l, siteA, 1, 2))
+	require.Equal(t, failover.GrantNone, requestTakeover(l, siteA, 1, 2))
 }
 
 func TestStaleRequestDoesNotOverwrite(t *testing.T) {
 	l := newRecoveredLedger()
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 2, 0))
-	require.Equal(t, GrantSolo, requestSolo(l, siteA, 3, 0))
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 0))
-	require.Equal(t, GrantNone, requestSolo(l, siteB, 1, 1))
-	require.Equal(t, GrantSolo, requestTakeover(l, siteB, 1, 2))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 2, 0))
+	require.Equal(t, failover.GrantSolo, requestSolo(l, siteA, 3, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteB, 1, 1))
+	require.Equal(t, failover.GrantSolo, requestTakeover(l, siteB, 1, 2))
 }
 
 func TestCounterRisesWithDecisionsButNotWithRepeats(t *testing.T) {
@@ -100,17 +101,17 @@ func TestCounterRisesWithDecisionsButNotWithRepeats(t *testing.T) {
 
 func TestInvalidShardOrNumberIsRefused(t *testing.T) {
 	l := newRecoveredLedger()
-	l.RecordReport(siteA, 2, l.GetNonce(), Report{})
-	require.Equal(t, GrantNone, l.DecideGrant(siteA, GrantRequest{Shard: 2, DetachNumber: 1}, true).Kind)
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 0, 0))
+	l.RecordReport(siteA, 2, l.GetNonce(), failover.Report{})
+	require.Equal(t, failover.GrantNone, l.DecideGrant(siteA, failover.GrantRequest{Shard: 2, DetachNumber: 1}, true).Kind)
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 0, 0))
 }
 
 func TestEmptyDiskIsNotTrustedAndOneReportIsNotEnough(t *testing.T) {
 	l := newEmptyLedger()
 	for range 2 { // The second run finds a file, but no recovered shard in it.
-		require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+		require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 		answerQuery(l, siteA, 0)
-		require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+		require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 		require.True(t, l.IsRecovering(siteA))
 		require.Empty(t, l.ListQueriedShards(siteA))
 		require.Equal(t, []uint32{0, 1}, l.ListQueriedShards(siteB))
@@ -122,8 +123,8 @@ func TestStaleReportIsIgnored(t *testing.T) {
 	previous := newRecoveredLedger()
 	l := startLedger(previous, nil)
 	answerQuery(l, siteA, 0)
-	l.RecordReport(siteB, 0, previous.GetNonce(), Report{})
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+	l.RecordReport(siteB, 0, previous.GetNonce(), failover.Report{})
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 }
 
 func TestRecoveryRaisesGrantedAndTakeover(t *testing.T) {
@@ -132,19 +133,19 @@ func TestRecoveryRaisesGrantedAndTakeover(t *testing.T) {
 	answerQuery(l, siteB, 1)
 	require.False(t, l.IsRecovering(siteA))
 	require.Equal(t, [2]uint64{0, 1}, l.shards[0].granted)
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 1))
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 1, 1))
 }
 
 func TestEachRunNeedsBothAnswersOrItsOwnConfirmation(t *testing.T) {
 	l := NewLedger(2, 9, restartLedger(newRecoveredLedger()).GetState())
 	l.AllowSingleAnswer(siteA)
 	answerQuery(l, siteA, 1)
-	require.Equal(t, TrustDisk, l.GetTrust())
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.TrustDisk, l.GetTrust())
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 	answerQuery(l, siteB, 0)
-	require.Equal(t, TrustConfirmed, l.GetTrust())
-	require.Equal(t, GrantSolo, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.TrustConfirmed, l.GetTrust())
+	require.Equal(t, failover.GrantSolo, requestSolo(l, siteA, 1, 0))
 }
 
 func TestConfirmedDiskNeedsOnlyRequestersAnswer(t *testing.T) {
@@ -153,10 +154,10 @@ func TestConfirmedDiskNeedsOnlyRequestersAnswer(t *testing.T) {
 		seenCounter := l.GetCounter()
 		l = restartLedger(l)
 		l.CheckCounter(a1, seenCounter)
-		require.Equal(t, GrantNone, requestTakeover(l, siteA, 1, 0))
+		require.Equal(t, failover.GrantNone, requestTakeover(l, siteA, 1, 0))
 		answerQuery(l, siteA, 1)
-		require.Equal(t, GrantNone, requestSolo(l, siteB, 1, 1), "site b has not answered")
-		require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 0))
+		require.Equal(t, failover.GrantNone, requestSolo(l, siteB, 1, 1), "site b has not answered")
+		require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 1, 0))
 		l.AdvanceCounter()
 	}
 }
@@ -164,16 +165,16 @@ func TestConfirmedDiskNeedsOnlyRequestersAnswer(t *testing.T) {
 func TestSecondAnswerKeepsGrantsMadeSinceFirst(t *testing.T) {
 	l := restartLedger(newRecoveredLedger())
 	answerQuery(l, siteA, 0)
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 1, 0))
 	answerQuery(l, siteB, 1)
-	require.Equal(t, GrantNone, requestSolo(l, siteB, 1, 0))
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteB, 1, 0))
 }
 
 // rollBackTakeover returns a run on a disk that predates a takeover of site b, and the lost grant's counter.
 func rollBackTakeover(t *testing.T) (*Ledger, uint64) {
 	l := newRecoveredLedger()
 	backup := l.GetState()
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteB, 1, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteB, 1, 0))
 	return startLedger(l, backup), l.GetCounter()
 }
 
@@ -181,10 +182,10 @@ func TestOldDiskIsFoundByNodeCounter(t *testing.T) {
 	l, lostCounter := rollBackTakeover(t)
 	l.CheckCounter(a1, lostCounter)
 	require.Greater(t, l.GetCounter(), lostCounter)
-	require.Equal(t, TrustNone, l.GetTrust())
+	require.Equal(t, failover.TrustNone, l.GetTrust())
 	for range 2 { // The finding is durable, although the node's evidence has been replaced.
 		answerQuery(l, siteA, 1)
-		require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+		require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 		seenCounter := l.GetCounter()
 		l = restartLedger(l)
 		l.CheckCounter(a1, seenCounter)
@@ -193,9 +194,9 @@ func TestOldDiskIsFoundByNodeCounter(t *testing.T) {
 
 func TestOldDiskIsFoundByShardCounter(t *testing.T) {
 	l, lostCounter := rollBackTakeover(t)
-	l.RecordReport(siteB, 0, l.GetNonce(), Report{DetachNumber: 1, WitnessCounter: lostCounter})
+	l.RecordReport(siteB, 0, l.GetNonce(), failover.Report{DetachNumber: 1, WitnessCounter: lostCounter})
 	answerQuery(l, siteB, 1)
-	require.Equal(t, GrantNone, l.DecideGrant(siteB, GrantRequest{Shard: 1, DetachNumber: 1}, true).Kind)
+	require.Equal(t, failover.GrantNone, l.DecideGrant(siteB, failover.GrantRequest{Shard: 1, DetachNumber: 1}, true).Kind)
 }
 
 func TestOldDiskDoesNotOvertakeLateEvidence(t *testing.T) {
@@ -207,7 +208,7 @@ func TestOldDiskDoesNotOvertakeLateEvidence(t *testing.T) {
 	l = restartLedger(l)
 	l.CheckCounter(a1, lostCounter)
 	answerQuery(l, siteA, 1)
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 }
 
 func TestCounterFromBeforeWipeIsNoEvidenceAfterRecovery(t *testing.T) {
@@ -218,7 +219,7 @@ func TestCounterFromBeforeWipeIsNoEvidenceAfterRecovery(t *testing.T) {
 	l = restartLedger(l)
 	l.CheckCounter(a2, 400)
 	answerQuery(l, siteA, 1)
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 1, 0))
 }
 
 func TestReturnToAbandonedDiskIsFound(t *testing.T) {
@@ -226,35 +227,35 @@ func TestReturnToAbandonedDiskIsFound(t *testing.T) {
 	abandoned.RaiseCounter(1000)
 	l := newRecoveredLedger()
 	l.RaiseCounter(2000)
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteB, 1, 0))
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteB, 1, 0))
 	seenCounter := l.GetCounter()
 	l = startLedger(l, abandoned.GetState())
 	l.CheckCounter(a1, seenCounter)
 	answerQuery(l, siteA, 1)
-	require.Equal(t, GrantNone, requestSolo(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteA, 1, 0))
 }
 
 func TestTakeoverBarsPeerUpToBarredNumber(t *testing.T) {
 	l := newRecoveredLedger()
-	require.Equal(t, GrantTakeover, l.DecideGrant(siteA, GrantRequest{DetachNumber: 1, Closed: 4, WantsTakeover: true, BarredNumber: 5}, true).Kind)
+	require.Equal(t, failover.GrantTakeover, l.DecideGrant(siteA, failover.GrantRequest{DetachNumber: 1, Closed: 4, WantsTakeover: true, BarredNumber: 5}, true).Kind)
 	l = restartLedger(l)
-	l.RecordReport(siteA, 0, l.GetNonce(), Report{DetachNumber: 1, AreTakeoversIngested: true})
-	l.RecordReport(siteB, 0, l.GetNonce(), Report{DetachNumber: 5, AreTakeoversIngested: true})
-	require.Equal(t, GrantNone, requestSolo(l, siteB, 5, 0))
-	require.Equal(t, GrantSolo, requestTakeover(l, siteB, 6, 0))
-	require.Equal(t, GrantSolo, requestTakeover(l, siteA, 1, 5))
+	l.RecordReport(siteA, 0, l.GetNonce(), failover.Report{DetachNumber: 1, AreTakeoversIngested: true})
+	l.RecordReport(siteB, 0, l.GetNonce(), failover.Report{DetachNumber: 5, AreTakeoversIngested: true})
+	require.Equal(t, failover.GrantNone, requestSolo(l, siteB, 5, 0))
+	require.Equal(t, failover.GrantSolo, requestTakeover(l, siteB, 6, 0))
+	require.Equal(t, failover.GrantSolo, requestTakeover(l, siteA, 1, 5))
 }
 
 func TestTakeoverWithoutBarredNumberBarsPeerUntilResync(t *testing.T) {
 	l := newRecoveredLedger()
-	require.Equal(t, GrantTakeover, requestTakeover(l, siteA, 1, 0))
-	require.Equal(t, GrantTakeover, l.DecideGrant(siteA, GrantRequest{DetachNumber: 1, WantsTakeover: true, BarredNumber: 1}, true).Kind)
+	require.Equal(t, failover.GrantTakeover, requestTakeover(l, siteA, 1, 0))
+	require.Equal(t, failover.GrantTakeover, l.DecideGrant(siteA, failover.GrantRequest{DetachNumber: 1, WantsTakeover: true, BarredNumber: 1}, true).Kind)
 	earlierRelease := l.GetState()
 	earlierRelease.Shards[0].BarredByA, earlierRelease.Shards[0].UnboundedTakeoverA = 0, 0
 	for _, saved := range []*LedgerState{l.GetState(), earlierRelease} {
 		l = startLedger(l, saved)
 		answerQuery(l, siteB, 9)
-		require.Equal(t, GrantNone, requestSolo(l, siteB, 9, 0))
-		require.Equal(t, GrantSolo, requestSolo(l, siteB, 9, 1))
+		require.Equal(t, failover.GrantNone, requestSolo(l, siteB, 9, 0))
+		require.Equal(t, failover.GrantSolo, requestSolo(l, siteB, 9, 1))
 	}
 }

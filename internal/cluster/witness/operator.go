@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -55,9 +56,9 @@ func (c *Client) ConfirmDisk(ctx context.Context) error {
 		return err
 	}
 	switch confirmation.Trust {
-	case uint32(TrustConfirmed):
+	case uint32(failover.TrustConfirmed):
 		return nil
-	case uint32(TrustDisk):
+	case uint32(failover.TrustDisk):
 		return problem.Unavailablef(problem.ReasonStarting, "the witness has not yet compared its disk with what the nodes have seen")
 	default:
 		return problem.Errorf(problem.InvalidTransition,
@@ -91,6 +92,6 @@ func answerPresenceQuery(a *arbiter, request *transport.Request) ([]byte, error)
 
 func answerConfirmation(a *arbiter, request *transport.Request) ([]byte, error) {
 	trust := a.confirmDisk()
-	slog.Info("an operator confirms the disk", "node", request.From, "is_accepted", trust == TrustConfirmed)
+	slog.Info("an operator confirms the disk", "node", request.From, "is_accepted", trust == failover.TrustConfirmed)
 	return (&Confirmation{Trust: uint32(trust)}).MarshalVT()
 }

@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/disk/anchor"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -143,7 +144,7 @@ func (s *server) requestSaveLocked() bool {
 func (s *server) isConfirmed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.arbiter.ledger.GetTrust() == TrustConfirmed
+	return s.arbiter.ledger.GetTrust() == failover.TrustConfirmed
 }
 
 // saveObservations makes no reply wait for the disk.

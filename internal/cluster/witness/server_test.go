@@ -14,6 +14,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
 
@@ -57,7 +58,9 @@ func (c *testCluster) startClient(node ids.NodeID, site *testSite) {
 	var err error
 	site.Client, err = NewClient(ClientOptions{
 		Transport: c.network.StartTransport(node), DB: site.db, ShardCount: testShardCount, SetSilent: func(bool) {}, SetPeerHeard: func(bool) {},
-		GetReport: func(_ ids.Shard, done func(Report)) { done(Report{DetachNumber: site.detachNumber.Load()}) },
+		GetReport: func(_ ids.Shard, done func(failover.Report)) {
+			done(failover.Report{DetachNumber: site.detachNumber.Load()})
+		},
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(site.Close)
@@ -85,21 +88,21 @@ func (c *testCluster) waitUntilRecovered(sites ...*testSite) {
 	}
 }
 
-func (s *testSite) requestTakeover() GrantKind {
+func (s *testSite) requestTakeover() failover.GrantKind {
 	s.detachNumber.Store(1)
-	grants := make(chan Grant, 1)
-	s.RequestGrant(GrantRequest{DetachNumber: 1, WantsTakeover: true}, func(grant Grant) { grants <- grant })
+	grants := make(chan failover.Grant, 1)
+	s.RequestGrant(failover.GrantRequest{DetachNumber: 1, WantsTakeover: true}, func(grant failover.Grant) { grants <- grant })
 	return (<-grants).Kind
 }
 
-func (c *testCluster) waitForGrant(site *testSite, expected GrantKind) {
+func (c *testCluster) waitForGrant(site *testSite, expected failover.GrantKind) {
 	require.Eventually(c.t, func() bool { return site.requestTakeover() == expected }, waitTimeout, pollInterval)
 }
 
 func (c *testCluster) requireNoGrant(site *testSite) {
 	require.Eventually(c.t, site.IsReachable, waitTimeout, pollInterval)
 	for end := time.Now().Add(reconnectTicks*tickInterval + time.Second); time.Now().Before(end); time.Sleep(pollInterval) {
-		require.Equal(c.t, GrantNone, site.requestTakeover())
+		require.Equal(c.t, failover.GrantNone, site.requestTakeover())
 	}
 }
 
@@ -112,9 +115,9 @@ func (c *testCluster) confirmDisk(site *testSite) (err error) {
 	return err
 }
 
-func (c *testCluster) queryGrants(site *testSite) (state GrantState) {
+func (c *testCluster) queryGrants(site *testSite) (state failover.GrantState) {
 	results := make(chan error, 1)
-	QueryGrants(site.options.Transport, 0, func(received GrantState, err error) {
+	QueryGrants(site.options.Transport, 0, func(received failover.GrantState, err error) {
 		state = received
 		results <- err
 	})
@@ -127,13 +130,13 @@ func copyDurableFiles(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.C
 func TestWitnessAppearsLateAndHandsOffOnlyAGoneSite(t *testing.T) {
 	c := startSites(t)
 	require.False(t, c.a.IsReachable())
-	require.Equal(t, GrantNone, c.a.requestTakeover())
+	require.Equal(t, failover.GrantNone, c.a.requestTakeover())
 	c.startWitness(vfs.NewMem())
 	c.waitUntilRecovered(c.a, c.b)
-	c.waitForGrant(c.a, GrantSolo)
+	c.waitForGrant(c.a, failover.GrantSolo)
 	c.b.Close()
-	c.waitForGrant(c.a, GrantTakeover)
-	require.Equal(t, GrantNone, c.b.requestTakeover(), "closed client")
+	c.waitForGrant(c.a, failover.GrantTakeover)
+	require.Equal(t, failover.GrantNone, c.b.requestTakeover(), "closed client")
 	require.NoError(t, c.stopWitness())
 	require.Eventually(t, func() bool { return !c.a.IsReachable() }, waitTimeout, pollInterval)
 }
@@ -143,7 +146,7 @@ func TestGrantSurvivesPowerLoss(t *testing.T) {
 	c.startWitness(disk)
 	c.waitUntilRecovered(c.a, c.b)
 	c.b.Close()
-	c.waitForGrant(c.a, GrantTakeover)
+	c.waitForGrant(c.a, failover.GrantTakeover)
 	crashed := copyDurableFiles(disk)
 	c.a.Close()
 	require.NoError(t, c.stopWitness())
@@ -151,8 +154,8 @@ func TestGrantSurvivesPowerLoss(t *testing.T) {
 	c.startClient(b1, c.b)
 	require.NoError(t, c.confirmDisk(c.b))
 	c.waitUntilRecovered(c.b)
-	require.Equal(t, GrantState{Granted: [2]uint64{1, 0}, Takeover: [2]uint64{1, 0}, Trust: TrustConfirmed}, c.queryGrants(c.b))
-	require.Equal(t, GrantNone, c.b.requestTakeover())
+	require.Equal(t, failover.GrantState{Granted: [2]uint64{1, 0}, Takeover: [2]uint64{1, 0}, Trust: failover.TrustConfirmed}, c.queryGrants(c.b))
+	require.Equal(t, failover.GrantNone, c.b.requestTakeover())
 }
 
 func TestRestartedWitnessHandsOffWithOneSiteOnlyOnceConfirmed(t *testing.T) {
@@ -163,9 +166,9 @@ func TestRestartedWitnessHandsOffWithOneSiteOnlyOnceConfirmed(t *testing.T) {
 	c.b.Close()
 	c.startWitness(disk)
 	c.requireNoGrant(c.a)
-	require.Equal(t, TrustDisk, c.queryGrants(c.a).Trust)
+	require.Equal(t, failover.TrustDisk, c.queryGrants(c.a).Trust)
 	require.NoError(t, c.confirmDisk(c.a))
-	c.waitForGrant(c.a, GrantTakeover)
+	c.waitForGrant(c.a, failover.GrantTakeover)
 }
 
 func TestWipedOrOldWitnessNeedsBothSites(t *testing.T) {
@@ -178,20 +181,20 @@ func TestWipedOrOldWitnessNeedsBothSites(t *testing.T) {
 			if name == "wiped" {
 				replacement = vfs.NewMem()
 			}
-			c.waitForGrant(c.a, GrantSolo)
+			c.waitForGrant(c.a, failover.GrantSolo)
 			require.NoError(t, c.stopWitness())
 			c.b.Close()
 			c.a.Close() // The evidence must come from the node's disk.
 			c.startClient(a1, c.a)
 			c.startWitness(replacement)
 			require.True(t, problem.HasCode(c.confirmDisk(c.a), problem.InvalidTransition))
-			require.Equal(t, TrustNone, c.queryGrants(c.a).Trust)
+			require.Equal(t, failover.TrustNone, c.queryGrants(c.a).Trust)
 			c.requireNoGrant(c.a)
 			require.True(t, c.a.IsRecovering())
 			c.startClient(b1, c.b)
 			c.waitUntilRecovered(c.a, c.b)
-			require.Equal(t, GrantNone, c.b.requestTakeover(), "site a may hold a takeover")
-			c.waitForGrant(c.a, GrantSolo)
+			require.Equal(t, failover.GrantNone, c.b.requestTakeover(), "site a may hold a takeover")
+			c.waitForGrant(c.a, failover.GrantSolo)
 		})
 	}
 }
@@ -222,15 +225,15 @@ func TestRepliesWaitForOneSharedSave(t *testing.T) {
 	})))
 	c.waitUntilRecovered(c.a, c.b)
 	diskLock.Lock()
-	require.Equal(t, GrantNone, c.a.requestTakeover(), "the disk is stalled")
+	require.Equal(t, failover.GrantNone, c.a.requestTakeover(), "the disk is stalled")
 	renameCount.Store(0)
-	grants := make(chan Grant, testShardCount)
+	grants := make(chan failover.Grant, testShardCount)
 	for shard := range ids.Shard(testShardCount) {
-		c.a.RequestGrant(GrantRequest{Shard: shard, DetachNumber: 1}, func(grant Grant) { grants <- grant })
+		c.a.RequestGrant(failover.GrantRequest{Shard: shard, DetachNumber: 1}, func(grant failover.Grant) { grants <- grant })
 	}
 	diskLock.Unlock()
 	for range testShardCount {
-		require.Equal(t, GrantSolo, (<-grants).Kind)
+		require.Equal(t, failover.GrantSolo, (<-grants).Kind)
 	}
 	require.Less(t, int(renameCount.Load()), testShardCount/4)
 }
@@ -246,6 +249,6 @@ func TestFailedSaveStopsWitness(t *testing.T) {
 	})))
 	c.waitUntilRecovered(c.a, c.b)
 	isFailing.Store(true)
-	require.Equal(t, GrantNone, c.a.requestTakeover())
+	require.Equal(t, failover.GrantNone, c.a.requestTakeover())
 	require.ErrorIs(t, c.stopWitness(), errorfs.ErrInjected)
 }

@@ -23,7 +23,7 @@ func encodeKey(index int) []byte { return fmt.Appendf(nil, "k%03d", index) }
 
 func openDB(tb testing.TB) (*pebble.DB, *vfs.MemFS) {
 	memory := vfs.NewMem()
-	db, err := multiraft.OpenDB(memory, "db")
+	db, err := multiraft.OpenDB(memory, "db", multiraft.DefaultCacheBytes)
 	require.NoError(tb, err)
 	return db, memory
 }

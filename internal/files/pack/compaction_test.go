@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/disk/space"
 )
 
 func getLogBytes(t *testing.T, s *Store) (byteCount int64) {
@@ -154,7 +155,7 @@ func TestCompactionAndRebuildMatchModel(t *testing.T) {
 
 // compactRandomPack keeps only the one rule of order on which correctness depends.
 func compactRandomPack(t *testing.T, s *Store, random *rand.Rand) {
-	id, err := s.index.packs.selectDuePack(maxReserveBytes)
+	id, err := s.index.packs.selectDuePack(space.MaxReserveBytes)
 	require.NoError(t, err)
 	packs := s.index.packs.listPacks(packID{})
 	if len(packs) == 0 {

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/disk/space"
 )
 
 // faultInjector counts, and fails with err, the operations of some kinds under one name.
@@ -111,10 +113,10 @@ func (u *usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestReserveRefusesUploadsButNotDeletes(t *testing.T) {
 	fs := &usageFS{FS: vfs.NewMem()}
-	fs.availableBytes.Store(maxReserveBytes)
+	fs.availableBytes.Store(space.MaxReserveBytes)
 	s := openTestStore(t, fs, testDirectory, defaultLimits)
 	files := storeNewFiles(t, s, 0, 100, ChunkSize+1)
-	fs.availableBytes.Store(maxReserveBytes - 1)
+	fs.availableBytes.Store(space.MaxReserveBytes - 1)
 	for _, file := range files {
 		_, err := storeFile(s, newTestFile(10, len(file.data)), baseTime)
 		require.ErrorIs(t, err, ErrDiskFull)

@@ -5,16 +5,12 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"serafin.example/store/internal/disk/space"
 )
 
-// The reserve is the space that uploads leave free for the index and the node's other databases:
-// a twentieth of the file system, up to maxReserveBytes. Compaction may use its first half. See also SpaceLevel.
-const (
-	maxReserveBytes = 1 << 30
-	reserveDivisor  = 20
-	// packsPerReserve lets the live files of any pack fit into that half, with a margin.
-	packsPerReserve = 4
-)
+// Compaction may use the first half of the reserve. packsPerReserve lets the live files of any pack fit into that half, with a margin.
+const packsPerReserve = 4
 
 type diskSpace struct{ availableBytes, reserveBytes int64 }
 
@@ -22,14 +18,9 @@ type diskSpace struct{ availableBytes, reserveBytes int64 }
 func (d *disk) readSpace() diskSpace {
 	usage, err := d.fs.GetDiskUsage(d.directory)
 	if err != nil {
-		return diskSpace{math.MaxInt64, maxReserveBytes}
+		return diskSpace{math.MaxInt64, space.MaxReserveBytes}
 	}
-	return diskSpace{int64(min(usage.AvailBytes, math.MaxInt64)), int64(GetReserveBytes(usage.TotalBytes))}
-}
-
-// GetReserveBytes returns the reserve of a file system of totalBytes.
-func GetReserveBytes(totalBytes uint64) uint64 {
-	return min(maxReserveBytes, totalBytes/reserveDivisor)
+	return diskSpace{int64(min(usage.AvailBytes, math.MaxInt64)), int64(space.GetReserveBytes(usage.TotalBytes))}
 }
 
 // checkFreeSpace returns ErrDiskFull if the free space is within the reserve after a write of byteCount bytes.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/disk/space"
 )
 
 const smallReserveBytes = 4 << 20
@@ -45,13 +47,13 @@ func openFullStore(t *testing.T, initialTotalBytes int64) (s *Store, disk *small
 			liveFiles = append(liveFiles, file)
 		}
 	}
-	disk.totalBytes.Store(smallReserveBytes * reserveDivisor)
+	disk.totalBytes.Store(smallReserveBytes * space.ReserveDivisor)
 	disk.capacityBytes.Store(getLogBytes(t, s) + smallReserveBytes)
 	return s, disk, liveFiles
 }
 
 func TestCompactionFreesSpaceOnASmallFullDisk(t *testing.T) {
-	s, _, liveFiles := openFullStore(t, smallReserveBytes*reserveDivisor)
+	s, _, liveFiles := openFullStore(t, smallReserveBytes*space.ReserveDivisor)
 	previousBytes := getLogBytes(t, s)
 	require.NoError(t, s.Compact(t.Context()))
 	require.Less(t, getLogBytes(t, s), previousBytes*3/4)
@@ -59,7 +61,7 @@ func TestCompactionFreesSpaceOnASmallFullDisk(t *testing.T) {
 }
 
 func TestCompactionWaitsUntilTheLiveFilesOfAPackFit(t *testing.T) {
-	s, disk, liveFiles := openFullStore(t, maxReserveBytes*reserveDivisor)
+	s, disk, liveFiles := openFullStore(t, space.MaxReserveBytes*space.ReserveDivisor)
 	previousBytes := getLogBytes(t, s)
 	require.ErrorIs(t, s.Compact(t.Context()), ErrDiskFull)
 	require.Equal(t, previousBytes, getLogBytes(t, s))
@@ -72,7 +74,7 @@ func TestCompactionWaitsUntilTheLiveFilesOfAPackFit(t *testing.T) {
 
 func TestRunningWritesCountAsUsedSpace(t *testing.T) {
 	disk := &usageFS{FS: vfs.NewMem()}
-	disk.availableBytes.Store(maxReserveBytes + ChunkSize - 1)
+	disk.availableBytes.Store(space.MaxReserveBytes + ChunkSize - 1)
 	s := openTestStore(t, disk, testDirectory, defaultLimits)
 	storeLargeFile := func() error {
 		_, err := storeFile(s, newTestFile(0, ChunkSize+1), baseTime)
@@ -85,7 +87,7 @@ func TestRunningWritesCountAsUsedSpace(t *testing.T) {
 func TestSpaceLevelFollowsTheFreeSpace(t *testing.T) {
 	disk := &usageFS{FS: vfs.NewMem()}
 	s := openTestStore(t, disk, testDirectory, defaultLimits)
-	for index, availableBytes := range []uint64{maxReserveBytes/4 - 1, maxReserveBytes/2 - 1, maxReserveBytes - 1, maxReserveBytes} {
+	for index, availableBytes := range []uint64{space.MaxReserveBytes/4 - 1, space.MaxReserveBytes/2 - 1, space.MaxReserveBytes - 1, space.MaxReserveBytes} {
 		disk.availableBytes.Store(availableBytes)
 		time.Sleep(spaceLevelLifetime)
 		require.Equal(t, SpaceExhausted-SpaceLevel(index), s.GetSpaceLevel())
@@ -94,10 +96,10 @@ func TestSpaceLevelFollowsTheFreeSpace(t *testing.T) {
 
 func TestRecentCommandsCountAsUsedSpace(t *testing.T) {
 	disk := &usageFS{FS: vfs.NewMem()}
-	disk.availableBytes.Store(maxReserveBytes)
+	disk.availableBytes.Store(space.MaxReserveBytes)
 	s := openTestStore(t, disk, testDirectory, defaultLimits)
 	synctest.Test(t, func(t *testing.T) {
-		s.ChargeCommand(maxReserveBytes / commandWriteFactor)
+		s.ChargeCommand(space.MaxReserveBytes / commandWriteFactor)
 		require.Equal(t, SpaceExhausted, s.GetSpaceLevel())
 		time.Sleep(2 * chargeHalfLife)
 		require.Equal(t, SpaceSufficient, s.GetSpaceLevel())

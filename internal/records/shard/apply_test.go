@@ -42,7 +42,7 @@ func newSealKey(keyID string) jose.JSONWebKey {
 }
 
 func newPebbleMachine(t testing.TB, sealer *envelope.Sealer) *pebbleMachine {
-	db, err := multiraft.OpenDB(vfs.Default, t.TempDir())
+	db, err := multiraft.OpenDB(vfs.Default, t.TempDir(), multiraft.DefaultCacheBytes)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	p := &pebbleMachine{db: db}

@@ -9,8 +9,8 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/flow/pacing"
 )
@@ -98,7 +98,7 @@ type Environment interface {
 	// write must not be repeated: the copy could apply after the original was rejected. done is always
 	// called, also after leadership has ended.
 	CallPeer(call *Call, timeout time.Duration, done func(*Reply, error))
-	RequestGrant(request witness.GrantRequest, done func(witness.Grant))
+	RequestGrant(request failover.GrantRequest, done func(failover.Grant))
 	// IsPeerSiteGone returns the verdict of this whole site.
 	IsPeerSiteGone() bool
 	// IsDraining reports whether an operator has asked this site to give up its homes.

@@ -6,19 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 )
 
 // cutOffGroup finds its peer gone, and leaves the witness's answers to the test.
 type cutOffGroup struct {
 	*instantGroup
-	answerRequest func(witness.Grant)
+	answerRequest func(failover.Grant)
 }
 
 func (*cutOffGroup) IsPeerSiteGone() bool { return true }
 
-func (g *cutOffGroup) RequestGrant(request witness.GrantRequest, done func(witness.Grant)) {
+func (g *cutOffGroup) RequestGrant(request failover.GrantRequest, done func(failover.Grant)) {
 	if request.WantsTakeover {
 		g.answerRequest = done
 	}
@@ -26,7 +26,7 @@ func (g *cutOffGroup) RequestGrant(request witness.GrantRequest, done func(witne
 
 // The peer returned and attached after a takeover, but the link was cut again before this site attached.
 func TestSecondTakeoverNeedsTheWitnessAgain(t *testing.T) {
-	for _, kind := range []witness.GrantKind{witness.GrantSolo, witness.GrantTakeover} {
+	for _, kind := range []failover.GrantKind{failover.GrantSolo, failover.GrantTakeover} {
 		pair := newSitePair(t)
 		group := &cutOffGroup{instantGroup: pair.groups[ids.SiteA]}
 		for _, replica := range group.replicas {
@@ -40,17 +40,17 @@ func TestSecondTakeoverNeedsTheWitnessAgain(t *testing.T) {
 		pair.runEvents()
 		require.Zero(t, leader.protocol.TakeoverPosition, "the earlier grant was used")
 
-		group.postEvent(func() { group.answerRequest(witness.Grant{Kind: kind, DetachNumber: leader.protocol.DetachNumber}) })
+		group.postEvent(func() { group.answerRequest(failover.Grant{Kind: kind, DetachNumber: leader.protocol.DetachNumber}) })
 		pair.runEvents()
-		require.Equal(t, kind == witness.GrantTakeover, leader.protocol.TakeoverPosition != 0)
+		require.Equal(t, kind == failover.GrantTakeover, leader.protocol.TakeoverPosition != 0)
 	}
 }
 
 func TestTakeoverGrantEndsWithReportOrPeerResync(t *testing.T) {
 	for name, invalidateGrant := range map[string]func(*testing.T, *cutOffGroup){
 		"report to the witness": func(t *testing.T, group *cutOffGroup) {
-			var report witness.Report
-			group.replicas[0].GetWitnessReport(func(sent witness.Report) { report = sent })
+			var report failover.Report
+			group.replicas[0].GetWitnessReport(func(sent failover.Report) { report = sent })
 			require.True(t, report.AreTakeoversIngested)
 		},
 		"resync of the peer": func(_ *testing.T, group *cutOffGroup) {
@@ -65,7 +65,7 @@ func TestTakeoverGrantEndsWithReportOrPeerResync(t *testing.T) {
 			leader := group.replicas[0].leader
 			leader.environment, leader.lease.issuedExpiry = group, leader.now
 			answerRequest := func() {
-				group.answerRequest(witness.Grant{Kind: witness.GrantTakeover, DetachNumber: leader.protocol.DetachNumber})
+				group.answerRequest(failover.Grant{Kind: failover.GrantTakeover, DetachNumber: leader.protocol.DetachNumber})
 			}
 			for _, event := range []func(){func() {}, func() { invalidateGrant(t, group) }, answerRequest, func() { leader.failover.nextGrantTime = leader.now }} {
 				group.postEvent(event)

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/crosssite"
 )
@@ -14,8 +14,8 @@ import (
 // ungrantedGroup has a confirmed witness that has given no grant.
 type ungrantedGroup struct{ *cutOffGroup }
 
-func (ungrantedGroup) QueryGrants(done func(witness.GrantState, error)) {
-	done(witness.GrantState{Trust: witness.TrustConfirmed}, nil)
+func (ungrantedGroup) QueryGrants(done func(failover.GrantState, error)) {
+	done(failover.GrantState{Trust: failover.TrustConfirmed}, nil)
 }
 
 func TestOpenMirrorIsEvidenceOfGrant(t *testing.T) {
@@ -28,7 +28,7 @@ func TestOpenMirrorIsEvidenceOfGrant(t *testing.T) {
 		survivor, peer := group.replicas[0].leader, pair.groups[ids.SiteB].replicas[0].leader
 
 		peer.protocol.Recovery = &crosssite.Recovery{}
-		answers := &round{reply: &Reply{Comparison: survivor.confirmer.newComparison()}, grants: &witness.GrantState{Trust: witness.TrustConfirmed}}
+		answers := &round{reply: &Reply{Comparison: survivor.confirmer.newComparison()}, grants: &failover.GrantState{Trust: failover.TrustConfirmed}}
 		answers.reply.Comparison.Protocol.HasTakeoverGrant = true
 		assert.Equal(t, isMirrorOpen, peer.confirmer.judgeGrants(answers, crosssite.PeerConfirmed) == crosssite.GrantOpen, "cold start")
 

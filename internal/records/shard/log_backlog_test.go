@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 )
 
@@ -31,7 +31,7 @@ func newDistantGroup(t *testing.T) *distantGroup {
 
 func (g *distantGroup) IsPeerSiteGone() bool { return g.isPeerGone }
 
-func (*distantGroup) RequestGrant(witness.GrantRequest, func(witness.Grant)) {}
+func (*distantGroup) RequestGrant(failover.GrantRequest, func(failover.Grant)) {}
 
 func (*instantGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
 

@@ -9,7 +9,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/crosssite"
 )
@@ -34,8 +34,8 @@ func (g backlogGroup) CallPeer(call *Call, timeout time.Duration, done func(*Rep
 	g.instantGroup.CallPeer(call, timeout, done)
 }
 
-func (g backlogGroup) RequestGrant(request witness.GrantRequest, done func(witness.Grant)) {
-	g.postEvent(func() { done(witness.Grant{Kind: witness.GrantSolo, DetachNumber: request.DetachNumber}) })
+func (g backlogGroup) RequestGrant(request failover.GrantRequest, done func(failover.Grant)) {
+	g.postEvent(func() { done(failover.Grant{Kind: failover.GrantSolo, DetachNumber: request.DetachNumber}) })
 }
 
 func (g backlogGroup) InspectGroup(done func(GroupInspection, error)) {

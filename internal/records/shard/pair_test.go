@@ -12,8 +12,8 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -178,9 +178,9 @@ func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, _ bool, done func(error)) {
 	g.postEvent(func() { done(nil) })
 }
 
-func (*instantGroup) RequestGrant(witness.GrantRequest, func(witness.Grant)) {}
+func (*instantGroup) RequestGrant(failover.GrantRequest, func(failover.Grant)) {}
 
-func (*instantGroup) QueryGrants(func(witness.GrantState, error)) {}
+func (*instantGroup) QueryGrants(func(failover.GrantState, error)) {}
 
 func (*instantGroup) GetRestartEpoch() uint64       { return 0 }
 func (*instantGroup) IsRecoveryRequested() bool     { return false }

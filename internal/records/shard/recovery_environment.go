@@ -2,7 +2,7 @@ package shard
 
 import (
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -51,7 +51,7 @@ type Recovery interface {
 	// GetRestartEpoch changes whenever a majority of the voters has been stopped at once, but never during a leadership.
 	GetRestartEpoch() uint64
 	InspectGroup(done func(GroupInspection, error))
-	QueryGrants(done func(witness.GrantState, error))
+	QueryGrants(done func(failover.GrantState, error))
 	// RetireGroup asks the site to quarantine all replicas and create an empty group. It may be repeated.
 	RetireGroup()
 	// IsRecoveryRequested reports whether `serafin site recover` runs for this site. A change causes a Flush.

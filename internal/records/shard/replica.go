@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 )
 
@@ -153,7 +153,7 @@ func (r *Replica) GetSummary() *Summary {
 }
 
 // GetWitnessReport answers the query of a recovering witness. It calls done only if this replica leads a seeded, confirmed group.
-func (r *Replica) GetWitnessReport(done func(witness.Report)) {
+func (r *Replica) GetWitnessReport(done func(failover.Report)) {
 	if r.leader != nil && !r.leader.confirmer.isUnconfirmed() {
 		r.leader.confirmer.nextGrantCheckTime = time.Time{} // The witness is reachable again.
 		failover := r.leader.failover

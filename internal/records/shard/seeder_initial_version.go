@@ -1,9 +1,6 @@
 package shard
 
-import (
-	"serafin.example/store/internal/cluster/coverage"
-	"serafin.example/store/internal/cluster/witness"
-)
+import "serafin.example/store/internal/domain/failover"
 
 // clusterversion.Initial has neither holds nor merges, so a new group would serve without the steps of a quarantined replica.
 // While the site has such a replica, the seeder neither starts a shard nor answers "empty", and seeds only from a peer that has those steps.
@@ -40,12 +37,12 @@ func (s *seeder) seedIfCovered(report *Report) {
 		s.abandonAttempt()
 		return
 	}
-	attempt, mirror := s.attempt, coverage.Mirror{Closed: report.Closed, IsOpen: report.IsMirrorOpen}
+	attempt, mirror := s.attempt, failover.Mirror{Closed: report.Closed, IsOpen: report.IsMirrorOpen}
 	detachNumber := max(s.initialInspection.SourceDetachNumber, s.initialInspection.LostDetachNumber)
-	s.environment.QueryGrants(func(grants witness.GrantState, err error) {
+	s.environment.QueryGrants(func(grants failover.GrantState, err error) {
 		switch {
 		case s.attempt != attempt:
-		case err != nil || s.machine.canRecover() || coverage.DecideLevel(s.machine.options.Site, mirror, &grants, detachNumber) < coverage.LevelPresumed:
+		case err != nil || s.machine.canRecover() || failover.DecideCoverage(s.machine.options.Site, mirror, &grants, detachNumber) < failover.CoveragePresumed:
 			s.abandonAttempt()
 		default:
 			s.startSeeding(report)

@@ -7,7 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -15,12 +15,12 @@ import (
 type inspectedGroup struct {
 	manualPeerGroup
 	inspection GroupInspection
-	grants     witness.GrantState
+	grants     failover.GrantState
 }
 
-func (*inspectedGroup) GetRandom() uint64                                  { return 1 }
-func (g *inspectedGroup) InspectGroup(done func(GroupInspection, error))   { done(g.inspection, nil) }
-func (g *inspectedGroup) QueryGrants(done func(witness.GrantState, error)) { done(g.grants, nil) }
+func (*inspectedGroup) GetRandom() uint64                                   { return 1 }
+func (g *inspectedGroup) InspectGroup(done func(GroupInspection, error))    { done(g.inspection, nil) }
+func (g *inspectedGroup) QueryGrants(done func(failover.GrantState, error)) { done(g.grants, nil) }
 
 func TestQuarantinedReplicaKeepsAGroupEmptyAtTheInitialVersion(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -39,7 +39,7 @@ func TestQuarantinedReplicaKeepsAGroupEmptyAtTheInitialVersion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			group := &inspectedGroup{inspection: GroupInspection{Sources: &crosssite.Sources{IsPending: test.hasSource}, SourceDetachNumber: test.detachNumber}}
-			group.grants.Trust, group.grants.Granted[ids.SiteA] = witness.TrustDisk, test.grantedNumber
+			group.grants.Trust, group.grants.Granted[ids.SiteA] = failover.TrustDisk, test.grantedNumber
 			options := Options{Site: ids.SiteA, GetClusterVersion: func() clusterversion.Version { return clusterversion.Initial }}
 			s := &seeder{environment: group, machine: &machine{options: options, header: &Header{}}, proposer: &proposer{consensus: group}}
 			requestSeed := func() (reply *Reply) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clusterversion"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 )
 
 // takeoverCheck is the query to the witness that precedes a Detach which would keep creates. If this site was
@@ -44,7 +44,7 @@ func (c *failoverController) startTakeoverCheck() {
 	}
 	check := &takeoverCheck{goneTime: c.peer.goneTime}
 	c.takeoverCheck = check
-	c.environment.QueryGrants(func(grants witness.GrantState, err error) {
+	c.environment.QueryGrants(func(grants failover.GrantState, err error) {
 		if c.isStopped || c.getTakeoverCheck() != check || !c.awaitsTakeoverCheck() || c.isProposing {
 			check.isDone = true
 			return

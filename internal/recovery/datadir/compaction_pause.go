@@ -28,7 +28,7 @@ func (d *Directory) QuarantineReplicas(groups []multiraft.GroupID, reason string
 func (d *Directory) openDB(fileSystem vfs.FS) (*pebble.DB, error) {
 	d.compactions = new(pausableScheduler)
 	endPause := d.compactions.pauseGrants()
-	db, err := multiraft.OpenDB(&compactionLimitFS{fileSystem, d.compactions}, d.options.getPath(dbName), d.observeDB, d.compactions.wrapScheduler)
+	db, err := multiraft.OpenDB(&compactionLimitFS{fileSystem, d.compactions}, d.options.getPath(dbName), d.options.getCacheBytes(), d.observeDB, d.compactions.wrapScheduler)
 	if err == nil {
 		d.pauseCompactionsForSpace(db)
 		endPause()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"serafin.example/store/internal/files/pack"
+	"serafin.example/store/internal/disk/space"
 )
 
 const (
@@ -40,7 +40,7 @@ func (f *compactionLimitFS) Create(path string, category vfs.DiskWriteCategory) 
 // checkFreeSpace pauses the compactions if it returns an error. A file system that cannot report its usage counts as unlimited.
 func (f *compactionLimitFS) checkFreeSpace(directory string, byteCount int) error {
 	usage, err := f.GetDiskUsage(directory)
-	floorBytes := pack.GetReserveBytes(usage.TotalBytes) / compactionFloorDivisor
+	floorBytes := space.GetReserveBytes(usage.TotalBytes) / compactionFloorDivisor
 	if err == nil && usage.AvailBytes < floorBytes+uint64(byteCount) {
 		time.AfterFunc(compactionRetryDelay, f.scheduler.pauseGrants())
 		return fmt.Errorf("compactions pause for %s: %d bytes are available, and %d must stay free", compactionRetryDelay, usage.AvailBytes, floorBytes)

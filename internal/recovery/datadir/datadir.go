@@ -22,6 +22,7 @@ import (
 	"serafin.example/store/internal/disk/inventory"
 	"serafin.example/store/internal/disk/monitor"
 	"serafin.example/store/internal/disk/wal"
+	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/recovery/quarantine"
 )
 
@@ -41,6 +42,8 @@ type Options struct {
 	Path      string
 	ClusterID string
 	Node      ids.NodeID
+	// CacheBytes is the size of the cache of DB, or 0 for multiraft.DefaultCacheBytes.
+	CacheBytes int64
 	// CheckIdentity returns an error only if a DB of release 05315de names another node or cluster.
 	CheckIdentity func(*pebble.DB) error
 	// OnLoss is called once a file in use was deleted, replaced or truncated. The node must then stop, and
@@ -49,6 +52,8 @@ type Options struct {
 	// OnFatal must end the process.
 	OnFatal func(error)
 }
+
+func (o *Options) getCacheBytes() int64 { return cmp.Or(o.CacheBytes, multiraft.DefaultCacheBytes) }
 
 func (o *Options) getPath(names ...string) string {
 	return o.FS.PathJoin(o.Path, o.FS.PathJoin(names...))

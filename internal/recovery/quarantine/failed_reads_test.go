@@ -27,7 +27,7 @@ func injectReadErrors(fileSystem vfs.FS) (_ vfs.FS, isRepaired *atomic.Bool) {
 
 func TestDiskIsDescribedAgainAfterReadErrors(t *testing.T) {
 	memory := vfs.NewMem()
-	db, err := multiraft.OpenDB(memory, "/data/records")
+	db, err := multiraft.OpenDB(memory, "/data/records", multiraft.DefaultCacheBytes)
 	require.NoError(t, err)
 	writeReplica(t, db, 0)
 	require.NoError(t, db.Flush())

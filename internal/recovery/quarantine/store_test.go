@@ -43,7 +43,7 @@ func openStore(t *testing.T, fileSystem vfs.FS) *Store {
 func newFilledStore(t *testing.T) (*Store, *vfs.MemFS) {
 	t.Helper()
 	memory := vfs.NewCrashableMem()
-	db, err := multiraft.OpenDB(memory, "/data/records")
+	db, err := multiraft.OpenDB(memory, "/data/records", multiraft.DefaultCacheBytes)
 	require.NoError(t, err)
 	defer db.Close()
 	for _, group := range []multiraft.GroupID{0, 1, 255, siteMapGroup} {

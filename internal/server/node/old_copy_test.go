@@ -12,10 +12,9 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/cluster/coverage"
 	"serafin.example/store/internal/cluster/rollback"
-	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/disk/anchor"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport/transporttest"
 	"serafin.example/store/internal/recovery/quarantine"
@@ -23,7 +22,7 @@ import (
 
 func TestQuarantinedOldCopyLeavesItsShardUncoveredAtTheInitialVersion(t *testing.T) {
 	self, fileSystem := ids.NewNodeID(ids.SiteA, 1), vfs.NewMem()
-	records, err := multiraft.OpenDB(fileSystem, "/data/records")
+	records, err := multiraft.OpenDB(fileSystem, "/data/records", multiraft.DefaultCacheBytes)
 	require.NoError(t, err)
 	defer records.Close()
 	store, err := quarantine.Open(fileSystem, "/data")
@@ -46,13 +45,13 @@ func TestQuarantinedOldCopyLeavesItsShardUncoveredAtTheInitialVersion(t *testing
 		process: &config.Process{Settings: config.Settings{Self: self}, ClusterVersion: version},
 	}}
 	// The peer has mirrored the Resync of the old copies, which has closed the only grant.
-	decideLevel := func(id ids.Shard) coverage.Level {
-		return coverage.DecideLevel(ids.SiteA, coverage.Mirror{Closed: 1}, &witness.GrantState{Trust: witness.TrustDisk}, recovery.readDetachNumber(id))
+	decideLevel := func(id ids.Shard) failover.CoverageLevel {
+		return failover.DecideCoverage(ids.SiteA, failover.Mirror{Closed: 1}, &failover.GrantState{Trust: failover.TrustDisk}, recovery.readDetachNumber(id))
 	}
 
-	require.Less(t, decideLevel(oldCopyShard), coverage.LevelPresumed)
-	require.Equal(t, coverage.LevelPresumed, decideLevel(currentCopyShard))
-	require.Equal(t, coverage.LevelPresumed, decideLevel(otherShard))
+	require.Less(t, decideLevel(oldCopyShard), failover.CoveragePresumed)
+	require.Equal(t, failover.CoveragePresumed, decideLevel(currentCopyShard))
+	require.Equal(t, failover.CoveragePresumed, decideLevel(otherShard))
 	require.NoError(t, version.RaiseVersion(clusterversion.Recovery))
-	require.Equal(t, coverage.LevelPresumed, decideLevel(oldCopyShard))
+	require.Equal(t, failover.CoveragePresumed, decideLevel(oldCopyShard))
 }

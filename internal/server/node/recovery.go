@@ -19,6 +19,7 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/coverage"
 	"serafin.example/store/internal/cluster/rollback"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/quarantine"
@@ -77,11 +78,11 @@ func (r diskRecovery) QueryDeclaration(ctx context.Context, shards []ids.Shard) 
 	return coverage.QueryDeclaration(ctx, r.transport, r.getPeerNodes(), shards)
 }
 
-func (r diskRecovery) FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]coverage.Level {
+func (r diskRecovery) FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel {
 	return coverage.FindLevels(ctx, r.transport, r.getPeerNodes(), shards)
 }
 
-func (r diskRecovery) FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]coverage.Level {
+func (r diskRecovery) FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel {
 	return coverage.FindRebuildLevels(ctx, r.transport, nodes, r.getPeerNodes(), shards)
 }
 

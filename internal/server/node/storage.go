@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/disk/monitor"
 	"serafin.example/store/internal/files/pack"
+	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/recovery/datadir"
 )
@@ -29,7 +30,8 @@ func (n *node) openStorage() error {
 	process := n.process
 	identity := &sitemap.Identity{ClusterId: process.ID, Node: uint32(process.Self), ShardCount: uint32(process.ShardCount)}
 	directory, err := datadir.Open(datadir.Options{
-		FS: vfs.Default, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: stopProcess,
+		CacheBytes: admission.GetMemoryBudget() / 2,
+		FS:         vfs.Default, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: stopProcess,
 		CheckIdentity: func(db *pebble.DB) error { return sitemap.CheckStoredIdentity(db, identity) },
 		OnLoss: func(loss error) {
 			slog.Error("stopping, because a file in use was lost", "error", loss)

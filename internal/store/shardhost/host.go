@@ -14,7 +14,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/multiraft"
@@ -41,7 +41,7 @@ type Options struct {
 	// ChargeCommand receives the length of each proposal.
 	ChargeCommand func(byteCount int)
 	// RequestGrant is witness.Client.RequestGrant.
-	RequestGrant func(witness.GrantRequest, func(witness.Grant))
+	RequestGrant func(failover.GrantRequest, func(failover.Grant))
 	Recovery     RecoveryOptions
 	// IsWitnessResponsive may be nil. A pause of this node must not make it false.
 	IsWitnessResponsive func() bool
@@ -140,7 +140,7 @@ func (h *Host) StartCall(id ids.Shard, call *shard.Call, timeout time.Duration, 
 }
 
 // GetWitnessReport implements witness.ClientOptions.GetReport.
-func (h *Host) GetWitnessReport(id ids.Shard, done func(witness.Report)) {
+func (h *Host) GetWitnessReport(id ids.Shard, done func(failover.Report)) {
 	if hosted := h.findReplica(id); hosted != nil {
 		hosted.runTask(func() { hosted.replica.GetWitnessReport(done) })
 	}

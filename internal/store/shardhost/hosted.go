@@ -11,7 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
@@ -141,8 +141,8 @@ func (r *hostedReplica) CallPeer(call *shard.Call, timeout time.Duration, done f
 	})
 }
 
-func (r *hostedReplica) RequestGrant(request witness.GrantRequest, done func(witness.Grant)) {
-	r.host.options.RequestGrant(request, func(grant witness.Grant) { r.runTask(func() { done(grant) }) })
+func (r *hostedReplica) RequestGrant(request failover.GrantRequest, done func(failover.Grant)) {
+	r.host.options.RequestGrant(request, func(grant failover.Grant) { r.runTask(func() { done(grant) }) })
 }
 
 func (r *hostedReplica) IsPeerSiteGone() bool { return r.host.options.Liveness.IsPeerSiteGone() }

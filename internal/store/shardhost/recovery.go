@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -91,8 +92,8 @@ func (h *Host) listSiteNodes() []ids.NodeID {
 	return nil
 }
 
-func (r *hostedReplica) QueryGrants(done func(witness.GrantState, error)) {
-	witness.QueryGrants(r.host.options.Transport, r.shard, func(state witness.GrantState, err error) { r.runTask(func() { done(state, err) }) })
+func (r *hostedReplica) QueryGrants(done func(failover.GrantState, error)) {
+	witness.QueryGrants(r.host.options.Transport, r.shard, func(state failover.GrantState, err error) { r.runTask(func() { done(state, err) }) })
 }
 
 func (r *hostedReplica) RetireGroup() {

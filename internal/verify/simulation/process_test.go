@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
@@ -241,9 +241,9 @@ func (p *process) CallPeer(call *shard.Call, timeout time.Duration, done func(*s
 	})
 }
 
-func (p *process) RequestGrant(request witness.GrantRequest, done func(witness.Grant)) {
+func (p *process) RequestGrant(request failover.GrantRequest, done func(failover.Grant)) {
 	if !p.isDead {
-		p.witness.requestGrant(p.site, request, func(grant witness.Grant) { p.postTask(func() { done(grant) }) })
+		p.witness.requestGrant(p.site, request, func(grant failover.Grant) { p.postTask(func() { done(grant) }) })
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
 )
@@ -136,11 +136,11 @@ func (g *group) finishMerge() {
 	})
 }
 
-func (p *process) QueryGrants(done func(witness.GrantState, error)) {
-	callWitness(p.witness, p.site, func() *witness.GrantState { return new(p.witness.ledger.GetGrantState(0)) }, func(state *witness.GrantState) {
+func (p *process) QueryGrants(done func(failover.GrantState, error)) {
+	callWitness(p.witness, p.site, func() *failover.GrantState { return new(p.witness.ledger.GetGrantState(0)) }, func(state *failover.GrantState) {
 		p.postTask(func() {
 			if state == nil {
-				done(witness.GrantState{}, errCallFailed)
+				done(failover.GrantState{}, errCallFailed)
 			} else {
 				done(*state, nil)
 			}

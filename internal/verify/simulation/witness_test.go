@@ -5,6 +5,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/failover"
 )
 
 const (
@@ -77,7 +78,7 @@ func (m *witnessModel) queryShard(queried *site, nonce uint64) {
 			return
 		}
 		leader.postTask(func() {
-			leader.replica.GetWitnessReport(func(report witness.Report) {
+			leader.replica.GetWitnessReport(func(report failover.Report) {
 				m.exchangeMessage(queried, func() { m.ledger.RecordReport(queried.id, 0, nonce, report) })
 			})
 		})
@@ -111,14 +112,14 @@ func callWitness[T any](m *witnessModel, from *site, serve func() T, done func(T
 	})
 }
 
-func (m *witnessModel) requestGrant(from *site, request witness.GrantRequest, done func(witness.Grant)) {
-	callWitness(m, from, func() witness.Grant {
+func (m *witnessModel) requestGrant(from *site, request failover.GrantRequest, done func(failover.Grant)) {
+	callWitness(m, from, func() failover.Grant {
 		isPeerGone := m.now < m.wrongVerdictEndTime || m.now-m.lastHeardTime[from.id.GetPeer()] > witnessSilenceTimeout
 		grant := m.ledger.DecideGrant(from.id, request, isPeerGone)
-		if grant.Kind != witness.GrantNone {
+		if grant.Kind != failover.GrantNone {
 			m.isGranted[from.id][request.DetachNumber] = true
 		}
-		if grant.Kind == witness.GrantTakeover && isPeerGone {
+		if grant.Kind == failover.GrantTakeover && isPeerGone {
 			m.mayTakeOver[from.id] = true
 		}
 		m.writeTrace("witness: site %s requests %+v, receives %+v", from.id, request, grant)
