@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/dev/history/injector"
 )
@@ -81,19 +78,4 @@ func (f *fixture) waitUntilNodesHaveExited() {
 			return nil
 		})
 	}
-}
-
-// The previous release changes the files without updating the inventory.
-func TestRunOfPreviousReleaseIsNotTakenForDamage(t *testing.T) {
-	f := startPreviousRelease(t)
-	for _, executable := range []string{f.current, f.previous, f.current} {
-		f.signEnvelopes("a", f.createEnvelopes("a", 4), signerIDs...)
-		f.launcher.SetExecutable(executable, "a1")
-		f.InjectFaults("kill a1", "start a1")
-		f.WaitUntilHealthy()
-	}
-	log, err := os.ReadFile(filepath.Join(f.Directory, "logs", "a1.log"))
-	require.NoError(t, err)
-	require.NotContains(t, string(log), "damaged")
-	f.requireServed("a")
 }

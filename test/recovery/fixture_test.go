@@ -35,8 +35,6 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 type fixture struct {
 	*scenario.Scenario
 	t *testing.T
-	// startsAtInitialVersion is the value of History.StartsAtInitialVersion for the checker.
-	startsAtInitialVersion bool
 }
 
 // startFixture marks the test as parallel, and returns a cluster with the default settings that is in sync.
@@ -92,7 +90,6 @@ func (f *fixture) probeEnvelopes(duration time.Duration, envelopeIDs []string, t
 
 func (f *fixture) getHistory() *history.History {
 	recorded := f.Recorder.GetHistory()
-	recorded.StartsAtInitialVersion = f.startsAtInitialVersion
 	return recorded
 }
 

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,7 +13,6 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/trial"
@@ -24,9 +22,8 @@ import (
 
 // releaseCommits has the last released commit of each earlier cluster version.
 var releaseCommits = map[clusterversion.Version]string{
-	clusterversion.Initial:      "05315de",
-	clusterversion.Recovery:     "fa3a08f",
-	clusterversion.RevisedRules: "e7c7479",
+	clusterversion.Initial:    "05315de",
+	clusterversion.FinalRules: "04f48ff",
 }
 
 // upgradeFixture is a cluster that an earlier release has initialized and started.
@@ -129,15 +126,12 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 		version                       clusterversion.Version
 		beforeFailover, afterFailover []string
 	}{
-		"mixed sites":    {clusterversion.Initial, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
-		"from version 2": {clusterversion.Recovery, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
-		"from version 3": {clusterversion.RevisedRules, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
-		"old witness":    {clusterversion.Initial, []string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
+		"mixed sites": {clusterversion.FinalRules, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"old witness": {clusterversion.FinalRules, []string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
 	}
 	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
 			f := startRelease(t, order.version)
-			f.startsAtInitialVersion = order.version == clusterversion.Initial
 			f.StartLoad()
 			f.WaitForActions(client.TwoSite, "a", "b")
 			f.upgradeInTurn(order.beforeFailover...)
@@ -156,11 +150,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 			for index, create := range creates["a"] {
 				require.Equal(t, create.EnvelopeID, creates["b"][index].EnvelopeID, "one key made two envelopes after the upgrade")
 			}
-			for _, violation := range trial.CheckHistory(f.getHistory(), scenario.EnforcesTiming).Violations {
-				// The rules of clusterversion.Initial do not keep this promise, and they apply until the version rises.
-				require.Equal(t, clusterversion.Initial, order.version, violation.Message)
-				require.Equal(t, "one_envelope_per_key", violation.Check, violation.Message)
-			}
+			require.Empty(t, trial.CheckHistory(f.getHistory(), scenario.EnforcesTiming).Violations)
 		})
 	}
 }
@@ -170,7 +160,7 @@ func TestUpgradeAfterFullStopKeepsAllData(t *testing.T) {
 	for _, upgrade := range []struct {
 		version    clusterversion.Version
 		stopAction string
-	}{{clusterversion.Initial, "stop"}, {clusterversion.Initial, "kill"}, {clusterversion.Recovery, "kill"}, {clusterversion.RevisedRules, "kill"}} {
+	}{{clusterversion.Initial, "stop"}, {clusterversion.Initial, "kill"}, {clusterversion.FinalRules, "kill"}} {
 		t.Run(fmt.Sprintf("%s version %d", upgrade.stopAction, upgrade.version), func(t *testing.T) {
 			f := startRelease(t, upgrade.version)
 			envelopeIDs := f.createEnvelopes("b", 24)
@@ -241,7 +231,7 @@ func TestNextVersionBarsThisProgram(t *testing.T) {
 }
 
 func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
-	f := startPreviousRelease(t)
+	f := startRelease(t, clusterversion.FinalRules)
 	f.StartLoad()
 	f.upgradeInTurn("witness", "a1", "a2", "b1")
 	// Site a goes back by one node, and site b has one new node among old ones.
@@ -250,103 +240,4 @@ func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
 	f.WaitForRecovery()
 	f.upgradeInTurn("a1", "a3", "b2", "b3")
 	f.requireCompleteUpgrade()
-}
-
-func TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice(t *testing.T) {
-	f := startPreviousRelease(t)
-	envelopeIDs := f.createEnvelopes("a", 12)
-	f.InjectFaults("kill b")
-	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
-	f.InjectFaults("snapshot a")
-	f.launcher.SetExecutable(f.current, "default")
-	f.InjectFaults("kill witness", "kill a", "kill b", "start a", "start b")
-	// The disks have no anchor files yet, so their admission needs the witness or the operator.
-	f.WaitUntil("the recovery requests have admitted all nodes", func() (err error) {
-		for _, site := range history.Sites {
-			_, requestErr := f.GetOperator().RequestRecovery(t.Context(), site)
-			for _, node := range []string{site + "1", site + "2", site + "3"} {
-				if read := f.SendOnce(node, f.NewRead(envelopeIDs[0])); !read.IsSuccess() {
-					err = errors.Join(err, requestErr, fmt.Errorf("the read at %s got %s", node, read))
-				}
-			}
-		}
-		return err
-	})
-	f.WaitForState("a", client.StateInSync)
-	// A witness that ran during the restart could grant site a a detachment, which would bar its later takeover.
-	f.InjectFaults("start witness")
-	f.requireCompleteUpgrade()
-	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
-
-	f.InjectFaults("cut a witness", "cut b witness", "kill b", "kill a", "rollback a")
-	for _, node := range siteANodes {
-		for _, name := range []string{membership.FileName, clusterversion.FileName, config.AnchorFileName} {
-			require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", node, name)))
-		}
-	}
-	f.InjectFaults("start a")
-	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
-	f.waitForStatusText("may be a copy from before an upgrade")
-	f.InjectFaults("heal")
-	f.createEnvelopes("a", 12)
-	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
-	f.waitForStatusText("shard_in_doubt")
-	f.InjectFaults("start b")
-	f.WaitUntil("both sites have recovered", func() (err error) {
-		for _, site := range history.Sites {
-			if waits, requestErr := f.GetOperator().RequestRecovery(t.Context(), site); requestErr != nil || len(waits) > 0 {
-				err = errors.Join(err, requestErr, fmt.Errorf("site %s waits for %q", site, waits))
-			}
-		}
-		return err
-	})
-	f.requireRecovery()
-}
-
-func TestSiteRestoredDuringTheUpgradeSealsNothingTwice(t *testing.T) {
-	f := startPreviousRelease(t)
-	f.startsAtInitialVersion = true
-	f.launcher.SetExecutable(f.current, siteANodes...)
-	f.restartInTurn(siteANodes...)
-	envelopeIDs := f.createEnvelopes("a", 12)
-	f.InjectFaults("snapshot a")
-	f.signEnvelopes("a", envelopeIDs, signerIDs...)
-	f.WaitForRecovery()
-	f.InjectFaults("kill witness", "kill b", "kill a", "rollback a", "start witness", "start a")
-	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
-	f.waitForStatusText("finish the upgrade")
-
-	f.launcher.SetExecutable(f.current, "default")
-	f.InjectFaults("kill witness", "start b", "start witness")
-	f.requireCompleteUpgrade()
-}
-
-// Only a3 has the lost steps and the disk counters of a1 and a2, and its return completes the upgrade.
-func TestTwoMachinesRestoredDuringTheUpgradeSealNothingTwice(t *testing.T) {
-	f := startPreviousRelease(t)
-	f.startsAtInitialVersion = true
-	f.launcher.SetExecutable(f.current, siteANodes...)
-	f.restartInTurn(siteANodes...)
-	envelopeIDs := f.createEnvelopes("a", 24)
-	f.WaitForRecovery()
-	restoreA1, restoreA2 := f.snapshotSiteMachines("a1"), f.snapshotSiteMachines("a2")
-	f.InjectFaults("kill b")
-	f.signEnvelopes("a", envelopeIDs, signerIDs...)
-	restoreA1()
-	restoreA2()
-
-	f.launcher.SetExecutable(f.current, "default")
-	f.InjectFaults("pause a3", "stop witness", "start witness", "start b", "start a1", "start a2")
-	f.WaitUntil("a1 serves or waits for a3", func() error {
-		if read := f.SendOnce("a1", f.NewRead(envelopeIDs[0])); !read.IsSuccess() && !strings.Contains(read.String(), "without the nodes [a3]") {
-			return fmt.Errorf("the last operation is %s", read)
-		}
-		return nil
-	})
-	f.probeEnvelopes(probeInterval, envelopeIDs, "a1", "a2")
-	f.InjectFaults("resume a3")
-	f.waitForCurrentVersion()
-	f.probeEnvelopes(probeInterval, envelopeIDs, "a", "b")
-	f.requireCommand("site", "recover", "a")
-	f.requireRecovery()
 }

@@ -18,25 +18,22 @@ type Options struct {
 }
 
 // Tracker holds the cluster version as one process knows it. It is safe for concurrent use. The zero
-// value is at Initial and stores nothing.
+// value is at Minimum and stores nothing.
 type Tracker struct {
 	options Options
 	active  atomic.Uint32
 	// blocker is the ids.NodeID at which the last poll ended.
 	blocker atomic.Uint32
-	// isReadyToUpgrade is the argument of SetUpgradeCondition, or nil.
-	isReadyToUpgrade atomic.Pointer[func() bool]
 
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
 	announce    func(Version)
 	subscribers []func()
-	checkRaise  func() error
 }
 
 // Open starts at the highest version that is stored in any directory. It fails if that exceeds Current.
 func Open(options Options) (*Tracker, error) {
-	version := Initial
+	version := Minimum
 	for _, directory := range options.Directories {
 		version = max(version, readFile(directory, options.ClusterID))
 	}
@@ -55,7 +52,7 @@ func newUnsupportedError(version Version) error {
 
 // GetActive returns the cluster version, without a lock. It is at least the version under which any
 // message that this process has received was sent.
-func (t *Tracker) GetActive() Version { return max(Version(t.active.Load()), Initial) }
+func (t *Tracker) GetActive() Version { return max(Version(t.active.Load()), Minimum) }
 
 // IsActive reports whether the rules of version apply. If so, no older program can receive a message of this process.
 func (t *Tracker) IsActive(version Version) bool { return t.GetActive() >= version }
@@ -76,29 +73,6 @@ func (t *Tracker) SetAnnouncer(announce func(Version)) {
 	announce(t.GetActive())
 }
 
-// SetUpgradeCondition keeps the cluster at Initial while isReady, which must not block, returns false.
-func (t *Tracker) SetUpgradeCondition(isReady func() bool) { t.isReadyToUpgrade.Store(&isReady) }
-
-// GetSupported returns the version with which this process answers the poll of RunUpgrade.
-func (t *Tracker) GetSupported() Version {
-	if isReady := t.isReadyToUpgrade.Load(); isReady != nil && t.GetActive() == Initial && !(*isReady)() {
-		return Initial
-	}
-	return Current
-}
-
-// GuardRaise reports false if version is active. Otherwise each later rise calls check once it is stored, and an
-// error leaves it inactive until the next Open.
-func (t *Tracker) GuardRaise(version Version, check func() error) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.IsActive(version) {
-		return false
-	}
-	t.checkRaise = check
-	return true
-}
-
 // RaiseVersion stores and activates version, unless it is active. Every member must have supported it.
 func (t *Tracker) RaiseVersion(version Version) error {
 	if t.IsActive(version) {
@@ -117,11 +91,6 @@ func (t *Tracker) RaiseVersion(version Version) error {
 		return nil
 	}
 	t.storeVersion(version)
-	if t.checkRaise != nil {
-		if err := t.checkRaise(); err != nil {
-			return err
-		}
-	}
 	if t.announce != nil {
 		t.announce(version)
 	}

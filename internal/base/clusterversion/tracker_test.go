@@ -23,7 +23,7 @@ func openTracker(t *testing.T, directories ...string) *Tracker {
 func TestVersionOutlivesEitherDirectory(t *testing.T) {
 	configDirectory, dataDirectory, wipedDirectory := t.TempDir(), t.TempDir(), t.TempDir()
 	tracker := openTracker(t, configDirectory, dataDirectory)
-	require.Equal(t, Initial, tracker.GetActive())
+	require.Equal(t, Minimum, tracker.GetActive())
 	require.NoError(t, errors.Join(tracker.RaiseVersion(Current), tracker.RaiseVersion(Initial)))
 	require.Error(t, tracker.RaiseVersion(Current+1))
 	for _, reopened := range []*Tracker{tracker, openTracker(t, dataDirectory), openTracker(t, configDirectory, wipedDirectory), openTracker(t, wipedDirectory)} {
@@ -34,7 +34,7 @@ func TestVersionOutlivesEitherDirectory(t *testing.T) {
 func TestOnlyAnIntactFileOfThisClusterBarsTheProgram(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, WriteFile(directory, "other", Current+1))
-	require.Equal(t, Initial, openTracker(t, directory).GetActive())
+	require.Equal(t, Minimum, openTracker(t, directory).GetActive())
 	require.NoError(t, WriteFile(directory, testClusterID, Current+1))
 	_, err := Open(Options{ClusterID: testClusterID, Directories: []string{directory}})
 	require.ErrorContains(t, err, "install a newer release")
@@ -51,7 +51,7 @@ func TestOnlyAnIntactFileOfThisClusterBarsTheProgram(t *testing.T) {
 
 func TestVersionRisesOnlyIfEveryMemberSupportsIt(t *testing.T) {
 	a1, b1 := ids.NewNodeID(ids.SiteA, 1), ids.NewNodeID(ids.SiteB, 1)
-	tracker, members, supported := &Tracker{}, []ids.NodeID{a1, b1, ids.Witness}, map[ids.NodeID]Version{a1: Current + 1, b1: Initial}
+	tracker, members, supported := &Tracker{}, []ids.NodeID{a1, b1, ids.Witness}, map[ids.NodeID]Version{a1: Current + 1, b1: Minimum}
 	query := func(_ context.Context, member ids.NodeID) (Version, error) {
 		if supported[member] == 0 {
 			return 0, errors.New("the member is down")
@@ -59,12 +59,12 @@ func TestVersionRisesOnlyIfEveryMemberSupportsIt(t *testing.T) {
 		return supported[member], nil
 	}
 	for _, blocker := range members[1:] {
-		require.Equal(t, Initial, tracker.pollMembers(t.Context(), members, query))
+		require.Equal(t, Minimum, tracker.pollMembers(t.Context(), members, query))
 		require.Equal(t, blocker, tracker.GetBlocker())
 		supported[blocker] = Current
 	}
-	supported[a1] = Initial
-	require.Equal(t, Initial, tracker.pollMembers(t.Context(), members, query), "a1 was downgraded after its first answer")
+	supported[a1] = Minimum
+	require.Equal(t, Minimum, tracker.pollMembers(t.Context(), members, query), "a1 was downgraded after its first answer")
 	supported[a1] = Current + 1
 	require.Equal(t, Current, tracker.pollMembers(t.Context(), members, query))
 }

@@ -22,9 +22,8 @@ const (
 	// ExtendedRules adds the replicated rules, messages and stored formats that release 0.2 lacks.
 	ExtendedRules Version = 5
 
+	// Minimum is the lowest version at which this program runs. Lower ones occur only in stored data and Raft entries.
+	Minimum = FinalRules
 	// Current is the highest version that this program supports. A new cluster starts at it.
 	Current = ExtendedRules
 )
-
-// UpgradeAdvice completes the description of a wait that only Recovery can end.
-const UpgradeAdvice = "at cluster version 1; finish the upgrade of all nodes and the witness, and repeat the command"

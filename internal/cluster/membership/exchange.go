@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
@@ -33,11 +32,7 @@ const (
 // Serve answers the exchanges of other processes, and makes network refuse decommissioned nodes. Those
 // can only read the rosters, from which they learn of their removal.
 func (d *Directory) Serve(network *transport.Transport) {
-	network.GetClusterVersion().Subscribe(func() {
-		if network.GetClusterVersion().IsActive(clusterversion.Recovery) {
-			d.barInitialPrograms()
-		}
-	})
+	d.barInitialPrograms()
 	d.Subscribe(func() {
 		network.SetRemovedNodes(slices.Concat(d.GetRoster(ids.SiteA).Removed, d.GetRoster(ids.SiteB).Removed))
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -32,8 +31,6 @@ type Options struct {
 	// Anchor must stay open until the last write to the Disk.
 	Anchor     *anchor.File
 	ShardCount int
-	// GetMapPosition identifies the site map on the Disk, if that lists storeID. RecordMapPosition requires it.
-	GetMapPosition func(storeID uint64) MapPosition
 	// OnFatal receives a failed write to DB, and errMemoryRestored.
 	OnFatal func(error)
 }
@@ -86,8 +83,6 @@ func Open(options Options) (*Tracker, error) {
 		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
 		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped)},
 	}
-	// The return of the witness can raise the version. Its objection to a disk must arrive first, because version 1 has not verified the replicas.
-	options.Transport.GetClusterVersion().SetUpgradeCondition(t.hasWitnessReplied)
 	options.Transport.MarkRecoveryMethod(methodPublish)
 	options.Transport.SetEventObserver(t.handleEvent)
 	observer.servePublications(options.Transport, t.completeAnswer)
@@ -116,7 +111,6 @@ func (t *Tracker) Start(disk Disk) error {
 	t.updateState(func() {
 		t.disk = disk
 		t.startRunLocked()
-		t.orderAfterPredecessorLocked()
 		_, counter := disk.GetDiskCounter()
 		t.anchor.compareDisk(t.history, counter, t.options.ShardCount)
 	})
@@ -160,57 +154,6 @@ func (t *Tracker) GetDiskEvidence(node ids.NodeID) (verdict Verdict, mayLackLast
 	return Unknown, false
 }
 
-// IsComparisonPending is true until the first call to each follower has been answered or has failed.
-func (t *Tracker) IsComparisonPending() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, l := range t.links.listLinks() {
-		if l.isFollower && l.isAwaited {
-			return true
-		}
-	}
-	return false
-}
-
-// HaveAllFollowersReplied reports whether each follower has compared the counter of this start, or runs a release that has no counters.
-func (t *Tracker) HaveAllFollowersReplied() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return !slices.ContainsFunc(t.links.listLinks(), func(l *link) bool { return l.isFollower && !l.hasReplied() })
-}
-
-// ListAwaitedFollowers returns the followers that have not replied, except those of a peer site that has compared the counter.
-// It returns nil unless the anchor file may have been restored since MarkAdmitted or MarkChecked.
-func (t *Tracker) ListAwaitedFollowers() (nodes []ids.NodeID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.mayBeRestoredLocked() || t.anchor.file.IsProvisional() {
-		return nil
-	}
-	peerSite, peer := t.self.GetSite().GetPeer(), party{}
-	for _, l := range t.links[peerSite] {
-		peer.addObserverReport(t.history, l.observerReport)
-	}
-	for _, l := range t.links.listLinks() {
-		if l.isFollower && !l.hasReplied() && (l.node.GetSite() != peerSite || !peer.hasCompared(t.history.IsKnownToPeer)) {
-			nodes = append(nodes, l.node)
-		}
-	}
-	slices.Sort(nodes)
-	return nodes
-}
-
-// MarkAdmitted ends the wait of ListAwaitedFollowers, also for later starts, until the machine is rebooted or restored.
-func (t *Tracker) MarkAdmitted() { t.anchor.file.StartProvisionalStamping() }
-
-// HasCountedWrites is false if only a release without counters has written to the disk.
-func (t *Tracker) HasCountedWrites() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	ancestors := t.history.Ancestors
-	return t.history.isChecked() || ancestors[0].Run != 0 || ancestors[0].Counter != ancestors[len(ancestors)-1].Counter
-}
-
 // MayBeRestored gives Announcement.MayBeRestored of a node of this site.
 func (t *Tracker) MayBeRestored(node ids.NodeID) bool {
 	t.mutex.Lock()
@@ -231,13 +174,6 @@ func (t *Tracker) AwaitsWitness(node ids.NodeID) bool {
 	}
 	found := t.links.findLink(node)
 	return found == nil || found.announcement == nil || found.announcement.AwaitsWitness
-}
-
-func (t *Tracker) hasWitnessReplied() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	witness := t.links.findLink(ids.Witness)
-	return witness != nil && witness.hasReplied()
 }
 
 func (t *Tracker) hasWitnessAnsweredLocked() bool {

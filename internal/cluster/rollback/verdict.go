@@ -37,21 +37,16 @@ type observerReport struct {
 	isFollower bool
 	// isAwaited is true until the first call has been answered or has failed.
 	isAwaited bool
-	// answer is nil without an answer, and empty for a process of a release that has no counters.
+	// answer is nil without an answer.
 	answer *Answer
-	// isOldRelease is true if the process last answered as a release that has no counters.
-	isOldRelease bool
 }
-
-func (t observerReport) hasReplied() bool { return t.answer != nil || t.isOldRelease }
 
 // party sums the observer reports of one site, or of the witness.
 type party struct {
 	memberCount, answerCount, firstHandCount int
 	isAwaited, isRemembered                  bool
-	// replyCount also counts unconfirmed answers, and an old release of the witness.
-	replyCount    int
-	hasOldRelease bool
+	// replyCount also counts unconfirmed answers.
+	replyCount int
 	// followed holds the observations of the followers.
 	followed []*Observation
 }
@@ -59,8 +54,7 @@ type party struct {
 func (p *party) addObserverReport(history *History, given observerReport) {
 	p.memberCount++
 	p.isAwaited = p.isAwaited || given.isAwaited && given.isFollower
-	p.hasOldRelease = p.hasOldRelease || given.isOldRelease
-	if given.hasReplied() {
+	if given.answer != nil {
 		p.replyCount++
 	}
 	if given.answer == nil || given.answer.IsUnconfirmed {
@@ -99,9 +93,8 @@ func decideVerdict(history *History, site ids.Site, observerReports iter.Seq2[id
 	own, peer, witness := &parties[site], &parties[site.GetPeer()], &parties[ids.SiteWitness]
 	wasHeardToEnd := history.hasAllAncestors(slices.Concat(own.followed, peer.followed, witness.followed), (*Observation).GetHasEnded)
 	isProvenBySite = wasHeardToEnd && 2*own.firstHandCount > own.memberCount+1
-	// A party without counters cannot replace a silent one that may have some. Beside a peer of an old release
-	// the witness may have some even of a disk that was copied before it became known.
-	hasPeerCompared := peer.hasCompared(history.IsKnownToPeer || witness.isSilent() && (history.IsKnownToWitness || peer.hasOldRelease))
+	// A party without counters cannot replace a silent one that may have some.
+	hasPeerCompared := peer.hasCompared(history.IsKnownToPeer || witness.isSilent() && history.IsKnownToWitness)
 	hasWitnessCompared := witness.hasCompared(history.IsKnownToWitness || peer.isSilent() && history.IsKnownToPeer)
 	switch {
 	case peer.isAwaited, witness.isAwaited, !hasPeerCompared && !hasWitnessCompared:

@@ -46,12 +46,6 @@ func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err err
 	wake, lastLogTime := m.newWakeChannel(), attempt.startTime
 	for {
 		err := attempt.requestAdmission(ctx)
-		if err == nil {
-			err = attempt.checkClusterVersion(ctx)
-		}
-		if err == nil {
-			err = attempt.checkDiskVerdict(ctx)
-		}
 		if !errors.Is(err, errNotAdmitted) {
 			return attempt.isDiskNew, err
 		}
@@ -64,65 +58,6 @@ func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err err
 			return false, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
-}
-
-// checkClusterVersion keeps a site that was restored from before an upgrade from serving without the verification of its replicas.
-// Every process that answers passes its cluster version on.
-func (a *admission) checkClusterVersion(ctx context.Context) error {
-	if a.options.Recovery.IsVerificationActive() || a.IsRecoveryRequested() {
-		return nil
-	}
-	replies, _ := a.surveySite(ctx, 0) // One reply suffices.
-	if replies.hasAdmittedNode() {
-		return nil
-	}
-	site := a.self.GetSite()
-	if len(a.options.Recovery.FetchRosters(ctx, append(slices.Clip(a.options.Members.GetNodeIDs(site.GetPeer())), ids.Witness))) > 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: the disk has cluster version 1 and may be a copy from before an upgrade; start or reconnect the witness or site %s, or run `serafin site recover %s`",
-		errNotAdmitted, site.GetPeer(), site)
-}
-
-// checkDiskVerdict keeps a disk with the verdict Behind from voting at cluster version 1, where no replica verifies itself.
-// A recovery request does not override it, because that version can neither hold a shard in doubt nor report a loss.
-func (a *admission) checkDiskVerdict(ctx context.Context) error {
-	recovery := a.options.Recovery
-	if a.isDiskNew || recovery.IsVerificationActive() {
-		return nil
-	}
-	if recovery.IsDiskComparisonPending() {
-		return fmt.Errorf("%w: the first comparison of the disk counter is pending", errNotAdmitted)
-	}
-	// The verdict is read after the replies, so that it includes them.
-	if awaitedNodes := recovery.ListAwaitedFollowers(); !recovery.IsDiskBehind() {
-		return a.checkAwaitedFollowers(ctx, awaitedNodes)
-	}
-	// The version is read again, because its rise admits the other nodes on old disks too.
-	if replies, _ := a.surveySite(ctx, 0); replies.areOtherNodesAdmitted(a.self) && !recovery.IsVerificationActive() {
-		if err := a.resetDisk("the disk is behind at cluster version 1"); err != nil {
-			return err
-		}
-		return errNotAdmitted
-	}
-	return fmt.Errorf("%w: the disk is an old copy, which cluster version 1 cannot verify; start the node on its newest disk, "+
-		"or finish the upgrade by running this release on the witness and all nodes of both sites", errNotAdmitted)
-}
-
-// checkAwaitedFollowers keeps restored machines from forming a majority at cluster version 1 while awaitedNodes, which may have
-// the only record of their later writes, are silent. A leader on such a disk would overwrite those nodes' replicas at their return,
-// and its Resync would close the grant that bars a takeover.
-func (a *admission) checkAwaitedFollowers(ctx context.Context, awaitedNodes []ids.NodeID) error {
-	if len(awaitedNodes) == 0 || a.IsRecoveryRequested() {
-		return nil
-	}
-	replies, _ := a.surveySite(ctx, 0)
-	// One admitted node may have been down during the later writes. It suffices only at a node's upgrade, which must work beside a dead node.
-	if replies.hasInformedMajority(awaitedNodes) || replies.countAdmittedNodes(awaitedNodes) > 0 && !a.options.Recovery.HasDiskCountedWrites() {
-		return nil
-	}
-	return fmt.Errorf("%w: the disk may be an old copy, which cluster version 1 cannot verify without the nodes %v; start them, or run `serafin site recover %s` if their disks are lost",
-		errNotAdmitted, awaitedNodes, a.self.GetSite())
 }
 
 func (m *Manager) getSurveyInterval() time.Duration {
@@ -186,12 +121,12 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 	}
 	switch decideAdmission(admissionInput{
 		self: a.self, disk: disk, isDiskNew: a.isDiskNew, newest: newest, survey: replies, hasWaitExpired: hasWaitExpired,
-		isOldDiskAllowed: a.options.Recovery.IsVerificationActive(), isRecoveryRequested: a.IsRecoveryRequested(),
+		isRecoveryRequested: a.IsRecoveryRequested(),
 	}) {
 	case admissionAdmit:
 		return nil
 	case admissionResetDisk:
-		if err := a.resetDisk("the site has seen another disk of this node, or a newer state of this one"); err != nil {
+		if err := a.resetDisk(reasonUnregistered); err != nil {
 			return err
 		}
 		return errNotAdmitted

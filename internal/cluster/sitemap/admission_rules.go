@@ -21,41 +21,6 @@ func (s survey) hasAllNodes(nodes []ids.NodeID) bool {
 	return !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node] == nil })
 }
 
-func (s survey) hasAdmittedNode() bool {
-	for _, state := range s.states {
-		if !state.IsStarting {
-			return true
-		}
-	}
-	return false
-}
-
-// countAdmittedNodes omits awaitedNodes, whose replies to the survey can precede their objections to the disk counter.
-func (s survey) countAdmittedNodes(awaitedNodes []ids.NodeID) (count int) {
-	for node, state := range s.states {
-		if !state.IsStarting && !slices.Contains(awaitedNodes, node) {
-			count++
-		}
-	}
-	return count
-}
-
-// hasInformedMajority reports whether most nodes are admitted, and no node of the site is silent. A majority alone may lack
-// the disk's last counter, because a node sees only the counters of its Raft groups until its upgrade from release 05315de.
-func (s survey) hasInformedMajority(awaitedNodes []ids.NodeID) bool {
-	isSiteNodeAwaited := slices.ContainsFunc(awaitedNodes, func(node ids.NodeID) bool { return s.states[node] != nil })
-	return s.isComplete() && !isSiteNodeAwaited && isMajority(s.countAdmittedNodes(nil), s.nodeCount)
-}
-
-func (s survey) areOtherNodesAdmitted(self ids.NodeID) bool {
-	for node, state := range s.states {
-		if node != self && (state.IsStarting || !state.IsRegistered) {
-			return false
-		}
-	}
-	return s.isComplete() && isMajority(s.nodeCount-1, s.nodeCount)
-}
-
 func (s survey) getHighestMembersVersion() (version uint64) {
 	for _, state := range s.states {
 		version = max(version, state.MembersVersion)
@@ -229,9 +194,7 @@ type admissionInput struct {
 	newest *MapRecord
 	survey survey
 	// hasWaitExpired is true once the replies of a majority suffice.
-	hasWaitExpired bool
-	// isOldDiskAllowed is true if the replicas verify themselves.
-	isOldDiskAllowed    bool
+	hasWaitExpired      bool
 	isRecoveryRequested bool
 }
 
@@ -245,11 +208,6 @@ func decideAdmission(input admissionInput) admissionDecision {
 		return admissionRegister
 	case !isRegistered:
 		return admissionResetDisk
-	}
-	for _, state := range input.survey.states {
-		if !input.isOldDiskAllowed && state.SeenStoreId == input.disk.StoreID && state.SeenCounter > input.disk.Counter {
-			return admissionResetDisk
-		}
 	}
 	if input.survey.allowsBallot(input.isRecoveryRequested) || input.hasWaitExpired && input.survey.hasRegisteredMajority(input.newest.BootstrapId) {
 		return admissionAdmit

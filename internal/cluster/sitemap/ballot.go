@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
@@ -98,7 +97,7 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		}
 		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
 		for _, group := range record.Shards {
-			group.FollowsDeclaration = (isDeclared || m.isDeclaredDestroyed.Load()) && m.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules)
+			group.FollowsDeclaration = isDeclared || m.isDeclaredDestroyed.Load()
 		}
 		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(roster.Nodes))
 	} else {

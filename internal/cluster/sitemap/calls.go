@@ -122,9 +122,6 @@ func (m *Manager) pushMap(node ids.NodeID, payload []byte, done func(error)) {
 // commitMap commits and installs the successor of the cached map. After an error it may still commit,
 // unless another map has taken its version.
 func (m *Manager) commitMap(ctx context.Context, successor *MapRecord) error {
-	if !m.isFenceOrderActive() {
-		successor.FenceProposalVersion = 0
-	}
 	payload := encodeMessage(successor)
 	var failures []error
 	for reply := range m.callNodes(ctx, successor.MapGroup.getNodes(), methodProposeMap, callTimeout, func(ids.NodeID) []byte { return payload }) {

@@ -106,9 +106,6 @@ func (m *Manager) setFenceProposal(ctx context.Context) (proposal uint64, err er
 		if m.isFenced(successor) {
 			return errFenced
 		}
-		if !m.options.Recovery.IsVerificationActive() {
-			successor.replaceFenceProposal()
-		}
 		proposal = successor.FenceProposal
 		return nil
 	})

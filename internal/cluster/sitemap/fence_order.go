@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/net/transport"
 )
 
-// Why only a later command ends a pending fence, from clusterversion.RevisedRules.
+// Why only a later command ends a pending fence.
 //
 // Half of the members store the map on which a change of mode or a consent is based, before that is proposed. A pending
 // fence is based on the newest map of a majority. So a change that was proposed before the fence has at most the version
@@ -21,15 +20,8 @@ import (
 // methodPrepareModeChange takes a committed MapRecord, and returns the receiver's pendingFence, if any.
 const methodPrepareModeChange = transport.MethodSiteMapPrepareModeChange
 
-func (m *Manager) isFenceOrderActive() bool {
-	return m.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules)
-}
-
 // prepareModeChange returns nil once half of the members have stored base, and this node has their pending fences.
 func (m *Manager) prepareModeChange(ctx context.Context, base *MapRecord) error {
-	if !m.isFenceOrderActive() {
-		return nil
-	}
 	roster, payload := base.getRoster(), encodeMessage(base)
 	nodes, confirmedCount := roster.GetNodeIDs(), 0
 	var failures []error
@@ -59,9 +51,6 @@ func (m *Manager) handlePrepareModeChange(ctx context.Context, request *transpor
 // fetchFenceBase returns the map on which to base a pending fence. If only half of the members are up it settles for
 // those, since such a fence is obeyed but not confirmed.
 func (m *Manager) fetchFenceBase(ctx context.Context) (*MapRecord, error) {
-	if !m.isFenceOrderActive() {
-		return m.cache.getRecord(), nil
-	}
 	members := m.cache.getMap().GetNodes()
 	liveNodes := m.selectLiveNodes(members)
 	replies, err := m.surveyNodes(ctx, liveNodes, 0)

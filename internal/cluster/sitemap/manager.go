@@ -152,12 +152,8 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	if err := m.reconcileReplicas(); err != nil {
 		return err
 	}
-	isDiskUnverified := !isDiskNew && m.options.Recovery.TrySkipVerification()
-	if isDiskNew || isDiskUnverified {
+	if isDiskNew {
 		host.SkipVerification()
-	}
-	if !m.options.Recovery.IsVerificationActive() {
-		m.options.Recovery.MarkDiskAdmitted()
 	}
 	if err := host.Start(); err != nil {
 		return err
@@ -170,7 +166,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop((&mapGroupMonitor{Manager: m}).recreateStuckGroup)
 	m.startLoop(m.checkBootstrap)
 	m.startLoop(m.replaceStoppedReplicas)
-	m.startLoop((&verifier{Manager: m, startTime: time.Now(), isDiskUnverified: isDiskUnverified}).waiveMissingVoters)
+	m.startLoop((&verifier{Manager: m, startTime: time.Now()}).waiveMissingVoters)
 	m.startLoop(m.newNotifier())
 	m.startLoop(m.newMapPoller())
 	m.startLoop(m.completePendingFence)

@@ -101,7 +101,7 @@ func (m *Manager) installEncodedFence(payload []byte) error {
 func (m *Manager) needsPendingFence() bool {
 	current := m.cache.getMap()
 	replicas := current.record.MapGroup.getNodes()
-	return m.options.Recovery.IsVerificationActive() && !isMajority(len(m.selectLiveNodes(replicas)), len(replicas)) && 2*len(m.selectLiveNodes(current.nodes)) >= len(current.nodes)
+	return !isMajority(len(m.selectLiveNodes(replicas)), len(replicas)) && 2*len(m.selectLiveNodes(current.nodes)) >= len(current.nodes)
 }
 
 // setPendingFence fences this node, unless a command that began after record has set the mode or accepted the peer's fence.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
@@ -21,10 +20,6 @@ const recoveryRequestLifetime = 3 * time.Second
 
 // Recovery is what a Manager needs from its node to judge disks. Only the methods with a context or an error may block.
 type Recovery interface {
-	// IsVerificationActive is false while a node may run a program that answers no query of a restarted replica.
-	IsVerificationActive() bool
-	// TrySkipVerification reports false if verification is active. Otherwise the node may restart when it becomes so.
-	TrySkipVerification() bool
 	// HasBootstrapMarker reports whether the node belongs to a new cluster and has never been admitted.
 	HasBootstrapMarker() bool
 	RemoveBootstrapMarker() error
@@ -39,24 +34,14 @@ type Recovery interface {
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool
-	// IsDiskComparisonPending is true until the first call to each observer of the disk counter has been answered or has failed.
-	IsDiskComparisonPending() bool
-	// HaveAllFollowersReplied is true once each follower of the disk counter has compared it, or has replied as a release without counters.
-	HaveAllFollowersReplied() bool
-	// ListAwaitedFollowers returns the silent followers that may know later writes, or nil unless the anchor file may be a restored copy.
-	ListAwaitedFollowers() []ids.NodeID
-	// HasDiskCountedWrites is false if only a release without disk counters has written to the disk.
-	HasDiskCountedWrites() bool
-	// MarkDiskAdmitted makes ListAwaitedFollowers return nil until the machine is rebooted or restored.
-	MarkDiskAdmitted()
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
 	// IsPastUnknown gives NodeState.IsPastUnknown.
 	IsPastUnknown() bool
 	// FindPreviousRun reports whether another process has seen this node write to a disk other than its present, empty one.
 	FindPreviousRun() (isFound, hasWitnessAnswered bool)
-	// MarkDiskChecked is called once all replicas of the node are verified and confirmed, until it reports true.
-	MarkDiskChecked() (isMarked bool)
+	// MarkDiskChecked is called once all replicas of the node are verified and confirmed.
+	MarkDiskChecked()
 	// CopyAllToQuarantine makes one copy for all groups except GroupID. A copy per group would keep the tables of every compaction in between.
 	CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error
 	HasQuarantinedRecords() bool
@@ -145,9 +130,6 @@ func (m *Manager) listGroupWaits() (waits []string) {
 		default:
 			shards[wait] = append(shards[wait], int(id))
 		}
-	}
-	if len(shards) > 0 && !m.options.Recovery.IsVerificationActive() {
-		waits = append(waits, "a shard that has lost its majority keeps its replicas "+clusterversion.UpgradeAdvice)
 	}
 	return append(waits, describeHazards("shards", shards)...)
 }

@@ -72,13 +72,13 @@ func (input repairInput) chooseRecreatedNodes(group *GroupRecord) []ids.NodeID {
 
 // canRebuildUnaided reports whether a shard without a majority can be seeded from the peer site with no
 // risk of a wrong answer: either the peer has every acknowledged step, or every voter's replica is there to be merged.
-func canRebuildUnaided(group *GroupRecord, states replicaStates, level failover.CoverageLevel, canMerge bool) bool {
+func canRebuildUnaided(group *GroupRecord, states replicaStates, level failover.CoverageLevel) bool {
 	available, voters := group.getListedMembers(), states.getNewestVoters()
 	for _, state := range states {
 		available = append(available, convertToMembers(state.GetQuarantined())...)
 	}
 	hasAllReplicas := len(voters) > 0 && countCommon(voters, available) == len(voters)
-	return level >= failover.CoveragePresumed || level >= failover.CoveragePartial && hasAllReplicas && canMerge
+	return level >= failover.CoveragePresumed || level >= failover.CoveragePartial && hasAllReplicas
 }
 
 // ensureMapGroupMajority places the new group of a ballot on the nodes that have promised, if it would have no majority there.

@@ -17,16 +17,11 @@ import (
 
 // fakeRecovery is the Recovery of one node across its restarts.
 type fakeRecovery struct {
-	isFollowerSilent, isDiskChecked atomic.Bool
-	replyQueryCount                 atomic.Int64
-
 	isDiskProvenBySite atomic.Bool
 	// isCutFromOtherSites makes FetchRosters return no responder.
 	isCutFromOtherSites atomic.Bool
 
-	isDiskBehind, isDiskUncompared, isComparisonPending atomic.Bool
-	// isDiskUnwritten gives the verdict Behind also after a reset, as an empty disk has it until its first write.
-	isDiskUnwritten atomic.Bool
+	isDiskBehind atomic.Bool
 
 	site                          *testSite
 	isMarkerRemoved, needsRestart atomic.Bool
@@ -41,32 +36,17 @@ func (s *testSite) getRecovery(node ids.NodeID) *fakeRecovery {
 	return s.recoveries[node]
 }
 
-func (r *fakeRecovery) IsVerificationActive() bool    { return !r.site.isVerificationInactive.Load() }
 func (r *fakeRecovery) HasBootstrapMarker() bool      { return !r.isMarkerRemoved.Load() }
 func (r *fakeRecovery) IsDiskProvenBySite() bool      { return r.isDiskProvenBySite.Load() }
 func (r *fakeRecovery) HasDiskLastWrites() bool       { return false }
 func (r *fakeRecovery) IsPastUnknown() bool           { return false }
 func (r *fakeRecovery) FindPreviousRun() (bool, bool) { return false, true }
-func (r *fakeRecovery) IsDiskBehind() bool            { return r.isDiskBehind.Load() || r.isDiskUnwritten.Load() }
-func (r *fakeRecovery) IsDiskComparisonPending() bool { return r.isComparisonPending.Load() }
-func (r *fakeRecovery) TrySkipVerification() bool     { return !r.IsVerificationActive() }
+func (r *fakeRecovery) IsDiskBehind() bool            { return r.isDiskBehind.Load() }
 func (r *fakeRecovery) HasQuarantinedRecords() bool   { return false }
 func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData.Load() }
 func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(true) }
 
-func (r *fakeRecovery) ListAwaitedFollowers() []ids.NodeID { return nil }
-func (r *fakeRecovery) HasDiskCountedWrites() bool         { return true }
-func (r *fakeRecovery) MarkDiskAdmitted()                  {}
-
-func (r *fakeRecovery) HaveAllFollowersReplied() bool {
-	r.replyQueryCount.Add(1)
-	return !r.isFollowerSilent.Load()
-}
-
-func (r *fakeRecovery) MarkDiskChecked() bool {
-	r.isDiskChecked.Store(!r.isDiskUncompared.Load())
-	return r.isDiskChecked.Load()
-}
+func (r *fakeRecovery) MarkDiskChecked() {}
 
 func (r *fakeRecovery) ListShardWaits(context.Context) []string {
 	if r.hasShardWait.Load() {

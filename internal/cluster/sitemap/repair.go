@@ -141,7 +141,6 @@ func (r *repairer) confirmLosses(input *repairInput) {
 }
 
 // postponeUncoveredLosses makes a lost shard wait for its disks, unless it can be rebuilt without them.
-// Cluster version 1 cannot hold a shard until its replicas are merged, so there a recovery request overrides nothing.
 func (r *repairer) postponeUncoveredLosses(ctx context.Context, input *repairInput) {
 	var lost []ids.Shard
 	for id, isConfirmed := range input.isLossConfirmed {
@@ -149,15 +148,14 @@ func (r *repairer) postponeUncoveredLosses(ctx context.Context, input *repairInp
 			lost = append(lost, ids.Shard(id))
 		}
 	}
-	canMerge := r.options.Recovery.IsVerificationActive()
-	if len(lost) == 0 || input.isRecoveryRequested && canMerge {
+	if len(lost) == 0 || input.isRecoveryRequested {
 		return
 	}
 	levels := r.options.Recovery.FindRebuildCoverage(ctx, input.upNodes, lost)
 	states := r.addUnlistedVoters(ctx, *input, lost)
 	for _, shard := range lost {
 		id := multiraft.GroupID(shard)
-		input.isLossConfirmed[id] = canRebuildUnaided(input.selectUpReplicas(input.current.getGroup(id)), states[id], levels[shard], canMerge)
+		input.isLossConfirmed[id] = canRebuildUnaided(input.selectUpReplicas(input.current.getGroup(id)), states[id], levels[shard])
 	}
 }
 

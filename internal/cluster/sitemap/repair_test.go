@@ -79,27 +79,6 @@ func TestOldDiskCatchesUpBeforeItVotes(t *testing.T) {
 	site.requireValues()
 }
 
-func TestOldDiskRejoinsAsEmptyDuringAnUpgrade(t *testing.T) {
-	site := startHealthySite(t, 3)
-	site.isVerificationInactive.Store(true)
-	oldDisk, oldStoreID := site.copyDisk(2), site.getStoreID(2)
-	site.crashNodes(3)
-	site.writeValue() // Requires node 2, so node 1 has seen its counter rise.
-	site.startNodes(3)
-	// The counter reveals the first restore, and the store id in the map reveals the second.
-	for range 2 {
-		site.waitUntilHealthy()
-		previousStoreID := site.getStoreID(2)
-		site.crashNodes(2)
-		site.disks[2] = oldDisk
-		oldDisk = site.copyDisk(2)
-		site.startNodes(2)
-		site.waitUntilHealthy()
-		require.NotContains(t, []uint64{oldStoreID, previousStoreID}, site.getStoreID(2))
-		site.requireValues()
-	}
-}
-
 // getShardsOn returns the shards that have a replica on every one of nodes.
 func (s *testSite) getShardsOn(nodes ...ids.NodeID) (shards []multiraft.GroupID) {
 	for shard, group := range s.getRecord().Shards {

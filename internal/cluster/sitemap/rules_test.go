@@ -24,23 +24,18 @@ func newTestMap() *MapRecord {
 func TestDecideAdmission(t *testing.T) {
 	registered := &NodeState{IsRegistered: true, BootstrapId: testBootstrapID}
 	empty := &NodeState{BootstrapId: testBootstrapID}
-	newObserver := func(storeID, counter uint64) *NodeState {
-		return &NodeState{IsRegistered: true, BootstrapId: testBootstrapID, SeenStoreId: storeID, SeenCounter: counter}
-	}
 	for name, test := range map[string]struct {
 		storeID                   uint64
 		isDiskNew, hasWaitExpired bool
 		others                    []*NodeState
 		expected                  admissionDecision
 	}{
-		"all replied":                     {storeID: 1, others: []*NodeState{registered, newObserver(1, 10)}, expected: admissionAdmit},
+		"all replied":                     {storeID: 1, others: []*NodeState{registered, registered}, expected: admissionAdmit},
 		"all replied, the others empty":   {storeID: 1, others: []*NodeState{empty, empty}, expected: admissionAdmit},
 		"majority before the timeout":     {storeID: 1, others: []*NodeState{registered}, expected: admissionWait},
 		"majority after the timeout":      {storeID: 1, hasWaitExpired: true, others: []*NodeState{registered}, expected: admissionAdmit},
 		"minority after the timeout":      {storeID: 1, hasWaitExpired: true, expected: admissionWait},
 		"empty disk is no part of quorum": {storeID: 1, hasWaitExpired: true, others: []*NodeState{empty}, expected: admissionWait},
-		"counter is behind":               {storeID: 1, others: []*NodeState{newObserver(1, 11)}, expected: admissionResetDisk},
-		"counter of an earlier disk":      {storeID: 1, others: []*NodeState{registered, newObserver(9, 11)}, expected: admissionAdmit},
 		"disk was replaced":               {storeID: 9, others: []*NodeState{registered, registered}, expected: admissionResetDisk},
 		"new disk":                        {storeID: 9, isDiskNew: true, expected: admissionRegister},
 		"new disk is registered":          {storeID: 1, isDiskNew: true, expected: admissionAdmit},

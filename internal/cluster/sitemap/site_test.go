@@ -31,8 +31,8 @@ const (
 
 // testSite runs the nodes of site a in one process, on disks in memory that lose unsynced writes in a crash.
 type testSite struct {
-	isPeerSiteLost, hasOpenGrant, isVerificationInactive atomic.Bool
-	recoveries                                           map[ids.NodeID]*fakeRecovery
+	isPeerSiteLost, hasOpenGrant atomic.Bool
+	recoveries                   map[ids.NodeID]*fakeRecovery
 
 	isDeclaredDestroyed atomic.Bool
 
@@ -119,9 +119,7 @@ func (s *testSite) getAllNodes() []ids.NodeID { return placement.GetSortedNodes(
 func (s *testSite) startNodes(nodes ...ids.NodeID) {
 	for _, id := range nodes {
 		node, endpoint := &testNode{started: make(chan struct{})}, s.network.StartTransport(id)
-		if !s.isVerificationInactive.Load() {
-			require.NoError(s.t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.Current))
-		}
+		require.NoError(s.t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.Current))
 		var err error
 		node.db, err = multiraft.OpenDB(s.disks[id], "records", multiraft.DefaultCacheBytes)
 		require.NoError(s.t, err)
@@ -250,10 +248,6 @@ func (s *testSite) getRecord() (newest *MapRecord) {
 		}
 	}
 	return newest
-}
-
-func (s *testSite) getStoreID(node ids.NodeID) uint64 {
-	return s.nodes[node].host.GetDiskState().StoreID
 }
 
 // findLeader returns 0 and nil if no running node leads the group.

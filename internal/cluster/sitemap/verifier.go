@@ -25,20 +25,11 @@ type verifier struct {
 	*Manager
 	startTime, lastLogTime time.Time
 	isDiskChecked          bool
-	// isDiskUnverified means that the node was admitted at cluster version 1 on a disk with data, so only the disk counters can detect an old copy.
-	isDiskUnverified bool
 }
 
 // waiveMissingVoters is the step of a loop.
 func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 	if v.isDiskChecked {
-		return noTimeout
-	}
-	// A checked disk ignores objections, and a silent follower may be the only one with the counters. The wait outlasts the
-	// rise of the cluster version, which the return of that follower can cause. The verdict is read after the replies.
-	isReplyPending := v.isDiskUnverified && !v.options.Recovery.HaveAllFollowersReplied()
-	if v.isDiskUnverified && v.options.Recovery.IsDiskBehind() {
-		v.options.Recovery.RestartNode("an observer has reported after the admission that the disk is behind at cluster version 1")
 		return noTimeout
 	}
 	var unverified []*multiraft.Group
@@ -52,7 +43,8 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 	}
 	if len(unverified) == 0 && areShardsConfirmed {
 		v.awaitedDisks.Store(nil)
-		v.isDiskChecked = !isReplyPending && v.options.Recovery.MarkDiskChecked()
+		v.options.Recovery.MarkDiskChecked()
+		v.isDiskChecked = true
 	} else if time.Since(v.startTime) >= waiverDelay {
 		v.waiveCoveredShards(ctx, v.waiveWithoutPeer(ctx, unverified))
 	}

@@ -31,8 +31,6 @@ type StampedFile struct {
 	mayBeRestored   bool
 	isStamping      atomic.Bool
 	lastStampTime   atomic.Int64
-	// isProvisional means that, until isStamping, stamps hold the complement of inode. Those never clear mayBeRestored.
-	isProvisional atomic.Bool
 }
 
 // NewStampedFile must precede all writes to file. It reserves the record at stampIndex.
@@ -46,12 +44,9 @@ func NewStampedFile(file *File, stampIndex int, isStampExpected bool) *StampedFi
 	isOfOlderRelease := !isStampExpected && stamp == Record{} && file.ReadRecord(0) != Record{}
 	isStampCurrent := f.bootHash != 0 && stamp[0] == f.bootHash && time.Duration(status.Ctim.Nano()-int64(stamp[2])).Abs() < maxStampAge
 	isStampValid := isStampCurrent && stamp[1] == f.inode
-	switch f.mayBeRestored = !isStampValid && !isOfOlderRelease; {
-	case !f.mayBeRestored:
+	if f.mayBeRestored = !isStampValid && !isOfOlderRelease; !f.mayBeRestored {
 		f.StartStamping()
-	case isStampCurrent && stamp[1] == ^f.inode:
-		f.StartProvisionalStamping()
-	default:
+	} else {
 		file.WriteRecord(stampIndex, invalidStamp)
 	}
 	return f
@@ -63,18 +58,8 @@ func (f *StampedFile) MayBeRestored() bool { return f.mayBeRestored }
 // StartStamping declares that the file is up to date. Until then, MayBeRestored stays true across restarts.
 func (f *StampedFile) StartStamping() {
 	f.isStamping.Store(true)
-	f.lastStampTime.Store(0) // The last stamp may be provisional.
 	f.renewStamp()
 }
-
-// StartProvisionalStamping makes IsProvisional true until the next restore or reboot. It does not affect MayBeRestored.
-func (f *StampedFile) StartProvisionalStamping() {
-	f.isProvisional.Store(true)
-	f.renewStamp()
-}
-
-// IsProvisional reports whether the file has every record since StartProvisionalStamping. It applies only if MayBeRestored.
-func (f *StampedFile) IsProvisional() bool { return f.isProvisional.Load() }
 
 // ReadRecord is File.ReadRecord.
 func (f *StampedFile) ReadRecord(index int) Record { return f.file.ReadRecord(index) }
@@ -86,15 +71,11 @@ func (f *StampedFile) WriteRecord(index int, record Record) {
 }
 
 func (f *StampedFile) renewStamp() {
-	inode := f.inode
 	if !f.isStamping.Load() {
-		if !f.isProvisional.Load() {
-			return
-		}
-		inode = ^inode
+		return
 	}
 	if now := time.Now().UnixNano(); time.Duration(now-f.lastStampTime.Load()).Abs() >= stampInterval {
 		f.lastStampTime.Store(now)
-		f.file.WriteRecord(f.stampIndex, Record{f.bootHash, inode, uint64(now)})
+		f.file.WriteRecord(f.stampIndex, Record{f.bootHash, f.inode, uint64(now)})
 	}
 }

@@ -77,31 +77,6 @@ func TestStampDetectsARestore(t *testing.T) {
 	}
 }
 
-func TestProvisionalStampOutlastsRestartsButNoRestore(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "anchor")
-	isProvisionalAtStart := func(startsProvisionalStamping bool) bool {
-		file := Open(path, "owner")
-		defer file.Close()
-		stamped := NewStampedFile(file, 1, true)
-		require.True(t, stamped.MayBeRestored())
-		isProvisional := stamped.IsProvisional()
-		if startsProvisionalStamping {
-			stamped.StartProvisionalStamping()
-		}
-		return isProvisional
-	}
-	require.False(t, isProvisionalAtStart(false), "new file")
-	require.False(t, isProvisionalAtStart(true), "restart without a stamp")
-	require.True(t, isProvisionalAtStart(false), "first restart")
-	require.True(t, isProvisionalAtStart(false), "second restart")
-	content, err := os.ReadFile(path)
-	require.NoError(t, errors.Join(err, os.WriteFile(path+".copy", content, 0o600), os.Rename(path+".copy", path)))
-	require.False(t, isProvisionalAtStart(false), "first start after the restore")
-	require.False(t, isProvisionalAtStart(true), "second start after the restore")
-	require.True(t, runProcess(path, true), "start before the check")
-	require.False(t, runProcess(path, false), "restart after the check")
-}
-
 func TestAnchorOfAnOlderReleaseIsTrusted(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "anchor")
 	file := Open(path, "owner")

@@ -62,7 +62,7 @@ func (c *Coverage) isRenewalPending(group ids.FileGroup, state *groupState) bool
 // last valid exhaustive certificate if node stopped now.
 func (c *Coverage) CountPendingRenewals(ctx context.Context, node ids.NodeID) (groupCount int) {
 	s := c.service
-	if !c.hasExhaustiveRules() || !s.isUp(node) {
+	if !s.isUp(node) {
 		return 0
 	}
 	reports, files := c.collectReports(ctx), s.options.GetPlacement()

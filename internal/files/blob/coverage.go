@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/domain/placement"
@@ -34,8 +33,8 @@ type Coverage struct {
 	copyLost         chan struct{}
 	gate             gateCoverage
 	misplacedReports misplacedReportTable
-	// hasStoreLoss and needsAbsentNodes are the fields of this node's CoverageReport.
-	hasStoreLoss, needsAbsentNodes atomic.Bool
+	// hasStoreLoss is the field of this node's CoverageReport.
+	hasStoreLoss atomic.Bool
 
 	mutex sync.Mutex
 	// certificates holds the view from before each group's latest complete comparison, or nil.
@@ -62,19 +61,11 @@ func newCoverage(s *Service) *Coverage {
 	return c
 }
 
-// isEnabled is false while a node may run a version that cannot compare.
-func (c *Coverage) isEnabled() bool {
-	return c.service.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
-}
-
 // CountUncovered asks every live node of the site, and returns the number of file groups of which the
 // site may lack acknowledged files. The uncopied files of a failed node may be in any group.
 func (c *Coverage) CountUncovered(ctx context.Context) int {
 	if len(c.listUncopiedNodes()) > 0 {
 		return ids.FileGroupCount
-	}
-	if !c.isEnabled() {
-		return 0
 	}
 	reports := c.collectReachableReports(ctx)
 	for _, report := range reports {
@@ -94,9 +85,6 @@ func (c *Coverage) listUncopiedNodes() []ids.NodeID {
 
 // CountUncompared is CountUncovered for the files that the peer site holds.
 func (c *Coverage) CountUncompared(ctx context.Context) int {
-	if !c.isEnabled() {
-		return 0
-	}
 	return computeCoverage(c.collectReachableReports(ctx), c.service.options.GetPlacement()).uncoveredCount
 }
 
@@ -121,10 +109,7 @@ func (c *Coverage) getCertificate(group ids.FileGroup) *coverageView {
 func (c *Coverage) buildReport() *CoverageReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	report := &CoverageReport{}
-	if c.canReportStoreLoss() {
-		report.HasStoreLoss, report.NeedsAbsentNodes = c.hasStoreLoss.Load(), c.needsAbsentNodes.Load()
-	}
+	report := &CoverageReport{HasStoreLoss: c.hasStoreLoss.Load()}
 	if c.isRunning {
 		report.StrayGroups, report.UncopiedGroups = new(c.misplacedGroups)[:], new(c.uncopiedGroups)[:]
 	}
@@ -190,23 +175,19 @@ func decodeReports(replies map[ids.NodeID][]byte) map[ids.NodeID]*CoverageReport
 // runRefreshes keeps the view current, and signals each of subscribers after a refresh. It polls only while a comparison can change the view.
 func (c *Coverage) runRefreshes(ctx context.Context, subscribers ...chan struct{}) {
 	s := c.service
-	s.options.Transport.GetClusterVersion().Subscribe(func() { syncutil.Notify(c.changed) })
 	for reports := map[ids.NodeID]*CoverageReport(nil); ctx.Err() == nil; {
-		isPolling := false
-		if c.isEnabled() {
-			reports = c.refreshView(ctx, reports)
-			for _, subscriber := range subscribers {
-				syncutil.Notify(subscriber)
-			}
-			isPolling = c.recordMisplacedGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
+		reports = c.refreshView(ctx, reports)
+		for _, subscriber := range subscribers {
+			syncutil.Notify(subscriber)
 		}
+		isPolling := c.recordMisplacedGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
 		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
 	}
 }
 
 func (c *Coverage) lacksCertificates() bool {
 	view := c.view.Load()
-	return view.uncoveredCount > 0 || c.hasExhaustiveRules() && !view.isExhaustive()
+	return view.uncoveredCount > 0 || !view.isExhaustive()
 }
 
 // waitForWork pauses, and then unless hasWork waits for a signal or for timeout.

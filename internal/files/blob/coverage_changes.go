@@ -82,9 +82,7 @@ func (c *Coverage) runAnnouncements(ctx context.Context) {
 	for clock.Sleep(ctx, pausePerNode) == nil {
 		select {
 		case <-c.copyLost:
-			if c.isEnabled() {
-				c.collectReports(ctx)
-			}
+			c.collectReports(ctx)
 		case <-ctx.Done():
 		}
 	}

@@ -36,13 +36,13 @@ type SuspectFiles struct {
 // HasAny is false if IsDoubtful is false for every file. It is fast.
 func (d *SuspectFiles) HasAny() bool {
 	s := d.service
-	return s.Coverage.isEnabled() && (!d.isInformed.Load() || s.Coverage.gate.view.Load().uncoveredCount > 0) || !s.cleanup.losses.isEmpty()
+	return (!d.isInformed.Load() || s.Coverage.gate.view.Load().uncoveredCount > 0) || !s.cleanup.losses.isEmpty()
 }
 
 // IsDoubtful does not block.
 func (d *SuspectFiles) IsDoubtful(file ids.FileInfo) bool {
 	s, key := d.service, file.Key
-	return s.Coverage.isEnabled() && (!d.isInformed.Load() || !s.Coverage.gate.view.Load().covered.hasGroup(key.GetGroup())) || s.cleanup.losses.mayBeLost(key)
+	return (!d.isInformed.Load() || !s.Coverage.gate.view.Load().covered.hasGroup(key.GetGroup())) || s.cleanup.losses.mayBeLost(key)
 }
 
 // announceLosses tells the live nodes of both sites of the files that this node has newly missed.

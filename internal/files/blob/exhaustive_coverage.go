@@ -3,7 +3,6 @@ package blob
 import (
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -43,10 +42,6 @@ func (g *groupComparison) recordGap(difference *GroupDifference) {
 
 func (v *coverageView) isExhaustive() bool {
 	return len(v.exhaustive.listGroups()) == ids.FileGroupCount
-}
-
-func (c *Coverage) hasExhaustiveRules() bool {
-	return c.service.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules)
 }
 
 // recordCertificates takes the result of a complete comparison that began under view.

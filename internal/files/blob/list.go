@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/files/pack"
@@ -100,7 +99,7 @@ func (c *QuorumClient) ListGroup(ctx context.Context, group ids.FileGroup, after
 // ListGroupForSeed is ListGroup, but may miss a file whose last copy is on the one member that is down. The
 // comparison of the sites finds that file when the member returns.
 func (c *QuorumClient) ListGroupForSeed(ctx context.Context, group ids.FileGroup, after *ids.FileKey, limit int) ([]ids.FileInfo, error) {
-	return c.listGroup(ctx, group, after, limit, !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery))
+	return c.listGroup(ctx, group, after, limit, false)
 }
 
 func (c *QuorumClient) listGroup(ctx context.Context, group ids.FileGroup, after *ids.FileKey, limit int, needsAuthority bool) ([]ids.FileInfo, error) {

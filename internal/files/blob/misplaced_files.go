@@ -86,10 +86,7 @@ func (c *Coverage) HasUnreachableMisplacedHolder(key ids.FileKey) bool {
 // every node that has not reported its misplaced groups to this one since either of them started.
 func (c *Coverage) planMisplacedReads(reads []*chunkRead) map[ids.NodeID][]*chunkRead {
 	plan, view, files := map[ids.NodeID][]*chunkRead{}, c.gate.view.Load(), c.service.options.GetPlacement()
-	var unreportedNodes []ids.NodeID
-	if c.isEnabled() {
-		unreportedNodes = slices.DeleteFunc(slices.Clone(c.service.options.GetSiteNodes()), func(node ids.NodeID) bool { return view.hasMisplacedReport[node] })
-	}
+	unreportedNodes := slices.DeleteFunc(slices.Clone(c.service.options.GetSiteNodes()), func(node ids.NodeID) bool { return view.hasMisplacedReport[node] })
 	for _, read := range reads {
 		group := read.key.GetGroup()
 		for _, node := range view.misplacedHolders[group] {

@@ -55,7 +55,7 @@ func (c *Coverage) FetchPeerTokens(ctx context.Context) (placement.FileTokens, e
 	if err != nil {
 		return nil, err
 	}
-	if c.hasExhaustiveRules() && !report.IsExhaustive {
+	if !report.IsExhaustive {
 		return nil, errors.New("a file group of the peer site has no exhaustive certificate")
 	}
 	return report.Certificates[0].Tokens, nil

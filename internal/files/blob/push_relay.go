@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/transfer"
@@ -51,9 +50,7 @@ func (r pushRelay) pushOrRelay(ctx context.Context, file ids.FileInfo, push func
 // pushThroughNeighbor counts the progress of the neighbor's flight as that of this node's flight.
 func (r pushRelay) pushThroughNeighbor(ctx context.Context, neighbor ids.NodeID, file ids.FileInfo) error {
 	payload, _ := binary.Append(nil, binary.BigEndian, file) // The type has a fixed size.
-	if r.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
-		payload = append(payload, relayPollFlag)
-	}
+	payload = append(payload, relayPollFlag)
 	// No score takes a call on this channel, whose latency is that of the link.
 	message := transfer.Message{Node: neighbor, Channel: transport.ChannelBulkBacklog, Method: methodRelayPush, Timeout: peerCallTimeout}
 	state := r.pushes.findFlight(file.Key)

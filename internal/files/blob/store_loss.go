@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
 )
@@ -51,26 +50,6 @@ func (g siteGaps) hasAbsentNodeAt(site ids.Site) bool {
 	return slices.ContainsFunc(g.absentNodes, func(node uint32) bool { return ids.NodeID(node).GetSite() == site })
 }
 
-// sourceTracker decides under cluster version 3 whether a comparison can end this node's store loss.
-type sourceTracker struct {
-	// unreturnedNodes holds the nodes that were absent and have not reported since. It includes removed nodes,
-	// so that giving up one node does not give up the copies on another.
-	unreturnedNodes []uint32
-}
-
-// hasCompleteSource reports whether the live nodes hold every file that any member holds: no member is absent, or
-// less than a write quorum of one site is missing copies. presentNodes and gaps cover both sites.
-func (t *sourceTracker) hasCompleteSource(presentNodes []ids.NodeID, gaps siteGaps) bool {
-	t.unreturnedNodes = slices.DeleteFunc(mergeNodeLists(t.unreturnedNodes, gaps.absentNodes), func(node uint32) bool {
-		return slices.Contains(presentNodes, ids.NodeID(node))
-	})
-	gapCounts := map[ids.Site]int{}
-	for _, node := range mergeNodeLists(t.unreturnedNodes, gaps.storeLossNodes) {
-		gapCounts[ids.NodeID(node).GetSite()]++
-	}
-	return len(gaps.absentNodes) == 0 || min(gapCounts[ids.SiteA], gapCounts[ids.SiteB]) < writeQuorum
-}
-
 func mergeNodeLists(left, right []uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
@@ -90,32 +69,17 @@ func (c *Coverage) loadStoreLoss() error {
 	return nil
 }
 
-// RecordOldDisk treats a disk that was restored from an older copy as a lost store. It needs cluster version 4.
+// RecordOldDisk treats a disk that was restored from an older copy as a lost store.
 func (c *Coverage) RecordOldDisk() {
-	if !c.hasExhaustiveRules() {
-		return
-	}
 	c.hasStoreLoss.Store(true)
 	if err := atomicfile.Write(c.service.options.StoreLossPath, nil, atomicfile.Sync); err != nil {
 		slog.Warn("cannot write the marker of a lost file store", "error", err)
 	}
 }
 
-// fetchClusterGaps merges the gaps of this site with those in the peer site's report.
-func (c *Coverage) fetchClusterGaps(ctx context.Context, peer *CoverageReport) (presentNodes []ids.NodeID, gaps siteGaps) {
-	nodes := slices.Clone(c.service.options.GetSiteNodes())
-	gaps = findSiteGaps(nodes, c.collectReports(ctx))
-	gaps = siteGaps{mergeNodeLists(gaps.absentNodes, peer.AbsentNodes), mergeNodeLists(gaps.storeLossNodes, peer.StoreLossNodes)}
-	for node := range peer.Certificates[0].Tokens {
-		nodes = append(nodes, ids.NodeID(node))
-	}
-	return slices.DeleteFunc(nodes, func(node ids.NodeID) bool { return slices.Contains(gaps.absentNodes, uint32(node)) }), gaps
-}
-
 // refillState is the part of a comparer that ends a store loss.
 type refillState struct {
-	sourceTracker
-	// hasVerdict is set once needsAbsentNodes is known. An earlier certificate could make the status in_sync.
+	// hasVerdict is set once the source has been checked. An earlier certificate could make the status in_sync.
 	hasVerdict bool
 	// isStarted is set while all groups are compared with a complete source, from which absentNodes are missing.
 	isStarted   bool
@@ -126,7 +90,7 @@ type refillState struct {
 
 // runRefillPass is runPass, which also ends a store loss if the same source was complete before and after the comparisons.
 func (c *comparer) runRefillPass(ctx context.Context, isRoutineDue bool) (hasWork bool) {
-	if !c.Coverage.hasStoreLoss.Load() || c.options.IsPeerSiteGone() || !c.Coverage.canReportStoreLoss() {
+	if !c.Coverage.hasStoreLoss.Load() || c.options.IsPeerSiteGone() {
 		return c.runPass(ctx, isRoutineDue)
 	}
 	c.verifyRefillSource(ctx)
@@ -141,10 +105,6 @@ func (c *comparer) runRefillPass(ctx context.Context, isRoutineDue bool) (hasWor
 	return false
 }
 
-func (c *Coverage) canReportStoreLoss() bool {
-	return c.service.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules)
-}
-
 func (c *comparer) hasPendingGroup() bool {
 	for group, isPending := range &c.refill.isGroupPending {
 		if isPending && isReplica(c.groups.getFileNodes(ids.FileGroup(group)), c.self) {
@@ -155,20 +115,16 @@ func (c *comparer) hasPendingGroup() bool {
 }
 
 // verifyRefillSource reports whether the source is complete and unchanged. A new complete source restarts the refill.
-// From cluster version 4 on, it is complete if the absent nodes of each site have their files on live nodes of the other.
+// It is complete if the absent nodes of each site have their files on live nodes of the other.
 func (c *comparer) verifyRefillSource(ctx context.Context) bool {
 	peer, err := c.Coverage.fetchPeerReport(ctx)
 	if err != nil {
 		return false
 	}
-	presentNodes, gaps := c.Coverage.fetchClusterGaps(ctx, peer)
+	gaps := findSiteGaps(c.options.GetSiteNodes(), c.Coverage.collectReports(ctx))
+	gaps.absentNodes = mergeNodeLists(gaps.absentNodes, peer.AbsentNodes)
 	refill := &c.refill
-	isComplete := refill.hasCompleteSource(presentNodes, gaps)
-	hasExhaustiveRules := c.Coverage.hasExhaustiveRules()
-	if hasExhaustiveRules {
-		isComplete = c.view.isExhaustive() && (peer.IsExhaustive || !gaps.hasAbsentNodeAt(c.self.GetSite()))
-	}
-	c.Coverage.needsAbsentNodes.Store(!isComplete && !hasExhaustiveRules)
+	isComplete := c.view.isExhaustive() && (peer.IsExhaustive || !gaps.hasAbsentNodeAt(c.self.GetSite()))
 	refill.hasVerdict = true
 	if isComplete && refill.isStarted && slices.Equal(refill.absentNodes, gaps.absentNodes) {
 		return true

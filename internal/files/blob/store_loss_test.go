@@ -3,7 +3,6 @@ package blob
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,29 +10,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
 )
-
-func TestStoreLossEndsOnlyWithACompleteSource(t *testing.T) {
-	getNode := func(site ids.Site, number uint16) uint32 { return uint32(ids.NewNodeID(site, number)) }
-	a1, a2, b1, b2 := getNode(ids.SiteA, 1), getNode(ids.SiteA, 2), getNode(ids.SiteB, 1), getNode(ids.SiteB, 2)
-	isComplete := func(tracker *sourceTracker, members, absentNodes, storeLossNodes []uint32) bool {
-		var presentNodes []ids.NodeID
-		for _, node := range members {
-			if !slices.Contains(absentNodes, node) {
-				presentNodes = append(presentNodes, ids.NodeID(node))
-			}
-		}
-		return tracker.hasCompleteSource(presentNodes, siteGaps{absentNodes, storeLossNodes})
-	}
-	members := []uint32{a1, a2, b1, b2}
-	require.True(t, isComplete(new(sourceTracker), members, nil, members), "no node is absent")
-	require.True(t, isComplete(new(sourceTracker), members, []uint32{a1, b1}, []uint32{b2}), "site a lacks one node")
-	require.False(t, isComplete(new(sourceTracker), members, []uint32{a1, a2}, []uint32{b1, b2}), "site a lacks two nodes")
-
-	tracker, storeLossNodes := new(sourceTracker), []uint32{a2, b2}
-	require.False(t, isComplete(tracker, members, []uint32{a1, b1}, storeLossNodes), "each site lacks a node and a store")
-	require.False(t, isComplete(tracker, members[1:], []uint32{b1}, storeLossNodes), "a1 was given up")
-	require.True(t, isComplete(tracker, members[1:], nil, storeLossNodes), "b1 has returned")
-}
 
 func TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence(t *testing.T) {
 	files := &placement.Files{Groups: []placement.FileGroup{{Nodes: []ids.NodeID{1, 2, 3}}}}

@@ -10,22 +10,17 @@ import (
 	"slices"
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
 
-func (e *environment) canInheritTombstones() bool {
-	return e.options.Transport.GetClusterVersion().IsActive(clusterversion.FinalRules)
-}
-
 // inheritTombstones takes files that repair is about to copy, and adds a tombstone for each that counts as deleted. Unlike
 // confirmTombstones, it does not let the peer site decide for a silent or wiped node, which may have had a single_site upload.
 func (r *Repairer) inheritTombstones(ctx context.Context, files []ids.FileInfo) error {
 	files = slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return r.local.tombstones.hasKey(file.Key) })
-	if len(files) == 0 || !r.canInheritTombstones() {
+	if len(files) == 0 {
 		return nil
 	}
 	states, err := r.findRevivedFiles(ctx, files)
@@ -50,7 +45,7 @@ func (r *LocalReplica) addMissingTombstone(key ids.FileKey) {
 // listTombstonesToRecheck returns this node's revived files in the last pass of a move. A joining node receives no
 // uploads, so it may have inherited a tombstone that a later upload has ended on the other members.
 func (r *Repairer) listTombstonesToRecheck(pass copyPass) (files []*ListedFile) {
-	if pass.placement.IsSwitched && r.canInheritTombstones() {
+	if pass.placement.IsSwitched {
 		for _, key := range r.local.tombstones.listRevivedKeys(pass.group) {
 			files = append(files, &ListedFile{Key: key[:]})
 		}
@@ -119,7 +114,7 @@ func (r *LocalReplica) serveTombstoneAdoption(ctx context.Context, _ ids.NodeID,
 	var copies []pack.Info
 	for _, key := range ids.SplitFileKeySet(payload) {
 		info, err := r.options.Packs.Stat(key)
-		isEligible := err == nil && !info.UploadTime.After(r.startTime) || errors.Is(err, pack.ErrNotFound) && r.canInheritTombstones()
+		isEligible := err == nil && !info.UploadTime.After(r.startTime) || errors.Is(err, pack.ErrNotFound)
 		if isEligible && !r.tombstones.hasKey(key) {
 			keys, copies = append(keys, key), append(copies, info)
 		}

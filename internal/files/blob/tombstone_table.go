@@ -21,7 +21,6 @@ import (
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/pack"
@@ -162,9 +161,6 @@ func (r *LocalReplica) addTombstone(key ids.FileKey, uploadTime time.Time) {
 
 // saveTombstones returns the pause before the next save.
 func (r *LocalReplica) saveTombstones() time.Duration {
-	if !r.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
-		return minSavePause
-	}
 	data := r.appendStoreChecksum(r.tombstones.encodeRecords())
 	if err := atomicfile.Write(r.options.TombstonePath, data, atomicfile.Sync); err != nil {
 		slog.Warn("cannot store the list of deleted files", "error", err)

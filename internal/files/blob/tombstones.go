@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
@@ -37,11 +36,7 @@ func isDeletedAtBothSites(own, peer answer) bool {
 	return own == answerDeleted && (peer == answerDeleted || peer == answerAbsent) || own == answerAbsent && peer == answerDeleted
 }
 
-// findTombstones finds none before cluster version 3.
 func (c *QuorumClient) findTombstones(ctx context.Context, keys []ids.FileKey) ([]location, error) {
-	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
-		return make([]location, len(keys)), nil
-	}
 	return c.runQuery(ctx, queryOptions{mode: modeUndeleted, keys: keys})
 }
 
@@ -55,7 +50,7 @@ func (p *PeerReplicator) fetchDeletionAnswers(ctx context.Context, keys []ids.Fi
 
 // selectKeysByDeletionAnswer returns those of keys for which the peer site gives one of expectedAnswers, and none if it cannot be asked.
 func (p *PeerReplicator) selectKeysByDeletionAnswer(ctx context.Context, keys []ids.FileKey, expectedAnswers ...answer) (selected []ids.FileKey) {
-	if len(keys) == 0 || !p.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
+	if len(keys) == 0 {
 		return nil
 	}
 	answers, _ := p.fetchDeletionAnswers(ctx, keys) // nil after an error
@@ -133,7 +128,7 @@ func (r *Repairer) findRevivedFiles(ctx context.Context, files []ids.FileInfo) (
 func (r *Repairer) handOffDeletedFiles(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) ([]ids.FileInfo, error) {
 	states, err := r.findRevivedFiles(ctx, files)
 	deletedKeys := slices.DeleteFunc(getKeys(files), func(key ids.FileKey) bool { return states[key] != deletionEffective })
-	for index := 0; index < len(replicas) && len(deletedKeys) > 0 && r.canInheritTombstones() && err == nil; index++ {
+	for index := 0; index < len(replicas) && len(deletedKeys) > 0 && err == nil; index++ {
 		err = r.announceTombstones(ctx, replicas[index], deletedKeys)
 	}
 	for _, file := range files {

@@ -70,7 +70,7 @@ func (r *Repairer) pushUploadTimes(ctx context.Context, replicas []ids.NodeID, f
 
 // pullUploadTimes takes over the upload times of a source that has left the list. The others hand theirs off after the move.
 func (r *Repairer) pullUploadTimes(ctx context.Context, pass copyPass, source ids.NodeID) error {
-	if !slices.Contains(pass.placement.Former, source) || !r.Coverage.isEnabled() {
+	if !slices.Contains(pass.placement.Former, source) {
 		return nil
 	}
 	// Every bucket that has files differs from an empty summary.

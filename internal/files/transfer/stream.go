@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/net/transport"
@@ -52,14 +51,10 @@ type Sink interface {
 
 // GetSegmentSize returns the length of the segment that starts at offset, unless it is the last.
 func (l *Links) GetSegmentSize(offset int64) int {
-	switch {
-	case !l.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery):
-		return InitialWindow // An older receiver stores each segment as one chunk.
-	case offset < InitialWindow:
+	if offset < InitialWindow {
 		return initialSegmentSize
-	default:
-		return laterSegmentSize
 	}
+	return laterSegmentSize
 }
 
 // Stream is the Sink that forwards to a Sink on another node, or on this one. A stream whose first call

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -53,7 +52,7 @@ func (r Relay) CallDownNodes(ctx context.Context, nodes []ids.NodeID, method Met
 	var relays, targets []ids.NodeID
 	for _, node := range nodes {
 		switch {
-		case node == r.Transport.GetSelf() || !r.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules):
+		case node == r.Transport.GetSelf():
 		case r.IsUp(node):
 			relays = append(relays, node)
 		default:

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/net/transport"
 )
@@ -22,8 +21,6 @@ func TestRelayUsesTheNodeThatReachesTheTarget(t *testing.T) {
 	transport.Relay{Transport: network.StartTransport(connectedNode), Method: relayMethod, IsUp: func(ids.NodeID) bool { return true }}.ServeMethods(testMethod)
 	relay := transport.Relay{Transport: client, Method: relayMethod, IsUp: isUp}
 
-	require.Empty(t, relay.CallDownNodes(t.Context(), nodes, testMethod, nil)(), "the cluster version is 1")
-	require.NoError(t, client.GetClusterVersion().RaiseVersion(clusterversion.RevisedRules))
 	require.Equal(t, map[ids.NodeID][]byte{a2: []byte("a5 payload")}, relay.CallDownNodes(t.Context(), nodes, testMethod, []byte(" payload"))())
 	require.Empty(t, relay.CallDownNodes(t.Context(), []ids.NodeID{a2, cutNode}, testMethod, nil)())
 	require.Empty(t, relay.CallDownNodes(t.Context(), []ids.NodeID{a2, connectedNode}, unlistedMethod, nil)())

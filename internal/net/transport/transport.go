@@ -27,7 +27,7 @@ type Options struct {
 	Roots       *x509.CertPool
 	// GetAddress returns the address at which Self dials a node.
 	GetAddress func(ids.NodeID) string
-	// ClusterVersion follows the other processes. The default starts at clusterversion.Initial and stores nothing.
+	// ClusterVersion follows the other processes. The default starts at clusterversion.Minimum and stores nothing.
 	ClusterVersion *clusterversion.Tracker
 }
 

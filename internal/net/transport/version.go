@@ -65,7 +65,7 @@ func (t *Transport) GetClusterVersion() *clusterversion.Tracker { return t.optio
 func (t *Transport) QuerySupportedVersion(ctx context.Context, node ids.NodeID) (clusterversion.Version, error) {
 	reply, err := t.Call(ctx, node, ChannelControl, methodGetSupportedVersion)
 	if err != nil {
-		return 0, err // A program of the initial version has no handler.
+		return 0, err
 	}
 	return decodeVersion(reply)
 }
@@ -75,7 +75,7 @@ func (t *Transport) startVersionExchange() {
 		t.options.ClusterVersion = &clusterversion.Tracker{}
 	}
 	t.options.ClusterVersion.SetAnnouncer(t.announceVersion)
-	t.Handle(methodGetSupportedVersion, ScopeCluster, func(request *Request) { request.Reply(encodeVersion(t.options.ClusterVersion.GetSupported())) })
+	t.Handle(methodGetSupportedVersion, ScopeCluster, func(request *Request) { request.Reply(encodeVersion(clusterversion.Current)) })
 }
 
 // announceVersion queues version on every connection, ahead of any message that depends on it. A program
@@ -90,9 +90,7 @@ func (t *Transport) announceVersion(version clusterversion.Version) {
 }
 
 func (c *connection) enqueueVersion(version clusterversion.Version) {
-	if version > clusterversion.Initial {
-		c.enqueueReply(frameVersion, 0, [][]byte{encodeVersion(version)})
-	}
+	c.enqueueReply(frameVersion, 0, [][]byte{encodeVersion(version)})
 }
 
 // runVersionedSession is runSession for a peer whose program supports the cluster version. It adopts each

@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/records/crosssite"
 )
@@ -118,9 +117,6 @@ func (c *confirmer) describeWait() string {
 	isUnasked := l.environment.IsRecoveryRequested() && !c.isRecoveryRequested || c.rounds.isRequested || c.rounds.current != nil
 	if doubt := c.describeDoubt(); doubt != "" || l.peer.isGone() || !isUnasked && !c.rounds.isPeerHalted {
 		return doubt
-	}
-	if !l.machine.canRecover() {
-		return fmt.Sprintf("cannot compare its logs with site %s %s", l.machine.getPeerSite(), clusterversion.UpgradeAdvice)
 	}
 	return fmt.Sprintf("is comparing its logs with site %s", l.machine.getPeerSite())
 }

@@ -14,7 +14,7 @@ func (c *confirmer) newComparison() *Header {
 // handleComparison answers once nothing that an earlier run of the peer has sent can apply any more.
 func (c *confirmer) handleComparison(peer *Header, reply func(*Reply)) {
 	l := c.leader
-	if peer.Protocol == nil || !l.machine.canRecover() {
+	if peer.Protocol == nil {
 		reply(&Reply{IsRefused: true})
 		return
 	}

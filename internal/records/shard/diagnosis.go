@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/crosssite"
@@ -27,8 +26,6 @@ func (r *Replica) DescribeRecoveryWait() string {
 		return r.leader.confirmer.describeWait()
 	case r.seeder != nil:
 		return r.seeder.describeWait()
-	case !r.machine.canRecover():
-		return "has halted (" + r.machine.header.HaltReason + "), and cannot be rebuilt " + clusterversion.UpgradeAdvice
 	default:
 		return "has halted: " + r.machine.header.HaltReason
 	}

@@ -7,15 +7,9 @@ import (
 	"serafin.example/store/internal/records/crosssite"
 )
 
-// canRecover reports whether a command that is proposed now applies under the rules of recovery.
-func (m *machine) canRecover() bool {
-	getNodeVersion := m.options.GetClusterVersion
-	return m.isVersionActive(clusterversion.Recovery) || getNodeVersion == nil || getNodeVersion() >= clusterversion.Recovery
-}
-
 // hasUnrecordedRestart reports whether the group has had a cold start that its state does not reflect yet.
 func (m *machine) hasUnrecordedRestart(restartEpoch uint64) bool {
-	return restartEpoch != m.header.Protocol.GetRecovery().GetRestartEpoch() && m.canRecover()
+	return restartEpoch != m.header.Protocol.GetRecovery().GetRestartEpoch()
 }
 
 func (m *machine) applyRecover(command *Recover) {

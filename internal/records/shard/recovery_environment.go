@@ -35,8 +35,6 @@ type GroupInspection struct {
 	Sources *crosssite.Sources
 	// DownNodes holds the nodes of the site whose quarantines Sources omits.
 	DownNodes []ids.NodeID
-	// SourceDetachNumber is the highest detach number of the unmerged replicas.
-	SourceDetachNumber uint64
 	// LostDetachNumber is the highest result of Replica.GetBacklogDetachNumber on a disk that its node no longer has.
 	LostDetachNumber uint64
 	// IsPastUnknown means that the leader's node has lost its anchor file too, and may have run in isolation before.

@@ -78,7 +78,7 @@ func (r *Replica) CanServe() bool {
 
 // endHalt acts on an operator's order.
 func (r *Replica) endHalt() {
-	if r.machine.canRecover() && len(r.proposer.inFlight) == 0 {
+	if len(r.proposer.inFlight) == 0 {
 		r.proposer.proposeCommand(&Command{EndsHalt: true})
 	}
 }
@@ -170,7 +170,7 @@ func (r *Replica) DeclarePeerDestroyed(done func([]storeapi.LostStep, error)) {
 	switch {
 	case r.leader != nil:
 		r.leader.owedFiles.declarePeerDestroyed(done)
-	case r.IsLeader() && r.machine.canRecover() && r.environment.IsPeerSiteGone():
+	case r.IsLeader() && r.environment.IsPeerSiteGone():
 		// An empty or halted group acts on IsPeerDeclaredDestroyed.
 		done(nil, nil)
 	default:

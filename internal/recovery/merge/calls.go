@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
@@ -98,10 +97,6 @@ func callSiteNodes[Reply any](ctx context.Context, s *Service, method transport.
 		calls.Go(func() error {
 			var reply Reply
 			payload, err := s.options.Transport.Call(ctx, node, transport.ChannelRequest, method, nil)
-			if errors.Is(err, transport.ErrNoHandler) && !s.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
-				// The node's program has no quarantine.
-				return nil
-			}
 			if err == nil {
 				err = json.Unmarshal(payload, &reply)
 			}

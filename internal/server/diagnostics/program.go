@@ -24,7 +24,6 @@ type ProgramReport struct {
 
 // VersionReport is the part of a Report that describes the cluster version.
 type VersionReport struct {
-	// ClusterVersion is 0 in the report of a program that has none.
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// UpgradeBlocker names a member that is down or runs an older program, while the reporting node supports a higher version.
 	UpgradeBlocker ids.NodeID `json:"upgrade_awaits,omitempty"`
@@ -45,7 +44,7 @@ func (s *Service) getVersionReport() VersionReport {
 }
 
 func (r *VersionReport) formatVersion() string {
-	text := fmt.Sprintf("Cluster version %d", max(r.ClusterVersion, clusterversion.Initial))
+	text := fmt.Sprintf("Cluster version %d", r.ClusterVersion)
 	if r.UpgradeBlocker != 0 {
 		text += fmt.Sprintf("; the next awaits %s, which is down or runs an older program", r.UpgradeBlocker)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/coverage"
@@ -30,26 +28,6 @@ var ErrRestartNeeded = errors.New("the node must be admitted to its site again")
 
 // diskRecovery implements sitemap.Recovery.
 type diskRecovery struct{ *node }
-
-func (r diskRecovery) IsVerificationActive() bool {
-	return r.process.ClusterVersion.IsActive(clusterversion.Recovery)
-}
-
-// TrySkipVerification guards against a disk that was copied before the upgrade. Until its counter is compared, the
-// node restarts at the rise of the version, and so verifies its replicas before it gets any message of an upgraded process.
-func (r diskRecovery) TrySkipVerification() bool {
-	return r.process.ClusterVersion.GuardRaise(clusterversion.Recovery, func() error {
-		if r.isDiskCompared() {
-			return nil
-		}
-		r.RestartNode("the cluster version has risen, and the disk may be an old copy")
-		return ErrRestartNeeded
-	})
-}
-
-func (r diskRecovery) isDiskCompared() bool {
-	return r.evidence.GetVerdict(r.process.Self) >= rollback.ComparedByWitness
-}
 
 func (r diskRecovery) getMarkerPath() string {
 	return filepath.Join(r.process.Directory, config.BootstrapMarkerFileName)
@@ -87,21 +65,10 @@ func (r diskRecovery) FindRebuildCoverage(ctx context.Context, nodes []ids.NodeI
 }
 
 // readDetachNumber includes the logged commands, because a replica without a majority cannot learn which are committed.
-// At cluster version 1 an old copy may have voted, and closed a detachment without its steps. No mirror covers the shard then.
 func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
-	if !r.IsVerificationActive() && r.hasQuarantinedOldCopy(id) {
-		return math.MaxUint64
-	}
 	reader := multiraft.NewReplicaReader(multiraft.NewKeyScanner(r.records), multiraft.GroupID(id))
 	options := shard.Options{Site: r.process.Self.GetSite(), Shard: id, ClusterID: r.process.ID, Sealer: r.keys}
 	return max(shard.OpenReplicaCopy(reader, options, nil).GetHeader().GetProtocol().GetDetachNumber(), r.evidence.GetLostDetachNumber(id))
-}
-
-func (r diskRecovery) hasQuarantinedOldCopy(id ids.Shard) bool {
-	return slices.ContainsFunc(r.quarantine.ListReplicas(), func(replica quarantine.Replica) bool {
-		verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID)
-		return replica.Group == multiraft.GroupID(id) && (replica.IsOldCopy || isFound && verdict == rollback.Behind)
-	})
 }
 
 func (r diskRecovery) IsDiskProvenBySite() bool { return r.evidence.IsProvenBySite() }
@@ -109,16 +76,6 @@ func (r diskRecovery) IsDiskProvenBySite() bool { return r.evidence.IsProvenBySi
 func (r diskRecovery) IsDiskBehind() bool {
 	return r.evidence.GetVerdict(r.process.Self) == rollback.Behind
 }
-
-func (r diskRecovery) IsDiskComparisonPending() bool { return r.evidence.IsComparisonPending() }
-
-func (r diskRecovery) HaveAllFollowersReplied() bool { return r.evidence.HaveAllFollowersReplied() }
-
-func (r diskRecovery) ListAwaitedFollowers() []ids.NodeID { return r.evidence.ListAwaitedFollowers() }
-
-func (r diskRecovery) HasDiskCountedWrites() bool { return r.evidence.HasCountedWrites() }
-
-func (r diskRecovery) MarkDiskAdmitted() { r.evidence.MarkAdmitted() }
 
 func (r diskRecovery) HasDiskLastWrites() bool {
 	verdict, mayLackLastWrites := r.evidence.GetDiskEvidence(r.process.Self)
@@ -131,12 +88,7 @@ func (r diskRecovery) FindPreviousRun() (isFound, hasWitnessAnswered bool) {
 	return r.evidence.FindPreviousRun()
 }
 
-func (r diskRecovery) MarkDiskChecked() (isMarked bool) {
-	if isMarked = r.IsVerificationActive() || r.isDiskCompared(); isMarked {
-		r.evidence.MarkChecked()
-	}
-	return isMarked
-}
+func (r diskRecovery) MarkDiskChecked() { r.evidence.MarkChecked() }
 
 func (r diskRecovery) CopyToQuarantine(id multiraft.GroupID, reason string) error {
 	return r.CopyAllToQuarantine([]multiraft.GroupID{id}, reason)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/storeapi"
@@ -85,9 +84,6 @@ func (n *node) serveStartupAPI(admission context.Context) (stop func()) {
 
 // deferDeclaration lists no lost steps, because no shard runs yet. The shards add theirs to the loss report.
 func (n *node) deferDeclaration(writer http.ResponseWriter, request *http.Request) error {
-	if !n.process.ClusterVersion.IsActive(clusterversion.Recovery) {
-		return n.newAdmissionError()
-	}
 	if err := api.CheckDeclaration(request.URL.RawQuery, n.checkSiteDisks); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/storeapi"
@@ -18,8 +17,6 @@ type declarationTally struct {
 	peerSite   ids.Site
 	// isPeerSilent means that neither this node nor the witness hears the peer site.
 	isPeerSilent bool
-	// canDefer accepts shards without a leader.
-	canDefer bool
 
 	completed []ids.Shard
 	lostSteps []storeapi.LostStep
@@ -75,11 +72,8 @@ func (t *declarationTally) getReport() (storeapi.DeclarationReport, error) {
 	switch {
 	case t.isRefused():
 		return storeapi.DeclarationReport{}, shard.NewLivePeerError(t.peerSite)
-	case len(pending) == 0, t.canDefer && t.failure == nil && t.replyCount > 0:
+	case len(pending) == 0, t.isPeerSilent && t.failure == nil && t.replyCount > 0:
 		return storeapi.DeclarationReport{LostSteps: append([]storeapi.LostStep{}, t.lostSteps...), PendingShards: pending}, nil
-	case t.isPeerSilent && !t.canDefer && t.failure == nil:
-		return storeapi.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. "+
-			"A shard that is empty or has lost its majority cannot do so %s", len(pending), t.shardCount, pending[0], clusterversion.UpgradeAdvice)
 	default:
 		return storeapi.DeclarationReport{}, problem.Unavailablef(problem.ReasonOutcomeUnknown, "%d of %d shards, such as shard %d, have not carried out the declaration; repeat it. Cause: %v",
 			len(pending), t.shardCount, pending[0], cmp.Or(t.failure, shard.ErrNotLeader))

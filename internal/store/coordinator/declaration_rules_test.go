@@ -29,7 +29,7 @@ func TestDeclarationReportsOnlyWhatEveryShardHasDone(t *testing.T) {
 		"new nodes have seeded half": {false, []declaration{partlyRefused}, "", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tally := declarationTally{shardCount: 2, peerSite: ids.SiteB, isPeerSilent: test.isPeerSilent, canDefer: test.isPeerSilent}
+			tally := declarationTally{shardCount: 2, peerSite: ids.SiteB, isPeerSilent: test.isPeerSilent}
 			for _, round := range test.rounds {
 				reply, err := json.Marshal(round)
 				require.NoError(t, err)
@@ -44,11 +44,4 @@ func TestDeclarationReportsOnlyWhatEveryShardHasDone(t *testing.T) {
 			require.Equal(t, storeapi.DeclarationReport{LostSteps: lostSteps, PendingShards: test.expectedPending}, report)
 		})
 	}
-}
-
-func TestDeclarationAtTheInitialVersionNamesTheUpgrade(t *testing.T) {
-	tally := declarationTally{shardCount: 2, peerSite: ids.SiteB, isPeerSilent: true}
-	require.NoError(t, tally.addRound([][]byte{[]byte("{}")}))
-	_, err := tally.getReport()
-	require.ErrorContains(t, err, "finish the upgrade")
 }

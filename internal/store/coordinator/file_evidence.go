@@ -4,20 +4,12 @@ import (
 	"context"
 	"sync"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/records/crosssite"
 )
 
 // CollectFileEvidence queries both sites for sitemap.Options.
 func (c *StatusAggregator) CollectFileEvidence() placement.FileEvidence {
-	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
-		// The sites do not compare their files yet.
-		return placement.FileEvidence{}
-	}
-	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.RevisedRules) {
-		return c.collectSummaryEvidence()
-	}
 	// Only a token that is equal before and after the summaries describes the state that they show.
 	earlierTokens, err := c.options.Files.Coverage.FetchPeerTokens(context.Background())
 	if err != nil {

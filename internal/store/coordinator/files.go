@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
@@ -177,22 +176,13 @@ func (c *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenc
 func (c *EnvelopeService) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
 	lookups := &referenceLookups{batcher: c.references}
 	return blob.WithSiteMissObserver(ctx, func(key ids.FileKey) {
-		if c.canFindReferences() {
-			lookups.startLookup(key)
-		}
+		lookups.startLookup(key)
 	}), lookups
-}
-
-func (c *EnvelopeService) canFindReferences() bool {
-	return c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery)
 }
 
 // checkAbsentFile takes a file that neither site had. If an envelope lists it, the file is lost and not
 // unknown: then the error is nil only if it has been uploaded since.
 func (c *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
-	if !c.canFindReferences() {
-		return false, nil
-	}
 	if isReferenced, err = lookups.startLookup(key).waitForResult(ctx); !isReferenced {
 		return false, err
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
@@ -86,7 +85,6 @@ func (c *SiteController) DeclarePeerDestroyed(ctx context.Context) (storeapi.Dec
 	}
 	tally := declarationTally{
 		shardCount: c.options.ShardCount, peerSite: c.options.Transport.GetSelf().GetSite().GetPeer(), isPeerSilent: isPeerSilent,
-		canDefer: isPeerSilent && c.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery),
 	}
 	for roundCount := 1; ; roundCount++ {
 		if err := tally.addRound(c.runDeclarationRound(ctx)); err != nil {
@@ -100,7 +98,7 @@ func (c *SiteController) DeclarePeerDestroyed(ctx context.Context) (storeapi.Dec
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return storeapi.DeclarationReport{}, err
 	}
-	if tally.canDefer {
+	if isPeerSilent {
 		c.options.Shards.DeferDeclaration(ctx)
 	}
 	// The steps that listed these files are gone. After a failure the status still shows them.

@@ -61,7 +61,6 @@ func (n *modelNode) restartNode() {
 	n.replica = &replica{
 		store: n, startID: w.random.Uint64() | 1, gracePeriod: w.gracePeriod,
 		getPlacementVersion: func() uint64 { return n.site.files.Version },
-		allowsLargeBatches:  func() bool { return true },
 	}
 }
 

@@ -29,8 +29,6 @@ type replica struct {
 	startID             uint64
 	gracePeriod         time.Duration
 	getPlacementVersion func() uint64
-	// allowsLargeBatches is false under cluster version 1, whose nodes decode at most maxRequestKeys keys.
-	allowsLargeBatches func() bool
 }
 
 // getGraceCutoff uses the clock that has stamped this node's files. No time crosses between nodes.
@@ -73,11 +71,7 @@ func (r *replica) listCandidates(request *Request) (*Reply, error) {
 	if request.QueuedBeforeUnixMicro != nil {
 		queuedBefore = time.UnixMicro(*request.QueuedBeforeUnixMicro)
 	}
-	limit := maxRequestKeys
-	if r.allowsLargeBatches() {
-		limit = keysPerNode
-	}
-	page, err := r.store.ListCandidates(queuedBefore, limit)
+	page, err := r.store.ListCandidates(queuedBefore, keysPerNode)
 	if err == nil && len(page.Keys) == 0 {
 		// The page has passed only records that need no decision.
 		err = r.store.AdvanceCandidates(page.Cursor)

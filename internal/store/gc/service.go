@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -68,7 +67,6 @@ func New(options Options) *Service {
 	s.replica = replica{
 		store: options.Store, startID: rand.Uint64() | 1, gracePeriod: options.GracePeriod,
 		getPlacementVersion: func() uint64 { return s.getPlacement().Version },
-		allowsLargeBatches:  func() bool { return options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) },
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.registerHandler(methodCallNode, transport.ScopeSite, s.replica.serveRequest)
@@ -101,11 +99,7 @@ func (s *Service) runAndCountRound() error {
 		return errors.New("the peer site cannot be reached")
 	}
 	startTime := time.Now()
-	deleteBatchSize := maxRequestKeys
-	if s.options.Transport.GetClusterVersion().IsActive(clusterversion.Recovery) {
-		deleteBatchSize = getDeleteBatchSize(len(s.getNodes()))
-	}
-	totals, err := runRound(s, s.options.Transport.GetSelf(), s.options.ShardCount, deleteBatchSize)
+	totals, err := runRound(s, s.options.Transport.GetSelf(), s.options.ShardCount, getDeleteBatchSize(len(s.getNodes())))
 	if totals.candidateCount > 0 {
 		slog.Info("cleanup round ended", "candidate_count", totals.candidateCount, "deleted_count", totals.deletedCount,
 			"postponed_count", totals.postponedCount, "duration", time.Since(startTime), "error", err)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/storeapi"
@@ -109,17 +108,9 @@ func (r *feedRead) getScope() cursorScope {
 	return cursorScope{clusterID: r.options.ClusterID, tenant: r.tenant}
 }
 
-// canExtendCursor is false while an older release must be able to read the cursor.
-func (r *feedRead) canExtendCursor() bool {
-	return r.options.ClusterVersion.IsActive(clusterversion.Recovery)
-}
-
 func (r *feedRead) buildPage(limit int) storeapi.FeedPage {
 	next := r.cloneCursor()
 	page := mergeFeedPages(r.pages, next, limit)
-	if !r.canExtendCursor() {
-		clear(next.times)
-	}
 	page.Cursor = next.encodeText(r.getScope())
 	return page
 }
@@ -127,10 +118,8 @@ func (r *feedRead) buildPage(limit int) storeapi.FeedPage {
 func (r *feedRead) newRequest(id ids.Shard, mode shard.FeedMode, limit uint32) *shard.FeedRequest {
 	positions, times, deferred := r.positions[id], r.times[id], r.deferredPurges[id]
 	request := &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit, AfterTimes: times[:]}
-	if r.canExtendCursor() || cmp.Or(deferred[:]...) != nil {
-		empty := &shard.DeferredPurges{}
-		request.DeferredPurges = []*shard.DeferredPurges{cmp.Or(deferred[0], empty), cmp.Or(deferred[1], empty)}
-	}
+	empty := &shard.DeferredPurges{}
+	request.DeferredPurges = []*shard.DeferredPurges{cmp.Or(deferred[0], empty), cmp.Or(deferred[1], empty)}
 	return request
 }
 

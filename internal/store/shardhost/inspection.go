@@ -65,12 +65,3 @@ func summarizeSources(sources []shard.Source) (summary *crosssite.Sources, downN
 	}
 	return summary, downNodes
 }
-
-func findSourceDetachNumber(sources []shard.Source) (detachNumber uint64) {
-	for _, source := range sources {
-		if !source.IsMerged {
-			detachNumber = max(detachNumber, source.Protocol.GetDetachNumber())
-		}
-	}
-	return detachNumber
-}

@@ -140,7 +140,7 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 	voters.ComparedInQuarantine = countComparedSources(status, r.group.GetGeneration(), sources)
 	summary, downNodes := summarizeSources(sources)
 	return shard.GroupInspection{
-		Voters: voters, Sources: summary, DownNodes: downNodes, SourceDetachNumber: findSourceDetachNumber(sources),
+		Voters: voters, Sources: summary, DownNodes: downNodes,
 		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: hasPreviousRun && recovery.Evidence.IsPastUnknown(),
 		FollowsDeclaration: status.RestartEpoch == 0 && r.host.options.GetMap().FollowsDeclaration(r.shard, r.group.GetGeneration()),
 	}, err
