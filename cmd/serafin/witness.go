@@ -4,16 +4,13 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/clusterclient"
-	"serafin.example/store/internal/cluster/clustertime"
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/cluster/membership"
-	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/server/node"
 )
 
 func newWitnessCommand() *cobra.Command {
@@ -70,27 +67,5 @@ func runWitness(ctx context.Context, configDirectory, dataDirectory string) erro
 	if process.Self != ids.Witness {
 		return fmt.Errorf("--config %s is the configuration of node %s, not of the witness", configDirectory, process.Self)
 	}
-	if err := process.OpenClusterVersion(dataDirectory); err != nil {
-		return err
-	}
-	members, err := membership.Open(&process.Cluster, process.Directory, dataDirectory)
-	if err != nil {
-		return err
-	}
-	network, err := process.StartTransport(members.FindNode)
-	if err != nil {
-		return err
-	}
-	defer network.Close()
-	members.Serve(network)
-	clustertime.ServeWallClock(network)
-	anchorFile := process.OpenAnchor()
-	defer anchorFile.Close()
-	return witness.RunServer(ctx, witness.ServerOptions{
-		Transport: network, FS: vfs.Default, Directory: dataDirectory, ClusterID: process.ID, ShardCount: process.ShardCount,
-		Nodes: members.GetAllNodeIDs(), Anchor: anchorFile,
-		WatchNodes: func(setNodes func([]ids.NodeID)) {
-			members.Subscribe(func() { setNodes(members.GetAllNodeIDs()) })
-		},
-	})
+	return node.RunWitness(ctx, node.NewSystemEnvironment(), process, dataDirectory)
 }

@@ -14,6 +14,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/net/tcpsocket"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/test/testcluster"
 )
@@ -75,7 +76,7 @@ func loadProcess(t *testing.T, cluster *testcluster.Cluster, name string) *confi
 }
 
 func startTransport(t *testing.T, process *config.Process) *transport.Transport {
-	network, err := process.StartTransport(process.FindNode)
+	network, err := process.StartTransport(tcpsocket.System, process.FindNode)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	return network

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -30,25 +31,43 @@ type syncer interface{ Sync() error }
 // syncFile is replaced by tests, which cannot observe an fsync otherwise.
 var syncFile = syncer.Sync
 
-// Write replaces the file at path with data.
+// Write is WriteTo on the file system of the operating system.
 func Write(path string, data []byte, durability Durability) error {
-	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	return WriteTo(vfs.Default, path, data, durability)
+}
+
+// WriteTo replaces the file at path with data.
+func WriteTo(fileSystem vfs.FS, path string, data []byte, durability Durability) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), fmt.Sprint(".", filepath.Base(path), ".", rand.Uint64()))
+	temporary, err := OpenPrivate(fileSystem, temporaryPath)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if _, err = temporary.Write(data); err == nil && durability == Sync {
+	if _, err = temporary.WriteAt(data, 0); err == nil && durability == Sync {
 		err = syncFile(temporary)
 	}
 	if err = errors.Join(err, temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
+		err = fileSystem.Rename(temporaryPath, path)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(temporary.Name()))
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), fileSystem.Remove(temporaryPath))
 	}
 	if durability == Sync {
-		return SyncPath(vfs.Default, filepath.Dir(path)) // A rename is durable only once its directory is.
+		return SyncPath(fileSystem, filepath.Dir(path)) // A rename is durable only once its directory is.
 	}
 	return nil
+}
+
+// OpenPrivate opens the file at path for reading and writing. It creates a missing one with mode 0600.
+func OpenPrivate(fileSystem vfs.FS, path string) (vfs.File, error) {
+	if vfs.Root(fileSystem) == vfs.Default { // vfs.FS has no parameter for the mode, and vfs.Default uses 0666.
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	return fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // SyncPath makes the entries of a directory, or the content of a file, durable.
@@ -63,11 +82,16 @@ func SyncPath(fileSystem vfs.FS, path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// WriteJSON replaces the file at path with the indented JSON encoding of value.
+// WriteJSON is WriteJSONTo on the file system of the operating system.
 func WriteJSON(path string, value any, durability Durability) error {
+	return WriteJSONTo(vfs.Default, path, value, durability)
+}
+
+// WriteJSONTo replaces the file at path with the indented JSON encoding of value.
+func WriteJSONTo(fileSystem vfs.FS, path string, value any, durability Durability) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return Write(path, append(data, '\n'), durability)
+	return WriteTo(fileSystem, path, append(data, '\n'), durability)
 }

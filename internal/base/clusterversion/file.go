@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,11 +29,11 @@ func newDocument(clusterID string, version Version) document {
 }
 
 // WriteFile stores version in directory.
-func WriteFile(directory, clusterID string, version Version) error {
-	if err := atomicfile.CreateDirectory(vfs.Default, directory); err != nil {
+func WriteFile(fileSystem vfs.FS, directory, clusterID string, version Version) error {
+	if err := atomicfile.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	return atomicfile.WriteJSON(filepath.Join(directory, FileName), newDocument(clusterID, version), atomicfile.Sync)
+	return atomicfile.WriteJSONTo(fileSystem, filepath.Join(directory, FileName), newDocument(clusterID, version), atomicfile.Sync)
 }
 
 func decodeFile(content []byte, clusterID string) (Version, error) {
@@ -49,9 +48,9 @@ func decodeFile(content []byte, clusterID string) (Version, error) {
 }
 
 // readFile returns Initial for a missing, damaged or foreign file. The first connection then supplies the version.
-func readFile(directory, clusterID string) Version {
+func readFile(fileSystem vfs.FS, directory, clusterID string) Version {
 	path, version := filepath.Join(directory, FileName), Initial
-	content, err := os.ReadFile(path)
+	content, err := atomicfile.ReadFile(fileSystem, path)
 	if err == nil {
 		version, err = decodeFile(content, clusterID)
 	}

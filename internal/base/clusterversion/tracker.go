@@ -1,15 +1,20 @@
 package clusterversion
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Options configures a Tracker.
 type Options struct {
 	ClusterID string
+	// FS defaults to vfs.Default.
+	FS vfs.FS
 	// Directories each get a copy of the version. The one in the configuration directory outlives the
 	// loss of the data disk, and the one in the data directory allows the configuration to be read-only.
 	Directories []string
@@ -33,9 +38,10 @@ type Tracker struct {
 
 // Open starts at the highest version that is stored in any directory. It fails if that exceeds Current.
 func Open(options Options) (*Tracker, error) {
+	options.FS = cmp.Or(options.FS, vfs.Default)
 	version := Minimum
 	for _, directory := range options.Directories {
-		version = max(version, readFile(directory, options.ClusterID))
+		version = max(version, readFile(options.FS, directory, options.ClusterID))
 	}
 	if version > Current {
 		return nil, newUnsupportedError(version)
@@ -105,10 +111,10 @@ func (t *Tracker) RaiseVersion(version Version) error {
 // storeVersion only logs a failure, because every connection repeats the version after a restart.
 func (t *Tracker) storeVersion(version Version) {
 	for _, directory := range t.options.Directories {
-		if readFile(directory, t.options.ClusterID) >= version {
+		if readFile(t.options.FS, directory, t.options.ClusterID) >= version {
 			continue
 		}
-		if err := WriteFile(directory, t.options.ClusterID, version); err != nil {
+		if err := WriteFile(t.options.FS, directory, t.options.ClusterID, version); err != nil {
 			slog.Warn("cannot store the cluster version", "directory", directory, "error", err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
@@ -33,9 +34,9 @@ func TestVersionOutlivesEitherDirectory(t *testing.T) {
 
 func TestOnlyAnIntactFileOfThisClusterBarsTheProgram(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, WriteFile(directory, "other", Current+1))
+	require.NoError(t, WriteFile(vfs.Default, directory, "other", Current+1))
 	require.Equal(t, Minimum, openTracker(t, directory).GetActive())
-	require.NoError(t, WriteFile(directory, testClusterID, Current+1))
+	require.NoError(t, WriteFile(vfs.Default, directory, testClusterID, Current+1))
 	_, err := Open(Options{ClusterID: testClusterID, Directories: []string{directory}})
 	require.ErrorContains(t, err, "install a newer release")
 

@@ -45,7 +45,7 @@ type Job struct {
 
 // NewJob returns a job that is not scheduled. If run blocks without LeaveLoop, other jobs wait for 1 to 20 ms.
 func NewJob(priority Priority, run func()) *Job {
-	return &Job{loop: getLoop(), priority: priority, run: run}
+	return &Job{loop: &processLoop, priority: priority, run: run}
 }
 
 // Schedule makes a run start after the call. It does not block, and never runs the job itself.

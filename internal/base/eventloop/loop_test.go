@@ -10,6 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func TestMain(m *testing.M) {
+	startLoop()
+	m.Run()
+}
+
 func runJob() {
 	done := make(chan struct{})
 	NewJob(PriorityInput, func() { close(done) }).Schedule()

@@ -36,7 +36,8 @@ func newPoller() *poller {
 // Watch calls notify on each edge of the selected epoll events of descriptor, until cancel is called.
 // notify may only schedule jobs. The caller closes descriptor after cancel.
 func Watch(descriptor int, events uint32, notify func(events uint32)) (cancel func(), err error) {
-	p := getLoop().poller
+	startLoop()
+	p := processLoop.poller
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastWatchID++

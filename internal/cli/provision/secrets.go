@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/atomicfile"
@@ -75,7 +76,7 @@ func (s *secrets) writeProcessDirectory(directory string, cluster *config.Cluste
 		return err
 	}
 	err := errors.Join(s.writeIdentity(directory, cluster, settings), writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)),
-		clusterversion.WriteFile(directory, cluster.ID, clusterversion.Current))
+		clusterversion.WriteFile(vfs.Default, directory, cluster.ID, clusterversion.Current))
 	if _, isNode := cluster.FindNode(settings.Self); err != nil || !isNode {
 		return err
 	}

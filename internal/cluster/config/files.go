@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/disk/anchor"
@@ -30,8 +31,8 @@ const (
 )
 
 // OpenAnchor opens the anchor file of the process.
-func (p *Process) OpenAnchor() *anchor.File {
-	return anchor.Open(filepath.Join(p.Directory, AnchorFileName), p.ID+"/"+p.Self.String())
+func (p *Process) OpenAnchor(fileSystem vfs.FS, identify anchor.Identifier) *anchor.File {
+	return anchor.OpenOn(fileSystem, identify, filepath.Join(p.Directory, AnchorFileName), p.ID+"/"+p.Self.String())
 }
 
 // ReadCluster reads and validates the topology file in directory.
@@ -62,9 +63,12 @@ func WriteProcess(directory string, cluster *Cluster, settings Settings) error {
 	return atomicfile.WriteJSON(filepath.Join(directory, SettingsFileName), settings, atomicfile.Sync)
 }
 
-// ReadJSON decodes the file at path into value. An unknown field is an error.
-func ReadJSON(path string, value any) error {
-	data, err := os.ReadFile(path)
+// ReadJSON is ReadJSONFrom on the file system of the operating system.
+func ReadJSON(path string, value any) error { return ReadJSONFrom(vfs.Default, path, value) }
+
+// ReadJSONFrom decodes the file at path into value. An unknown field is an error.
+func ReadJSONFrom(fileSystem vfs.FS, path string, value any) error {
+	data, err := atomicfile.ReadFile(fileSystem, path)
 	if err != nil {
 		return err
 	}

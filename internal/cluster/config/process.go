@@ -11,12 +11,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/logqueue"
 	"serafin.example/store/internal/flow/pacing"
+	"serafin.example/store/internal/net/tcpsocket"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -212,26 +213,27 @@ func (p *Process) GetDialAddress(id ids.NodeID, findNode NodeFinder) string {
 
 // OpenClusterVersion sets ClusterVersion. It must precede any other use of dataDirectory. It fails, or later ends
 // the process, if the cluster requires a newer program.
-func (p *Process) OpenClusterVersion(dataDirectory string) (err error) {
+func (p *Process) OpenClusterVersion(fileSystem vfs.FS, dataDirectory string, exitProcess func()) (err error) {
 	p.ClusterVersion, err = clusterversion.Open(clusterversion.Options{
-		ClusterID: p.ID, Directories: []string{p.Directory, dataDirectory},
+		ClusterID: p.ID, FS: fileSystem, Directories: []string{p.Directory, dataDirectory},
 		OnUnsupported: func(err error) {
 			slog.Error("stopping", "error", err)
-			logqueue.ExitProcess()
+			exitProcess()
 		},
 	})
 	return err
 }
 
 // StartTransport listens on PeerListenAddress and returns the process's transport.
-func (p *Process) StartTransport(findNode NodeFinder) (*transport.Transport, error) {
-	listener, err := net.Listen("tcp", p.PeerListenAddress)
+func (p *Process) StartTransport(network tcpsocket.Network, findNode NodeFinder) (*transport.Transport, error) {
+	listener, err := network.Listen(p.PeerListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("open the peer port of %s: %w", p.Self, err)
 	}
 	return transport.New(transport.Options{
 		Self:           p.Self,
 		Listener:       listener,
+		Network:        network,
 		Certificate:    p.Certificate,
 		Roots:          p.Roots,
 		ClusterVersion: p.ClusterVersion,

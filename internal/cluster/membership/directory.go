@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
@@ -75,9 +77,10 @@ type siteState struct {
 
 // Directory holds the newest roster of each site that a process knows. It is safe for concurrent use.
 type Directory struct {
-	cluster *config.Cluster
-	paths   []string
-	sites   [2]atomic.Pointer[siteState]
+	fileSystem vfs.FS
+	cluster    *config.Cluster
+	paths      []string
+	sites      [2]atomic.Pointer[siteState]
 
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
@@ -89,8 +92,8 @@ type Directory struct {
 // Open starts from the nodes of cluster, and applies the newest rosters stored in any of directories.
 // Later rosters are stored in all of them. A copy in the configuration directory outlives the loss of
 // the data disk, and a copy in the data directory allows the configuration to be read-only.
-func Open(cluster *config.Cluster, directories ...string) (*Directory, error) {
-	d := &Directory{cluster: cluster}
+func Open(fileSystem vfs.FS, cluster *config.Cluster, directories ...string) (*Directory, error) {
+	d := &Directory{fileSystem: fileSystem, cluster: cluster}
 	for site := range d.sites {
 		nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool { return node.ID.GetSite() != ids.Site(site) })
 		d.setRoster(ids.Site(site), Roster{Nodes: nodes})
@@ -98,7 +101,7 @@ func Open(cluster *config.Cluster, directories ...string) (*Directory, error) {
 	for _, directory := range directories {
 		path := filepath.Join(directory, FileName)
 		d.paths = append(d.paths, path)
-		d.applyRosters(readFile(path, cluster.ID).Sites)
+		d.applyRosters(readFile(fileSystem, path, cluster.ID).Sites)
 	}
 	return d, nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/clusterversion"
@@ -25,7 +26,7 @@ var (
 )
 
 func openDirectory(t *testing.T, directories ...string) *membership.Directory {
-	directory, err := membership.Open(cluster, directories...)
+	directory, err := membership.Open(vfs.Default, cluster, directories...)
 	require.NoError(t, err)
 	return directory
 }
@@ -50,7 +51,7 @@ func TestDamagedOrForeignFileSuppliesNoRoster(t *testing.T) {
 	first.Serve(endpoint)
 	require.NoError(t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.Current))
 	first.InstallRoster(ids.SiteA, grown)
-	foreign, err := membership.Open(&config.Cluster{ID: "other"}, dataDirectory)
+	foreign, err := membership.Open(vfs.Default, &config.Cluster{ID: "other"}, dataDirectory)
 	require.NoError(t, err)
 	require.Empty(t, foreign.GetAllNodeIDs())
 	require.Equal(t, &grown, openDirectory(t, dataDirectory).GetRoster(ids.SiteA))

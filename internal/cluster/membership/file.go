@@ -28,8 +28,8 @@ type storedDocument struct {
 func (d *document) computeChecksum() uint32 { return crc32.ChecksumIEEE(encodeDocument(d)) }
 
 // readFile returns the zero value for a missing, damaged or foreign file. The other processes then supply the rosters.
-func readFile(path, clusterID string) (stored storedDocument) {
-	err := config.ReadJSON(path, &stored)
+func readFile(fileSystem vfs.FS, path, clusterID string) (stored storedDocument) {
+	err := config.ReadJSONFrom(fileSystem, path, &stored)
 	if err == nil {
 		err = stored.validate(clusterID)
 	}
@@ -52,10 +52,10 @@ func (d *Directory) storeRosters() {
 		stored.Checksum = stored.computeChecksum()
 	}
 	for _, path := range d.paths {
-		if existing := readFile(path, d.cluster.ID); existing.RequiredVersion != 0 && existing.Checksum == stored.Checksum {
+		if existing := readFile(d.fileSystem, path, d.cluster.ID); existing.RequiredVersion != 0 && existing.Checksum == stored.Checksum {
 			continue
 		}
-		if err := errors.Join(atomicfile.CreateDirectory(vfs.Default, filepath.Dir(path)), atomicfile.WriteJSON(path, stored, atomicfile.Sync)); err != nil {
+		if err := errors.Join(atomicfile.CreateDirectory(d.fileSystem, filepath.Dir(path)), atomicfile.WriteJSONTo(d.fileSystem, path, stored, atomicfile.Sync)); err != nil {
 			slog.Warn("cannot store the rosters", "error", err)
 		}
 	}

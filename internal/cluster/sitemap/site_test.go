@@ -123,7 +123,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		var err error
 		node.db, err = multiraft.OpenDB(s.disks[id], "records", multiraft.DefaultCacheBytes)
 		require.NoError(s.t, err)
-		members, err := membership.Open(&config.Cluster{ID: "test", Nodes: newTestRoster(s.racks).Nodes})
+		members, err := membership.Open(vfs.Default, &config.Cluster{ID: "test", Nodes: newTestRoster(s.racks).Nodes})
 		require.NoError(s.t, err)
 		node.monitor = liveness.New(liveness.Options{Transport: endpoint, SiteNodes: s.getAllNodes()})
 		members.Subscribe(func() { node.monitor.SetNodes(members.GetNodeIDs(ids.SiteA), nil) })

@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/domain/auth"
+	"serafin.example/store/internal/net/tcpsocket"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -57,7 +58,7 @@ func runFakeChild(configDirectory, dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	network, err := process.StartTransport(process.FindNode)
+	network, err := process.StartTransport(tcpsocket.System, process.FindNode)
 	if err != nil {
 		return err
 	}

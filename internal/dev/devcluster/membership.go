@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/provision"
@@ -29,7 +31,7 @@ func readRosters(options *Options, cluster *config.Cluster) (*membership.Directo
 	for _, node := range cluster.Nodes {
 		directories = append(directories, options.getConfigDirectory(node.ID.String()))
 	}
-	return membership.Open(cluster, directories...)
+	return membership.Open(vfs.Default, cluster, directories...)
 }
 
 // saveTopology stores the nodes that the next start runs. It requires c.mutex.

@@ -8,13 +8,16 @@ package anchor
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"log/slog"
 	"os"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/syncutil"
 )
@@ -32,20 +35,33 @@ type Record [3]uint64
 
 // File is safe for concurrent use.
 type File struct {
-	// file is nil if it could not be opened. Its methods then return errors.
-	file       *os.File
-	ownerHash  uint64
-	wakeSyncer chan struct{}
-	stop       context.CancelFunc
-	syncer     sync.WaitGroup
-	warning    sync.Once
+	// file is a nil *os.File if it could not be opened. Its methods then return errors.
+	file interface {
+		io.ReaderAt
+		io.WriterAt
+		io.Closer
+		Sync() error
+	}
+	readIdentity func() Identity
+	ownerHash    uint64
+	wakeSyncer   chan struct{}
+	stop         context.CancelFunc
+	syncer       sync.WaitGroup
+	warning      sync.Once
 }
 
-// Open creates the file if necessary. owner identifies the process among those of all clusters.
-func Open(path, owner string) *File {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+// Open is OpenOn for the operating system.
+func Open(path, owner string) *File { return OpenOn(vfs.Default, ReadSystemIdentity, path, owner) }
+
+// OpenOn creates the file if necessary. owner identifies the process among those of all clusters.
+func OpenOn(fileSystem vfs.FS, identify Identifier, path, owner string) *File {
+	file, err := atomicfile.OpenPrivate(fileSystem, path)
 	ctx, stop := context.WithCancel(context.Background())
 	f := &File{file: file, ownerHash: xxh3.HashString(owner), wakeSyncer: make(chan struct{}, 1), stop: stop}
+	f.readIdentity = func() Identity { return identify(file) }
+	if err != nil {
+		f.file, f.readIdentity = (*os.File)(nil), func() Identity { return Identity{} }
+	}
 	f.logFirstError(err)
 	f.syncer.Go(func() { f.runSyncer(ctx) })
 	return f

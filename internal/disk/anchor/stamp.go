@@ -1,16 +1,11 @@
 package anchor
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 )
 
 const (
-	bootIDPath = "/proc/sys/kernel/random/boot_id"
 	// stampInterval is the least time between two writes of the stamp.
 	stampInterval = 20 * time.Millisecond
 	// maxStampAge bounds the time from a stamp to the write that follows it. A restore of the file takes longer.
@@ -36,13 +31,11 @@ type StampedFile struct {
 // NewStampedFile must precede all writes to file. It reserves the record at stampIndex.
 // isStampExpected means that the previous run wrote stamps, so that a stamp that reads as zeros is damaged or truncated.
 func NewStampedFile(file *File, stampIndex int, isStampExpected bool) *StampedFile {
-	f, status := &StampedFile{file: file, stampIndex: stampIndex}, unix.Stat_t{}
-	if bootID, err := os.ReadFile(bootIDPath); err == nil && unix.Fstat(int(file.file.Fd()), &status) == nil {
-		f.bootHash, f.inode = xxh3.Hash(bootID), status.Ino
-	}
+	identity := file.readIdentity()
+	f := &StampedFile{file: file, stampIndex: stampIndex, bootHash: identity.BootHash, inode: identity.Inode}
 	stamp := file.ReadRecord(stampIndex)
 	isOfOlderRelease := !isStampExpected && stamp == Record{} && file.ReadRecord(0) != Record{}
-	isStampCurrent := f.bootHash != 0 && stamp[0] == f.bootHash && time.Duration(status.Ctim.Nano()-int64(stamp[2])).Abs() < maxStampAge
+	isStampCurrent := f.bootHash != 0 && stamp[0] == f.bootHash && time.Duration(identity.ChangeTime.UnixNano()-int64(stamp[2])).Abs() < maxStampAge
 	isStampValid := isStampCurrent && stamp[1] == f.inode
 	if f.mayBeRestored = !isStampValid && !isOfOlderRelease; !f.mayBeRestored {
 		f.StartStamping()

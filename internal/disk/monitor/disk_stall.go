@@ -27,9 +27,8 @@ const (
 
 // WatchDisk calls onStall once a probe of the disk of directory has taken stallTimeout. It returns then, or when ctx ends.
 // isSlow is true from when a probe has taken slowThreshold until a faster one completes.
-func WatchDisk(ctx context.Context, directory string, isSlow *atomic.Bool, onStall func(error)) {
-	probe := &prober{directory: directory}
-	if waitForStall(ctx, probe.probeDisk, isSlow) {
+func WatchDisk(ctx context.Context, directory string, probeDisk func() error, isSlow *atomic.Bool, onStall func(error)) {
+	if waitForStall(ctx, probeDisk, isSlow) {
 		onStall(fmt.Errorf("the disk of %s has not completed a write and a read within %s", directory, stallTimeout))
 	}
 }
@@ -59,6 +58,9 @@ func waitForStall(ctx context.Context, probeDisk func() error, isSlow *atomic.Bo
 	}
 	return false
 }
+
+// NewDiskProbe returns the probeDisk of WatchDisk for a directory of the operating system.
+func NewDiskProbe(directory string) func() error { return (&prober{directory: directory}).probeDisk }
 
 // prober overwrites one block of an unnamed file, which needs neither free space nor a commit of the file system's journal.
 type prober struct {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
@@ -33,7 +34,7 @@ func FuzzLoadLosses(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 		var table lossTable
-		table.loadLosses(path)
+		table.loadLosses(vfs.Default, path)
 		for key, known := range table.losses {
 			require.LessOrEqual(t, known.kind, lossAccepted)
 			require.True(t, bytes.Contains(data, append(key[:], byte(known.kind))))

@@ -8,11 +8,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"serafin.example/store/internal/base/atomicfile"
@@ -42,7 +42,8 @@ type loss struct {
 
 // lossTable is stored at path as a sequence of file keys, each followed by its lossKind, and a checksum.
 type lossTable struct {
-	path string
+	fileSystem vfs.FS
+	path       string
 	// saveMutex orders the writes of the file. Requests take mutex, so no I/O happens under that.
 	saveMutex sync.Mutex
 
@@ -57,9 +58,9 @@ type lossTable struct {
 }
 
 // loadLosses starts empty after an error: the other nodes have the losses too.
-func (t *lossTable) loadLosses(path string) {
-	t.path = path
-	data, err := os.ReadFile(path)
+func (t *lossTable) loadLosses(fileSystem vfs.FS, path string) {
+	t.fileSystem, t.path = fileSystem, path
+	data, err := atomicfile.ReadFile(t.fileSystem, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the list of lost files", "error", err)
 	}
@@ -135,10 +136,10 @@ func (t *lossTable) saveLosses() error {
 	defer t.saveMutex.Unlock()
 	losses := t.getLosses()
 	data := encodeLosses(losses)
-	if stored, _ := os.ReadFile(t.path); bytes.Equal(stored, data) || len(stored)+len(losses) == 0 {
+	if stored, _ := atomicfile.ReadFile(t.fileSystem, t.path); bytes.Equal(stored, data) || len(stored)+len(losses) == 0 {
 		return nil
 	}
-	return atomicfile.Write(t.path, data, atomicfile.Sync)
+	return atomicfile.WriteTo(t.fileSystem, t.path, data, atomicfile.Sync)
 }
 
 func (t *lossTable) saveOrWarn() {

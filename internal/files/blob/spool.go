@@ -3,12 +3,16 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/files/pack"
@@ -17,9 +21,11 @@ import (
 // spool holds an upload until its hash, which selects its nodes, is known. The first chunk stays in memory.
 type spool struct {
 	*environment
-	digest fileDigest
-	head   iobuffer.Sequence
-	tail   *os.File
+	digest     fileDigest
+	head       iobuffer.Sequence
+	tail       vfs.File
+	tailPath   string
+	tailLength int64
 }
 
 // newSpool returns a spool that the caller must discard.
@@ -56,11 +62,13 @@ func (s *spool) appendSegment(segment iobuffer.Shared) (err error) {
 
 func (s *spool) appendToTail(data []byte) (err error) {
 	if s.tail == nil {
-		if s.tail, err = os.CreateTemp(s.options.SpoolDirectory, "upload-"); err != nil {
+		s.tailPath = filepath.Join(s.options.SpoolDirectory, "upload-"+rand.Text())
+		if s.tail, err = atomicfile.OpenPrivate(s.options.FS, s.tailPath); err != nil {
 			return err
 		}
 	}
-	_, err = s.tail.Write(data)
+	_, err = s.tail.WriteAt(data, s.tailLength) // vfs.File.Write may modify data.
+	s.tailLength += int64(len(data))
 	return err
 }
 
@@ -77,6 +85,6 @@ func (s *spool) newReader() io.Reader {
 
 func (s *spool) discardBytes() {
 	if s.head.Release(); s.tail != nil {
-		_, _ = s.tail.Close(), os.Remove(s.tail.Name()) // The next start empties the directory.
+		_, _ = s.tail.Close(), s.options.FS.Remove(s.tailPath) // The next start empties the directory.
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 
 	"serafin.example/store/internal/base/atomicfile"
@@ -58,12 +57,12 @@ func mergeNodeLists(left, right []uint32) []uint32 {
 // The site map can announce moves to a new member before this call, but switches them only after the member has answered.
 func (c *Coverage) loadStoreLoss() error {
 	s := c.service
-	if _, err := os.Stat(s.options.StoreLossPath); errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.options.FS.Stat(s.options.StoreLossPath); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	isWritableMember := func(group placement.FileGroup) bool { return slices.Contains(listWritableMembers(&group), s.self) }
 	if !slices.ContainsFunc(s.options.GetPlacement().Groups, isWritableMember) {
-		return os.Remove(s.options.StoreLossPath)
+		return s.options.FS.Remove(s.options.StoreLossPath)
 	}
 	c.hasStoreLoss.Store(true)
 	return nil
@@ -72,7 +71,7 @@ func (c *Coverage) loadStoreLoss() error {
 // RecordOldDisk treats a disk that was restored from an older copy as a lost store.
 func (c *Coverage) RecordOldDisk() {
 	c.hasStoreLoss.Store(true)
-	if err := atomicfile.Write(c.service.options.StoreLossPath, nil, atomicfile.Sync); err != nil {
+	if err := atomicfile.WriteTo(c.service.options.FS, c.service.options.StoreLossPath, nil, atomicfile.Sync); err != nil {
 		slog.Warn("cannot write the marker of a lost file store", "error", err)
 	}
 }
@@ -98,7 +97,7 @@ func (c *comparer) runRefillPass(ctx context.Context, isRoutineDue bool) (hasWor
 		return true
 	}
 	// A marker that survives a crash only repeats the comparison.
-	if err := os.Remove(c.options.StoreLossPath); err != nil {
+	if err := c.options.FS.Remove(c.options.StoreLossPath); err != nil {
 		slog.Warn("cannot remove the marker of a lost file store", "error", err)
 	}
 	c.Coverage.hasStoreLoss.Store(false)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
@@ -46,7 +47,7 @@ func TestStoreLossMarkerIsKeptOnlyByANodeThatReceivesWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			markerPath := filepath.Join(t.TempDir(), "marker")
 			require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
-			options := Options{StoreLossPath: markerPath, GetPlacement: func() *placement.Files { return &placement.Files{Groups: test.groups} }}
+			options := Options{FS: vfs.Default, StoreLossPath: markerPath, GetPlacement: func() *placement.Files { return &placement.Files{Groups: test.groups} }}
 			coverage := newCoverage(&Service{environment: &environment{self: self, options: options}})
 			require.NoError(t, coverage.loadStoreLoss())
 			require.Equal(t, test.isExpected, coverage.hasStoreLoss.Load())

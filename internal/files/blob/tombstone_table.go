@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -135,7 +134,7 @@ func (r *LocalReplica) appendStoreChecksum(records []byte) []byte {
 
 // loadTombstones starts empty after an error, because a missing tombstone hides no file.
 func (r *LocalReplica) loadTombstones() {
-	data, err := os.ReadFile(r.options.TombstonePath)
+	data, err := atomicfile.ReadFile(r.options.FS, r.options.TombstonePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
@@ -162,7 +161,7 @@ func (r *LocalReplica) addTombstone(key ids.FileKey, uploadTime time.Time) {
 // saveTombstones returns the pause before the next save.
 func (r *LocalReplica) saveTombstones() time.Duration {
 	data := r.appendStoreChecksum(r.tombstones.encodeRecords())
-	if err := atomicfile.Write(r.options.TombstonePath, data, atomicfile.Sync); err != nil {
+	if err := atomicfile.WriteTo(r.options.FS, r.options.TombstonePath, data, atomicfile.Sync); err != nil {
 		slog.Warn("cannot store the list of deleted files", "error", err)
 		syncutil.Notify(r.tombstones.changed)
 		return saveRetryDelay

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -57,7 +58,7 @@ func (t *Transport) runOutbound(key route, outbound *connection) {
 func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	tcp, err := tcpsocket.DialContext(ctx, "tcp", t.options.GetAddress(key.node))
+	tcp, err := cmp.Or(t.options.Network, tcpsocket.System).Dial(ctx, t.options.GetAddress(key.node))
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // Options configures a Transport.
@@ -22,6 +23,8 @@ type Options struct {
 	Self ids.NodeID
 	// Listener accepts the connections of other processes. The Transport closes it.
 	Listener net.Listener
+	// Network dials the other processes. The default is tcpsocket.System.
+	Network tcpsocket.Network
 	// Certificate must carry Self.GetCertificateName() and allow client and server authentication.
 	Certificate tls.Certificate
 	Roots       *x509.CertPool

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
@@ -140,7 +141,7 @@ type sourcesByShard map[ids.Shard][]shard.Source
 
 // sourceQuery is the latest query of all live nodes. Every shard asks at a cold start, so they share queries.
 type sourceQuery struct {
-	mutex     sync.Mutex
+	mutex     syncutil.ChannelMutex
 	startTime time.Time
 	replies   []sourcesByShard
 	downNodes []ids.NodeID

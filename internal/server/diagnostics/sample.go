@@ -62,7 +62,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk, err := vfs.Default.GetDiskUsage(options.DataDirectory)
+	disk, err := options.FS.GetDiskUsage(options.DataDirectory)
 	if err != nil {
 		return nil, err
 	}

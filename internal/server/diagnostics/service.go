@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/base/ids"
@@ -55,6 +56,7 @@ const (
 // Options configures a Service.
 type Options struct {
 	ShardCount    int
+	FS            vfs.FS
 	DataDirectory string
 	Transport     *transport.Transport
 	Liveness      *liveness.Monitor

@@ -7,6 +7,7 @@
 package keyring
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,12 +18,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/atomicfile"
@@ -44,6 +45,8 @@ type Options struct {
 	// The changes are stored in both directories. The copy in ConfigDirectory outlives the loss of the
 	// data disk, and is omitted if that directory is read-only.
 	DataDirectory, ConfigDirectory string
+	// FS holds both directories. It defaults to vfs.Default.
+	FS vfs.FS
 }
 
 // Ring holds one node's keys. It is safe for concurrent use.
@@ -62,6 +65,7 @@ type Ring struct {
 
 // Open applies the stored changes. It skips damaged ones, which the other nodes then supply.
 func Open(options Options) (*Ring, error) {
+	options.FS = cmp.Or(options.FS, vfs.Default)
 	r := &Ring{options: options, wakeSignal: make(chan struct{}, 1), storeSignal: make(chan struct{}, 1)}
 	for block, rest := pem.Decode(options.AuthorityPEM); block != nil; block, rest = pem.Decode(rest) {
 		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
@@ -77,7 +81,7 @@ func Open(options Options) (*Ring, error) {
 	r.stored.Store(empty)
 	var stored []byte
 	for _, directory := range []string{options.DataDirectory, options.ConfigDirectory} {
-		content, err := os.ReadFile(filepath.Join(directory, FileName))
+		content, err := atomicfile.ReadFile(options.FS, filepath.Join(directory, FileName))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("read the key changes: %w", err)
 		}
@@ -152,10 +156,10 @@ func (r *Ring) storeChanges() error {
 	if s == r.stored.Load() {
 		return nil
 	}
-	if err := atomicfile.Write(filepath.Join(r.options.ConfigDirectory, FileName), s.encoded, atomicfile.Sync); err != nil {
+	if err := atomicfile.WriteTo(r.options.FS, filepath.Join(r.options.ConfigDirectory, FileName), s.encoded, atomicfile.Sync); err != nil {
 		slog.Debug("the configuration directory has no copy of the key changes", "error", err)
 	}
-	if err := atomicfile.Write(filepath.Join(r.options.DataDirectory, FileName), s.encoded, atomicfile.Sync); err != nil {
+	if err := atomicfile.WriteTo(r.options.FS, filepath.Join(r.options.DataDirectory, FileName), s.encoded, atomicfile.Sync); err != nil {
 		return fmt.Errorf("store the key changes: %w", err)
 	}
 	r.stored.Store(s)

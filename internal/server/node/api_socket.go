@@ -1,28 +1,28 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 
 	"serafin.example/store/internal/net/httpserver"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // apiSocket keeps the API address bound while the servers of a node's start replace each other, so no probe is refused.
 type apiSocket struct {
-	file       *os.File
+	network tcpsocket.Network
+	// listener accepts no connection. Each server gets a duplicate.
+	listener   net.Listener
 	stopServer func()
 }
 
-func openAPISocket(address string) (*apiSocket, error) {
-	listener, err := net.Listen("tcp", address)
+func openAPISocket(network tcpsocket.Network, address string) (*apiSocket, error) {
+	listener, err := network.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("listen on the API address: %w", err)
 	}
-	file, err := listener.(*net.TCPListener).File()
-	return &apiSocket{file, func() {}}, errors.Join(err, listener.Close())
+	return &apiSocket{network, listener, func() {}}, nil
 }
 
 // replaceServer runs server until the next call of any method.
@@ -42,7 +42,7 @@ func (s *apiSocket) replaceServer(server *httpserver.Server) error {
 
 func (s *apiSocket) replaceListener() (net.Listener, error) {
 	s.stopServer()
-	return net.FileListener(s.file)
+	return s.network.DuplicateListener(s.listener)
 }
 
 // takeListener returns the last listener, whose Close frees the address.
@@ -54,5 +54,5 @@ func (s *apiSocket) takeListener() (net.Listener, error) {
 // closeSocket can be called repeatedly.
 func (s *apiSocket) closeSocket() {
 	s.stopServer()
-	_ = s.file.Close()
+	_ = s.listener.Close()
 }

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 
+	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/internal/server/api"
@@ -16,20 +16,20 @@ import (
 // openKeys loads the token and seal keys, and starts to exchange their changes with the other nodes.
 func (n *node) openKeys(stopping <-chan struct{}) error {
 	process := n.process
-	authorityPEM, err := os.ReadFile(filepath.Join(process.Directory, config.AuthorityFileName))
+	authorityPEM, err := atomicfile.ReadFile(n.environment.FS, filepath.Join(process.Directory, config.AuthorityFileName))
 	if err != nil {
 		return err
 	}
 	ring, err := keyring.Open(keyring.Options{
 		InitialKeys:  keyring.InitialKeys{TokenKeys: process.TokenKeys, SealKeys: process.SealKeys, SealKey: process.SealKey},
-		AuthorityPEM: authorityPEM, Certificate: process.Certificate, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
+		AuthorityPEM: authorityPEM, Certificate: process.Certificate, FS: n.environment.FS, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
 	})
 	if err != nil {
 		return err
 	}
 	n.keys = keyring.StartExchanger(ring, keyring.ExchangeOptions{
 		Transport: n.transport, GetNodes: n.members.GetNodeIDs, IsUp: n.liveness.IsUp, IsPeerSiteGone: n.liveness.IsPeerSiteGone,
-		Stopping: stopping, OnFatal: stopProcess,
+		Stopping: stopping, OnFatal: n.stopProcess,
 	})
 	ring.GetVerifier().SetClock(n.clock.HasDeadlinePassed)
 	n.liveness.Subscribe(n.keys.NotifyLivenessChanged)
@@ -40,7 +40,7 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 // addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
 func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	diagnosis := diagnostics.New(diagnostics.Options{
-		ShardCount: n.process.ShardCount, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
+		ShardCount: n.process.ShardCount, FS: n.environment.FS, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
 		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,

@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/ids"
@@ -35,14 +31,15 @@ func (r diskRecovery) getMarkerPath() string {
 
 // HasBootstrapMarker ignores a marker that cannot be removed, because it would make every empty disk look new.
 func (r diskRecovery) HasBootstrapMarker() bool {
-	return unix.Access(r.getMarkerPath(), unix.F_OK) == nil && unix.Access(r.process.Directory, unix.W_OK) == nil
+	_, err := r.environment.FS.Stat(r.getMarkerPath())
+	return err == nil && r.environment.IsWritable(r.process.Directory)
 }
 
 func (r diskRecovery) RemoveBootstrapMarker() error {
 	if !r.HasBootstrapMarker() {
 		return nil
 	}
-	if err := errors.Join(os.Remove(r.getMarkerPath()), atomicfile.SyncPath(vfs.Default, r.process.Directory)); err != nil {
+	if err := errors.Join(r.environment.FS.Remove(r.getMarkerPath()), atomicfile.SyncPath(r.environment.FS, r.process.Directory)); err != nil {
 		return fmt.Errorf("remove the bootstrap marker: %w", err)
 	}
 	return nil

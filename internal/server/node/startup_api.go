@@ -21,7 +21,7 @@ const startupAPIDelay = 1500 * time.Millisecond
 
 // serveHealth binds the API address before any slow part of the start.
 func (n *node) serveHealth() (err error) {
-	if n.apiSocket, err = openAPISocket(n.process.APIListenAddress); err != nil {
+	if n.apiSocket, err = openAPISocket(n.environment.Network, n.process.APIListenAddress); err != nil {
 		return err
 	}
 	n.cleanups = append(n.cleanups, n.apiSocket.closeSocket)

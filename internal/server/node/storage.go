@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -31,7 +29,7 @@ func (n *node) openStorage() error {
 	identity := &sitemap.Identity{ClusterId: process.ID, Node: uint32(process.Self), ShardCount: uint32(process.ShardCount)}
 	directory, err := datadir.Open(datadir.Options{
 		CacheBytes: admission.GetMemoryBudget() / 2,
-		FS:         vfs.Default, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: stopProcess,
+		FS:         n.environment.FS, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: n.stopProcess,
 		CheckIdentity: func(db *pebble.DB) error { return sitemap.CheckStoredIdentity(db, identity) },
 		OnLoss: func(loss error) {
 			slog.Error("stopping, because a file in use was lost", "error", loss)
@@ -49,13 +47,13 @@ func (n *node) openStorage() error {
 	n.closeOnStop(n.packs)
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	n.cleanups = append(n.cleanups, endLifetime)
-	go monitor.WatchDisk(lifetime, n.dataDirectory, &n.isDiskSlow, stopProcess)
+	go monitor.WatchDisk(lifetime, n.dataDirectory, n.environment.NewDiskProbe(n.dataDirectory), &n.isDiskSlow, n.stopProcess)
 	return nil
 }
 
 func (n *node) openFileStore() (*pack.Store, error) {
 	return pack.Open(pack.Options{
-		FS: vfs.Default, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: stopProcess, BeforeNewIndex: n.recordStoreLoss,
+		FS: n.environment.FS, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: n.stopProcess, BeforeNewIndex: n.recordStoreLoss,
 	})
 }
 
@@ -71,10 +69,10 @@ func (n *node) recordStoreLoss() error {
 // writeStoreLossMarker must not be called after startServices, which reads the marker.
 func (n *node) writeStoreLossMarker() error {
 	path := filepath.Join(n.dataDirectory, storeLossMarkerName)
-	if _, err := os.Stat(path); err == nil {
+	if _, err := n.environment.FS.Stat(path); err == nil {
 		return nil
 	}
-	return atomicfile.Write(path, nil, atomicfile.Sync)
+	return atomicfile.WriteTo(n.environment.FS, path, nil, atomicfile.Sync)
 }
 
 // stopIfDamaged returns err unless it shows damaged records, which the next start then moves to the quarantine.

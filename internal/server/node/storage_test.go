@@ -24,7 +24,7 @@ func TestFileStoreWithoutItsIndexCountsAsLost(t *testing.T) {
 		"damaged index":         {newFile: "files/index/marker.manifest.999999.MANIFEST-999999", expectsMarker: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := &node{dataDirectory: t.TempDir(), process: &config.Process{Directory: t.TempDir()}}
+			n := &node{environment: NewSystemEnvironment(), dataDirectory: t.TempDir(), process: &config.Process{Directory: t.TempDir()}}
 			markerPath := filepath.Join(n.dataDirectory, storeLossMarkerName)
 			store, err := n.openFileStore()
 			require.NoError(t, err)

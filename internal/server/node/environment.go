@@ -1,0 +1,55 @@
+package node
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/logqueue"
+	"serafin.example/store/internal/disk/anchor"
+	"serafin.example/store/internal/disk/monitor"
+	"serafin.example/store/internal/flow/pacing"
+	"serafin.example/store/internal/net/tcpsocket"
+)
+
+// Environment is all that a node or the witness uses of its machine once its configuration is loaded. Every field is required.
+type Environment struct {
+	Network tcpsocket.Network
+	// FS holds the data directory and the configuration directory.
+	FS vfs.FS
+	// IdentifyFile, IsWritable and NewDiskProbe are the operations on FS that vfs.FS lacks.
+	IdentifyFile anchor.Identifier
+	IsWritable   func(directory string) bool
+	NewDiskProbe func(directory string) func() error
+	ReadClocks   func() clock.Reading
+	ReadCPUTimes func() pacing.CPUTimes
+	// ExitProcess ends the process with a failure and without cleanup. It does not return.
+	ExitProcess func()
+}
+
+// NewSystemEnvironment returns the Environment of the operating system.
+func NewSystemEnvironment() Environment {
+	return Environment{
+		Network:      tcpsocket.System,
+		FS:           vfs.Default,
+		IdentifyFile: anchor.ReadSystemIdentity,
+		IsWritable:   func(directory string) bool { return unix.Access(directory, unix.W_OK) == nil },
+		NewDiskProbe: monitor.NewDiskProbe,
+		ReadClocks:   clock.ReadClocks,
+		ReadCPUTimes: readCPUTimes,
+		ExitProcess:  logqueue.ExitProcess,
+	}
+}
+
+// readCPUTimes covers the whole machine, since the kernel does much of a node's work. Without
+// /proc the times stay 0, which counts as an idle machine.
+func readCPUTimes() pacing.CPUTimes {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return pacing.CPUTimes{}
+	}
+	stat, _ := proc.Stat()
+	total := stat.CPUTotal
+	return pacing.CPUTimes{Busy: total.User + total.System + total.IRQ + total.SoftIRQ, Idle: total.Idle + total.Iowait + total.Nice}
+}
