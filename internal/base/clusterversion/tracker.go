@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/syncutil"
 )
 
 // Options configures a Tracker.
@@ -33,7 +35,7 @@ type Tracker struct {
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
 	announce    func(Version)
-	subscribers []func()
+	subscribers syncutil.Subscribers
 }
 
 // Open starts at the highest version that is stored in any directory. It fails if that exceeds Current.
@@ -67,7 +69,7 @@ func (t *Tracker) IsActive(version Version) bool { return t.GetActive() >= versi
 func (t *Tracker) Subscribe(onChange func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.subscribers = append(t.subscribers, onChange)
+	t.subscribers.AddSubscriber(onChange)
 	onChange()
 }
 
@@ -102,9 +104,7 @@ func (t *Tracker) RaiseVersion(version Version) error {
 	}
 	t.active.Store(uint32(version))
 	slog.Info("cluster version raised", "cluster_version", version)
-	for _, onChange := range t.subscribers {
-		onChange()
-	}
+	t.subscribers.NotifySubscribers()
 	return nil
 }
 

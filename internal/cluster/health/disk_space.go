@@ -5,15 +5,18 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/domain/nodehealth"
 )
 
 const spaceCheckInterval = 250 * time.Millisecond
 
 // WatchDiskSpace votes against this node while isDiskFull returns true, so that nodes with space lead its shards.
-func (m *Monitor) WatchDiskSpace(isDiskFull func() bool) { m.voteWhile(ReasonDiskFull, isDiskFull) }
+func (m *Monitor) WatchDiskSpace(isDiskFull func() bool) {
+	m.voteWhile(nodehealth.ReasonDiskFull, isDiskFull)
+}
 
 // voteWhile votes against this node for reason while hasFault returns true.
-func (m *Monitor) voteWhile(reason Reason, hasFault func() bool) {
+func (m *Monitor) voteWhile(reason nodehealth.Reason, hasFault func() bool) {
 	m.shared.startTask(func(ctx context.Context) {
 		var backoff voteBackoff
 		for clock.Sleep(ctx, spaceCheckInterval) == nil {

@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -58,7 +59,7 @@ func startExchange(shared *environment) *exchange {
 }
 
 // castVote lasts until withdraw is called.
-func (e *exchange) castVote(reason Reason) (withdraw func()) {
+func (e *exchange) castVote(reason nodehealth.Reason) (withdraw func()) {
 	cast := vote{Reason: reason, StartTime: time.Now().UnixMicro()}
 	e.changeVotes(func(votes []vote) []vote { return append(votes, cast) })
 	return func() {
@@ -137,7 +138,7 @@ func (e *exchange) publishVerdictsLocked() {
 	}
 	reasons := computeVerdicts(e.GetNodes(ids.SiteA), ballots)
 	maps.Copy(reasons, computeVerdicts(e.GetNodes(ids.SiteB), ballots))
-	e.verdicts.replaceReasons(reasons)
+	e.Nodes.SetDegradedNodes(reasons)
 }
 
 // runIntervals has no timer while no node votes.

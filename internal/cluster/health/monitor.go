@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -34,6 +35,8 @@ type Liveness interface {
 type Options struct {
 	Transport *transport.Transport
 	Liveness  Liveness
+	// Nodes receives the verdicts.
+	Nodes *nodehealth.NodeHealth
 	// GetNodes returns the members of a site.
 	GetNodes func(ids.Site) []ids.NodeID
 	// IsDiskSlow reports whether the calls to this node's disk take seconds. It must not block.
@@ -43,8 +46,7 @@ type Options struct {
 // environment is the state that all components of a Monitor share.
 type environment struct {
 	Options
-	self     ids.NodeID
-	verdicts verdictTable
+	self ids.NodeID
 
 	lifetime    context.Context //nolint:containedctx // Scopes the tasks.
 	endLifetime context.CancelFunc
@@ -64,7 +66,7 @@ func (e *environment) startTask(task func(context.Context)) {
 // listHealthyNodes returns a new slice of the nodes of site that are up, not degraded and not excluded.
 func (e *environment) listHealthyNodes(site ids.Site, excluded ...ids.NodeID) []ids.NodeID {
 	return slices.DeleteFunc(slices.Clone(e.GetNodes(site)), func(node ids.NodeID) bool {
-		return slices.Contains(excluded, node) || !e.Liveness.IsUp(node) || e.verdicts.getReason(node) != ""
+		return slices.Contains(excluded, node) || !e.Liveness.IsUp(node) || e.Nodes.IsDegraded(node)
 	})
 }
 
@@ -85,7 +87,7 @@ func New(options Options) *Monitor {
 		m.routes[site] = startRouteWatcher(shared, votes, ids.Site(site))
 	}
 	shared.serveIndirectPings()
-	m.voteWhile(ReasonDiskSlow, options.IsDiskSlow)
+	m.voteWhile(nodehealth.ReasonDiskSlow, options.IsDiskSlow)
 	return m
 }
 
@@ -97,31 +99,19 @@ func (m *Monitor) Close() {
 	m.shared.tasks.Wait()
 }
 
-// IsDegraded reports whether a node of either site should carry nothing that others wait for. It takes no lock.
-func (m *Monitor) IsDegraded(node ids.NodeID) bool { return m.GetReason(node) != "" }
-
-// GetReason returns why a node of either site is degraded, or "".
-func (m *Monitor) GetReason(node ids.NodeID) Reason { return m.shared.verdicts.getReason(node) }
+// IsDegraded implements liveness.Observer.
+func (m *Monitor) IsDegraded(node ids.NodeID) bool { return m.shared.Nodes.IsDegraded(node) }
 
 // IsSelfStalled reports whether this node should count as down, because its disk can block the transfer of its
 // leaderships. It needs a verdict, so a stall of storage that the whole site shares leaves at least half of the nodes up.
-func (m *Monitor) IsSelfStalled() bool { return m.shared.IsDiskSlow() && m.IsDegraded(m.shared.self) }
-
-// HasSlowDisk reports whether node is degraded with ReasonDiskSlow.
-func (m *Monitor) HasSlowDisk(node ids.NodeID) bool { return m.GetReason(node) == ReasonDiskSlow }
-
-// IsCutFromPeerSite reports whether this node cannot reach the peer site, although other nodes of its site can.
-func (m *Monitor) IsCutFromPeerSite() bool {
-	return m.routes[m.shared.self.GetSite().GetPeer()].isCut.Load()
+func (m *Monitor) IsSelfStalled() bool {
+	return m.shared.IsDiskSlow() && m.shared.Nodes.IsDegraded(m.shared.self)
 }
 
-// ListDegraded returns the degraded nodes of site. It never returns nil.
-func (m *Monitor) ListDegraded(site ids.Site) []ids.NodeID {
-	return slices.DeleteFunc(append([]ids.NodeID{}, m.shared.GetNodes(site)...), func(node ids.NodeID) bool { return !m.IsDegraded(node) })
+// HasSlowDisk reports whether node is degraded with nodehealth.ReasonDiskSlow.
+func (m *Monitor) HasSlowDisk(node ids.NodeID) bool {
+	return m.shared.Nodes.GetReason(node) == nodehealth.ReasonDiskSlow
 }
-
-// Subscribe registers a function that is called after any change of IsDegraded. It must not block.
-func (m *Monitor) Subscribe(onChange func()) { m.shared.verdicts.subscribe(onChange) }
 
 // RecordHeartbeat takes the reply to a heartbeat, from a node of either site.
 func (m *Monitor) RecordHeartbeat(node ids.NodeID) { m.routes[node.GetSite()].recordReply() }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/nodehealth"
+	"serafin.example/store/internal/domain/nodehealth/nodehealthtest"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
@@ -39,18 +41,18 @@ func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, network: transporttest.NewNetwork(t), monitors: map[ids.NodeID]*Monitor{}}
 	getNodes := func(site ids.Site) []ids.NodeID { return listNodes(site, 3) }
 	for _, node := range slices.Concat(getNodes(ids.SiteA), getNodes(ids.SiteB)) {
-		c.monitors[node] = New(Options{Transport: c.network.StartTransport(node), Liveness: constantLiveness{}, GetNodes: getNodes, IsDiskSlow: func() bool { return false }})
+		c.monitors[node] = New(Options{Transport: c.network.StartTransport(node), Liveness: constantLiveness{}, Nodes: nodehealth.New(node, nodehealthtest.Liveness{}), GetNodes: getNodes, IsDiskSlow: func() bool { return false }})
 		t.Cleanup(c.monitors[node].Close)
 	}
 	return c
 }
 
 // waitForReason repeats provoke until a1, a2 and b1 all give expected as the reason for a1.
-func (c *testCluster) waitForReason(expected Reason, provoke func()) {
+func (c *testCluster) waitForReason(expected nodehealth.Reason, provoke func()) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
 		provoke()
-		return !slices.ContainsFunc([]ids.NodeID{a1, a2, b1}, func(node ids.NodeID) bool { return c.monitors[node].GetReason(a1) != expected })
+		return !slices.ContainsFunc([]ids.NodeID{a1, a2, b1}, func(node ids.NodeID) bool { return c.monitors[node].shared.Nodes.GetReason(a1) != expected })
 	}, testTimeout, pollInterval)
 }
 
@@ -58,20 +60,22 @@ func TestVoteOfCrashedNodeExpires(t *testing.T) {
 	c := startCluster(t)
 	monitor := c.monitors[a1]
 	monitor.shared.Transport.SetIsolated(true)
-	c.waitForReason(ReasonPeerUnreachable, func() { monitor.SuspectRoute(ids.SiteB) })
+	c.waitForReason(nodehealth.ReasonPeerUnreachable, func() { monitor.SuspectRoute(ids.SiteB) })
 	require.NoError(t, monitor.shared.Transport.Close())
-	require.Eventually(t, func() bool { return !c.monitors[a2].IsDegraded(a1) && !c.monitors[b1].IsDegraded(a1) }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return !c.monitors[a2].shared.Nodes.IsDegraded(a1) && !c.monitors[b1].shared.Nodes.IsDegraded(a1)
+	}, testTimeout, pollInterval)
 }
 
 func TestBothSitesLearnOfLostRoute(t *testing.T) {
 	c := startCluster(t)
 	monitor := c.monitors[a1]
 	monitor.shared.Transport.SetIsolated(true)
-	c.waitForReason(ReasonPeerUnreachable, func() { monitor.SuspectRoute(ids.SiteB) })
-	require.True(t, monitor.IsCutFromPeerSite())
+	c.waitForReason(nodehealth.ReasonPeerUnreachable, func() { monitor.SuspectRoute(ids.SiteB) })
+	require.True(t, monitor.shared.Nodes.IsCutFromPeerSite())
 	monitor.shared.Transport.SetIsolated(false)
 	c.waitForReason("", func() {})
-	require.False(t, monitor.IsCutFromPeerSite())
+	require.False(t, monitor.shared.Nodes.IsCutFromPeerSite())
 }
 
 func TestRouteThatAllNodesHaveOrLackIsNotLost(t *testing.T) {
@@ -86,10 +90,10 @@ func TestRouteThatAllNodesHaveOrLackIsNotLost(t *testing.T) {
 
 func TestOvertakenBallotIsIgnored(t *testing.T) {
 	monitor := startCluster(t).monitors[b1]
-	for _, delivered := range []ballot{{Voter: a1, Sequence: 1}, newBallot(a1, ReasonPeerUnreachable)} {
+	for _, delivered := range []ballot{{Voter: a1, Sequence: 1}, newBallot(a1, nodehealth.ReasonPeerUnreachable)} {
 		payload, err := json.Marshal(delivered)
 		require.NoError(t, err)
 		monitor.routes[ids.SiteA].votes.handleBallot(&transport.Request{From: a1, Payload: payload})
 	}
-	require.False(t, monitor.IsDegraded(a1))
+	require.False(t, monitor.shared.Nodes.IsDegraded(a1))
 }

@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/liveness"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -55,7 +56,7 @@ type routeWatcher struct {
 	votes *exchange
 	// intermediarySite has the nodes that ping site for this node.
 	site, intermediarySite ids.Site
-	reason                 Reason
+	reason                 nodehealth.Reason
 	checkRequested         chan struct{}
 	replyCount             atomic.Uint64
 	// isCut is true during a vote, except while the route works again.
@@ -65,13 +66,13 @@ type routeWatcher struct {
 
 func startRouteWatcher(shared *environment, votes *exchange, site ids.Site) *routeWatcher {
 	w := &routeWatcher{
-		environment: shared, votes: votes, site: site, intermediarySite: shared.self.GetSite(), reason: ReasonPeerUnreachable,
+		environment: shared, votes: votes, site: site, intermediarySite: shared.self.GetSite(), reason: nodehealth.ReasonPeerUnreachable,
 		checkRequested: make(chan struct{}, 1),
 	}
 	if site == ids.SiteWitness {
-		w.reason = ReasonWitnessUnreachable
+		w.reason = nodehealth.ReasonWitnessUnreachable
 	} else if site == shared.self.GetSite() {
-		w.reason, w.intermediarySite = ReasonSiteUnreachable, site.GetPeer()
+		w.reason, w.intermediarySite = nodehealth.ReasonSiteUnreachable, site.GetPeer()
 	}
 	w.startTask(w.runChecks)
 	return w
@@ -116,8 +117,12 @@ func (w *routeWatcher) holdVote(ctx context.Context, state routeState) {
 }
 
 func (w *routeWatcher) setCut(isCut bool) {
-	if w.isCut.Swap(isCut) != isCut && w.reason == ReasonSiteUnreachable {
+	switch {
+	case w.isCut.Swap(isCut) == isCut:
+	case w.reason == nodehealth.ReasonSiteUnreachable:
 		w.Liveness.SetCutFromSite(isCut)
+	case w.reason == nodehealth.ReasonPeerUnreachable:
+		w.Nodes.SetCutFromPeerSite(isCut)
 	}
 }
 
@@ -146,7 +151,7 @@ func (w *routeWatcher) sampleTargets() (targets []ids.NodeID, isAnyReplyEnough b
 	others := slices.DeleteFunc(slices.Clone(w.listProcesses(w.site)), func(node ids.NodeID) bool { return node == w.self })
 	shuffleNodes(others)
 	targets = slices.DeleteFunc(slices.Clone(others), w.Liveness.IsUp)
-	if isAnyReplyEnough = w.reason != ReasonSiteUnreachable || len(targets) < liveness.MinPartialLossCount || len(targets) == len(others); isAnyReplyEnough {
+	if isAnyReplyEnough = w.reason != nodehealth.ReasonSiteUnreachable || len(targets) < liveness.MinPartialLossCount || len(targets) == len(others); isAnyReplyEnough {
 		targets = append(slices.DeleteFunc(others, func(node ids.NodeID) bool { return slices.Contains(targets, node) }), targets...)
 	}
 	return targets[:min(routeSampleCount, len(targets))], isAnyReplyEnough

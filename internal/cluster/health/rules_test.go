@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/nodehealth"
 )
 
 func listNodes(site ids.Site, count int) (nodes []ids.NodeID) {
@@ -18,13 +19,13 @@ func listNodes(site ids.Site, count int) (nodes []ids.NodeID) {
 	return nodes
 }
 
-func newBallot(voter ids.NodeID, reason Reason) ballot {
+func newBallot(voter ids.NodeID, reason nodehealth.Reason) ballot {
 	return ballot{Voter: voter, Vote: vote{Reason: reason}}
 }
 
 func TestComputeVerdicts(t *testing.T) {
-	const cut = ReasonPeerUnreachable
-	type verdicts = map[ids.NodeID]Reason
+	const cut = nodehealth.ReasonPeerUnreachable
+	type verdicts = map[ids.NodeID]nodehealth.Reason
 	for name, test := range map[string]struct {
 		nodeCount int
 		ballots   []ballot
@@ -35,7 +36,7 @@ func TestComputeVerdicts(t *testing.T) {
 		"withdrawn or unknown": {3, []ballot{newBallot(1, ""), newBallot(2, "unknown")}, verdicts{}},
 		"earliest first":       {3, []ballot{{Voter: 1, Vote: vote{Reason: cut, StartTime: 1}}, newBallot(2, cut)}, verdicts{2: cut}},
 		"routes of half":       {4, []ballot{newBallot(1, cut), newBallot(2, cut), newBallot(3, cut)}, verdicts{1: cut, 2: cut}},
-		"witness last":         {3, []ballot{newBallot(1, ReasonWitnessUnreachable), newBallot(2, cut)}, verdicts{2: cut}},
+		"witness last":         {3, []ballot{newBallot(1, nodehealth.ReasonWitnessUnreachable), newBallot(2, cut)}, verdicts{2: cut}},
 	} {
 		members := listNodes(ids.SiteA, test.nodeCount)
 		require.Equal(t, test.expected, computeVerdicts(members, test.ballots), name)

@@ -7,19 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"serafin.example/store/internal/base/ids"
-)
-
-// Reason says why a node is degraded. The values appear in the status and in messages.
-type Reason string
-
-// The first three reasons name the destination of the lost route.
-const (
-	ReasonSiteUnreachable    Reason = "site_unreachable"
-	ReasonPeerUnreachable    Reason = "peer_unreachable"
-	ReasonWitnessUnreachable Reason = "witness_unreachable"
-	ReasonDiskFull           Reason = "disk_full"
-	// ReasonDiskSlow is ignored by a program of cluster version 2.
-	ReasonDiskSlow Reason = "disk_slow"
+	"serafin.example/store/internal/domain/nodehealth"
 )
 
 // priority orders the candidates of a site that has too many. The lowest comes first.
@@ -33,13 +21,13 @@ const (
 	priorityLostWitness
 )
 
-var priorities = map[Reason]priority{
-	ReasonSiteUnreachable: priorityLostRoute, ReasonPeerUnreachable: priorityLostRoute, ReasonDiskSlow: priorityLostRoute,
-	ReasonWitnessUnreachable: priorityLostWitness, ReasonDiskFull: priorityFullDisk,
+var priorities = map[nodehealth.Reason]priority{
+	nodehealth.ReasonSiteUnreachable: priorityLostRoute, nodehealth.ReasonPeerUnreachable: priorityLostRoute, nodehealth.ReasonDiskSlow: priorityLostRoute,
+	nodehealth.ReasonWitnessUnreachable: priorityLostWitness, nodehealth.ReasonDiskFull: priorityFullDisk,
 }
 
 type vote struct {
-	Reason Reason `json:"reason"`
+	Reason nodehealth.Reason `json:"reason"`
 	// StartTime is on the voter's wall clock, in microseconds. It only orders the candidates.
 	StartTime int64 `json:"start_time"`
 }
@@ -58,13 +46,13 @@ type ballot struct {
 
 // computeVerdicts returns the degraded ones among the members of one site. They are at most half of it.
 // The result does not depend on the order of ballots, so all nodes agree.
-func computeVerdicts(members []ids.NodeID, ballots []ballot) map[ids.NodeID]Reason {
+func computeVerdicts(members []ids.NodeID, ballots []ballot) map[ids.NodeID]nodehealth.Reason {
 	ballots = slices.DeleteFunc(slices.Clone(ballots), func(each ballot) bool {
 		_, isKnown := priorities[each.Vote.Reason]
 		return !isKnown || !slices.Contains(members, each.Voter)
 	})
 	slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Or(compareVotes(a.Vote, b.Vote), cmp.Compare(a.Voter, b.Voter)) })
-	verdicts := map[ids.NodeID]Reason{}
+	verdicts := map[ids.NodeID]nodehealth.Reason{}
 	// If more than half have lost the peer site, it is gone.
 	for _, each := range ballots[:min(len(ballots), len(members)/2)] {
 		verdicts[each.Voter] = each.Vote.Reason

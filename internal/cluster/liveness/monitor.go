@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -78,7 +79,7 @@ type Monitor struct {
 
 	mutex       sync.Mutex
 	detector    *detector
-	subscribers []func()
+	subscribers syncutil.Subscribers
 	// timer fires at scheduledTick, and has fired if that is 0.
 	timer         *time.Timer
 	scheduledTick int
@@ -172,11 +173,7 @@ func (m *Monitor) IsSiteStalled() bool { return m.isSiteStalled.Load() }
 
 // Subscribe registers a function that is called after any change of IsUp, IsIsolated or IsPeerSiteGone. It must not
 // block, and may run concurrently with itself or inside a call of ReportFailure or SetReady.
-func (m *Monitor) Subscribe(onChange func()) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.subscribers = append(m.subscribers, onChange)
-}
+func (m *Monitor) Subscribe(onChange func()) { m.subscribers.AddSubscriber(onChange) }
 
 func (m *Monitor) probeNode(node ids.NodeID) {
 	m.updateDetector(func(d *detector) { d.reportFailure(node) })
@@ -300,18 +297,15 @@ func (m *Monitor) updateDetector(applyEvent func(*detector)) {
 	applyEvent(m.detector)
 	m.scheduleTick()
 	output := m.detector.takeEffects()
-	var subscribers []func()
-	if m.publishState() {
-		subscribers = m.subscribers
-	}
+	hasChanged := m.publishState()
 	var snapshot table
 	if output.needsBroadcast || len(output.probes) > 0 {
 		snapshot = slices.Clone(m.detector.table)
 	}
 	m.mutex.Unlock()
 	m.runEffects(output, snapshot)
-	for _, onChange := range subscribers {
-		onChange()
+	if hasChanged {
+		m.subscribers.NotifySubscribers()
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/config"
 )
 
@@ -84,7 +85,7 @@ type Directory struct {
 
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
-	subscribers []func()
+	subscribers syncutil.Subscribers
 	// requiredVersion is 0 until barInitialPrograms.
 	requiredVersion clusterversion.Version
 }
@@ -137,7 +138,7 @@ func (d *Directory) FindNode(id ids.NodeID) (config.Node, bool) {
 func (d *Directory) Subscribe(onChange func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.subscribers = append(d.subscribers, onChange)
+	d.subscribers.AddSubscriber(onChange)
 	onChange()
 }
 
@@ -156,9 +157,7 @@ func (d *Directory) installRosters(rosters [2]Roster) {
 	}
 	slog.Info("membership changed", "site_a", d.GetNodeIDs(ids.SiteA), "site_b", d.GetNodeIDs(ids.SiteB))
 	d.storeRosters()
-	for _, onChange := range d.subscribers {
-		onChange()
-	}
+	d.subscribers.NotifySubscribers()
 }
 
 func (d *Directory) applyRosters(rosters [2]Roster) (hasChanged bool) {

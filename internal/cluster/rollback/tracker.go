@@ -65,7 +65,7 @@ type Tracker struct {
 	isMemoryRestored bool
 	// version rises with each change, other than of the counter, that all links must receive.
 	version     uint64
-	subscribers []func()
+	subscribers syncutil.Subscribers
 }
 
 // Open starts to answer the publications of other nodes. SetNodes and Start must follow.
@@ -241,20 +241,7 @@ func (t *Tracker) SetWitnessSilent(isSilent bool) {
 
 // Subscribe registers a function that is called after any change of GetVerdict or IsProvenBySite. It must not
 // block, and may run concurrently with itself or inside MarkChecked.
-func (t *Tracker) Subscribe(onChange func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.subscribers = append(t.subscribers, onChange)
-}
-
-func (t *Tracker) notifySubscribers() {
-	t.mutex.Lock()
-	subscribers := t.subscribers
-	t.mutex.Unlock()
-	for _, onChange := range subscribers {
-		onChange()
-	}
-}
+func (t *Tracker) Subscribe(onChange func()) { t.subscribers.AddSubscriber(onChange) }
 
 // isDiskReplacedLocked reports whether the Disk has been reset since the history was last updated.
 func (t *Tracker) isDiskReplacedLocked() bool {
@@ -292,7 +279,7 @@ func (t *Tracker) updateState(applyEvent func()) {
 	hasChanged := t.disk != nil && t.updateVerdictLocked()
 	t.mutex.Unlock()
 	if hasChanged || isReplaced {
-		t.notifySubscribers()
+		t.subscribers.NotifySubscribers()
 	}
 }
 
@@ -329,7 +316,7 @@ func (t *Tracker) updateLink(node ids.NodeID, applyEvent func(*link)) {
 		}
 	})
 	if hasChanged && node.GetSite() == t.self.GetSite() {
-		t.notifySubscribers()
+		t.subscribers.NotifySubscribers()
 	}
 }
 

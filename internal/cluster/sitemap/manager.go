@@ -24,6 +24,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/membership"
@@ -103,7 +104,7 @@ type Manager struct {
 	tasks       sync.WaitGroup
 
 	mutex        sync.Mutex
-	subscribers  []func()
+	subscribers  syncutil.Subscribers
 	wakeChannels []chan struct{}
 	lastWakeTime time.Time
 }
@@ -195,11 +196,7 @@ func (m *Manager) GetMap() *Map {
 
 // Subscribe registers a function that is called, from one goroutine, at the end of Start and after
 // GetMap's result has changed or recovery was requested. It must not block.
-func (m *Manager) Subscribe(onChange func()) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.subscribers = append(m.subscribers, onChange)
-}
+func (m *Manager) Subscribe(onChange func()) { m.subscribers.AddSubscriber(onChange) }
 
 // newNotifier returns the step of a loop that calls the subscribers.
 func (m *Manager) newNotifier() func(context.Context) time.Duration {
@@ -207,12 +204,7 @@ func (m *Manager) newNotifier() func(context.Context) time.Duration {
 	return func(context.Context) time.Duration {
 		if current := m.cache.getMap(); current != notified || m.IsRecoveryRequested() {
 			notified = current
-			m.mutex.Lock()
-			subscribers := m.subscribers
-			m.mutex.Unlock()
-			for _, onChange := range subscribers {
-				onChange()
-			}
+			m.subscribers.NotifySubscribers()
 		}
 		return noTimeout
 	}

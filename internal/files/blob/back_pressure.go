@@ -12,7 +12,7 @@ import (
 )
 
 func (e *environment) hasLateWrites(node ids.NodeID) bool {
-	return e.links.GetLateWriteLatency(node) > 0
+	return e.options.Health.GetLateWriteLatency(node) > 0
 }
 
 // selectWriteTargets returns the order of list, and how many of its nodes get a write at once. If a replica

@@ -14,9 +14,9 @@ import (
 
 // markWritesLate uses an end time in the future, so the mark lasts until the next write to each target.
 func markWritesLate(node *testNode, latency time.Duration, targets ...ids.NodeID) {
-	node.links.RecordSiteWrite(time.Now(), node.self, time.Millisecond)
+	node.options.Health.RecordSiteWrite(time.Now(), node.self, time.Millisecond)
 	for _, target := range targets {
-		node.links.RecordSiteWrite(time.Now().Add(time.Hour), target, latency)
+		node.options.Health.RecordSiteWrite(time.Now().Add(time.Hour), target, latency)
 	}
 }
 
@@ -77,7 +77,7 @@ func TestHandoffRepeatsNoDurableFileWhileAReplicaIsDegraded(t *testing.T) {
 	durable, absent := c.newFile(smallSize), c.newFile(smallSize)
 	list := c.getList(ids.SiteA, durable)
 	c.putCopies(durable, list[1:4]...)
-	c.degradedNode.Store(uint32(list[0]))
+	c.setDegradedNode(list[0])
 	selected, err := c.nodes[list[3]].Repairer.selectHandoffFiles(c.ctx, durable.Key.GetGroup(), list[:replicaCount], getInfos(durable, absent))
 	require.NoError(t, err)
 	require.Equal(t, getInfos(absent), selected)

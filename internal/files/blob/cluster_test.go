@@ -25,6 +25,8 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/nodehealth"
+	"serafin.example/store/internal/domain/nodehealth/nodehealthtest"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
@@ -89,8 +91,6 @@ type testCluster struct {
 	fullNodes sync.Map
 	// misplacedGroups maps a node to its last argument of Options.RecordMisplacedGroups.
 	misplacedGroups sync.Map
-	// degradedNode and cutNode are the verdicts of testHealth, or 0.
-	degradedNode, cutNode atomic.Uint32
 	// isPeerGone is the verdict of both sites.
 	isPeerGone atomic.Bool
 	epoch      atomic.Uint64
@@ -192,11 +192,11 @@ func (c *testCluster) startNode(node ids.NodeID) {
 			return groups.([]byte)
 		},
 		RequestPlacement: func(ids.NodeID) { c.frozenPlacements.Delete(node) },
-		GetEpoch:         c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load, ReportFailure: func(ids.NodeID) {}, Health: testHealth{c, node},
-		IsUp: func(other ids.NodeID) bool {
+		GetEpoch:         c.epoch.Load, IsPeerSiteGone: c.isPeerGone.Load,
+		Health: nodehealth.New(node, nodehealthtest.Liveness{IsPeerGone: c.isPeerGone.Load, IsNodeUp: func(other ids.NodeID) bool {
 			_, isDown := c.downNodes.Load(other)
 			return !isDown
-		},
+		}}),
 	})
 	require.NoError(c.tb, err)
 	c.nodes[node] = started

@@ -49,9 +49,9 @@ func TestLoadedReplicaIsAvoided(t *testing.T) {
 	node := c.getOtherNode(ids.SiteA, replicas...)
 	for _, idle := range replicas {
 		for _, replica := range replicas {
-			node.selector.readLoad.getCounter(replica).Store(pack.ChunkSize)
+			node.options.Health.GetReadLoad(replica).Store(pack.ChunkSize)
 		}
-		node.selector.readLoad.getCounter(idle).Store(0)
+		node.options.Health.GetReadLoad(idle).Store(0)
 		require.Equal(t, idle, node.selector.orderReadNodes(c.getList(ids.SiteA, file)).nodes[0])
 	}
 }

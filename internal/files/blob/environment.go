@@ -67,5 +67,5 @@ func (e *environment) handleInTask(method transport.Method, scope transport.Scop
 func (e *environment) isPeer(node ids.NodeID) bool { return node.GetSite() != e.self.GetSite() }
 
 func (e *environment) isUp(node ids.NodeID) bool {
-	return node == e.self || e.options.IsUp(node) && (!e.isPeer(node) || !e.options.IsPeerSiteGone())
+	return e.options.Health.IsUp(node)
 }

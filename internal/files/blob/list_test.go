@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/nodehealth"
+	"serafin.example/store/internal/domain/nodehealth/nodehealthtest"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -21,7 +23,7 @@ func TestInconclusiveListIsRepeated(t *testing.T) {
 	c.killNode(members[2])
 	c.stopNode(members[1])
 	network := c.network.StartTransport(members[1])
-	transfer.NewLinks(transfer.Options{Transport: network})
+	transfer.NewLinks(transfer.Options{Health: nodehealth.New(0, nodehealthtest.Liveness{}), Transport: network})
 	var callCount atomic.Int32
 	network.Handle(methodList, transport.ScopeCluster, func(request *transport.Request) {
 		reply := ListReply{NegativeAnswer: int64(answerAbsent)}

@@ -11,6 +11,8 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/nodehealth"
+	"serafin.example/store/internal/domain/nodehealth/nodehealthtest"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
@@ -112,7 +114,7 @@ func TestUnknownFileIsNotFoundWhileANodeJoins(t *testing.T) {
 	// The joining node is up and has not reported its misplaced groups. It fails failureCount reads.
 	var failureCount atomic.Int32
 	network := c.network.StartTransport(joining)
-	transfer.NewLinks(transfer.Options{Transport: network})
+	transfer.NewLinks(transfer.Options{Health: nodehealth.New(0, nodehealthtest.Liveness{}), Transport: network})
 	network.Handle(methodRead, transport.ScopeCluster, func(request *transport.Request) {
 		if failureCount.Add(-1) >= 0 {
 			request.Fail(transport.ErrNoHandler)

@@ -6,15 +6,9 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// NodeHealth is the part of health.Monitor that the file service uses. Its methods do not block.
-type NodeHealth interface {
-	IsDegraded(ids.NodeID) bool
-	IsCutFromPeerSite() bool
-}
-
 // isDegraded is false for this node, which is on the path of its own requests anyway.
 func (e *environment) isDegraded(node ids.NodeID) bool {
-	return node != e.self && e.options.Health != nil && e.options.Health.IsDegraded(node)
+	return node != e.self && e.options.Health.IsDegraded(node)
 }
 
 func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
@@ -24,5 +18,5 @@ func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
 }
 
 func (e *environment) isCutFromPeerSite() bool {
-	return e.options.Health != nil && e.options.Health.IsCutFromPeerSite()
+	return e.options.Health.IsCutFromPeerSite()
 }

@@ -8,25 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/nodehealth"
 )
 
-// testHealth is the NodeHealth of one node of a testCluster.
-type testHealth struct {
-	cluster *testCluster
-	self    ids.NodeID
+func (c *testCluster) setDegradedNode(degraded ids.NodeID) {
+	for _, node := range c.nodes {
+		node.options.Health.SetDegradedNodes(map[ids.NodeID]nodehealth.Reason{degraded: nodehealth.ReasonDiskSlow})
+	}
 }
-
-func (h testHealth) IsDegraded(node ids.NodeID) bool {
-	return h.cluster.degradedNode.Load() == uint32(node)
-}
-
-func (h testHealth) IsCutFromPeerSite() bool { return h.cluster.cutNode.Load() == uint32(h.self) }
 
 // A node that was called before it listened is suspect until its next probe, and follows even a degraded node.
 func TestDegradedNodeIsUsedLast(t *testing.T) {
 	c := newTestCluster(t, maxListLength)
 	list := c.siteNodes[ids.SiteA]
-	c.degradedNode.Store(uint32(list[0]))
+	c.setDegradedNode(list[0])
 	var order nodeOrder
 	c.waitUntil(func(t *assert.CollectT) {
 		order = c.nodes[list[1]].selector.orderNodes(list)
@@ -36,7 +31,7 @@ func TestDegradedNodeIsUsedLast(t *testing.T) {
 	require.Equal(t, replicaCount, order.getWriteTargetCount())
 
 	partners := c.siteNodes[ids.SiteB]
-	c.degradedNode.Store(uint32(partners[0]))
+	c.setDegradedNode(partners[0])
 	selector := c.nodes[list[0]].selector
 	c.waitUntil(func(t *assert.CollectT) {
 		require.False(t, slices.ContainsFunc(partners, selector.links.IsSuspect))
@@ -52,7 +47,7 @@ func TestNeighborSendsFilesOfNodeWithoutPeerSite(t *testing.T) {
 	c := newTestCluster(t, replicaCount)
 	node, files := c.getNode(ids.SiteA, 1), c.newFiles(1)
 	node.transport.SetIsolated(true)
-	c.cutNode.Store(uint32(node.self))
+	node.options.Health.SetCutFromPeerSite(true)
 	c.uploadToBothSites(node, files...)
 	c.requireDurable(ids.SiteB, files...)
 }

@@ -74,7 +74,7 @@ func (c *QuorumClient) readFromNode(ctx context.Context, node ids.NodeID, channe
 		message.Channel = transport.ChannelBulkRead
 	}
 	if isLiveRead(channel, reads) {
-		message.LoadCounter, message.Load = c.selector.readLoad.getCounter(node), reads[0].estimateSize()
+		message.LoadCounter, message.Load = c.options.Health.GetReadLoad(node), reads[0].estimateSize()
 	}
 	call := c.links.BeginCall(message, encodeReads(channel, reads))
 	reply, err := call.WaitForReply(ctx)

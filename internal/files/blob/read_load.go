@@ -1,9 +1,6 @@
 package blob
 
 import (
-	"sync"
-	"sync/atomic"
-
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
@@ -11,19 +8,6 @@ import (
 
 // typicalFileSize stands for the size of a file that has not been read yet.
 const typicalFileSize = 400 << 10
-
-// readLoad estimates the bytes of this node's unanswered reads and lookups at each node.
-type readLoad struct {
-	counters sync.Map // ids.NodeID to *atomic.Int64
-}
-
-func (l *readLoad) getCounter(node ids.NodeID) *atomic.Int64 {
-	found, ok := l.counters.Load(node)
-	if !ok {
-		found, _ = l.counters.LoadOrStore(node, new(atomic.Int64))
-	}
-	return found.(*atomic.Int64)
-}
 
 // isLiveRead reports whether reads is one chunk that a request waits for.
 func isLiveRead(channel transport.Channel, reads []*chunkRead) bool {
@@ -37,11 +21,11 @@ func (r *chunkRead) estimateSize() int64 {
 	return typicalFileSize
 }
 
-// orderReadNodes is orderNodes, but starts with the preferred replica that has the least readLoad. This node has none.
+// orderReadNodes is orderNodes, but starts with the preferred replica that has the least read load. This node has none.
 func (s *NodeSelector) orderReadNodes(list []ids.NodeID) nodeOrder {
 	order := s.orderNodes(list)
 	for index := 1; index < order.preferredCount && isReplica(list, order.nodes[index]); index++ {
-		if s.readLoad.getCounter(order.nodes[index]).Load() < s.readLoad.getCounter(order.nodes[0]).Load() {
+		if s.options.Health.GetReadLoad(order.nodes[index]).Load() < s.options.Health.GetReadLoad(order.nodes[0]).Load() {
 			order.nodes[0], order.nodes[index] = order.nodes[index], order.nodes[0]
 		}
 	}

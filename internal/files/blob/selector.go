@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/transfer"
 )
@@ -16,7 +17,6 @@ import (
 // NodeSelector chooses the nodes that a transfer uses, at this site and at the peer site.
 type NodeSelector struct {
 	*environment
-	readLoad readLoad
 }
 
 // orderNodes puts healthy replicas before healthy substitutes, and this node first among the
@@ -33,17 +33,17 @@ func (s *NodeSelector) orderNodes(list []ids.NodeID) (order nodeOrder) {
 			node = replicas[(firstIndex+index)%len(replicas)]
 		}
 		position := order.length
-		switch isSuspect := s.links.IsSuspect(node); {
-		case !isSuspect && !s.isDegraded(node):
+		switch s.options.Health.GetState(node) {
+		case nodehealth.Healthy:
 			position = order.preferredCount
 			order.preferredCount++
 			order.healthyCount++
 			order.upCount++
-		case !isSuspect:
+		case nodehealth.Degraded:
 			position = order.healthyCount
 			order.healthyCount++
 			order.upCount++
-		case s.isUp(node):
+		case nodehealth.Suspect:
 			position = order.upCount
 			order.upCount++
 		}
@@ -56,7 +56,7 @@ func (s *NodeSelector) orderNodes(list []ids.NodeID) (order nodeOrder) {
 
 // isPreferred reports whether node answers and is not degraded.
 func (s *NodeSelector) isPreferred(node ids.NodeID) bool {
-	return !s.links.IsSuspect(node) && !s.isDegraded(node)
+	return s.options.Health.GetState(node) == nodehealth.Healthy
 }
 
 // getPartnerAt returns the peer node offset positions after the one with this node's number.
@@ -81,7 +81,7 @@ func (s *NodeSelector) selectPartner(excluded []ids.NodeID) (ids.NodeID, error) 
 		case slices.Contains(excluded, node):
 		case s.isPreferred(node):
 			return node, nil
-		case fallback == 0 || !s.isUp(fallback) && s.isUp(node) || s.links.IsSuspect(fallback) && !s.links.IsSuspect(node):
+		case fallback == 0 || s.options.Health.GetState(node) < s.options.Health.GetState(fallback):
 			fallback = node
 		}
 	}

@@ -16,7 +16,7 @@ type verdictSignal struct {
 	cancel context.CancelFunc
 }
 
-// NotifyLivenessChanged must be called when a result of Options.IsUp or Options.IsPeerSiteGone has changed.
+// NotifyLivenessChanged must be called when a result of Options.Health.IsUp or Options.IsPeerSiteGone has changed.
 func (s *Service) NotifyLivenessChanged() {
 	s.Coverage.gate.applyLiveness()
 	syncutil.Notify(s.Coverage.changed)

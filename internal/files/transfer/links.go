@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -54,9 +55,9 @@ func GetCheckDelay(startTime time.Time) time.Duration {
 
 // Options configures Links.
 type Options struct {
-	Transport     *transport.Transport
-	IsUp          func(ids.NodeID) bool
-	ReportFailure func(ids.NodeID)
+	Transport *transport.Transport
+	// Health receives what the calls show.
+	Health *nodehealth.NodeHealth
 	// RecordCall takes each call that was answered or timed out, on a channel that actions wait for. It may be nil.
 	RecordCall func(node ids.NodeID, latency time.Duration)
 }
@@ -70,7 +71,6 @@ type Links struct {
 	self    ids.NodeID
 	links   sync.Map // ids.NodeID to *link
 
-	lateWrites lateWriteTable
 }
 
 // link is the state of one destination.
@@ -100,10 +100,12 @@ type link struct {
 	isLastWritePending bool
 }
 
-// NewLinks registers the probe handler.
+// NewLinks registers the probe handler, and the result as the prober of options.Health.
 func NewLinks(options Options) *Links {
 	options.Transport.Handle(methodProbe, transport.ScopeCluster, answerProbe)
-	return &Links{options: options, self: options.Transport.GetSelf()}
+	l := &Links{options: options, self: options.Transport.GetSelf()}
+	options.Health.SetProber(l)
+	return l
 }
 
 func (l *Links) getLink(node ids.NodeID) *link {
@@ -157,7 +159,7 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 		state.recordOutcome(err, startTime, byteCount)
 		if message.IsWrite && err == nil && message.Node.GetSite() == l.self.GetSite() {
 			now := time.Now()
-			l.RecordSiteWrite(now, message.Node, now.Sub(startTime))
+			l.options.Health.RecordSiteWrite(now, message.Node, now.Sub(startTime))
 		}
 		if l.options.RecordCall != nil && message.Channel != transport.ChannelBulkBacklog && (err == nil || errors.Is(err, transport.ErrTimeout)) {
 			l.options.RecordCall(message.Node, clock.ReadClock()-sendTime)
@@ -202,12 +204,11 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 
 // IsSuspect reports whether new calls should prefer another node. It probes a node that is in doubt.
 func (l *Links) IsSuspect(node ids.NodeID) bool {
-	if node == l.self {
-		return false
-	}
-	if !l.options.IsUp(node) {
-		return true
-	}
+	return l.options.Health.GetState(node) >= nodehealth.Suspect
+}
+
+// CheckSilence implements nodehealth.Prober.
+func (l *Links) CheckSilence(node ids.NodeID) bool {
 	state := l.getLink(node)
 	state.mutex.Lock()
 	isSuspect, needsProbe := state.isFailed, state.isFailed
@@ -234,7 +235,7 @@ func (l *Links) IsUnresponsive(node ids.NodeID, startTime time.Time) bool {
 	switch {
 	case node == l.self:
 		return false
-	case !l.options.IsUp(node):
+	case !l.options.Health.IsUp(node):
 		return time.Since(startTime) > probeDelay+minSilence
 	case silence < probeDelay:
 		return false
@@ -243,7 +244,7 @@ func (l *Links) IsUnresponsive(node ids.NodeID, startTime time.Time) bool {
 	if silence < probeDelay+minSilence || !l.IsSuspect(node) {
 		return false
 	}
-	l.options.ReportFailure(node)
+	l.options.Health.ReportFailure(node)
 	return true
 }
 

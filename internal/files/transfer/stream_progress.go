@@ -59,7 +59,7 @@ func (s *Stream) isAdvancing() bool {
 		return false
 	}
 	watchStartTime := time.Duration(s.watchStartTime.Load())
-	if watchStartTime == 0 || !s.links.options.IsUp(s.message.Node) {
+	if watchStartTime == 0 || !s.links.options.Health.IsUp(s.message.Node) {
 		return false
 	}
 	return clock.ReadClock()-max(watchStartTime, s.links.options.Transport.GetReadTime(s.message.Node, s.message.Channel)) < maxConnectionSilence

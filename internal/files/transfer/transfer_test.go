@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/nodehealth"
+	"serafin.example/store/internal/domain/nodehealth/nodehealthtest"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/net/transport/transporttest"
@@ -35,7 +37,7 @@ func newTestPair(t *testing.T) testPair {
 	t.Parallel()
 	network := transporttest.NewNetwork(t)
 	startLinks := func(node ids.NodeID) *Links {
-		return NewLinks(Options{Transport: network.StartTransport(node), IsUp: func(ids.NodeID) bool { return true }, ReportFailure: func(ids.NodeID) {}})
+		return NewLinks(Options{Transport: network.StartTransport(node), Health: nodehealth.New(node, nodehealthtest.Liveness{})})
 	}
 	pair := testPair{network, startLinks(clientID), startLinks(serverID)}
 	pair.connectClient(t, serverID)

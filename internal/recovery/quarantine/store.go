@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -58,7 +59,7 @@ type Store struct {
 	// mutex serializes changes.
 	mutex       sync.Mutex
 	lastNumber  uint64
-	subscribers []func()
+	subscribers syncutil.Subscribers
 }
 
 // Open reads the descriptions of the quarantined replicas in dataDirectory.
@@ -141,17 +142,11 @@ func (s *Store) reloadSource(previous source) error {
 
 // Subscribe calls onChange after every change of ListReplicas or HasUnreadableDisk. onChange must not
 // block or change the Store.
-func (s *Store) Subscribe(onChange func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.subscribers = append(s.subscribers, onChange)
-}
+func (s *Store) Subscribe(onChange func()) { s.subscribers.AddSubscriber(onChange) }
 
 func (s *Store) publishSources(sources []source) {
 	s.sources.Store(&sources)
-	for _, onChange := range s.subscribers {
-		onChange()
-	}
+	s.subscribers.NotifySubscribers()
 }
 
 // AddReplicas durably keeps what db holds of the replicas of groups, which the caller may then delete.

@@ -6,9 +6,8 @@ import (
 )
 
 func (s *Service) sampleHealth(sample *NodeSample) {
-	monitor := s.options.Health
-	sample.DegradedReason = monitor.GetReason(s.self)
-	sample.SiteNodeDegradedCount = len(monitor.ListDegraded(s.self.GetSite()))
+	sample.DegradedReason = s.options.Health.GetReason(s.self)
+	sample.SiteNodeDegradedCount = len(s.options.Health.SelectDegraded(s.options.Members.GetNodeIDs(s.self.GetSite())))
 }
 
 // markDegradedNodes uses this node's verdicts, because a degraded node may not have answered in time.

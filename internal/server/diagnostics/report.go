@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/cluster/health"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 )
 
@@ -136,7 +136,7 @@ type NodeReport struct {
 	APIAddress string     `json:"api_address"`
 	State      NodeState  `json:"state"`
 	// DegradedReason is empty unless the node is degraded.
-	DegradedReason health.Reason `json:"degraded_reason,omitempty"`
+	DegradedReason nodehealth.Reason `json:"degraded_reason,omitempty"`
 
 	NotReadyReason string       `json:"not_ready_reason,omitempty"`
 	Version        string       `json:"version,omitempty"`

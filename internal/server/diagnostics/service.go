@@ -18,11 +18,11 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
-	"serafin.example/store/internal/cluster/health"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/net/transport"
@@ -60,7 +60,7 @@ type Options struct {
 	DataDirectory string
 	Transport     *transport.Transport
 	Liveness      *liveness.Monitor
-	Health        *health.Monitor
+	Health        *nodehealth.NodeHealth
 	Members       *membership.Directory
 	SiteMap       *sitemap.Manager
 	Shards        *shardhost.Host

@@ -6,33 +6,37 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/health"
+	"serafin.example/store/internal/cluster/membership"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/pack"
 )
 
 func (n *node) startHealthMonitor() {
-	n.health = health.New(health.Options{Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs, IsDiskSlow: n.isDiskSlow.Load})
-	n.health.WatchDiskSpace(n.newSpaceCheck(pack.SpaceInReserve))
-	n.cleanups = append(n.cleanups, n.health.Close)
+	n.health = nodehealth.New(n.process.Self, n.liveness)
+	n.healthMonitor = health.New(health.Options{Nodes: n.health, Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs, IsDiskSlow: n.isDiskSlow.Load})
+	n.healthMonitor.WatchDiskSpace(n.newSpaceCheck(pack.SpaceInReserve))
+	n.cleanups = append(n.cleanups, n.healthMonitor.Close)
 }
 
 func (n *node) setWitnessSilent(isSilent bool) {
 	n.isWitnessSilent.Store(isSilent)
 	n.evidence.SetWitnessSilent(isSilent)
-	n.health.SetWitnessSilent(isSilent)
+	n.healthMonitor.SetWitnessSilent(isSilent)
 }
 
 // healthStore adds the verdicts on degraded nodes to the answers about a node.
 type healthStore struct {
 	storeapi.Store
 	self    ids.NodeID
-	monitor *health.Monitor
+	health  *nodehealth.NodeHealth
+	members *membership.Directory
 }
 
 // CheckReadiness fails on a degraded node, which still serves the requests that reach it.
 func (s healthStore) CheckReadiness() error {
 	err := s.Store.CheckReadiness()
-	if reason := s.monitor.GetReason(s.self); err == nil && reason != "" {
+	if reason := s.health.GetReason(s.self); err == nil && reason != "" {
 		return problem.Unavailablef(problem.ReasonDegraded, "node %s is degraded (%s); use another node", s.self, reason)
 	}
 	return err
@@ -41,7 +45,7 @@ func (s healthStore) CheckReadiness() error {
 // GetStatus implements service.Store.
 func (s healthStore) GetStatus(ctx context.Context) (storeapi.Status, error) {
 	status, err := s.Store.GetStatus(ctx)
-	status.DegradedNodes = s.monitor.ListDegraded(s.self.GetSite())
+	status.DegradedNodes = s.health.SelectDegraded(s.members.GetNodeIDs(s.self.GetSite()))
 	status.NodesDegraded = len(status.DegradedNodes)
 	return status, err
 }

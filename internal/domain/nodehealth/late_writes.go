@@ -1,4 +1,4 @@
-package transfer
+package nodehealth
 
 import (
 	"sync"
@@ -55,11 +55,11 @@ func (t *lateWriteTable) getLatency(now time.Time, node ids.NodeID) time.Duratio
 }
 
 // RecordSiteWrite takes the latency of a write that node, of this site, answered at endTime.
-func (l *Links) RecordSiteWrite(endTime time.Time, node ids.NodeID, latency time.Duration) {
-	l.lateWrites.recordWrite(endTime, node, latency)
+func (h *NodeHealth) RecordSiteWrite(endTime time.Time, node ids.NodeID, latency time.Duration) {
+	h.lateWrites.recordWrite(endTime, node, latency)
 }
 
 // GetLateWriteLatency returns the latency of the last write to node, of this site, or 0 unless it was late and recent.
-func (l *Links) GetLateWriteLatency(node ids.NodeID) time.Duration {
-	return l.lateWrites.getLatency(time.Now(), node)
+func (h *NodeHealth) GetLateWriteLatency(node ids.NodeID) time.Duration {
+	return h.lateWrites.getLatency(time.Now(), node)
 }

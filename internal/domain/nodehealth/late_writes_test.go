@@ -1,13 +1,16 @@
-package transfer
+package nodehealth
 
 import (
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
 )
 
 func TestWriteIsLateOnlyRelativeToItsSite(t *testing.T) {
+	serverID := ids.NewNodeID(ids.SiteA, 1)
 	var table lateWriteTable
 	now := time.Unix(1e9, 0)
 	recordWrite := func(latency time.Duration) time.Duration {
