@@ -13,8 +13,6 @@ const (
 	// maxConcurrentFileMoves bounds the groups whose searches include additional nodes. The rate of
 	// copying does not depend on it: each target replica paces itself.
 	maxConcurrentFileMoves = 256
-	// fileWriteQuorum is the number of nodes of a list that hold an acknowledged file.
-	fileWriteQuorum = 2
 )
 
 func (p *FilePlacement) decode() *placement.Files {
@@ -158,15 +156,15 @@ func (m *fileMover) canCompleteWithout(id ids.FileGroup, missing []ids.NodeID) b
 	})
 	if group := &m.files.Groups[id]; len(group.Next) > 0 {
 		// A search of the old list alone can report absence with one answer missing, so two must refuse it.
-		return len(group.Nodes)-countNodesIn(group.Nodes, awaited) >= fileWriteQuorum
+		return len(group.Nodes)-countNodesIn(group.Nodes, awaited) >= placement.FileWriteQuorum
 	}
-	return len(awaited) == 0 || len(awaited) < fileWriteQuorum && m.evidence.IsPeerComplete || m.areFilesOnOtherMembers(id, missing)
+	return len(awaited) == 0 || len(awaited) < placement.FileWriteQuorum && m.evidence.IsPeerComplete || m.areFilesOnOtherMembers(id, missing)
 }
 
 // areFilesOnOtherMembers reports whether each acknowledged file has a copy on a member that is not in missing.
 // A file's only other copy may have been on any member, so none may have lost one.
 func (m *fileMover) areFilesOnOtherMembers(id ids.FileGroup, missing []ids.NodeID) bool {
-	return len(missing) == 0 || len(missing) < fileWriteQuorum && !slices.ContainsFunc(m.files.Groups[id].GetMembers(), func(node ids.NodeID) bool {
+	return len(missing) == 0 || len(missing) < placement.FileWriteQuorum && !slices.ContainsFunc(m.files.Groups[id].GetMembers(), func(node ids.NodeID) bool {
 		return !slices.Contains(missing, node) && !m.reports.hasAllCopies(id, node)
 	})
 }
@@ -219,7 +217,7 @@ func (m *fileMover) announceMoves() {
 	// A move replaces all failed replicas, since it could not complete with one. It replaces only one live
 	// replica, so that a node which has renewed a file's upload time during the move remains.
 	isMoved, isMovable := make([]bool, len(replicaSets)), m.isMovable
-	for range placement.ReplicaCount {
+	for range placement.FileCopyCount {
 		for _, move := range placement.PlanMoves(m.site, replicaSets, isMovable, limit) {
 			replicaSets[move.Group][move.Index], isMoved[move.Group] = move.Node, true
 		}

@@ -158,7 +158,7 @@ func (m *fileModel) checkFiles() error {
 						absentCount++
 					}
 				}
-				if len(members)-absentCount < fileWriteQuorum {
+				if len(members)-absentCount < placement.FileWriteQuorum {
 					return fmt.Errorf("file %d is absent from all but one of %+v", file, files.Groups[id])
 				}
 			}
@@ -206,7 +206,7 @@ func TestMovesLoseNoFileAndConvergeWithFullNodes(t *testing.T) {
 			}
 		}
 		clear(m.down)
-		for range fileWriteQuorum {
+		for range placement.FileWriteQuorum {
 			m.record.insertMember(newMemberRecord(config.Node{ID: slices.Max(m.getNodes()) + 1}), 1)
 		}
 		for step := 0; step < recoveryStepCount && !m.isAtRest(); step++ {

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// From largeSiteNodeCount nodes up, the site map's group has largeMapGroupSize members.
-	largeSiteNodeCount = 7
-	largeMapGroupSize  = 5
 	// recoveryIncarnationGap skips the incarnations of map versions that were lost with the site
 	// map's majority. They may still be in the Raft configuration of a shard.
 	recoveryIncarnationGap = 1 << 16
@@ -44,7 +41,7 @@ func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.N
 	// Two silent nodes could leave a group without a majority. They get their share when they join.
 	racks := record.getRacks()
 	maps.DeleteFunc(racks, func(node ids.NodeID, _ string) bool { return storeIDs[node] == 0 })
-	if len(racks) < placement.ReplicaCount {
+	if len(racks) < placement.SmallGroupSize {
 		racks = record.getRacks()
 	}
 	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(racks))
@@ -57,15 +54,8 @@ func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.N
 	return record
 }
 
-func getMapGroupSize(nodeCount int) int {
-	if nodeCount >= largeSiteNodeCount {
-		return largeMapGroupSize
-	}
-	return min(placement.ReplicaCount, nodeCount)
-}
-
 func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
-	for range getMapGroupSize(len(racks)) {
+	for range placement.GetGroupSize(len(racks)) {
 		chosen = append(chosen, placement.ChooseAdditionalNode(racks, chosen, placement.GetSortedNodes(racks), nil))
 	}
 	return chosen

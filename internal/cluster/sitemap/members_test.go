@@ -14,6 +14,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/domain/placement"
 )
 
 // checkBalance returns nil if the site is healthy and its map needs no further change.
@@ -42,7 +43,7 @@ func TestSiteGrowsAndShrinks(t *testing.T) {
 	site.addNodes(site.nodes[1].manager, 4, 5, 6, 7)
 	site.waitUntil(site.checkBalance)
 	site.requireValues()
-	require.Len(t, site.getRecord().MapGroup.Replicas, largeMapGroupSize)
+	require.Len(t, site.getRecord().MapGroup.Replicas, placement.LargeGroupSize)
 
 	leaving := []ids.NodeID{1, 2, 3, 4}
 	for _, node := range leaving {

@@ -23,12 +23,12 @@ func (r *MapRecord) giveUpRemovedMembers(roster membership.Roster, upNodes []ids
 	return hasChanged
 }
 
-// findFileQuorumWait returns "" if every file group has fileWriteQuorum nodes in upNodes.
+// findFileQuorumWait returns "" if every file group has placement.FileWriteQuorum nodes in upNodes.
 func findFileQuorumWait(files *placement.Files, upNodes []ids.NodeID) string {
 	var downNodes []ids.NodeID
 	groupCount := 0
 	for _, group := range files.Groups {
-		if countNodesIn(group.Nodes, upNodes) < min(fileWriteQuorum, len(group.Nodes)) {
+		if countNodesIn(group.Nodes, upNodes) < placement.GetFileWriteQuorum(len(group.Nodes)) {
 			groupCount++
 			downNodes = append(downNodes, group.Nodes...)
 		}

@@ -74,7 +74,7 @@ func (r reports) findCopiedSources(id ids.FileGroup, group *placement.FileGroup)
 }
 
 func (r reports) hasWritableQuorum(replicas []ids.NodeID) bool {
-	return len(slices.DeleteFunc(slices.Clone(replicas), func(node ids.NodeID) bool { return r.isFull[node] })) >= min(fileWriteQuorum, len(replicas))
+	return len(slices.DeleteFunc(slices.Clone(replicas), func(node ids.NodeID) bool { return r.isFull[node] })) >= placement.GetFileWriteQuorum(len(replicas))
 }
 
 // hasAllCopies reports whether node is known to hold every file of a group that it has acknowledged.

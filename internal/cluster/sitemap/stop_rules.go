@@ -106,8 +106,8 @@ func findFileHazard(id ids.FileGroup, group *placement.FileGroup, node ids.NodeI
 	writable := slices.DeleteFunc(slices.Clone(group.Nodes), func(other ids.NodeID) bool {
 		return collected.isFull[other] || !slices.Contains(collected.repliedNodes, other)
 	})
-	if slices.Contains(writable, node) && len(writable) <= fileWriteQuorum {
-		return fmt.Sprintf("would have fewer than %d nodes with disk space; free space on the full nodes first", fileWriteQuorum)
+	if slices.Contains(writable, node) && len(writable) <= placement.FileWriteQuorum {
+		return fmt.Sprintf("would have fewer than %d nodes with disk space; free space on the full nodes first", placement.FileWriteQuorum)
 	}
 	return ""
 }

@@ -40,7 +40,7 @@ type FileGroup struct {
 }
 
 // GetReplicas returns the replicas in the preference list nodes.
-func GetReplicas(nodes []ids.NodeID) []ids.NodeID { return nodes[:min(ReplicaCount, len(nodes))] }
+func GetReplicas(nodes []ids.NodeID) []ids.NodeID { return nodes[:min(FileCopyCount, len(nodes))] }
 
 // IsMoving reports whether the group is in either phase of a move.
 func (g *FileGroup) IsMoving() bool { return len(g.Next) > 0 || g.IsSwitched }
@@ -132,5 +132,5 @@ func (t FileTokens) MayHaveLostFilesSince(earlier FileTokens) bool {
 			delete(combined, node)
 		}
 	}
-	return combined.MayHaveLostFiles() || uncertainCount >= ReplicaCount
+	return combined.MayHaveLostFiles() || uncertainCount >= FileCopyCount
 }

@@ -67,7 +67,7 @@ func TestGroupsUseDistinctNodesAndRacks(t *testing.T) {
 			racks[ids.NewNodeID(ids.SiteA, uint16(index+1))] = name
 		}
 		shardCount := rapid.IntRange(1, 300).Draw(t, "shardCount")
-		replicaCount, rackCount := min(ReplicaCount, len(racks)), countRacks(racks, GetSortedNodes(racks))
+		replicaCount, rackCount := min(FileCopyCount, len(racks)), countRacks(racks, GetSortedNodes(racks))
 		checkGroups := func(groups [][]ids.NodeID, groupCount, nodeCount int) {
 			require.Len(t, groups, groupCount)
 			for _, nodes := range groups {
@@ -90,10 +90,10 @@ func TestPlacementIsBalancedWithFewNeighbors(t *testing.T) {
 			shards, files := GetInitialShardNodes(racks, size.shardCount), GetInitialFileNodes(racks)
 			lowest, highest := getCountRange(racks, shards, 1)
 			require.LessOrEqual(t, highest-lowest, 1, "leaders")
-			lowest, highest = getCountRange(racks, shards, ReplicaCount)
+			lowest, highest = getCountRange(racks, shards, FileCopyCount)
 			require.LessOrEqual(t, highest-lowest, 2, "shard replicas")
 			// With three racks of 14, 13 and 13 nodes, each rack holds a third.
-			lowest, highest = getCountRange(racks, files, ReplicaCount)
+			lowest, highest = getCountRange(racks, files, FileCopyCount)
 			require.LessOrEqual(t, highest*100, lowest*109, "file replicas")
 			require.LessOrEqual(t, getMaxNeighborCount(shards), 6)
 			require.LessOrEqual(t, getMaxNeighborCount(files), 12)

@@ -193,5 +193,5 @@ func CountUsableRacks(racks map[ids.NodeID]string, nodes []ids.NodeID) int {
 	for _, node := range nodes {
 		isUsed[getRackKey(racks, node)] = true
 	}
-	return min(len(isUsed), ReplicaCount)
+	return min(len(isUsed), FileCopyCount)
 }

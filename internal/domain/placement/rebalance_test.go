@@ -35,7 +35,7 @@ func applyPlans(t require.TestingT, site Site, groups [][]ids.NodeID, limit int)
 			require.True(t, isEviction || countRacks(site.Racks, nodes) >= rackCount)
 		}
 		moveCount += len(moves)
-		require.LessOrEqual(t, moveCount, 2*ReplicaCount*len(groups), "the plans do not converge")
+		require.LessOrEqual(t, moveCount, 2*FileCopyCount*len(groups), "the plans do not converge")
 	}
 }
 
@@ -77,7 +77,7 @@ func TestMembershipChangeMovesLittleMoreThanNecessary(t *testing.T) {
 
 		site := newSettledSite(newRacks(ids.SiteA, nodeCount+addedCount, rackCount))
 		requireFewMoves(applyPlans(t, site, groups, limit), countReplicas(groups, site.Candidates[nodeCount:]...))
-		if lowest, highest := getCountRange(site.Racks, groups, ReplicaCount); rackCount == 0 {
+		if lowest, highest := getCountRange(site.Racks, groups, FileCopyCount); rackCount == 0 {
 			require.LessOrEqual(t, highest-lowest, 1)
 		}
 
@@ -93,7 +93,7 @@ func TestMembershipChangeMovesLittleMoreThanNecessary(t *testing.T) {
 		site = newSettledSite(site.Racks)
 		applyPlans(t, site, groups, limit)
 		for _, nodes := range groups {
-			require.Equal(t, ReplicaCount, countRacks(site.Racks, nodes))
+			require.Equal(t, FileCopyCount, countRacks(site.Racks, nodes))
 		}
 	})
 }

@@ -28,7 +28,7 @@ type ring struct {
 	replicaCount int
 }
 
-func newRing(racks map[ids.NodeID]string, groupCount int) ring {
+func newRing(racks map[ids.NodeID]string, groupCount, replicaCount int) ring {
 	nodes := GetSortedNodes(racks)
 	var rackOrder []rackKey // by lowest node number, so that rack names do not affect the layout
 	rackNodes := map[rackKey][]ids.NodeID{}
@@ -40,7 +40,7 @@ func newRing(racks map[ids.NodeID]string, groupCount int) ring {
 		rackNodes[rack] = append(rackNodes[rack], node)
 	}
 
-	replicaCount := min(ReplicaCount, len(nodes))
+	replicaCount = min(replicaCount, len(nodes))
 	maxReplicasPerRack := (replicaCount + len(rackOrder) - 1) / len(rackOrder)
 	nodeSlotCounts, rackSlotCounts := map[ids.NodeID]int{}, map[rackKey]int{}
 	for index, remaining := 0, replicaCount*groupCount; remaining > 0; index++ {

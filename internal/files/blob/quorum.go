@@ -8,14 +8,11 @@ import (
 )
 
 const (
-	replicaCount = placement.ReplicaCount
-	writeQuorum  = 2
+	replicaCount = placement.FileCopyCount
+	writeQuorum  = placement.FileWriteQuorum
 	// maxListLength is the number of replicas and substitutes of a group.
 	maxListLength = placement.FileNodeCount
 )
-
-// getWriteQuorum is below writeQuorum only at a site with one node.
-func getWriteQuorum(listLength int) int { return max(min(writeQuorum, listLength), 1) }
 
 func isReplica(list []ids.NodeID, node ids.NodeID) bool {
 	return slices.Contains(placement.GetReplicas(list), node)
@@ -80,7 +77,9 @@ func (c *answerCounts) addAnswer(node ids.NodeID, value answer) {
 	}
 }
 
-func (c *answerCounts) isDurable() bool { return c.holderCount >= getWriteQuorum(c.listLength) }
+func (c *answerCounts) isDurable() bool {
+	return c.holderCount >= placement.GetFileWriteQuorum(c.listLength)
+}
 
 // isWorthFetching is false if the nodes were only too slow to answer. A fetch would add to their load.
 func (c *answerCounts) isWorthFetching() bool { return c.negativeCount > 0 }
@@ -88,7 +87,7 @@ func (c *answerCounts) isWorthFetching() bool { return c.negativeCount > 0 }
 // coversWriteQuorums reports whether a durable file would be on a node that has answered: either the
 // whole list has, or the nodes without an authoritative answer are too few to be a write quorum.
 func coversWriteQuorums(listLength, answerCount, authoritativeCount int) bool {
-	return listLength > 0 && (answerCount == listLength || listLength-authoritativeCount < getWriteQuorum(listLength))
+	return listLength > 0 && (answerCount == listLength || listLength-authoritativeCount < placement.GetFileWriteQuorum(listLength))
 }
 
 // isAbsent reports whether the file is certainly not durable at the site, and no copy was found.

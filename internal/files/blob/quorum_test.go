@@ -27,7 +27,7 @@ func TestAbsenceExcludesEveryWriteQuorum(t *testing.T) {
 			}
 			mayHaveSurvivingCopy := false
 			for quorum := range uint(1) << listLength {
-				if bits.OnesCount(quorum) == getWriteQuorum(listLength) && quorum&answers[answerAbsent] == 0 && quorum&answers[answerUnknown] != 0 {
+				if bits.OnesCount(quorum) == placement.GetFileWriteQuorum(listLength) && quorum&answers[answerAbsent] == 0 && quorum&answers[answerUnknown] != 0 {
 					mayHaveSurvivingCopy = true
 				}
 			}

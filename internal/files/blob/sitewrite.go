@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -95,7 +96,7 @@ func (o *writeOutcome) addResult(isNew bool, err error) {
 
 // getError returns nil if a write quorum has stored the file.
 func (o *writeOutcome) getError(listLength int) error {
-	quorum := getWriteQuorum(listLength)
+	quorum := placement.GetFileWriteQuorum(listLength)
 	if o.storedCount >= quorum {
 		return nil
 	}
@@ -149,7 +150,7 @@ func (w *siteWrite) retainSegment(segment iobuffer.Shared) {
 
 func (w *siteWrite) WriteSegment(ctx context.Context, segment iobuffer.Shared) error {
 	w.retainSegment(segment)
-	err := transfer.WriteToQuorum(ctx, w.streams, getWriteQuorum(w.order.length), segment)
+	err := transfer.WriteToQuorum(ctx, w.streams, placement.GetFileWriteQuorum(w.order.length), segment)
 	if err != nil || w.isRetained() || slices.ContainsFunc(w.streams, func(stream *transfer.Stream) bool { return stream.GetFailure() == nil }) {
 		return err
 	}
@@ -220,7 +221,7 @@ func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
 	}
 	spareIndex := slices.Index(w.states[:w.order.upCount], targetUnused)
 	switch {
-	case w.outcome.storedCount >= getWriteQuorum(w.order.length):
+	case w.outcome.storedCount >= placement.GetFileWriteQuorum(w.order.length):
 		w.finishAndUnlock()
 	case isMoved:
 		w.repeatAndUnlock(true)
@@ -289,7 +290,7 @@ func (w *siteWrite) replaceStalledNodes() {
 	if !w.isFinished {
 		w.timer.Reset(transfer.GetCheckDelay(w.startTime))
 	}
-	if !w.isFinished && spareIndex >= 0 && expectedCount < getWriteQuorum(w.order.length) {
+	if !w.isFinished && spareIndex >= 0 && expectedCount < placement.GetFileWriteQuorum(w.order.length) {
 		w.addSubstituteAndUnlock(spareIndex)
 		return
 	}

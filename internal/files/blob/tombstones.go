@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -19,7 +20,7 @@ const repairPlacementVersion = math.MaxUint64
 
 // getDeletionAnswer takes the answers to modeUndeleted. It is answerDeleted or answerAbsent only if no write quorum can hold a later upload.
 func (c *answerCounts) getDeletionAnswer() answer {
-	switch mayHoldUpload := !c.isAbsent() && c.listLength-c.absentCount >= getWriteQuorum(c.listLength); {
+	switch mayHoldUpload := !c.isAbsent() && c.listLength-c.absentCount >= placement.GetFileWriteQuorum(c.listLength); {
 	case mayHoldUpload && c.deletedCount > 0 && !c.isDurable():
 		return answerMaybeDeleted
 	case mayHoldUpload, c.listLength == 0:

@@ -15,8 +15,6 @@ const (
 	quorumFenceDelay  = 30 * time.Second
 	// spaceFenceDelay is how long a site must be out of space to fence itself, and have space to resume.
 	spaceFenceDelay = 6 * time.Second
-	// fileWriteQuorum is the number of nodes that must store a file.
-	fileWriteQuorum = placement.ReplicaCount/2 + 1
 )
 
 type fenceAction uint8
@@ -110,7 +108,7 @@ func lacksSpace(files *placement.Files, getVoters func(ids.Shard) []ids.NodeID, 
 // suffices: the first of its files that the peer ships blocks that shard's log at the gate.
 func isOutOfSpace(files *placement.Files, site *Summary) bool {
 	return slices.ContainsFunc(files.Groups, func(group placement.FileGroup) bool {
-		return lacksWriteQuorum(group.Nodes, min(fileWriteQuorum, len(group.Nodes)), site.LiveNodes, site.FullNodes)
+		return lacksWriteQuorum(group.Nodes, placement.GetFileWriteQuorum(len(group.Nodes)), site.LiveNodes, site.FullNodes)
 	})
 }
 
@@ -145,7 +143,7 @@ func lacksWriteQuorum(group []ids.NodeID, quorum int, liveNodes, fullNodes []uin
 
 // hasSpaceMargin reports whether each group of a site has a quorum of nodes that are not about to fill. site may be nil.
 func hasSpaceMargin(site *Summary, memberCount int) bool {
-	return memberCount-int(site.GetSpaceMarginCount()) < fileWriteQuorum
+	return memberCount-int(site.GetSpaceMarginCount()) < placement.FileWriteQuorum
 }
 
 // shouldFenceForSpace decides for a site that is out of space. A fence stops purges and cleanup at both sites,
