@@ -7,7 +7,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| Z1 | open | | Replicas share a host without `rack` |
+| Z1 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost`, `TestNewAndRebalancedGroupsUseDistinctHosts`, `TestOnlyDecommissionGivesAHostAMajority`, `TestOnlyTheHostOfANewNodeIsChecked` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
 | Z2 | open | | Operator commands follow a redirect and report success |
 | Z3 | open | | A withdrawn create returns in the recovery model after one fault |
 | Z4 | open | | An empty document is sealed |

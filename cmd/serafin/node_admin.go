@@ -184,7 +184,7 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 	command.Long = command.Short + `. The node's process then exits with status 0.
 The site continues if this command is interrupted; repeat it to follow the progress.
 A node that is down is removed only once each of its files is known to have another copy at this site.`
-	command.Flags().BoolVar(&isRackLossAllowed, "allow-rack-loss", false, "proceed although replicas would then be spread over fewer racks")
+	command.Flags().BoolVar(&isRackLossAllowed, "allow-rack-loss", false, "proceed although replicas would then be spread over fewer racks or hosts")
 	command.Flags().BoolVar(&isCanceling, "cancel", false, "end a decommission that has not completed")
 	command.Flags().BoolVar(&isDataLossConfirmed, "confirm-data-loss", false, "if the node is down, give up the files of which it has the only copies")
 	command.MarkFlagsMutuallyExclusive("allow-rack-loss", "cancel")

@@ -139,7 +139,7 @@ func NewLayout(base config.Cluster, machines []Machine) (*Layout, error) {
 	if witnessCount := lastNumbers[ids.SiteWitness]; witnessCount != 1 {
 		return nil, fmt.Errorf("the list of machines has %d witnesses, but needs exactly 1", witnessCount)
 	}
-	return layout, layout.Cluster.Validate()
+	return layout, layout.Cluster.ValidateNewNodes(layout.Cluster.Nodes...)
 }
 
 func (l *Layout) addProcess(id ids.NodeID, machine Machine) {

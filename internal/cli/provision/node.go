@@ -65,7 +65,7 @@ func (o *Operator) PlanNode(id ids.NodeID, machine Machine, others []config.Node
 	layout.addProcess(id, machine)
 	plan := &NodePlan{Node: layout.Cluster.Nodes[len(others)], Settings: layout.Processes[0], Cluster: layout.Cluster}
 	plan.Settings.IsBehindTLSProxy = o.isBehindTLSProxy()
-	return plan, plan.Cluster.Validate()
+	return plan, plan.Cluster.ValidateNewNodes(plan.Node)
 }
 
 // isBehindTLSProxy reports whether existing nodes serve plain HTTP on a public address.

@@ -125,10 +125,14 @@ func TestExistingDirectoryIsNotOverwritten(t *testing.T) {
 
 func TestInvalidClusterWritesNothing(t *testing.T) {
 	for list, expected := range map[string]string{
-		strings.Replace(machineList, "b b3.example", "", 1):      "site b has 2 nodes",
-		strings.Replace(machineList, "witness w.example", "", 1): "0 witnesses",
-		machineList + "witness w2.example":                       "2 witnesses",
-		machineList + "b b1.example":                             "are both b1.example:7200",
+		strings.Replace(machineList, "b b3.example", "", 1):             "site b has 2 nodes",
+		strings.Replace(machineList, "witness w.example", "", 1):        "0 witnesses",
+		machineList + "witness w2.example":                              "2 witnesses",
+		machineList + "b b1.example":                                    "are both b1.example:7200",
+		machineList + "a B1.example peer-port=1":                        "host b1.example is at both sites",
+		machineList + "b 2001:db8:0::3 peer-port=1":                     "host 2001:db8::3 is at both sites",
+		machineList + "a w.example peer-port=1":                         "runs both node a4 and the witness",
+		machineList + "a h rack=r1\na h rack=r2 api-port=1 peer-port=2": `in rack "r1" as node a4`,
 	} {
 		parent := t.TempDir()
 		_, err := CreateCluster(filepath.Join(parent, "cluster"), newOptions(t, list))
@@ -137,6 +141,21 @@ func TestInvalidClusterWritesNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, entries)
 	}
+}
+
+func TestPrivateNetworksOfTheSitesMayOverlap(t *testing.T) {
+	createAndLoad(t, newOptions(t, machineList+"a 10.0.0.1 remote-host=a.example\nb 10.0.0.1 remote-host=b.example"))
+}
+
+func TestOnlyTheHostOfANewNodeIsChecked(t *testing.T) {
+	directory, process, _ := createAndLoad(t, newOptions(t, machineList))
+	operator, err := OpenOperator(filepath.Join(directory, OperatorDirectoryName))
+	require.NoError(t, err)
+	members := append(process.Nodes, config.Node{ID: ids.NewNodeID(ids.SiteA, 4), APIAddress: "w.example:1", PeerAddress: "w.example:2"})
+	_, err = operator.PlanNode(ids.NewNodeID(ids.SiteA, 5), Machine{Host: "192.0.2.2", APIPort: 1, PeerPort: 2}, members)
+	require.NoError(t, err)
+	_, err = operator.PlanNode(ids.NewNodeID(ids.SiteA, 5), Machine{Host: "b1.example", APIPort: 1, PeerPort: 2}, members)
+	require.ErrorContains(t, err, "host b1.example is at both sites, as node b1 and node a5")
 }
 
 func TestInvalidLineIsNamed(t *testing.T) {

@@ -41,15 +41,6 @@ func (r *Roster) GetNodeIDs() []ids.NodeID {
 	return nodeIDs
 }
 
-// GetRacks returns the rack of every member.
-func (r *Roster) GetRacks() map[ids.NodeID]string {
-	racks := make(map[ids.NodeID]string, len(r.Nodes))
-	for _, node := range r.Nodes {
-		racks[node.ID] = node.Rack
-	}
-	return racks
-}
-
 // document is the format of the file and of the messages. An unknown roster has version 0.
 type document struct {
 	FormatVersion int    `json:"format_version"`

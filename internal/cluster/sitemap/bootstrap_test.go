@@ -25,8 +25,8 @@ func TestEmptySiteBootstraps(t *testing.T) {
 			for _, node := range site.nodes {
 				current := node.manager.GetMap()
 				require.Equal(t, site.getAllNodes(), current.GetNodes())
-				require.Equal(t, placement.GetInitialShardNodes(site.racks, testShardCount)[1], current.GetShardNodes(1))
-				require.Equal(t, placement.GetInitialFileNodes(site.racks)[1023], current.GetFilePlacement().Groups[1023].Nodes)
+				require.Equal(t, placement.GetInitialShardNodes(site.topology, testShardCount)[1], current.GetShardNodes(1))
+				require.Equal(t, placement.GetInitialFileNodes(site.topology)[1023], current.GetFilePlacement().Groups[1023].Nodes)
 				require.EqualValues(t, 1, current.GetEpoch())
 				require.Equal(t, storeapi.ModeActive, current.GetSiteMode())
 			}
@@ -42,7 +42,7 @@ func TestBootstrapSurvivesCrashes(t *testing.T) {
 			site.startNodes(site.getAllNodes()...)
 			for range 8 {
 				time.Sleep(time.Duration(random.Int64N(int64(80 * time.Millisecond))))
-				node := site.getAllNodes()[random.IntN(len(site.racks))]
+				node := site.getAllNodes()[random.IntN(len(site.topology))]
 				site.crashNodes(node)
 				site.startNodes(node)
 			}
@@ -70,7 +70,7 @@ func TestBootstrapResumesAfterOnlyOneNodeInstalledTheMap(t *testing.T) {
 	site := newTestSite(t, 3)
 	const bootstrapID = 77
 	site.writeCache(1, func(c *cache) error {
-		return c.installMap(newInitialMap(newTestRoster(site.racks), testShardCount, nil, bootstrapID, 1))
+		return c.installMap(newInitialMap(newTestRoster(site.topology), testShardCount, nil, bootstrapID, 1))
 	})
 	site.writeCache(2, func(c *cache) error { return c.promiseBallot(1) })
 	site.writeCache(3, func(c *cache) error { return c.promiseBallot(2) })
@@ -130,8 +130,8 @@ func TestWipedSiteBootstrapsAgain(t *testing.T) {
 
 func TestMapAdoptsMembersOfANewerRoster(t *testing.T) {
 	site := startHealthySite(t, 3)
-	site.racks[4], site.disks[4] = "", vfs.NewCrashableMem()
-	roster := newTestRoster(site.racks)
+	site.topology[4], site.disks[4] = placement.Location{}, vfs.NewCrashableMem()
+	roster := newTestRoster(site.topology)
 	roster.Version, roster.Removed = site.getRecord().MembersVersion+2, []ids.NodeID{5}
 	site.startNodes(4)
 	for _, node := range site.nodes {

@@ -252,7 +252,7 @@ func (m *fileMover) redirectFromFullNodes(group *placement.FileGroup, replicaCou
 	for !m.reports.hasWritableQuorum(replicas) {
 		fullReplicas := slices.DeleteFunc(slices.Clone(replicas), func(node ids.NodeID) bool { return !m.site.IsFull(node) })
 		index := slices.Index(replicas, slices.MaxFunc(fullReplicas, func(a, b ids.NodeID) int { return replicaCounts[a] - replicaCounts[b] }))
-		successor := placement.ChooseAdditionalNode(m.site.Racks, slices.Delete(slices.Clone(replicas), index, index+1), m.site.ListCandidatesWithSpace(), replicaCounts)
+		successor := placement.ChooseAdditionalNode(m.site.Topology, slices.Delete(slices.Clone(replicas), index, index+1), m.site.ListCandidatesWithSpace(), replicaCounts)
 		if successor == 0 {
 			return
 		}

@@ -49,10 +49,13 @@ func (m *Map) GetShardNodes(shard ids.Shard) []ids.NodeID { return m.shardNodes[
 
 // GetShardNodesBeforeMove is GetShardNodes without the replicas that a move is adding, in no particular order.
 func (m *Map) GetShardNodesBeforeMove(shard ids.Shard) []ids.NodeID {
-	group := m.record.Shards[shard]
-	members := group.getListedMembers()
+	return m.record.Shards[shard].getNodesBeforeMove()
+}
+
+func (g *GroupRecord) getNodesBeforeMove() []ids.NodeID {
+	members := g.getListedMembers()
 	slices.SortFunc(members, func(a, b multiraft.Member) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
-	return getMemberNodes(members[:len(group.Replicas)])
+	return getMemberNodes(members[:len(g.Replicas)])
 }
 
 // FollowsDeclaration reports whether generation is the first group of shard since the site was declared destroyed.
@@ -166,14 +169,6 @@ func findNode(members []*MemberRecord, node ids.NodeID) *MemberRecord {
 func (r *MapRecord) isRegistered(node ids.NodeID, storeID uint64) bool {
 	member := r.findMember(node)
 	return member != nil && member.StoreId == storeID
-}
-
-func (r *MapRecord) getRacks() map[ids.NodeID]string {
-	racks := make(map[ids.NodeID]string, len(r.Members))
-	for _, member := range r.Members {
-		racks[ids.NodeID(member.Node)] = member.Rack
-	}
-	return racks
 }
 
 // newSuccessor returns a copy with the next version.

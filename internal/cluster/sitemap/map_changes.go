@@ -39,24 +39,24 @@ func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.N
 	}
 	record.MembersVersion, record.RemovedNodes = roster.Version, convertNodes[uint32](roster.Removed)
 	// Two silent nodes could leave a group without a majority. They get their share when they join.
-	racks := record.getRacks()
-	maps.DeleteFunc(racks, func(node ids.NodeID, _ string) bool { return storeIDs[node] == 0 })
-	if len(racks) < placement.SmallGroupSize {
-		racks = record.getRacks()
+	topology := record.getTopology()
+	maps.DeleteFunc(topology, func(node ids.NodeID, _ placement.Location) bool { return storeIDs[node] == 0 })
+	if len(topology) < placement.SmallGroupSize {
+		topology = record.getTopology()
 	}
-	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(racks))
-	for _, nodes := range placement.GetInitialShardNodes(racks, shardCount) {
+	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(topology))
+	for _, nodes := range placement.GetInitialShardNodes(topology, shardCount) {
 		record.Shards = append(record.Shards, newGroup(record.Version, nodes))
 	}
-	for _, nodes := range placement.GetInitialFileNodes(racks) {
+	for _, nodes := range placement.GetInitialFileNodes(topology) {
 		record.Files.Groups = append(record.Files.Groups, &FileGroupRecord{Nodes: convertNodes[uint32](nodes)})
 	}
 	return record
 }
 
-func chooseMapGroupNodes(racks map[ids.NodeID]string) (chosen []ids.NodeID) {
-	for range placement.GetGroupSize(len(racks)) {
-		chosen = append(chosen, placement.ChooseAdditionalNode(racks, chosen, placement.GetSortedNodes(racks), nil))
+func chooseMapGroupNodes(topology placement.Topology) (chosen []ids.NodeID) {
+	for range placement.GetGroupSize(len(topology)) {
+		chosen = append(chosen, placement.ChooseAdditionalNode(topology, chosen, placement.GetSortedNodes(topology), nil))
 	}
 	return chosen
 }

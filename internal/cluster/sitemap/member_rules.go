@@ -102,12 +102,18 @@ func (r *MapRecord) startDecommission(node ids.NodeID, isRackLossAllowed bool) e
 		return problem.Errorf(problem.InvalidTransition, "without node %s, site %s would have %d active nodes, but needs at least %d",
 			node, node.GetSite(), len(remaining), config.MinNodesPerSite)
 	}
-	racks := r.getRacks()
-	before, after := placement.CountUsableRacks(racks, append(slices.Clip(remaining), node)), placement.CountUsableRacks(racks, remaining)
-	if after < before && !isRackLossAllowed {
+	topology := r.getTopology()
+	rackCountBefore, hostCountBefore := topology.CountUsableDomains(append(slices.Clip(remaining), node))
+	switch rackCount, hostCount := topology.CountUsableDomains(remaining); {
+	case isRackLossAllowed:
+	case hostCount < hostCountBefore:
+		return problem.Errorf(problem.InvalidTransition,
+			"node %s is the last active node on host %s, so replicas would be spread over %d hosts instead of %d; add a node on another host, or allow the rack loss",
+			node, topology[node].Host, hostCount, hostCountBefore)
+	case rackCount < rackCountBefore:
 		return problem.Errorf(problem.InvalidTransition,
 			"node %s is the last active node in rack %q, so replicas would be spread over %d racks instead of %d; add a node in another rack, or allow the rack loss",
-			node, member.Rack, after, before)
+			node, topology[node].Rack, rackCount, rackCountBefore)
 	}
 	member.IsDecommissioning = true
 	return nil

@@ -32,7 +32,7 @@ func (s *testSite) checkBalance() error {
 func (s *testSite) addNodes(manager *Manager, nodes ...ids.NodeID) {
 	for _, node := range nodes {
 		require.NoError(s.t, manager.AddNode(s.t.Context(), config.Node{ID: node}))
-		s.racks[node], s.disks[node] = "", vfs.NewCrashableMem()
+		s.topology[node], s.disks[node] = placement.Location{}, vfs.NewCrashableMem()
 		s.startNodes(node)
 	}
 	s.waitUntilAdmitted(nodes...)

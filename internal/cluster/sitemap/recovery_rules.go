@@ -63,7 +63,7 @@ func (input repairInput) chooseRecreatedNodes(group *GroupRecord) []ids.NodeID {
 		if slices.Contains(input.upNodes, node) {
 			continue
 		}
-		if substitute := placement.ChooseAdditionalNode(site.Racks, nodes, site.Candidates, nil); substitute != 0 {
+		if substitute := placement.ChooseAdditionalNode(site.Topology, nodes, site.Candidates, nil); substitute != 0 {
 			nodes[index] = substitute
 		}
 	}
@@ -83,9 +83,9 @@ func canRebuildUnaided(group *GroupRecord, states replicaStates, level failover.
 
 // ensureMapGroupMajority places the new group of a ballot on the nodes that have promised, if it would have no majority there.
 func (r *MapRecord) ensureMapGroupMajority(promises survey) {
-	racks, nodes := r.getRacks(), r.MapGroup.getTargetNodes()
-	maps.DeleteFunc(racks, func(node ids.NodeID, _ string) bool { return promises.states[node] == nil })
-	if !isMajority(countNodesIn(nodes, placement.GetSortedNodes(racks)), len(nodes)) {
-		r.MapGroup = newGroup(r.Version, chooseMapGroupNodes(racks))
+	topology, nodes := r.getTopology(), r.MapGroup.getTargetNodes()
+	maps.DeleteFunc(topology, func(node ids.NodeID, _ placement.Location) bool { return promises.states[node] == nil })
+	if !isMajority(countNodesIn(nodes, placement.GetSortedNodes(topology)), len(nodes)) {
+		r.MapGroup = newGroup(r.Version, chooseMapGroupNodes(topology))
 	}
 }

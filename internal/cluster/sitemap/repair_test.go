@@ -193,7 +193,7 @@ func TestRandomCrashesDuringRepairLoseNothing(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			site, random := startHealthySite(t, 3+int(seed%2)), rand.New(rand.NewPCG(seed, 0))
-			chooseNode := func() ids.NodeID { return site.getAllNodes()[random.IntN(len(site.racks))] }
+			chooseNode := func() ids.NodeID { return site.getAllNodes()[random.IntN(len(site.topology))] }
 			wipedNode := chooseNode()
 			for range 10 {
 				nodes := slices.Compact([]ids.NodeID{chooseNode(), chooseNode()})

@@ -14,11 +14,11 @@ const testBootstrapID = 7
 
 // newTestMap returns the first map of a 3-node site in which node n has store id n.
 func newTestMap() *MapRecord {
-	racks, storeIDs := newTestRacks(3), map[ids.NodeID]uint64{}
-	for node := range racks {
+	topology, storeIDs := newTestTopology(3), map[ids.NodeID]uint64{}
+	for node := range topology {
 		storeIDs[node] = uint64(node)
 	}
-	return newInitialMap(newTestRoster(racks), testShardCount, storeIDs, testBootstrapID, 1)
+	return newInitialMap(newTestRoster(topology), testShardCount, storeIDs, testBootstrapID, 1)
 }
 
 func TestDecideAdmission(t *testing.T) {
@@ -179,7 +179,7 @@ func TestPlanRepairMovesFewReplicasAtATime(t *testing.T) {
 	input := repairInput{current: newTestMap(), upNodes: []ids.NodeID{2, 3}, expiredNodes: []ids.NodeID{1}}
 	require.Nil(t, planRepair(input), "no spare node")
 
-	input.current, input.upNodes = newInitialMap(newTestRoster(newTestRacks(4)), 40, nil, testBootstrapID, 1), []ids.NodeID{4}
+	input.current, input.upNodes = newInitialMap(newTestRoster(newTestTopology(4)), 40, nil, testBootstrapID, 1), []ids.NodeID{4}
 	require.Nil(t, planRepair(input), "no group has a live majority")
 	input.upNodes = []ids.NodeID{2, 3, 4}
 	input.current = planRepair(input)

@@ -38,7 +38,7 @@ type testSite struct {
 
 	t            *testing.T
 	network      *transporttest.Network
-	racks        map[ids.NodeID]string
+	topology     placement.Topology
 	shardCount   int
 	replaceAfter time.Duration
 	disks        map[ids.NodeID]*vfs.MemFS
@@ -69,29 +69,29 @@ func newTestSite(t *testing.T, nodeCount int) *testSite {
 // newAdditionalSite is newTestSite for a test that is already parallel.
 func newAdditionalSite(t *testing.T, nodeCount int) *testSite {
 	site := &testSite{
-		t: t, network: transporttest.NewNetwork(t), racks: newTestRacks(nodeCount), shardCount: testShardCount,
+		t: t, network: transporttest.NewNetwork(t), topology: newTestTopology(nodeCount), shardCount: testShardCount,
 		disks: map[ids.NodeID]*vfs.MemFS{}, nodes: map[ids.NodeID]*testNode{}, recoveries: map[ids.NodeID]*fakeRecovery{},
 		collectFileEvidence: func(*Manager) placement.FileEvidence { return placement.FileEvidence{} },
 	}
-	for node := range site.racks {
+	for node := range site.topology {
 		site.disks[node] = vfs.NewCrashableMem()
 	}
 	t.Cleanup(func() { site.crashNodes(site.getAllNodes()...) })
 	return site
 }
 
-func newTestRacks(nodeCount int) map[ids.NodeID]string {
-	racks := map[ids.NodeID]string{}
+func newTestTopology(nodeCount int) placement.Topology {
+	topology := placement.Topology{}
 	for index := range nodeCount {
-		racks[ids.NewNodeID(ids.SiteA, uint16(index+1))] = ""
+		topology[ids.NewNodeID(ids.SiteA, uint16(index+1))] = placement.Location{}
 	}
-	return racks
+	return topology
 }
 
-func newTestRoster(racks map[ids.NodeID]string) *membership.Roster {
+func newTestRoster(topology placement.Topology) *membership.Roster {
 	roster := new(membership.Roster)
-	for _, node := range placement.GetSortedNodes(racks) {
-		roster.Nodes = append(roster.Nodes, config.Node{ID: node, Rack: racks[node]})
+	for _, node := range placement.GetSortedNodes(topology) {
+		roster.Nodes = append(roster.Nodes, config.Node{ID: node, Rack: topology[node].Rack})
 	}
 	return roster
 }
@@ -113,7 +113,7 @@ func startHealthySite(t *testing.T, nodeCount int) *testSite {
 	return site
 }
 
-func (s *testSite) getAllNodes() []ids.NodeID { return placement.GetSortedNodes(s.racks) }
+func (s *testSite) getAllNodes() []ids.NodeID { return placement.GetSortedNodes(s.topology) }
 
 // startNodes does not wait for admission.
 func (s *testSite) startNodes(nodes ...ids.NodeID) {
@@ -123,7 +123,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		var err error
 		node.db, err = multiraft.OpenDB(s.disks[id], "records", multiraft.DefaultCacheBytes)
 		require.NoError(s.t, err)
-		members, err := membership.Open(vfs.Default, &config.Cluster{ID: "test", Nodes: newTestRoster(s.racks).Nodes})
+		members, err := membership.Open(vfs.Default, &config.Cluster{ID: "test", Nodes: newTestRoster(s.topology).Nodes})
 		require.NoError(s.t, err)
 		node.monitor = liveness.New(liveness.Options{Transport: endpoint, SiteNodes: s.getAllNodes()})
 		members.Subscribe(func() { node.monitor.SetNodes(members.GetNodeIDs(ids.SiteA), nil) })

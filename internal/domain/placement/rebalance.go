@@ -9,12 +9,14 @@ import (
 
 // Site is the state of a site's nodes that a plan depends on.
 type Site struct {
-	Racks map[ids.NodeID]string
+	Topology Topology
 	// Candidates can receive replicas. They are in ascending order.
 	Candidates []ids.NodeID
 	// Failed nodes have been down for too long, and Leaving nodes are being decommissioned. Both are
 	// evicted: they must give up their replicas. No node is in two lists.
 	Failed, Leaving []ids.NodeID
+	// Decommissioning holds Leaving, and the Failed nodes that are being decommissioned.
+	Decommissioning []ids.NodeID
 	// Full nodes have no space for files. They receive a replica only in an eviction that has no other candidate.
 	Full []ids.NodeID
 }
@@ -34,7 +36,9 @@ func (s Site) ListCandidatesWithSpace() []ids.NodeID {
 
 // IsSettled reports whether every node is a candidate or evicted. Any other node is down and may
 // return, so a plan that balanced without it would have to be undone.
-func (s Site) IsSettled() bool { return len(s.Candidates)+len(s.Failed)+len(s.Leaving) == len(s.Racks) }
+func (s Site) IsSettled() bool {
+	return len(s.Candidates)+len(s.Failed)+len(s.Leaving) == len(s.Topology)
+}
 
 // Move replaces the replica at Index of Group by one on Node.
 type Move struct {
@@ -45,8 +49,9 @@ type Move struct {
 // PlanMoves returns at most limit moves, each in another group for which isMovable is true. groups
 // holds the replicas of each group after the moves that are in progress.
 //
-// Evictions come first, from failed nodes before leaving ones. In a settled site, moves that separate replicas by rack follow, and then
-// moves from the fullest to the emptiest nodes. Only an eviction can put more replicas in one rack.
+// Evictions come first, from failed nodes before leaving ones. In a settled site, moves that separate replicas by rack and host follow, and then
+// moves from the fullest to the emptiest nodes. Only an eviction can put more replicas in one rack or on one host,
+// and only a decommission can give a host a majority.
 func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool, limit int) []Move {
 	p := &planner{site: site, groups: groups, limit: limit, replicaCounts: map[ids.NodeID]int{}, movableGroups: map[ids.NodeID][]int{}}
 	p.isOpen = make([]bool, len(groups))
@@ -63,7 +68,7 @@ func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool,
 		p.replaceReplicas(func(group, index int) bool { return slices.Contains(evicted, groups[group][index]) })
 	}
 	if site.IsSettled() {
-		p.replaceReplicas(p.canImproveRackSpread)
+		p.replaceReplicas(p.canImproveSpread)
 		for hasMoved := true; hasMoved && len(p.moves) < limit; {
 			hasMoved = p.balanceOneReplica()
 		}
@@ -90,37 +95,43 @@ func (p *planner) addMove(group, index int, node ids.NodeID) {
 	p.moves = append(p.moves, Move{group, index, node})
 }
 
-// countReplicasInRack returns how many replicas of group, other than the one at index, are in the rack of node.
-func (p *planner) countReplicasInRack(group, index int, node ids.NodeID) (count int) {
-	rack := getRackKey(p.site.Racks, node)
-	for otherIndex, other := range p.groups[group] {
-		if otherIndex != index && getRackKey(p.site.Racks, other) == rack {
-			count++
-		}
-	}
-	return count
+// getOtherReplicas returns the replicas of group without the one at index.
+func (p *planner) getOtherReplicas(group, index int) []ids.NodeID {
+	return slices.Concat(p.groups[group][:index], p.groups[group][index+1:])
+}
+
+// compareSpread is negative if the replica at index of group shares fewer failure domains on node, and positive if more.
+func (p *planner) compareSpread(group, index int, node ids.NodeID) int {
+	others := p.getOtherReplicas(group, index)
+	return compareOverlaps(p.site.Topology.getOverlap(node, others), p.site.Topology.getOverlap(p.groups[group][index], others))
 }
 
 // chooseSuccessor returns the best node for the replica at index of group, or 0.
 func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
-	nodes := p.groups[group]
-	chooseAmong := func(candidates []ids.NodeID) ids.NodeID {
-		candidates = slices.DeleteFunc(candidates, func(node ids.NodeID) bool { return node == nodes[index] })
-		return ChooseAdditionalNode(p.site.Racks, slices.Delete(slices.Clone(nodes), index, index+1), candidates, p.replicaCounts)
+	topology, current, others := p.site.Topology, p.groups[group][index], p.getOtherReplicas(group, index)
+	// A host with a majority could acknowledge a write alone, which is worse than a replica that stays down.
+	maxOthersOnHost := max(topology.getOverlap(current, others).sameHostCount, len(p.groups[group])/2-1)
+	if slices.Contains(p.site.Decommissioning, current) {
+		maxOthersOnHost = len(others)
 	}
-	if successor := chooseAmong(p.site.ListCandidatesWithSpace()); successor != 0 || !p.site.IsEvicted(nodes[index]) {
+	chooseAmong := func(candidates []ids.NodeID) ids.NodeID {
+		candidates = slices.DeleteFunc(candidates, func(node ids.NodeID) bool {
+			return node == current || topology.getOverlap(node, others).sameHostCount > maxOthersOnHost
+		})
+		return ChooseAdditionalNode(topology, others, candidates, p.replicaCounts)
+	}
+	if successor := chooseAmong(p.site.ListCandidatesWithSpace()); successor != 0 || !p.site.IsEvicted(current) {
 		return successor
 	}
 	return chooseAmong(slices.Clone(p.site.Candidates))
 }
 
-func (p *planner) canImproveRackSpread(group, index int) bool {
-	sameRackCount := p.countReplicasInRack(group, index, p.groups[group][index])
-	if sameRackCount == 0 {
+func (p *planner) canImproveSpread(group, index int) bool {
+	if p.site.Topology.getOverlap(p.groups[group][index], p.groups[group]) == (overlap{}) {
 		return false
 	}
 	successor := p.chooseSuccessor(group, index)
-	return successor != 0 && p.countReplicasInRack(group, index, successor) < sameRackCount
+	return successor != 0 && p.compareSpread(group, index, successor) < 0
 }
 
 // replaceReplicas moves, in each open group, the selected replica on the fullest node.
@@ -156,7 +167,7 @@ func (p *planner) balanceOneReplica() (hasMoved bool) {
 			}
 			for _, group := range p.movableGroups[source] {
 				index := slices.Index(p.groups[group], source)
-				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.countReplicasInRack(group, index, target) <= p.countReplicasInRack(group, index, source) {
+				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.compareSpread(group, index, target) <= 0 {
 					p.addMove(group, index, target)
 					return true
 				}
@@ -167,17 +178,18 @@ func (p *planner) balanceOneReplica() (hasMoved bool) {
 }
 
 // ChooseFileNodes returns the preference list of a file group with the given replicas. It keeps the
-// substitutes of the list previous that are not evicted, and adds the least used candidates.
+// substitutes of the list previous that are not evicted and have a host of their own, and adds the least used candidates.
 // substituteCounts is updated for the added nodes.
 func ChooseFileNodes(site Site, replicas, previous []ids.NodeID, substituteCounts map[ids.NodeID]int) []ids.NodeID {
 	nodes := slices.Clone(replicas)
 	for _, node := range previous[len(GetReplicas(previous)):] {
-		if !slices.Contains(nodes, node) && !site.IsEvicted(node) {
+		if canSubstitute(site.Topology, node, nodes) && !site.IsEvicted(node) {
 			nodes = append(nodes, node)
 		}
 	}
 	for len(nodes) < FileNodeCount {
-		node := ChooseAdditionalNode(site.Racks, nodes, site.Candidates, substituteCounts)
+		candidates := slices.DeleteFunc(slices.Clone(site.Candidates), func(node ids.NodeID) bool { return !canSubstitute(site.Topology, node, nodes) })
+		node := ChooseAdditionalNode(site.Topology, nodes, candidates, substituteCounts)
 		if node == 0 {
 			break
 		}
@@ -185,13 +197,4 @@ func ChooseFileNodes(site Site, replicas, previous []ids.NodeID, substituteCount
 		substituteCounts[node]++
 	}
 	return nodes
-}
-
-// CountUsableRacks returns in how many racks the replicas of a group can be placed on nodes.
-func CountUsableRacks(racks map[ids.NodeID]string, nodes []ids.NodeID) int {
-	isUsed := map[rackKey]bool{}
-	for _, node := range nodes {
-		isUsed[getRackKey(racks, node)] = true
-	}
-	return min(len(isUsed), FileCopyCount)
 }

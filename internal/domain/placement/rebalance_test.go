@@ -10,8 +10,8 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-func newSettledSite(racks map[ids.NodeID]string) Site {
-	return Site{Racks: racks, Candidates: GetSortedNodes(racks)}
+func newSettledSite(topology Topology) Site {
+	return Site{Topology: topology, Candidates: GetSortedNodes(topology)}
 }
 
 func isAlwaysMovable(int) bool { return true }
@@ -30,9 +30,9 @@ func applyPlans(t require.TestingT, site Site, groups [][]ids.NodeID, limit int)
 			require.False(t, isMoved[move.Group])
 			require.NotContains(t, nodes, move.Node)
 			require.Contains(t, site.Candidates, move.Node)
-			rackCount, isEviction := countRacks(site.Racks, nodes), site.IsEvicted(nodes[move.Index])
+			rackCount, isEviction := countRacks(site.Topology, nodes), site.IsEvicted(nodes[move.Index])
 			nodes[move.Index], isMoved[move.Group] = move.Node, true
-			require.True(t, isEviction || countRacks(site.Racks, nodes) >= rackCount)
+			require.True(t, isEviction || countRacks(site.Topology, nodes) >= rackCount)
 		}
 		moveCount += len(moves)
 		require.LessOrEqual(t, moveCount, 2*FileCopyCount*len(groups), "the plans do not converge")
@@ -50,14 +50,14 @@ func countReplicas(groups [][]ids.NodeID, nodes ...ids.NodeID) (count int) {
 
 func TestInitialPlacementNeedsNoMove(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		racks := map[ids.NodeID]string{}
+		topology := Topology{}
 		for index := range rapid.IntRange(3, 40).Draw(t, "nodeCount") {
-			racks[ids.NodeID(index+1)] = rapid.SampledFrom([]string{"", "r1", "r1", "r2", "r3", "r4"}).Draw(t, "rack")
+			topology[ids.NodeID(index+1)] = Location{Rack: rapid.SampledFrom([]string{"", "r1", "r1", "r2", "r3", "r4"}).Draw(t, "rack")}
 		}
-		site := newSettledSite(racks)
-		require.Empty(t, PlanMoves(site, GetInitialShardNodes(racks, rapid.IntRange(1, 256).Draw(t, "shardCount")), isAlwaysMovable, 1))
+		site := newSettledSite(topology)
+		require.Empty(t, PlanMoves(site, GetInitialShardNodes(topology, rapid.IntRange(1, 256).Draw(t, "shardCount")), isAlwaysMovable, 1))
 		var replicaSets [][]ids.NodeID
-		for _, nodes := range GetInitialFileNodes(racks) {
+		for _, nodes := range GetInitialFileNodes(topology) {
 			replicaSets = append(replicaSets, GetReplicas(nodes))
 			require.Equal(t, nodes, ChooseFileNodes(site, GetReplicas(nodes), nodes, nil))
 		}
@@ -69,15 +69,15 @@ func TestMembershipChangeMovesLittleMoreThanNecessary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rackCount := rapid.SampledFrom([]int{0, 3, 4, 8}).Draw(t, "rackCount")
 		nodeCount, addedCount := rapid.IntRange(3, 40).Draw(t, "nodeCount"), rapid.IntRange(1, 5).Draw(t, "addedCount")
-		groups := GetInitialShardNodes(newRacks(ids.SiteA, nodeCount, rackCount), rapid.SampledFrom([]int{12, 256, 1024}).Draw(t, "groupCount"))
+		groups := GetInitialShardNodes(newTopology(ids.SiteA, nodeCount, rackCount), rapid.SampledFrom([]int{12, 256, 1024}).Draw(t, "groupCount"))
 		limit := rapid.SampledFrom([]int{4, 256}).Draw(t, "limit")
 		requireFewMoves := func(moveCount, necessaryCount int) {
 			require.LessOrEqual(t, moveCount, necessaryCount+necessaryCount/4+2)
 		}
 
-		site := newSettledSite(newRacks(ids.SiteA, nodeCount+addedCount, rackCount))
+		site := newSettledSite(newTopology(ids.SiteA, nodeCount+addedCount, rackCount))
 		requireFewMoves(applyPlans(t, site, groups, limit), countReplicas(groups, site.Candidates[nodeCount:]...))
-		if lowest, highest := getCountRange(site.Racks, groups, FileCopyCount); rackCount == 0 {
+		if lowest, highest := getCountRange(site.Topology, groups, FileCopyCount); rackCount == 0 {
 			require.LessOrEqual(t, highest-lowest, 1)
 		}
 
@@ -90,26 +90,26 @@ func TestMembershipChangeMovesLittleMoreThanNecessary(t *testing.T) {
 		require.LessOrEqual(t, moveCount, 2*necessaryCount)
 
 		// The failed node returns, and any rack that had to be used twice is given up again.
-		site = newSettledSite(site.Racks)
+		site = newSettledSite(site.Topology)
 		applyPlans(t, site, groups, limit)
 		for _, nodes := range groups {
-			require.Equal(t, FileCopyCount, countRacks(site.Racks, nodes))
+			require.Equal(t, FileCopyCount, countRacks(site.Topology, nodes))
 		}
 	})
 }
 
 func TestNodeThatIsDownSuspendsBalancing(t *testing.T) {
-	groups := GetInitialShardNodes(newRacks(ids.SiteA, 3, 0), 12)
-	site := Site{Racks: newRacks(ids.SiteA, 5, 0), Candidates: []ids.NodeID{1, 2, 3, 4}}
+	groups := GetInitialShardNodes(newTopology(ids.SiteA, 3, 0), 12)
+	site := Site{Topology: newTopology(ids.SiteA, 5, 0), Candidates: []ids.NodeID{1, 2, 3, 4}}
 	require.Empty(t, PlanMoves(site, groups, isAlwaysMovable, 4))
 	site.Candidates, site.Leaving = []ids.NodeID{2, 3, 4}, []ids.NodeID{1}
 	require.Equal(t, 12, applyPlans(t, site, groups, 4))
 }
 
 func TestReplacementIsSpreadOverTheSite(t *testing.T) {
-	racks := newRacks(ids.SiteA, 40, 8)
-	groups := GetInitialShardNodes(racks, ids.FileGroupCount)
-	site := Site{Racks: racks, Candidates: GetSortedNodes(racks)[1:], Failed: []ids.NodeID{1}}
+	topology := newTopology(ids.SiteA, 40, 8)
+	groups := GetInitialShardNodes(topology, ids.FileGroupCount)
+	site := Site{Topology: topology, Candidates: GetSortedNodes(topology)[1:], Failed: []ids.NodeID{1}}
 	targets := map[ids.NodeID]bool{}
 	for _, move := range PlanMoves(site, groups, isAlwaysMovable, countReplicas(groups, 1)) {
 		targets[move.Node] = true

@@ -118,7 +118,7 @@ func (s *NodeServer) addNode(writer http.ResponseWriter, request *http.Request) 
 	}
 	cluster := s.Cluster
 	cluster.Nodes = append(s.describeSite().GetOtherNodes(node.ID), node)
-	if err := cluster.Validate(); err != nil {
+	if err := cluster.ValidateNewNodes(node); err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
 	return s.confirmChange(writer, s.SiteMap.AddNode(request.Context(), node))

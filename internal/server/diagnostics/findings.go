@@ -168,6 +168,10 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 		l.addFinding(SeverityCritical, "files_lost", fmt.Sprintf("Upload the files again, or run 'serafin site accept-lost-files %s'.", site.Site),
 			"Site %s has found %d files of which neither site has an intact copy.", site.Site, site.FilesLost)
 	}
+	if site.SingleHostGroups > 0 {
+		l.addFinding(SeverityWarning, "shared_host", "The site separates them by itself while all its nodes are up. If it has fewer than three hosts with free space, add one with 'serafin node add'.",
+			"%d shards and file groups at site %s have a write quorum on one host, whose failure can stop them or lose single_site writes.", site.SingleHostGroups, site.Site)
+	}
 	if site.UnderReplicated > 0 {
 		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself. Stop no further node of the site until it ends.",
 			"%d shards and file groups have fewer than three current copies at site %s.", site.UnderReplicated, site.Site)

@@ -53,6 +53,8 @@ type SiteReport struct {
 	UncoveredFileGroups int `json:"uncovered_file_groups"`
 	// FilesLost counts the files that the site has found at neither site.
 	FilesLost int `json:"files_lost"`
+	// SingleHostGroups counts the groups in which the nodes of one host are a write quorum.
+	SingleHostGroups int `json:"single_host_groups"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.
 	UnderReplicated   int    `json:"under_replicated"`
 	MovingShards      int    `json:"moving_shards"`

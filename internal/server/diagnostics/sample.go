@@ -44,6 +44,7 @@ type siteSample struct {
 	Mode                           storeapi.SiteMode
 	MovingShards, MovingFileGroups int
 	UncoveredFileGroups            int
+	SingleHostGroups               int
 	GCRoundsCompleted              uint64
 	// UnresponsiveNodes answer heartbeats, but sent no sample. DownNodeCount counts the other nodes without one.
 	UnresponsiveNodes []ids.NodeID
@@ -125,6 +126,7 @@ func (s *Service) sampleSite() *siteSample {
 		}
 	}
 	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
+	sample.SingleHostGroups = siteMap.CountSingleHostGroups()
 	sample.UncoveredFileGroups = <-uncoveredCounts
 	return sample
 }

@@ -1,0 +1,27 @@
+# Z1: replicas shared a host
+
+**Found by** a model that reviewed `04f48ff`. With site a listed as h1 h2 h3 h1 h2 h3 h1 h2 h3 and no `rack`, the status was healthy, and
+killing h1 left 11 of 32 shards without a leader.
+
+**Cause.** Placement knew only racks, and a node without one was a rack of its own.
+
+**Fix.** `placement.Topology` has two levels, rack and host. The host is that of the peer address, which the site map already stores.
+So no format changes, and the planner that separates replicas by rack repairs existing clusters.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How is a host represented? | As a second level | The host as the default rack is three lines, but fails in a site with one or two named racks. |
+| Which level counts first? | The rack. For three replicas both orders give the same result. | The host first puts three of five replicas in a rack with many hosts. |
+| How does a file's write quorum span hosts? | A group's list has one node per host, so any two do. A site with three hosts loses its substitutes, like one with three nodes. | Counting hosts in each write, pin, lookup and repair keeps the substitutes, but changes every quorum rule of the file store. |
+| One of three hosts is down for `replace_after`. | Its replicas stay. Only a decommission gives a host a majority. | Re-creating them lets one host acknowledge a write alone, and copies the data twice. |
+| Does it wait for cluster version 5? | No. Only the map's leader plans, and every release accepts any placement. A leader of `04f48ff` can add substitutes back until it is upgraded. | With a guard, a new cluster would add substitutes before its version rises, and then remove them. |
+| Is an address at both sites one host? | Only if one site dials both nodes by it | Comparing HOST alone refuses two private networks with equal addresses, which `remote-host` supports. |
+| Is a loopback address a host? | Yes, unless the whole site has the same one | If it never is, only network namespaces can test the rule. |
+
+The check of hosts applies only to new nodes. At start it would stop existing clusters, and on all members it would prevent their repair.
+
+**Limits.** A move that is redirected from full nodes, and the re-creation of a lost shard, can still use a host twice. The status reports
+it, and the planner undoes it. The status does not report an existing host that runs the witness, or that has half of a site's nodes.
+
+**Tests.** `TestUpgradeSeparatesReplicasThatShareAHost` starts `04f48ff` with six nodes on three hosts, upgrades them, waits for the finding and
+its end, kills a host, and signs. A property test covers new and rebalanced layouts.
