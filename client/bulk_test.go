@@ -199,7 +199,7 @@ func TestOnlyRowsThatASiteMayHoldBlockTheOtherSite(t *testing.T) {
 }
 
 func TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite(t *testing.T) {
-	knownbug.ExpectFailure(t, "TW2")
+	knownbug.ExpectFailure(t, "TW2", "the resumed send reports an attempt at site a")
 	a1 := startNode(t, func(requestIndex int, writer http.ResponseWriter, _ *http.Request) {
 		reason := reasonKeyInDoubt
 		if requestIndex == 0 {
@@ -213,7 +213,7 @@ func TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite(t *testing.T) {
 	})
 	api := newTestClient(t, Options{}, []string{a1.URL}, []string{b1.URL})
 	require.NoError(t, api.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 2)}, func(BulkResult) error { return nil }))
-	require.Empty(t, b1.getRequests()[0].Header.Get(otherSiteHeaderName))
+	require.Empty(t, b1.getRequests()[0].Header.Get(otherSiteHeaderName), "the resumed send reports an attempt at site a")
 }
 
 func TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts(t *testing.T) {

@@ -146,7 +146,7 @@ func TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode(t *testing.T) {
 }
 
 func TestTwoFullNodesStopNoCreateWithoutTheWitness(t *testing.T) {
-	knownbug.ExpectFailure(t, "K36")
+	knownbug.AllowFailure(t, "K36", "every create failed")
 	const attemptCount = 4 // These outlast the delay of a fence.
 	c := startSmallDiskCluster(t, "a1", "a2")
 	c.ApplyFaults("kill witness")
@@ -157,5 +157,5 @@ func TestTwoFullNodesStopNoCreateWithoutTheWitness(t *testing.T) {
 	for attempt := 1; err != nil && attempt < attemptCount; attempt++ {
 		err = c.createWithNewDocument(t)
 	}
-	require.NoError(t, err)
+	require.NoError(t, err, "every create failed")
 }

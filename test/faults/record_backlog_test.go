@@ -162,7 +162,7 @@ func TestWitnessThatStartsDuringCutGrants(t *testing.T) {
 }
 
 func TestPurgeCompletesDuringRecordCatchUp(t *testing.T) {
-	knownbug.ExpectFailure(t, "K34")
+	knownbug.AllowFailure(t, "K34", "no final answer after")
 	s := startSlowSingleShard(t)
 	envelopeID := s.createVoidedEnvelope("a")
 	s.startRecordCatchUp()

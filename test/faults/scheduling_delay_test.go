@@ -22,7 +22,7 @@ import (
 
 // A pause simulates the time for which a node on saturated cores is not scheduled.
 func TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence(t *testing.T) {
-	knownbug.ExpectFailure(t, "K37")
+	knownbug.AllowFailure(t, "K37", `is not less than or equal to "4.25s"`)
 	// maxSilence is the API's 4 s, plus the allowance of the no_hang check.
 	const pauseOffset, schedulingDelay, maxSilence = 3 * time.Second, 1500 * time.Millisecond, 4250 * time.Millisecond
 	s := scenario.Start(t)
@@ -40,7 +40,7 @@ func TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence(t *testing.T) {
 
 // Overload may cause 429 and timeouts, but no answer that reports a failure of nodes.
 func TestSaturatedCoreCausesNoLossOfQuorumOrPeer(t *testing.T) {
-	knownbug.ExpectFailure(t, "K38")
+	knownbug.AllowFailure(t, "K38", "overload was reported as a failure of nodes")
 	const clientCount, loadDuration = 2000, 15 * time.Second
 	c := testcluster.Start(t, testcluster.Options{Executable: testcluster.GetSingleCoreExecutable(t)})
 	options, err := clusterclient.NewOptions(c.File)
@@ -67,5 +67,5 @@ func TestSaturatedCoreCausesNoLossOfQuorumOrPeer(t *testing.T) {
 			return nil
 		})
 	}
-	require.NoError(t, clients.Wait())
+	require.NoError(t, clients.Wait(), "overload was reported as a failure of nodes")
 }

@@ -18,6 +18,7 @@ import (
 
 	"serafin.example/store/internal/domain/keychange"
 	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -124,7 +125,7 @@ func testMetrics(f *fixture, envelopeID string) {
 	for _, match := range regexp.MustCompile(`runbook\.md#([\w-]+)`).FindAllStringSubmatch(rules, -1) {
 		require.Contains(t, runbook, "\n## "+strings.ReplaceAll(match[1], "-", " ")+"\n")
 	}
-	command{input: metrics}.runProgram(t, requireTool(t, "promtool"), "check", "metrics")
+	command{input: metrics}.runProgram(t, prerequisite.FindTool(t, "promtool"), "check", "metrics")
 }
 
 // testRefusedRequests puts personal data and tokens where the server quotes them in its errors.
@@ -149,7 +150,7 @@ func testRefusedRequests(f *fixture, envelopeID string) {
 }
 
 func testTypeScriptClient(f *fixture, _ string) {
-	t, npm := f.t, requireTool(f.t, "npm")
+	t, npm := f.t, prerequisite.FindTool(f.t, "npm")
 	project := command{directory: t.TempDir(), environment: []string{"SERAFIN_TOKEN=" + f.File.Tokens[testcluster.Tenant], "REDOCLY_TELEMETRY=off"}}
 	require.NoError(t, os.CopyFS(project.directory, os.DirFS("typescript")))
 	require.NotContains(t, readFile(t, "typescript", "package-lock.json"), `"resolved"`, "the lock file must name no registry")
@@ -160,7 +161,7 @@ func testTypeScriptClient(f *fixture, _ string) {
 
 	// The seal comes from a rotated key, so the library has to select it from the set by its id.
 	f.runSerafin("keys", "rotate-seal-key", "--dir", f.Directory)
-	id := strings.TrimSpace(project.runProgram(t, requireTool(t, "node"), "sign.js", f.GetNode("a1").URL, f.GetNode("b1").URL))
+	id := strings.TrimSpace(project.runProgram(t, prerequisite.FindTool(t, "node"), "sign.js", f.GetNode("a1").URL, f.GetNode("b1").URL))
 	record, err := f.NewClient().GetEnvelope(t.Context(), id)
 	require.NoError(t, err)
 	require.NotEmpty(t, record.Seal)

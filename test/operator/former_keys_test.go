@@ -15,7 +15,7 @@ import (
 )
 
 func TestRetirementCoversKeysThatAnEarlierReleaseReplaced(t *testing.T) {
-	knownbug.ExpectFailure(t, "EE7")
+	knownbug.AllowFailure(t, "EE7", "expected: 401")
 	f := startFixture(t, testcluster.Options{ShardCount: 2})
 	f.ApplyFaults("kill b")
 	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)

@@ -42,26 +42,6 @@ func TestMain(m *testing.M) {
 	testcluster.Main(m)
 }
 
-// requireTool returns the path of the first of names that is installed.
-func requireTool(t *testing.T, names ...string) string {
-	t.Helper()
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	skipUnlessCI(t, names[0]+" is not installed; .ci/run installs it")
-	return ""
-}
-
-func skipUnlessCI(t *testing.T, reason string) {
-	t.Helper()
-	if os.Getenv("CI") != "" {
-		t.Fatal(reason)
-	}
-	t.Skip(reason)
-}
-
 // command is a run of a program. environment is added to that of the test.
 type command struct {
 	directory, input string

@@ -20,6 +20,7 @@ import (
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -33,7 +34,7 @@ type browser struct {
 
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(requireTool(t, "chromium", "chromium-browser", "google-chrome")), chromedp.DisableGPU,
+		chromedp.ExecPath(prerequisite.FindTool(t, "chromium", "chromium-browser", "google-chrome")), chromedp.DisableGPU,
 		chromedp.WSURLReadTimeout(testcluster.Timeout),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),

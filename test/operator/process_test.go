@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/client"
+	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -99,9 +100,9 @@ func TestStopFinishesSlowUpload(t *testing.T) {
 
 // delaySystemCalls delays each of a1's calls in the comma-separated callNames, until the test ends or stop is called.
 func (f *fixture) delaySystemCalls(t *testing.T, callNames, delay string) (stop func()) {
-	strace := requireTool(t, "strace")
+	strace := prerequisite.FindTool(t, "strace")
 	if os.Geteuid() != 0 {
-		t.Skip("attaching strace to a node needs root")
+		prerequisite.ReportMissing(t, "attaching strace to a node needs root")
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	tracer := exec.CommandContext(ctx, strace, "--follow-forks", "--output=/dev/null", "--trace="+callNames,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -44,11 +45,11 @@ func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 func TestGitCloneRunsTheDemo(t *testing.T) {
 	t.Parallel()
 	testcluster.ReserveSlots(t, compilerSlotCount)
-	git := requireTool(t, "git")
+	git := prerequisite.FindTool(t, "git")
 	root, err := filepath.Abs(repositoryRoot)
 	require.NoError(t, err)
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
-		skipUnlessCI(t, "the sources are not a git repository")
+		prerequisite.ReportMissing(t, "the sources are not a git repository")
 	}
 	installDirectory := t.TempDir()
 	clone := command{directory: t.TempDir(), environment: []string{"GOBIN=" + installDirectory}}
@@ -59,13 +60,13 @@ func TestGitCloneRunsTheDemo(t *testing.T) {
 }
 
 func TestAlertRulesFireAsSpecified(t *testing.T) {
-	promtool := requireTool(t, "promtool")
+	promtool := prerequisite.FindTool(t, "promtool")
 	command{}.runProgram(t, promtool, "check", "config", "--syntax-only", filepath.Join(repositoryRoot, "deploy/prometheus/prometheus.yml"))
 	command{}.runProgram(t, promtool, "test", "rules", "testdata/alerts_test.yml")
 }
 
 func TestSystemdUnitsAreValid(t *testing.T) {
-	analyzer, executable := requireTool(t, "systemd-analyze"), testcluster.GetExecutable(t)
+	analyzer, executable := prerequisite.FindTool(t, "systemd-analyze"), testcluster.GetExecutable(t)
 	for _, name := range []string{"serafin-node.service", "serafin-witness.service"} {
 		unit, path := readFile(t, repositoryRoot, "deploy/systemd", name), filepath.Join(t.TempDir(), name)
 		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin/serafin", executable)), 0o644))

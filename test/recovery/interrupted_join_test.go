@@ -20,7 +20,7 @@ import (
 )
 
 func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.T) {
-	knownbug.ExpectFailure(t, "TX1")
+	knownbug.AllowFailure(t, "TX1", "last progress")
 	const setupTimeout, additionalDowntime, decommissionTimeout = 20 * time.Second, 3 * time.Second, 12 * time.Second
 	f := startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 4, 4, 3*time.Second

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"serafin.example/store/test/prerequisite"
 )
 
 const (
@@ -48,7 +50,7 @@ func GetCopiedDiskExecutable(t testing.TB, freeBytes int) string {
 
 func skipWithoutUserNamespaces(t testing.TB) {
 	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a tmpfs in a user namespace: %v: %s", err, output)
+		prerequisite.ReportMissing(t, "cannot mount a tmpfs in a user namespace: %v: %s", err, output)
 	}
 }
 

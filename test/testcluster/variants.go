@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/test/prerequisite"
 )
 
 // variantMutex serializes the builds of variants, so that each is built once.
@@ -46,7 +48,7 @@ func GetReleaseExecutable(t testing.TB, commit string) string {
 	t.Helper()
 	return getVariant(commit, func(path string) {
 		if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit+"^{tree}").CombinedOutput(); err != nil {
-			t.Skipf("the test needs commit %s, and so a git clone with the full history: %v: %s", commit, err, output)
+			prerequisite.ReportMissing(t, "the test needs commit %s, and so a git clone with the full history: %v: %s", commit, err, output)
 		}
 		sourceDirectory := t.TempDir()
 		archivePath := filepath.Join(sourceDirectory, "source.tar")

@@ -75,7 +75,7 @@ func TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk(t *testing.T)
 
 // A node whose replicas are all quarantined marks its disk as checked without a verdict.
 func TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater(t *testing.T) {
-	knownbug.ExpectFailure(t, "EE3")
+	knownbug.AllowFailure(t, "EE3", "Condition never satisfied")
 	node, _, network := startCheckedNode(t, 5)
 	node.stopNode()
 	network.SetStalled(ids.Witness, true)

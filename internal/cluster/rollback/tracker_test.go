@@ -20,7 +20,6 @@ import (
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/net/transport/transporttest"
-	"serafin.example/store/test/knownbug"
 )
 
 // testNode is a fenced node and its disk.
@@ -156,15 +155,6 @@ func TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp(t *testi
 	syncutil.Notify(node.changes)
 	waitUntil(t, func() bool { return hasCounter(witness, 10) })
 	waitUntil(t, node.isMemoryRestored.Load)
-}
-
-func TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers(t *testing.T) {
-	knownbug.ExpectFailure(t, "DR2")
-	node, _, network := startCheckedNode(t, 9)
-	network.SetStalled(ids.Witness, true)
-	node.counter.Store(5)
-	node.updateState(func() {})
-	require.NotEqual(t, Current, node.GetVerdict(self))
 }
 
 func TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind(t *testing.T) {

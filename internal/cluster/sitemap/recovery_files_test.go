@@ -57,7 +57,7 @@ func TestBallotOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
 
 // No disk is known to be old after a restore of whole machines, so the first map is that of a power loss.
 func TestColdStartOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
-	knownbug.ExpectFailure(t, "DM2")
+	knownbug.ExpectFailure(t, "DM2", "Should be false")
 	oldCopy := newCopiedMove(switchedGroup, 4).current
 	oldCopy.findMember(4).IsDecommissioning = true
 	require.False(t, newMapAfterRestart(oldCopy, 1, time.Now()).findMember(4).IsDecommissioning)

@@ -87,10 +87,10 @@ func TestAnchorOfAnOlderReleaseIsTrusted(t *testing.T) {
 }
 
 func TestChangeOfPermissionsIsNoRestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "TK1")
+	knownbug.AllowFailure(t, "TK1", "chmod counts as a restore")
 	path := filepath.Join(t.TempDir(), "anchor")
 	runProcess(path, true)
 	time.Sleep(2 * maxStampAge)
 	require.NoError(t, os.Chmod(path, 0o600))
-	require.False(t, runProcess(path, false))
+	require.False(t, runProcess(path, false), "chmod counts as a restore")
 }

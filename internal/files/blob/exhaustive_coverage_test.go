@@ -137,7 +137,7 @@ func TestComparisonCountsANodeWithUncopiedFilesUntilItReturns(t *testing.T) {
 
 // A wiped node of a testCluster has no marker, like one on an old disk that no other process knows to be old.
 func TestComparisonCountsANodeThatLostItsStoreWithoutAMarker(t *testing.T) {
-	knownbug.ExpectFailure(t, "EA1")
+	knownbug.AllowFailure(t, "EA1", "Not equal")
 	c := newTestCluster(t, 3)
 	members := c.siteNodes[ids.SiteA]
 	c.killNode(members[0])

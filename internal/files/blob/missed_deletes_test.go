@@ -245,7 +245,7 @@ func TestRevivedFileIsUnavailableIfItsHolderReturnsWhileAnotherNodeIsDown(t *tes
 }
 
 func TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "K45")
+	knownbug.AllowFailure(t, "K45", "Should NOT be empty")
 	c, file, holder := startAfterDelete(t)
 	c.killWithCopy(holder, file)
 	c.wipeNode(c.siteNodes[ids.SiteA][1])

@@ -38,8 +38,8 @@ func TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven(t *testing.T) 
 }
 
 func TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog(t *testing.T) {
-	knownbug.ExpectFailure(t, "HT3")
+	knownbug.ExpectFailure(t, "HT3", "the hold lasts until the backlog has crossed")
 	own := &crosssite.State{MirrorPosition: 5, Recovery: &crosssite.Recovery{PeerHold: crosssite.Hold_HOLD_OLD}}
 	peer := &crosssite.State{LogPosition: 1000, Recovery: &crosssite.Recovery{RestartPosition: 1000}}
-	require.True(t, new(roundState).canEndPeerHold(own, peer))
+	require.True(t, new(roundState).canEndPeerHold(own, peer), "the hold lasts until the backlog has crossed")
 }

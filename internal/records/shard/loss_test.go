@@ -114,7 +114,7 @@ func TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss(t *testing.T) {
 }
 
 func TestPeerLossWithoutADeclarationDoesNotConcernTheSurvivorsTail(t *testing.T) {
-	knownbug.ExpectFailure(t, "TM2")
+	knownbug.ExpectFailure(t, "TM2", "a merge would restore the uncommitted steps")
 	_, survivor := newMemoryPair()
 	survivor.header.ClusterVersion = uint32(clusterversion.FinalRules)
 	source := cloneMessage(survivor.header)

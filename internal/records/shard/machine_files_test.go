@@ -36,7 +36,7 @@ func TestDifferenceIsOwedOnceAtATime(t *testing.T) {
 }
 
 func TestDifferenceThatIsAlreadyOwedCountsOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "DF1")
+	knownbug.ExpectFailure(t, "DF1", "int64(2)")
 	p := newKeyedMachine(t, newSealKey("key"))
 	files := []*FileReference{NewFileReference(ids.FileInfo{Size: 7}, true)}
 	p.batch = p.db.NewBatch()

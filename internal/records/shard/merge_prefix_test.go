@@ -142,12 +142,12 @@ func TestMergeCommandAppliesOnlyAfterItsOmittedSteps(t *testing.T) {
 }
 
 func TestForwardedMergeSendsManyMissingStepsInPieces(t *testing.T) {
-	knownbug.ExpectFailure(t, "HU1")
+	knownbug.ExpectFailure(t, "HU1", "one request carries all missing steps")
 	f := newForwardedMerge(t, func(*MergeRequest) {})
 	f.addLargeSteps()
 	f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND)
 	require.EqualValues(t, 43, f.getHistory(ids.SiteA).getVersion())
 	for _, request := range f.requests {
-		require.Less(t, request.SizeVT(), 2*maxExpressPieceSize)
+		require.Less(t, request.SizeVT(), 2*maxExpressPieceSize, "one request carries all missing steps")
 	}
 }

@@ -164,7 +164,7 @@ func TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge(t *testing.T) {
 }
 
 func TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge(t *testing.T) {
-	knownbug.ExpectFailure(t, "K34")
+	knownbug.ExpectFailure(t, "K34", `Should not be: "unavailable"`)
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		w.requireReceipt(t, w.home, w.workload.newWrite(w.key, &envelope.Request{Type: envelope.StepType_STEP_TYPE_VOID}, 0, false))
 		w.home.dropsCall = func(call *shard.Call) bool { return call.Shipment != nil }

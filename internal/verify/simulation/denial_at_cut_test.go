@@ -69,7 +69,7 @@ func (w scriptedWorld) repeatRowInCut(t *testing.T, point cutPoint) (resultAtA, 
 }
 
 func TestRowIsAcceptedInACutThatDropsTheDenialReply(t *testing.T) {
-	knownbug.ExpectFailure(t, "TW3")
+	knownbug.ExpectFailure(t, "TW3", "key_in_doubt")
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		resultAtA, resultAtB := w.repeatRowInCut(t, cutBeforeReply)
 		require.True(t, resultAtA.Receipt != nil || resultAtB.Receipt != nil, "site a answers %v, and site b answers %v", resultAtA, resultAtB)

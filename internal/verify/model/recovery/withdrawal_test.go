@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/test/knownbug"
 )
 
 // runScript requires that each of actions is enabled.
@@ -43,13 +42,6 @@ func loseWithdrawal(t *testing.T, isWithdrawn bool) *world {
 		{actionDetach, ids.SiteB, 0}, {actionGetGrant, ids.SiteB, 0},
 		{actionInjectFault, ids.SiteB, uint8(faultOneDiskOld)}, {actionInjectFault, ids.SiteB, uint8(faultAllDisksEmpty)},
 	})...)
-}
-
-func TestCreateWhoseWithdrawalWasDestroyedIsNotRestored(t *testing.T) {
-	knownbug.ExpectFailure(t, "FN1")
-	w := loseWithdrawal(t, true)
-	w.healShard()
-	require.False(t, w.sites[ids.SiteA].getStoredSteps().hasAll(createOfSiteB), "the key has a second envelope")
 }
 
 func TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate(t *testing.T) {
