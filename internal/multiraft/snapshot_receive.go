@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -41,7 +42,7 @@ type snapshotReceiver struct {
 	isClosed  bool
 
 	// installMutex serializes the installations. lastFlush is closed once the DB has flushed the last one, and is nil before the first.
-	installMutex sync.Mutex
+	installMutex syncutil.ChannelMutex
 	lastFlush    <-chan struct{}
 }
 

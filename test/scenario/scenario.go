@@ -21,6 +21,7 @@ import (
 	"serafin.example/store/internal/dev/history/trial"
 	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/testcluster"
+	"serafin.example/store/test/virtualcluster"
 )
 
 const (
@@ -38,6 +39,8 @@ type Scenario struct {
 	t        *testing.T
 	Recorder *history.Recorder
 	Injector *injector.Injector
+	// Virtual is nil for a cluster of real processes.
+	Virtual *virtualcluster.Cluster
 	// StopLoad waits for the requests in flight.
 	StopLoad func()
 }
@@ -50,22 +53,39 @@ func GetWorkloadOptions() workload.Options {
 // Start marks the test as parallel, and returns a cluster that is in sync and has no load.
 func Start(t *testing.T, adjustments ...func(*testcluster.Options)) *Scenario {
 	t.Parallel()
-	options := trial.NewClusterOptions()
-	for _, adjust := range adjustments {
-		adjust(&options)
-	}
-	s := &Scenario{Cluster: testcluster.Start(t, options), t: t, StopLoad: func() {}}
-	var err error
-	s.Recorder, err = history.NewRecorder(t.Context(), s.File, options.FileGracePeriod)
-	require.NoError(t, err)
-	t.Cleanup(s.Recorder.Close)
+	options := newOptions(adjustments)
+	s := newScenario(t, testcluster.Start(t, options), options)
 	s.Injector = injector.New(s.Directory, s.Recorder)
 	return s
 }
 
+func newOptions(adjustments []func(*testcluster.Options)) testcluster.Options {
+	options := trial.NewClusterOptions()
+	for _, adjust := range adjustments {
+		adjust(&options)
+	}
+	return options
+}
+
+func newScenario(t *testing.T, cluster *testcluster.Cluster, options testcluster.Options) *Scenario {
+	s := &Scenario{Cluster: cluster, t: t, StopLoad: func() {}}
+	var err error
+	s.Recorder, err = history.NewRecorder(t.Context(), s.File, options.FileGracePeriod)
+	require.NoError(t, err)
+	t.Cleanup(s.Recorder.Close)
+	return s
+}
+
+// IsTimingEnforced reports whether a missed time limit fails this test.
+func (s *Scenario) IsTimingEnforced() bool { return EnforcesTiming || s.Virtual != nil }
+
 // StartLoad runs the workload of `serafin check` until StopLoad.
 func (s *Scenario) StartLoad() {
-	s.StopLoad = s.RunInBackground(func(ctx context.Context) { workload.Run(ctx, s.Recorder, GetWorkloadOptions()) })
+	options := GetWorkloadOptions()
+	if s.Virtual != nil {
+		options.Rate = tasksPerCore
+	}
+	s.StopLoad = s.RunInBackground(func(ctx context.Context) { workload.Run(ctx, s.Recorder, options) })
 }
 
 // WithBandwidthMbit caps the link between the sites.
@@ -140,7 +160,7 @@ func (s *Scenario) WaitForRecovery() {
 func (s *Scenario) ReportTiming(name string, measured, limit time.Duration) {
 	s.t.Helper()
 	s.t.Logf("%s: %s (limit %s)", name, measured.Round(time.Millisecond), limit)
-	if EnforcesTiming && measured > limit {
+	if s.IsTimingEnforced() && measured > limit {
 		s.t.Errorf("%s exceeds the limit", name)
 	}
 }
@@ -153,7 +173,7 @@ func (s *Scenario) ReportFailures(startTime time.Duration) {
 		return
 	}
 	s.t.Logf("%d requests failed, first %s", len(failures), failures[0])
-	if EnforcesTiming {
+	if s.IsTimingEnforced() {
 		s.t.Fail()
 	}
 }
@@ -210,7 +230,7 @@ func (s *Scenario) AuditSite(site string) {
 	s.t.Helper()
 	s.StopLoad()
 	workload.Audit(s.t.Context(), s.Recorder, testcluster.Timeout, site)
-	RequireNoViolations(s.t, s.Recorder.GetHistory())
+	s.CheckHistory()
 }
 
 // FinishScenario requires that both sites sign again, that they converge, and that the history has no violation.
@@ -221,13 +241,24 @@ func (s *Scenario) FinishScenario() {
 	s.ViewEnvelope("a", s.CreateEnvelope("b"))
 	s.StopLoad()
 	trial.AuditTogether(s.t.Context(), s.Recorder, testcluster.Timeout)
-	RequireNoViolations(s.t, s.Recorder.GetHistory())
+	s.CheckHistory()
+}
+
+// CheckHistory is RequireNoViolations for what s has recorded so far.
+func (s *Scenario) CheckHistory() {
+	s.t.Helper()
+	requireNoViolations(s.t, s.Recorder.GetHistory(), s.IsTimingEnforced())
 }
 
 // RequireNoViolations runs all checks, and saves a history that fails one.
 func RequireNoViolations(t *testing.T, recorded *history.History) {
 	t.Helper()
-	verdict := trial.CheckHistory(recorded, EnforcesTiming)
+	requireNoViolations(t, recorded, EnforcesTiming)
+}
+
+func requireNoViolations(t *testing.T, recorded *history.History, enforcesTiming bool) {
+	t.Helper()
+	verdict := trial.CheckHistory(recorded, enforcesTiming)
 	var report strings.Builder
 	verdict.PrintReport(&report)
 	t.Log(report.String())

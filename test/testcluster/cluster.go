@@ -42,8 +42,10 @@ type Cluster struct {
 	// File is cluster.json as of the start. URLs and tokens do not change.
 	File *clusterfile.File
 
-	t        testing.TB
-	operator *client.Client
+	t          testing.TB
+	operator   *client.Client
+	readFile   func() (*clusterfile.File, error)
+	applyFault func(arguments ...string) error
 }
 
 // Start waits for a free slot and returns a cluster that is in sync and can hand a site off.
@@ -58,6 +60,10 @@ func Start(t testing.TB, options Options) *Cluster {
 		options.Directory = t.TempDir()
 	}
 	c := &Cluster{Directory: options.Directory, t: t}
+	c.readFile = func() (*clusterfile.File, error) {
+		return clusterfile.Read(filepath.Join(c.Directory, clusterfile.Name))
+	}
+	c.applyFault = func(arguments ...string) error { return devcluster.ApplyFault(t.Context(), c.Directory, arguments...) }
 	t.Cleanup(c.reportLogs)
 
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
@@ -98,7 +104,7 @@ func (c *Cluster) GetOperator() *client.Client { return c.operator }
 // GetNode returns the current entry of cluster.json for a node such as "a1".
 func (c *Cluster) GetNode(name string) clusterfile.Node {
 	c.t.Helper()
-	file, err := clusterfile.Read(filepath.Join(c.Directory, clusterfile.Name))
+	file, err := c.readFile()
 	require.NoError(c.t, err)
 	for _, node := range file.Nodes {
 		if node.Name == name {
@@ -113,7 +119,7 @@ func (c *Cluster) GetNode(name string) clusterfile.Node {
 func (c *Cluster) ApplyFaults(faults ...string) {
 	c.t.Helper()
 	for _, fault := range faults {
-		require.NoError(c.t, devcluster.ApplyFault(c.t.Context(), c.Directory, strings.Fields(fault)...), fault)
+		require.NoError(c.t, c.applyFault(strings.Fields(fault)...), fault)
 	}
 }
 

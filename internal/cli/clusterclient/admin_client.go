@@ -37,7 +37,7 @@ func NewAdminClient(cluster *clusterfile.File, token string) (*AdminClient, erro
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	transport := &http.Transport{DialContext: cluster.DialContext, TLSClientConfig: tlsConfig, DisableKeepAlives: true}
 	return &AdminClient{http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: token}, nil
 }
 

@@ -21,9 +21,13 @@ func NewOptions(cluster *clusterfile.File) (client.Options, error) {
 	if err != nil {
 		return client.Options{}, err
 	}
+	dial := cluster.DialContext
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: 5 * time.Second}).DialContext
+	}
 	options := client.Options{Transport: &http.Transport{
 		TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
-		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, TLSHandshakeTimeout: 10 * time.Second,
+		DialContext: dial, TLSHandshakeTimeout: 10 * time.Second,
 	}}
 	for _, node := range cluster.Nodes {
 		if !slices.ContainsFunc(options.Sites, func(site client.Site) bool { return site.Name == node.Site }) {

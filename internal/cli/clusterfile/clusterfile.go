@@ -2,11 +2,13 @@
 package clusterfile
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 
 	"serafin.example/store/internal/base/atomicfile"
@@ -25,6 +27,8 @@ type File struct {
 	ProxyPID int     `json:"proxy_pid,omitempty"`
 	Witness  Witness `json:"witness"`
 	Nodes    []Node  `json:"nodes"`
+	// DialContext, if set, opens the connections to the nodes.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error) `json:"-"`
 }
 
 // Witness describes the witness process. PID is 0 while it is down.

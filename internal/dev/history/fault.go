@@ -49,6 +49,10 @@ const (
 	Terminate FaultKind = "terminate"
 	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
 	Cut FaultKind = "cut"
+	// Delay adds the duration in Detail to the routes that a Cut would stop. Slow adds it to all that Target sends or
+	// commits. Only a virtual cluster has these.
+	Delay FaultKind = "delay"
+	Slow  FaultKind = "slow"
 	// Overload is a time in which the tenant in Detail offers more files than the link takes. It has no Target.
 	Overload FaultKind = "overload"
 	// HoldBulk stops the transfer of files between the sites.

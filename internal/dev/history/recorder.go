@@ -74,7 +74,7 @@ func NewRecorder(ctx context.Context, cluster *clusterfile.File, fileGracePeriod
 	r := &Recorder{
 		runID: rand.Uint32(), startTime: time.Now(), sentRequestIDs: map[string]bool{}, sentFiles: map[TenantFile]bool{},
 		createAttempts: map[createAttempt]int{},
-		transport:      &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections, MaxIdleConns: maxTotalIdleConnections},
+		transport:      &http.Transport{DialContext: cluster.DialContext, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections, MaxIdleConns: maxTotalIdleConnections},
 	}
 	r.history = History{StartTime: r.startTime, Steps: map[client.Hash]Step{}, FileGracePeriod: fileGracePeriod}
 	if err := r.SetCluster(cluster); err != nil {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 const (
@@ -30,7 +30,7 @@ type SuspectFiles struct {
 	// records is nil until RunComparisons is called.
 	records atomic.Pointer[Records]
 	// announcementMutex makes a caller wait for a running announcement, which may include its files.
-	announcementMutex sync.Mutex
+	announcementMutex syncutil.ChannelMutex
 }
 
 // HasAny is false if IsDoubtful is false for every file. It is fast.

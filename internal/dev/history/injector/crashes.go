@@ -27,6 +27,9 @@ const (
 // panicPattern matches the reports of the runtime, of handlers that recovered from a panic, and of replicas that diverged.
 var panicPattern = regexp.MustCompile(`(?i)\bpanic|^fatal error: |^WARNING: DATA RACE|has computed another state`)
 
+// IsPanicReport reports whether a line of a log violates the check no_crash.
+func IsPanicReport(line []byte) bool { return panicPattern.Match(line) }
+
 // WatchProcesses records each process that exits without a fault, and starts it again, until ctx ends.
 func (i *Injector) WatchProcesses(ctx context.Context) error {
 	var restarts errgroup.Group
@@ -128,7 +131,7 @@ func findPanic(path string) (line string, err error) {
 	scanner := bufio.NewScanner(file)
 	scanner.Buffer(nil, maxLogLineLength)
 	for scanner.Scan() {
-		if panicPattern.Match(scanner.Bytes()) {
+		if IsPanicReport(scanner.Bytes()) {
 			return scanner.Text(), nil
 		}
 	}

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
@@ -41,13 +41,20 @@ type Injector struct {
 
 	directory string
 	recorder  *history.Recorder
+	// applyVirtualFault is nil for a local cluster.
+	applyVirtualFault func(words ...string) error
 	// mutex serializes the commands, and the recorder's changes of members.
-	mutex sync.Mutex
+	mutex syncutil.ChannelMutex
 }
 
 // New returns an injector for the local cluster in directory. SetMode also works without a directory, on any cluster.
 func New(directory string, recorder *history.Recorder) *Injector {
 	return &Injector{directory: directory, recorder: recorder}
+}
+
+// NewVirtual returns an injector that passes every command of ApplyCommands to applyFault.
+func NewVirtual(applyFault func(words ...string) error, recorder *history.Recorder) *Injector {
+	return &Injector{applyVirtualFault: applyFault, recorder: recorder}
 }
 
 // ApplyCommands applies commands in order. A command is the arguments of `serafin fault`, or one of:
@@ -77,6 +84,8 @@ func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
 	startTime := i.recorder.GetTime()
 	var err error
 	switch {
+	case i.applyVirtualFault != nil:
+		err = i.applyVirtualFault(words...)
 	case len(words) == 2 && words[0] == "snapshot":
 		return i.saveSnapshots(ctx, words[1])
 	case len(words) == 2 && diskChanges[history.FaultKind(words[0])] != nil:
@@ -94,7 +103,7 @@ func (i *Injector) applyCommand(ctx context.Context, words ...string) error {
 	return err
 }
 
-// recordCommand relies on the validation of words by devcluster.
+// recordCommand relies on the validation of words by the cluster.
 func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	endFaults := func(kinds ...history.FaultKind) {
 		i.recorder.EndFaults(startTime, func(fault history.Fault) bool {
@@ -103,11 +112,14 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	}
 	switch words[0] {
 	case "heal":
-		endFaults(history.Cut, history.Partition, history.HoldBulk)
+		endFaults(history.Cut, history.Partition, history.HoldBulk, history.Delay)
 	case "start":
 		endFaults(append([]history.FaultKind{history.Crash}, history.StoppingKinds...)...)
 	case "resume":
-		endFaults(history.Pause)
+		endFaults(history.Pause, history.Slow)
+	case "snapshot": // That of a virtual cluster needs no pause.
+	case "restore":
+		i.recordCommand([]string{string(history.Rollback), words[1]}, startTime)
 	default:
 		fault := history.Fault{
 			Kind: history.FaultKind(words[0]), Target: words[1], IsOneWay: slices.Contains(words, devcluster.OneWayFlag),
@@ -117,8 +129,12 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 		case fault.Kind == history.Cut:
 			fault.Peer = words[2]
 			fault = classifyCut(fault)
+		case fault.Kind == history.Delay:
+			fault.Peer, fault.Detail = words[2], " "+words[3]
+		case fault.Kind == history.Slow:
+			fault.Detail = words[2]
 		case slices.Contains(history.StoppingKinds, fault.Kind):
-			endFaults(history.Pause, history.Terminate)
+			endFaults(history.Pause, history.Slow, history.Terminate)
 		}
 		i.recorder.AddFault(fault)
 	}

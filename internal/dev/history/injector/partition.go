@@ -28,13 +28,17 @@ func ListPartitions(site string, nodes []string) [][]string {
 
 func (s *schedule) partitionSite(random *rand.Rand) error {
 	site := pickUniform(random, history.Sites...)
+	partitions := append(ListPartitions(site, s.shuffleNodes(random, site)), []string{"cut " + site + " " + site})
+	return s.applyShared(random, episode{pickUniform(random, partitions...), {"heal"}})
+}
+
+func (i *Injector) shuffleNodes(random *rand.Rand, site string) []string {
 	var nodes []string
-	for _, node := range s.recorder.ListNodes(site) {
+	for _, node := range i.recorder.ListNodes(site) {
 		nodes = append(nodes, node.Name)
 	}
 	random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
-	partitions := append(ListPartitions(site, nodes), []string{"cut " + site + " " + site})
-	return s.applyShared(random, episode{pickUniform(random, partitions...), {"heal"}})
+	return nodes
 }
 
 // classifyCut returns cut as a history.Partition if both its ends are in one site.

@@ -29,7 +29,7 @@ func (i *Injector) invalidateAnchor(dataDirectory string) error {
 // drawPowerLossOr returns a power loss of target, or else phases. Without LosesPower it draws no number.
 func (s *schedule) drawPowerLossOr(random *rand.Rand, target string, phases episode) episode {
 	if s.LosesPower && random.IntN(episodesPerPowerLoss) == 0 {
-		return episode{{"power-off " + target}, {"start " + target}}
+		return newPowerLossEpisode(target)
 	}
 	return phases
 }

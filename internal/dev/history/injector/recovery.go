@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,9 @@ const (
 // runCommand runs `serafin site recover` for kind history.Recover, `serafin witness confirm-disk` for history.ConfirmDisk,
 // and `serafin site declare-destroyed` for history.Destroy.
 func (i *Injector) runCommand(ctx context.Context, kind history.FaultKind, target string) error {
+	if i.applyVirtualFault != nil {
+		return errors.New("a program cannot reach a virtual cluster; call package admin instead")
+	}
 	arguments := map[history.FaultKind][]string{
 		history.Recover:     {"site", "recover", target},
 		history.ConfirmDisk: {"witness", "confirm-disk"},

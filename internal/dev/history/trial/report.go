@@ -154,7 +154,7 @@ func describeOutcome(operation *history.Operation) string {
 }
 
 func describeFaultType(fault history.Fault) string {
-	if damageKind, _, hasFile := strings.Cut(fault.Detail, " "); hasFile {
+	if damageKind, _, hasFile := strings.Cut(fault.Detail, " "); hasFile && fault.Kind == history.Damage {
 		fault.Kind = history.FaultKind(damageKind + " file of")
 	}
 	switch {

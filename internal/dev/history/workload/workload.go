@@ -2,6 +2,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -30,14 +31,17 @@ type Options struct {
 	IsExtended bool
 	// ReusesBulkKeys follows some bulk sends with one that has the same key and other rows.
 	ReusesBulkKeys bool
+	// MaxBulkRows, if positive, replaces the default bound on the rows of a large bulk send.
+	MaxBulkRows int
 }
 
 // task is one user's activity. Only one goroutine uses it at a time.
 type task struct {
-	recorder   *history.Recorder
-	pool       *pool
-	random     *rand.Rand
-	isExtended bool
+	recorder    *history.Recorder
+	pool        *pool
+	random      *rand.Rand
+	isExtended  bool
+	maxBulkRows int
 	// ctx outlives the workload, so that each request in flight gets its answer.
 	ctx context.Context
 	// retryContext ends with the workload.
@@ -78,7 +82,10 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	shared, slots := &pool{}, make(chan struct{}, maxConcurrentTasks)
 	newTask := func() *task {
-		return &task{recorder: recorder, pool: shared, random: forkRandom(random), isExtended: options.IsExtended, ctx: context.WithoutCancel(ctx), retryContext: ctx}
+		return &task{
+			recorder: recorder, pool: shared, random: forkRandom(random), isExtended: options.IsExtended, ctx: context.WithoutCancel(ctx), retryContext: ctx,
+			maxBulkRows: cmp.Or(options.MaxBulkRows, maxLargeBulkRows),
+		}
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
