@@ -36,14 +36,15 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness` | [records-ignore-reserve](bugs/records-ignore-reserve.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
-| K45 | open | `TestNodeThatMissedADeleteDoesNotServeTheFile`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain`, `TestRevivedFileCountsAsDeletedAfterARestart`, `TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [missed-delete](bugs/missed-delete.md) |
+| K45 | fixed | `TestPurgedFileStaysUnknownAfterTheDeletingNodesLoseTheirFiles`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk`, `TestNodeThatMissedADeleteDoesNotServeTheFile` | [missed-delete](bugs/missed-delete.md), [copy-origins](copy-origins.md) |
+| K45b | open | | The rest of K45: two copies from before a delete, one of them on a restored disk. [copy-origins](copy-origins.md) |
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
 | LE2 | assumption | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DR2 | assumption | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
 | DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bugs/owed-file-counts-twice.md) |
-| TE2 | open | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestHandoffPassesTheTombstoneToAReplicaThatDidNotDeleteTheFile`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk` | [move-drops-tombstones](bugs/move-drops-tombstones.md), [missed-delete](bugs/missed-delete.md) |
+| TE2 | fixed | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain` | [move-drops-tombstones](bugs/move-drops-tombstones.md), [copy-origins](copy-origins.md) |
 | EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker`, `TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes`, `TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss` | [store-loss-without-a-sign](bugs/store-loss-without-a-sign.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
@@ -251,7 +252,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | FS1 | fixed | `TestFenceNamesTheNodesThatMayStillAcknowledge`, `TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome` | [fence-applies-after-no-quorum](bugs/fence-applies-after-no-quorum.md) |
 | FS2 | fixed | `TestPeerTakesOverFromSiteWithSlowDiskAndDeadNode`, `TestSiteIsStalledOnlyAfterMostOfItHasBeenDownForTheDelay` | [slow-disk-and-dead-node](bugs/slow-disk-and-dead-node.md) |
 | FS3 | fixed | `TestRelayedUploadCompletesOnSlowLink` | [relayed-upload-times-out](bugs/relayed-upload-times-out.md) |
-| FS4 | fixed | `TestHandoffWithoutThePeerSiteKeepsTombstones` | [handoff-in-link-cut-revives-files](bugs/handoff-in-link-cut-revives-files.md) |
+| FS4 | fixed | `TestHandoffWithoutThePeerSiteKeepsAFileDeleted` | [handoff-in-link-cut-revives-files](bugs/handoff-in-link-cut-revives-files.md) |
 | FL1 | fixed | `TestTransferThatFindsOldCopiesRenewsTheUploadTime` | [upload-time-at-one-site](bugs/upload-time-at-one-site.md) |
 | RB1 | fixed | `TestRosterOfARestoredMapUndoesNoChange`, `TestRestoredSiteKeepsLaterMemberChanges`, `TestRestoredSiteMergesTheDisksOfNodesAddedLater` | [restore-reverts-members](bugs/restore-reverts-members.md) |
 | MB1 | fixed | `TestRosterOfARestoredMapUndoesNoChange`, `TestRestoredSiteKeepsLaterMemberChanges`, `TestRestoredSiteMergesTheDisksOfNodesAddedLater` | [restore-reverts-members](bugs/restore-reverts-members.md) |
@@ -318,8 +319,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | OT1 | fixed | `TestRestoredSiteCollectsTheFilesOfEnvelopesPurgedSince`, `TestFileThatThePeerSiteHasCollectedIsACandidateOfTheNextRound` | [restore-keeps-purged-files](bugs/restore-keeps-purged-files.md) |
 | OT3 | fixed | `TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens` | [upgrade-keeps-a-dead-node](bugs/upgrade-keeps-a-dead-node.md) |
 | OT7 | fixed | `TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode` | [peer-growth-keeps-a-dead-node](bugs/peer-growth-keeps-a-dead-node.md) |
-| TB1 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bugs/stale-tombstones.md) |
-| TB4 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bugs/stale-tombstones.md) |
+| TB1 | fixed | `TestRepairConfirmsTheCopyOfALaterUpload`, `TestLaterUploadExistsWithOneHolder` | [stale-tombstones](bugs/stale-tombstones.md) |
+| TB4 | fixed | `TestRepairConfirmsTheCopyOfALaterUpload`, `TestLaterUploadExistsWithOneHolder` | [stale-tombstones](bugs/stale-tombstones.md) |
 | TB2 | fixed | `TestComparisonDoesNotFetchARevivedFile` | [comparison-fetches-deleted-files](bugs/comparison-fetches-deleted-files.md) |
 | DC1 | fixed | `TestWorkersHaveDescriptorsForEveryConnection`, `TestPoolForwardsAndCutsAllChannelsWithinTheDescriptorLimit`, `TestPoolReportsExhaustedDescriptors`, `TestPoolReportsExitOfWorker`, `TestStarvedLoopHasBoundedPendingConnections` | [proxy-descriptors](bugs/proxy-descriptors.md) |
 | DC2 | fixed | `TestHandoffIsAuthorizedIfMostNodesAreSilentTowardsTheWitness` | [checker-rejects-handoff-after-node-cut](bugs/checker-rejects-handoff-after-node-cut.md) |
@@ -337,7 +338,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HT4 | fixed | `TestKeptCreateIsServedWhileTakeoverIsBehindBacklog`, `TestPartialGrantExcludesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
 | DK1 | fixed | `TestLongestFeedCursorIsWithinTheHeaderLimit`, `TestFeedCursorLengthIsBoundedPerShard` | [feed-cursor-over-header-limit](bugs/feed-cursor-over-header-limit.md) |
 | DK2 | fixed | `TestLaterBulkSendRequestsNoRowWithASingleSiteReceipt` | [later-bulk-call-forgets-rows](bugs/later-bulk-call-forgets-rows.md) |
-| TB5 | fixed | `TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload`, `TestOldDiskLosesItsTombstones` | [stale-tombstones](bugs/stale-tombstones.md) |
+| TB5 | fixed | `TestRepairConfirmsTheCopyOfALaterUpload`, `TestLaterUploadExistsWithOneHolder` | [stale-tombstones](bugs/stale-tombstones.md) |
 | TD2 | fixed | `TestLateVoterRestoresWhatAnOldDiskHasForgotten` | [committed-tail-is-dropped](bugs/committed-tail-is-dropped.md) |
 | TD3 | fixed | `TestOldDiskLeavesARunUnprovenBeforeAnyDecision`, `TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven` | [committed-tail-is-dropped](bugs/committed-tail-is-dropped.md) |
 | TD4 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bugs/csv-signer-with-wrong-address.md) |

@@ -1,5 +1,7 @@
 # FS4: a replaced node that returned during a link cut revived deleted files
 
+[Origins of copies](../copy-origins.md) have replaced the tombstones. The last release with that code and its tests is 04f48ff.
+
 **Found by** an independent tester of the fixes to files and commands, a model.
 
 **How it showed.** Cleanup deleted 60 files while a3 was dead and replaced. a3 started during a link cut, and up to 28 of them answered 200 again, later at both sites.

@@ -1,5 +1,7 @@
 # K45: a node that missed a delete spreads the file again
 
+[Origins of copies](../copy-origins.md) have replaced the tombstones. The last release with that code and its tests is 04f48ff.
+
 **Found by** a model that read the code.
 
 **Symptom.** Reproduced on processes: a purged file answered 404, and then 200 after a2 had returned. All copies go one grace period later.

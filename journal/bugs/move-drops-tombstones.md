@@ -1,5 +1,7 @@
 # TE2: after a missed delete, a move serves purged files again
 
+[Origins of copies](../copy-origins.md) have replaced the tombstones. The last release with that code and its tests is 04f48ff.
+
 **Found by** an independent tester of the tombstones and decommissions, a model.
 
 **How it showed.** a3 was stopped while cleanup deleted the files of 60 purged envelopes. It returned after `replace_after`, or two nodes were added after its return.

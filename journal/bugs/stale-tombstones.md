@@ -1,5 +1,7 @@
 # TB1, TB4, TB5: stale tombstones hid a file that was uploaded again
 
+[Origins of copies](../copy-origins.md) have replaced the tombstones. The last release with that code and its tests is 04f48ff.
+
 **Found by** an independent tester of the fixes to files, a model. They were caused by the [tombstones of K45](missed-delete.md), and were never released.
 
 **How it showed.** Cleanup had once deleted a file, which was then uploaded again. At both sites it answered 503 during a rolling restart (TB1), and 404 after one node per site was restored (TB4) or two were replaced (TB5).

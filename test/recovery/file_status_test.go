@@ -78,32 +78,59 @@ func TestNodeThatMissedADeleteDoesNotServeTheFile(t *testing.T) {
 	}
 }
 
-func TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart(t *testing.T) {
-	f := startFixture(t, func(options *testcluster.Options) {
+// startWithMissedDelete returns a cluster in which a2 is down, and has the only copy of a purged document.
+func startWithMissedDelete(t *testing.T) (f *fixture, purged, referenced history.File) {
+	f = startFixture(t, func(options *testcluster.Options) {
 		options.FileGracePeriod, options.GCInterval = 5*time.Second, time.Second
 	})
-	document := history.NewFile(1<<20 + 1) // A delete removes its bytes at once.
-	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
+	purged, referenced = history.NewFile(1<<20+1), history.NewFile(scenario.SmallFileSize) // A delete removes the bytes of a large file at once.
+	f.WaitForSuccess("a", f.NewCreate(referenced))
+	id := f.WaitForSuccess("a", f.NewCreate(purged)).EnvelopeID
 	f.signEnvelopes("a", []string{id}, signerIDs...)
 	for _, node := range allNodeNames {
-		f.WaitForCopy(node, document, func() {})
+		f.WaitForCopy(node, purged, func() {})
 	}
+	f.WaitForCopy("a2", referenced, func() {})
 	f.InjectFaults("kill a2")
 	f.WaitForSuccess("a", f.NewPurge(id))
 	f.WaitUntil("only a2 has a copy", func() error {
 		for _, node := range allNodeNames {
-			if node != "a2" && len(f.FindCopies(node, document)) > 0 {
+			if node != "a2" && len(f.FindCopies(node, purged)) > 0 {
 				return fmt.Errorf("node %s has a copy", node)
 			}
 		}
 		return nil
 	})
+	return f, purged, referenced
+}
 
+func (f *fixture) requireUnknownFile(t *testing.T, file history.File) {
+	for _, node := range allNodeNames {
+		require.Equal(t, http.StatusUnprocessableEntity, f.WaitForAnswer(node, f.newCreateByHash(file)).Status, node)
+		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(node, f.NewDownload(file)).Status, node)
+	}
+}
+
+func TestPurgedFileStaysUnknownAfterTheDeletingNodesRestart(t *testing.T) {
+	f, purged, _ := startWithMissedDelete(t)
 	f.InjectFaults("stop a1", "stop a3", "start a")
 	f.WaitUntilHealthy()
-	for _, node := range allNodeNames {
-		require.Equal(t, http.StatusUnprocessableEntity, f.WaitForAnswer(node, f.newCreateByHash(document)).Status, node)
-		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(node, f.NewDownload(document)).Status, node)
+	f.requireUnknownFile(t, purged)
+}
+
+// At site a only a reference then distinguishes the two files.
+func TestPurgedFileStaysUnknownAfterTheDeletingNodesLoseTheirFiles(t *testing.T) {
+	f, purged, referenced := startWithMissedDelete(t)
+	f.InjectFaults("stop a1", "stop a3", "wipe a3")
+	require.NoError(t, os.RemoveAll(filepath.Join(f.GetNode("a1").DataDirectory, "files")))
+	f.InjectFaults("start a")
+	f.WaitForCopy("a3", referenced, func() {})
+	f.requireUnknownFile(t, purged)
+
+	f.WaitUntilHealthy()
+	f.InjectFaults("kill b")
+	for _, node := range allNodeNames[:3] {
+		f.WaitForSuccess(node, f.NewDownload(referenced))
 	}
 }
 
@@ -142,33 +169,4 @@ func TestRestoredSiteCollectsTheFilesOfEnvelopesPurgedSince(t *testing.T) {
 	for _, site := range history.Sites {
 		require.Equal(t, http.StatusNotFound, f.WaitForAnswer(site, f.NewDownload(document)).Status, site)
 	}
-}
-
-func TestOldDiskLosesItsTombstones(t *testing.T) {
-	const checksumLength = 8
-	f := startFixture(t, func(options *testcluster.Options) {
-		options.FileGracePeriod, options.GCInterval = time.Second, time.Second
-	})
-	waitForTombstones := func(isExpected bool) {
-		f.WaitUntil(fmt.Sprintf("the presence of stored tombstones on a2 is %t", isExpected), func() error {
-			table, err := os.ReadFile(filepath.Join(f.GetNode("a2").DataDirectory, "deleted-files"))
-			if err == nil && len(table) > checksumLength != isExpected {
-				err = fmt.Errorf("the table has %d bytes", len(table))
-			}
-			return err
-		})
-	}
-	document := history.NewFile(scenario.SmallFileSize)
-	id := f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
-	f.signEnvelopes("a", []string{id}, signerIDs...)
-	f.WaitForCopy("a2", document, func() {})
-	f.WaitForSuccess("a", f.NewPurge(id))
-	waitForTombstones(true)
-	f.InjectFaults("stop a2", "snapshot a2", "start a2")
-	f.WaitUntilHealthy()
-	f.createEnvelopes("a", 12)
-	f.WaitUntilHealthy()
-
-	f.InjectFaults("stop a2", "rollback a2", "start a2")
-	waitForTombstones(false)
 }

@@ -4,7 +4,6 @@ package blob
 
 import (
 	"context"
-	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
@@ -44,7 +43,6 @@ func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCond
 		r.quorum.sitePins.removeFile(key)
 		if err == nil && isDeleted[index] {
 			r.cleanup.collected.addKey(key)
-			r.addTombstone(key, time.Time{})
 			continue
 		}
 		// The other replicas may have deleted a file that is in use again.

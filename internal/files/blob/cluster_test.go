@@ -38,7 +38,8 @@ const (
 	// largeSize has more chunks than a stream's window, and a partial last chunk.
 	largeSize = 4*pack.ChunkSize + 12345
 	// testTimeout only keeps a broken test from hanging.
-	testTimeout = time.Minute
+	testTimeout     = time.Minute
+	testGracePeriod = time.Hour
 )
 
 var testTenant = ids.NewTenant("test")
@@ -95,8 +96,6 @@ type testCluster struct {
 	isPeerGone atomic.Bool
 	epoch      atomic.Uint64
 	lastSeed   atomic.Uint64
-	// storeID is the Options.StoreID of the nodes that start from now on.
-	storeID uint64
 }
 
 // clusterSlots bounds the clusters that run at once. Most tests wait for timers, so it exceeds the
@@ -173,8 +172,8 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
-		LossPath:      filepath.Join(c.getDirectory(node), "lost-files"),
-		TombstonePath: filepath.Join(c.getDirectory(node), "deleted-files"), StoreID: c.storeID,
+		LossPath:     filepath.Join(c.getDirectory(node), "lost-files"),
+		GracePeriod:  testGracePeriod,
 		GetPeerNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite().GetPeer()] },
 		GetSiteNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite()] },
 		GetPlacement: func() *placement.Files {
@@ -281,7 +280,7 @@ func (c *testCluster) uploadToOneSite(node *testNode, files ...testFile) {
 func (c *testCluster) putCopies(file testFile, nodes ...ids.NodeID) {
 	for _, node := range nodes {
 		results := make(chan error, 1)
-		c.nodes[node].packs.Put(file.Key, file.data, time.Now(), func(_ bool, err error) { results <- err })
+		c.nodes[node].packs.Put(file.Key, file.data, time.Now(), pack.OriginUpload, func(_ bool, err error) { results <- err })
 		require.NoError(c.tb, <-results)
 	}
 }

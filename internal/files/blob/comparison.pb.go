@@ -486,8 +486,10 @@ type ListedFile struct {
 	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// The time since the latest upload.
 	AgeMilliseconds int64 `protobuf:"varint,3,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The pack.Origin of a renewal.
+	Origin        uint32 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedFile) Reset() {
@@ -541,6 +543,13 @@ func (x *ListedFile) GetAgeMilliseconds() int64 {
 	return 0
 }
 
+func (x *ListedFile) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 var File_internal_files_blob_comparison_proto protoreflect.FileDescriptor
 
 const file_internal_files_blob_comparison_proto_rawDesc = "" +
@@ -585,12 +594,13 @@ const file_internal_files_blob_comparison_proto_rawDesc = "" +
 	"\x0ecollected_keys\x18\x02 \x01(\fR\rcollectedKeys\x121\n" +
 	"\x05files\x18\x03 \x03(\v2\x1b.serafin.blob.v1.ListedFileR\x05files\x12!\n" +
 	"\fabsent_count\x18\x04 \x01(\rR\vabsentCount\x12(\n" +
-	"\x10store_loss_count\x18\x05 \x01(\rR\x0estoreLossCount\"]\n" +
+	"\x10store_loss_count\x18\x05 \x01(\rR\x0estoreLossCount\"u\n" +
 	"\n" +
 	"ListedFile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12)\n" +
-	"\x10age_milliseconds\x18\x03 \x01(\x03R\x0fageMillisecondsB+Z)serafin.example/store/internal/files/blobb\x06proto3"
+	"\x10age_milliseconds\x18\x03 \x01(\x03R\x0fageMilliseconds\x12\x16\n" +
+	"\x06origin\x18\x04 \x01(\rR\x06originB+Z)serafin.example/store/internal/files/blobb\x06proto3"
 
 var (
 	file_internal_files_blob_comparison_proto_rawDescOnce sync.Once

@@ -520,6 +520,11 @@ func (m *ListedFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AgeMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMilliseconds))
 		i--
@@ -737,6 +742,9 @@ func (m *ListedFile) SizeVT() (n int) {
 	}
 	if m.AgeMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMilliseconds))
+	}
+	if m.Origin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2058,6 +2066,25 @@ func (m *ListedFile) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgeMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,8 +22,8 @@ type missingFile struct {
 	isReferenced bool
 	// isGroupCovered means that the file was never acknowledged as being at this site.
 	isGroupCovered bool
-	// isRevived means that the peer site has deleted the file, and a node has brought a copy back.
-	isRevived bool
+	// atPeer is what the copies at the peer site show.
+	atPeer existence
 }
 
 type remedy uint8
@@ -34,12 +34,16 @@ const (
 	// remedyFetch copies the file without an effect on the status.
 	remedyFetch
 	remedyOwe
+	// remedyDefer leaves the file to a later pass. A copy would count as an upload of a file that may have been deleted.
+	remedyDefer
 )
 
 func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
 	switch {
-	case !f.isReferenced && (f.age >= gracePeriod || f.isRevived):
+	case !f.isReferenced && (f.age >= gracePeriod || f.atPeer == existenceDeleted):
 		return remedyCollect
+	case !f.isReferenced && f.atPeer == existenceUncertain:
+		return remedyDefer
 	case !f.isGroupCovered || f.isReferenced && f.age >= maxInFlightAge:
 		return remedyOwe
 	default:
@@ -118,17 +122,17 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 	ctx, cancel := context.WithTimeout(ctx, unowedFetchTimeout)
 	defer cancel()
 	c.Backlog.Drain(ctx, byRemedy[remedyFetch]) // The next pass finds the files that failed.
-	return len(files) - len(byRemedy[remedyCollect]), err
+	return len(files) - len(byRemedy[remedyCollect]) - len(byRemedy[remedyDefer]), err
 }
 
 // chooseRemedies counts a file as referenced unless the shards rule that out.
 func (c *comparer) chooseRemedies(ctx context.Context, group ids.FileGroup, files []*ListedFile) map[remedy][]ids.FileInfo {
 	byRemedy := map[remedy][]ids.FileInfo{}
 	isReferenced, err := c.records.FindReferenced(ctx, getListedKeys(files))
-	revivedKeys := c.Peer.selectKeysByDeletionAnswer(ctx, getListedKeys(files), answerDeleted)
+	existences, _ := c.Peer.fetchExistences(ctx, getListedKeys(files)) // An error leaves existenceUnknown.
 	for index, file := range files {
 		missing := missingFile{age: file.getAge(), isReferenced: err != nil || isReferenced[index], isGroupCovered: c.view.covered.hasGroup(group)}
-		missing.isRevived = slices.Contains(revivedKeys, ids.FileKey(file.Key))
+		missing.atPeer = existences[index]
 		chosen := missing.chooseRemedy(c.gracePeriod)
 		byRemedy[chosen] = append(byRemedy[chosen], ids.FileInfo{Key: ids.FileKey(file.Key), Size: file.Size})
 	}

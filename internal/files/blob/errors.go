@@ -41,6 +41,10 @@ func newNoAnswerError(key ids.FileKey) error {
 	return problem.Unavailablef(problem.ReasonNoQuorum, "too few nodes answer for file %s", key.GetHash())
 }
 
+func newMaybeDeletedError(key ids.FileKey) error {
+	return problem.Unavailablef(problem.ReasonFileUnavailable, "no envelope references file %s, and its grace period may have ended; upload it again", key.GetHash())
+}
+
 func checkHash(expected, actual ids.Hash) error {
 	if expected != actual {
 		return problem.Errorf(problem.HashMismatch, "the body has sha256 %s, expected %s", actual, expected)

@@ -68,23 +68,24 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 			return err
 		}
 	}
-	deletions, err := r.findRevivedFiles(ctx, candidates)
+	locations, err := r.quorum.collectEvidence(ctx, getKeys(candidates))
 	if err != nil {
 		return err
 	}
-	pushTime := r.options.Packs.GetTime()
-	if err := r.pushUploadTimes(ctx, state.replicas, removeDeletedFiles(candidates, deletions)); err != nil {
+	pushTime, origins := r.options.Packs.GetTime(), newOriginTable(getKeys(candidates), locations)
+	if err := r.pushUploadTimes(ctx, state.replicas, candidates, origins); err != nil {
 		return err
 	}
+	// A running query may have seen an origin that the renewal has just strengthened, and then needs this node's copy.
+	candidates = selectFiles(candidates, locations, func(found *location) bool {
+		return found.evidence.weakestOrigin <= found.getExistence().getCopyOrigin()
+	})
 	// The pins come second, because a replica ignores the upload time of a file that it has just deleted.
 	evictable, vanished, err := r.pinOnReplicas(ctx, state.replicas, candidates, sent)
 	if err != nil {
 		return err
 	}
 	for _, file := range slices.Concat(evictable, r.selectCollectedMisplacedFiles(ctx, state.replicas, vanished)) {
-		if deletions[file.Key] == deletionSuperseded {
-			continue // A running query may have seen the tombstones that the renewal has just ended.
-		}
 		// A pin at a later epoch or a later upload has not been passed on to the replicas, and keeps the copy for now.
 		if err := r.local.deleteLocal(file.Key, sent.epoch+1, pushTime); err != nil {
 			return err
@@ -106,7 +107,7 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if err != nil {
 		return err
 	}
-	if selected, err = r.handOffDeletedFiles(ctx, state.replicas, selected); err != nil {
+	if selected, err = r.handOffUnprovenFiles(ctx, state.replicas, selected); err != nil {
 		return err
 	}
 	for _, batch := range splitBatches(selected) {

@@ -53,7 +53,7 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 	}
 	var isNew bool
 	if err == nil {
-		isNew, err = l.writer.Commit(l.local.options.Packs.GetTime())
+		isNew, err = l.writer.Commit(l.local.options.Packs.GetTime(), l.local.getWriteOrigin(l.stamp))
 	}
 	if err == nil {
 		err = l.local.checkPlacement(l.key, l.stamp, l.local.recordArrival(l.key, l.stamp))

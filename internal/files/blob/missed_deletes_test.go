@@ -2,9 +2,9 @@ package blob
 
 import (
 	"math"
-	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,7 +13,6 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/pack"
-	"serafin.example/store/test/knownbug"
 )
 
 // startAfterDelete returns a cluster in which the other two nodes of site a have deleted file without absentNode.
@@ -28,12 +27,16 @@ func startAfterDelete(t *testing.T) (c *testCluster, file testFile, absentNode i
 	return c, file, absentNode
 }
 
-// killWithCopy stops node, and then adds file to its disk.
+// killWithCopy stops node, and then adds an upload of file to its disk whose grace period has ended.
 func (c *testCluster) killWithCopy(node ids.NodeID, file testFile) {
+	c.killWithAgedCopy(node, file, testGracePeriod, pack.OriginUpload)
+}
+
+func (c *testCluster) killWithAgedCopy(node ids.NodeID, file testFile, age time.Duration, origin pack.Origin) {
 	c.killNode(node)
 	packs, err := pack.Open(pack.Options{Directory: filepath.Join(c.getDirectory(node), "files")})
 	require.NoError(c.tb, err)
-	packs.Put(file.Key, file.data, packs.GetTime(), func(_ bool, err error) { assert.NoError(c.tb, err) })
+	packs.Put(file.Key, file.data, packs.GetTime().Add(-age), origin, func(_ bool, err error) { assert.NoError(c.tb, err) })
 	require.NoError(c.tb, packs.Close())
 }
 
@@ -47,14 +50,28 @@ func TestStartingNodeKeepsAFileThatTheOthersHaveCollected(t *testing.T) {
 	c.waitForReplicas(ids.SiteA, file)
 }
 
+// requireDeleted waits until every node rules out the unreferenced file, or until every node finds proof of it.
 func (c *testCluster) requireDeleted(file testFile, isExpected bool) {
+	var expected []UnprovenFile
+	if isExpected {
+		expected = []UnprovenFile{{Key: file.Key}}
+	}
 	c.waitUntil(func(t *assert.CollectT) {
 		for _, node := range c.nodes {
-			deletedKeys, err := node.Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
+			files, err := node.Downloader.FindUnprovenFiles(c.ctx, []ids.FileKey{file.Key})
 			require.NoError(t, err)
-			require.Equal(t, isExpected, len(deletedKeys) > 0, "node %s", node.self)
+			require.Equal(t, expected, files, "node %s", node.self)
 		}
 	})
+}
+
+func (c *testCluster) requireUncertain(file testFile) {
+	for _, node := range c.nodes {
+		files, err := node.Downloader.FindUnprovenFiles(c.ctx, []ids.FileKey{file.Key})
+		require.NoError(c.tb, err)
+		require.Len(c.tb, files, 1, "node %s", node.self)
+		requireCode(c.tb, problem.Unavailable, files[0].Err)
+	}
 }
 
 // reviveDeletedFile deletes a file at site a without absentNode, and returns once that node's copy is on all replicas.
@@ -71,7 +88,7 @@ func (c *testCluster) reviveDeletedFile(file testFile, absentNode ids.NodeID) {
 	c.waitForReplicas(ids.SiteA, file)
 }
 
-// writeCopies stores file on nodes as an upload does. Unlike putCopies, it ends their tombstones.
+// writeCopies stores file on nodes as an upload does.
 func (c *testCluster) writeCopies(file testFile, nodes ...ids.NodeID) {
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
@@ -106,7 +123,7 @@ func TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain(t *testing.T) {
 	}
 }
 
-func TestHandoffWithoutThePeerSiteKeepsTombstones(t *testing.T) {
+func TestHandoffWithoutThePeerSiteKeepsAFileDeleted(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 6)
 	file := c.newFile(smallSize)
@@ -124,9 +141,9 @@ func TestHandoffWithoutThePeerSiteKeepsTombstones(t *testing.T) {
 	c.startNode(formerMember)
 	c.waitUntil(func(t *assert.CollectT) {
 		require.ElementsMatch(t, replicas, c.getHolders(ids.SiteA, file))
-		locations, err := c.nodes[replicas[0]].Quorum.findTombstones(c.ctx, []ids.FileKey{file.Key})
+		locations, err := c.nodes[replicas[0]].Quorum.collectEvidence(c.ctx, []ids.FileKey{file.Key})
 		require.NoError(t, err)
-		require.Equal(t, answerDeleted, locations[0].getDeletionAnswer())
+		require.Equal(t, existenceDeleted, locations[0].getExistence())
 	})
 }
 
@@ -143,25 +160,11 @@ func TestRevivedFileCountsAsDeletedAfterARestart(t *testing.T) {
 	c.requireDeleted(file, true)
 }
 
-// waitForAdoption repeats the announcement, which repair makes only once and which fails if a node stalls.
-func (c *testCluster) waitForAdoption(file testFile, sender, holder ids.NodeID) {
-	c.waitUntil(func(t *assert.CollectT) {
-		if !c.nodes[holder].Local.tombstones.hasKey(file.Key) {
-			_, err := c.nodes[sender].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64, UploadedBefore: c.nodes[sender].packs.GetTime()})
-			require.NoError(t, err)
-			_, err = c.nodes[sender].Repairer.pullGroup(c.ctx, holder, file.Key.GetGroup())
-			require.NoError(t, err)
-		}
-		require.True(t, c.nodes[holder].Local.tombstones.hasKey(file.Key))
-	})
-}
-
 func TestRevivedFileCountsAsDeletedWithoutOneNodeThatDeletedIt(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3)
 	file, nodes := c.newFile(smallSize), c.siteNodes[ids.SiteA]
 	c.reviveDeletedFile(file, nodes[0])
-	c.waitForAdoption(file, nodes[1], nodes[0])
 	c.killNode(nodes[1])
 	c.requireDeleted(file, true)
 
@@ -171,59 +174,62 @@ func TestRevivedFileCountsAsDeletedWithoutOneNodeThatDeletedIt(t *testing.T) {
 	c.requireDeleted(file, false)
 }
 
-func TestHolderOfALaterUploadAdoptsNoTombstone(t *testing.T) {
+func TestLaterUploadExistsWithOneHolder(t *testing.T) {
 	t.Parallel()
 	c, file, holder := startAfterDelete(t)
 	nodes := c.siteNodes[ids.SiteA]
-	requireNoAdoption := func(reason string) {
-		_, err := c.nodes[holder].Local.serveTombstoneAdoption(c.ctx, nodes[1], file.Key[:])
-		require.NoError(t, err)
-		require.False(t, c.nodes[holder].Local.tombstones.hasKey(file.Key), reason)
-	}
-	c.putAgedCopies(file, 0, holder)
-	requireNoAdoption("the upload may be about to reach a second node")
-
+	c.reviveDeletedFile(file, holder)
 	c.killNode(nodes[2])
 	c.uploadToOneSite(c.nodes[holder], file)
 	c.stopNode(holder)
 	c.startNode(holder)
-	c.startNode(nodes[2])
-	requireNoAdoption("a second node has the upload")
 	c.killNode(nodes[1])
-	requireNoAdoption("the second node with the upload is down")
+	c.startNode(nodes[2])
+	c.requireDeleted(file, false)
 }
 
-func TestStartDropsAnObsoleteTombstone(t *testing.T) {
-	for name, endTombstone := range map[string]func(c *testCluster, node *testNode, file testFile, table []byte){
-		"upload": func(c *testCluster, node *testNode, file testFile, _ []byte) {
-			c.writeCopies(file, node.self)
-		},
-		"renewal with an earlier time": func(c *testCluster, node *testNode, file testFile, _ []byte) {
-			require.NoError(c.tb, node.Local.renewFiles([]*ListedFile{{Key: file.Key[:], AgeMilliseconds: oldUploadAge.Milliseconds()}}))
-		},
-		"rolled-back disk": func(c *testCluster, _ *testNode, _ testFile, _ []byte) { c.storeID++ },
-		"flipped bit":      func(_ *testCluster, _ *testNode, _ testFile, table []byte) { table[len(table)-1] ^= 1 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newTestCluster(t, 3)
-			file, node := c.newFile(smallSize), c.siteNodes[ids.SiteA][1]
-			c.reviveDeletedFile(file, c.siteNodes[ids.SiteA][0])
-			c.waitForAuthority()
-			path := c.nodes[node].options.TombstonePath
-			c.stopNode(node)
-			table, err := os.ReadFile(path)
-			require.NoError(t, err)
-			c.startNode(node)
-			require.True(t, c.nodes[node].Local.tombstones.hasKey(file.Key))
+func TestSingleSiteUploadExistsAfterOneOfItsTwoHoldersIsWiped(t *testing.T) {
+	t.Parallel()
+	c, file, holder := startAfterDelete(t)
+	nodes := c.siteNodes[ids.SiteA]
+	c.killNode(nodes[2])
+	c.uploadToOneSite(c.nodes[holder], file)
+	c.killNode(holder)
+	c.wipeNode(nodes[1])
+	c.startNode(nodes[2])
+	c.startNode(holder)
+	c.waitForReplicas(ids.SiteA, file)
+	c.waitForAuthority()
+	c.requireDeleted(file, false)
+}
 
-			endTombstone(c, c.nodes[node], file, table)
-			c.stopNode(node)
-			require.NoError(t, os.WriteFile(path, table, 0o600)) // as after a crash before the save
-			c.startNode(node)
-			require.False(t, c.nodes[node].Local.tombstones.hasKey(file.Key))
-		})
+func TestRecentUploadOnAFormerMemberExistsBeforeAndAfterItsHandoff(t *testing.T) {
+	c, oldNodes, newNodes := startSmallSite(t)
+	c.isPeerGone.Store(false)
+	c.announceMove([]ids.NodeID{oldNodes[1], oldNodes[2], newNodes[0]})
+	c.advanceMove()
+	c.advanceMove()
+	file := c.newFile(smallSize)
+	c.killWithAgedCopy(oldNodes[0], file, 0, pack.OriginUpload)
+	c.startNode(oldNodes[0])
+	for range 2 {
+		files, err := c.nodes[newNodes[0]].Downloader.FindUnprovenFiles(c.ctx, []ids.FileKey{file.Key})
+		require.NoError(t, err)
+		require.NotContains(t, files, UnprovenFile{Key: file.Key})
+		c.waitForReplicas(ids.SiteA, file)
 	}
+	c.requireDeleted(file, false)
+}
+
+// The copy's time is that of its repair, so the upload may be old or recent.
+func TestRepairDoesNotMakeAnUploadRecent(t *testing.T) {
+	t.Parallel()
+	c, file, holder := startAfterDelete(t)
+	c.killWithAgedCopy(holder, file, 0, pack.OriginConfirmed)
+	c.wipeNode(c.siteNodes[ids.SiteA][1])
+	c.startNode(holder)
+	c.waitForReplicas(ids.SiteA, file)
+	c.requireUncertain(file)
 }
 
 func TestRevivedFileIsUnavailableIfItsHolderReturnsWhileAnotherNodeIsDown(t *testing.T) {
@@ -232,37 +238,27 @@ func TestRevivedFileIsUnavailableIfItsHolderReturnsWhileAnotherNodeIsDown(t *tes
 	c.killWithCopy(holder, file)
 	c.killNode(c.siteNodes[ids.SiteA][1])
 	c.startNode(holder)
-	c.waitUntil(func(t *assert.CollectT) {
-		for _, node := range c.nodes {
-			deletedKeys, err := node.Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
-			require.NotEmpty(t, deletedKeys, "node %s", node.self)
-			require.True(t, problem.HasCode(err, problem.Unavailable), "node %s has error %v", node.self, err)
-		}
-	})
+	c.requireUncertain(file)
 
 	c.uploadToOneSite(c.getNode(ids.SiteB, 1), file)
 	c.requireDeleted(file, false)
 }
 
 func TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk(t *testing.T) {
-	knownbug.AllowFailure(t, "K45", "Should NOT be empty")
+	t.Parallel()
 	c, file, holder := startAfterDelete(t)
 	c.killWithCopy(holder, file)
 	c.wipeNode(c.siteNodes[ids.SiteA][1])
-	c.putCopies(file, c.siteNodes[ids.SiteA][1]) // as if its repair were the first
 	c.startNode(holder)
 	c.waitForReplicas(ids.SiteA, file)
-	deletedKeys, err := c.nodes[holder].Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
-	require.NoError(t, err)
-	require.NotEmpty(t, deletedKeys)
+	c.requireDeleted(file, true)
 }
 
-func TestMoveKeepsTheTombstonesOfARevivedFile(t *testing.T) {
+func TestRevivedFileCountsAsDeletedAfterAMove(t *testing.T) {
 	c, oldNodes, newNodes := startSmallSite(t)
 	c.isPeerGone.Store(false)
 	file := c.newFile(smallSize)
 	c.reviveDeletedFile(file, oldNodes[1])
-	c.waitForAdoption(file, oldNodes[2], oldNodes[1])
 	c.announceMove([]ids.NodeID{oldNodes[1], oldNodes[2], newNodes[0]})
 	c.advanceMove()
 	c.advanceMove()
@@ -270,7 +266,7 @@ func TestMoveKeepsTheTombstonesOfARevivedFile(t *testing.T) {
 	c.requireDeleted(file, true)
 }
 
-func TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload(t *testing.T) {
+func TestRepairConfirmsTheCopyOfALaterUpload(t *testing.T) {
 	for name, isHolderDown := range map[string]bool{"both holders answer": false, "one holder is down": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -283,7 +279,9 @@ func TestRepairEndsTheTombstoneOfANodeThatMissedALaterUpload(t *testing.T) {
 			}
 			c.startNode(nodes[2])
 			c.waitUntil(func(t *assert.CollectT) { require.Contains(t, c.getHolders(ids.SiteA, file), nodes[2]) })
-			require.False(t, c.nodes[nodes[2]].Local.tombstones.hasKey(file.Key))
+			info, err := c.nodes[nodes[2]].packs.Stat(file.Key)
+			require.NoError(t, err)
+			require.Equal(t, pack.OriginConfirmed, info.Origin)
 		})
 	}
 }
@@ -304,13 +302,28 @@ func TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas(t *testing.T) {
 	c.isPeerGone.Store(false)
 	file := c.newFile(smallSize)
 	c.reviveDeletedFile(file, oldNodes[1])
-	c.waitForAdoption(file, oldNodes[2], oldNodes[1])
 	c.requireDeleted(file, true)
 	c.announceMove([]ids.NodeID{oldNodes[2], newNodes[0], newNodes[1]})
 	c.advanceMove()
 	c.advanceMove()
 	c.waitForReplicas(ids.SiteA, file)
-	deletedKeys, err := c.nodes[oldNodes[2]].Downloader.FindDeletedFiles(c.ctx, []ids.FileKey{file.Key})
-	require.NoError(t, err)
-	require.NotEmpty(t, deletedKeys)
+	c.requireDeleted(file, true)
+}
+
+func TestUploadOfARevivedFileDuringAMoveExists(t *testing.T) {
+	c, oldNodes, newNodes := startSmallSite(t)
+	c.isPeerGone.Store(false)
+	file := c.newFile(smallSize)
+	c.reviveDeletedFile(file, oldNodes[1])
+	c.announceMove([]ids.NodeID{oldNodes[1], oldNodes[2], newNodes[0]})
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, c.getHolders(ids.SiteA, file), newNodes[0]) })
+
+	// oldNodes[1] misses the upload, and the only node that leaves the list fails.
+	c.writeCopies(file, oldNodes[0], oldNodes[2])
+	c.killNode(oldNodes[0])
+	c.changePlacement(func(_ int, group *placement.FileGroup) {
+		*group = placement.FileGroup{Nodes: group.Next, Former: oldNodes[:1], IsSwitched: true}
+	})
+	c.advanceMove()
+	c.requireDeleted(file, false)
 }

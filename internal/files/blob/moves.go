@@ -82,8 +82,7 @@ func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdv
 			}
 			hasAdvanced = true
 			hasNothingNew := found.remote.hasSameFiles(found.local) && !slices.Contains(pass.placement.Former, source)
-			needsNoCopy := isJoining(pass.placement, source) || found.remote.FileCount == 0 || hasNothingNew
-			if needsNoCopy && len(r.listTombstonesToRecheck(pass)) == 0 {
+			if isJoining(pass.placement, source) || found.remote.FileCount == 0 || hasNothingNew {
 				r.groups.recordCopy(pass.group, pass.placement.Version, source)
 			} else {
 				pull.sources = append(pull.sources, source)
@@ -104,9 +103,6 @@ func (r *Repairer) pullSources(ctx context.Context, pass copyPass) {
 		_, err := r.pullGroup(ctx, source, pass.group)
 		if err == nil {
 			err = r.pullUploadTimes(ctx, pass, source)
-		}
-		if err == nil {
-			err = r.recheckTombstones(ctx, pass)
 		}
 		if err != nil {
 			slog.Debug("copy of a moving file group failed", "group", pass.group, "source", source, "error", err)

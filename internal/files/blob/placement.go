@@ -64,7 +64,9 @@ func (e *environment) checkAnswers(request lookup, answers []answer) []answer {
 		return answers
 	}
 	for index, value := range answers {
-		isRefused := (request.mode == modePin || !value.isHeld()) && e.hasMovedSince(request.keys[index].GetGroup(), request.stamp)
+		held, isDescription := decodeDescription(value)
+		isNegative := !value.isHeld() && (!isDescription || !held.origin.IsConfirmed())
+		isRefused := (request.mode == modePin || isNegative) && e.hasMovedSince(request.keys[index].GetGroup(), request.stamp)
 		if isRefused || value == answerUnknown && ownVersion < request.placementVersion {
 			answers[index] = answerOtherPlacement
 		}

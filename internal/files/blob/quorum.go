@@ -30,10 +30,6 @@ const (
 	answerUnknown answer = -3
 	// answerOtherPlacement is answerUnknown from a node whose placement of the file differs from the sender's.
 	answerOtherPlacement answer = -4
-	// answerDeleted is answerAbsent from a node with a tombstone, which may still hold a copy. Only modeUndeleted gets it.
-	answerDeleted answer = -5
-	// answerMaybeDeleted is from a site with a tombstone, where only nodes without an answer could complete a write quorum.
-	answerMaybeDeleted answer = -6
 )
 
 func (a answer) isHeld() bool { return a >= 0 }
@@ -44,8 +40,6 @@ type answerCounts struct {
 	holderCount int
 	// absentCount counts answerAbsent, and lackingCount counts answerAbsent and answerMissing.
 	absentCount, lackingCount int
-	// deletedCount counts answerDeleted, which both of those include.
-	deletedCount int
 	// negativeCount also counts answerUnknown.
 	negativeCount int
 	// size and holder are valid if holderCount is above 0. holder is the first to answer.
@@ -53,9 +47,14 @@ type answerCounts struct {
 	holder ids.NodeID
 	// disagreeingNode has answered answerOtherPlacement, or is 0.
 	disagreeingNode ids.NodeID
+	// evidence is set by modeExistence, for which holderCount counts only confirmed copies.
+	evidence copyEvidence
 }
 
 func (c *answerCounts) addAnswer(node ids.NodeID, value answer) {
+	if held, isDescription := decodeDescription(value); isDescription {
+		value = c.evidence.addCopy(held)
+	}
 	if !value.isHeld() {
 		c.negativeCount++
 	}
@@ -64,9 +63,6 @@ func (c *answerCounts) addAnswer(node ids.NodeID, value answer) {
 		if c.holderCount++; c.holderCount == 1 {
 			c.size, c.holder = int64(value), node
 		}
-	case value == answerDeleted:
-		c.deletedCount++
-		fallthrough
 	case value == answerAbsent:
 		c.absentCount++
 		c.lackingCount++

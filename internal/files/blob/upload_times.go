@@ -22,10 +22,8 @@ func (r *LocalReplica) renewFiles(files []*ListedFile) error {
 		if len(file.Key) != ids.FileKeyLength {
 			return fmt.Errorf("key %d of a renewal has %d bytes, expected %d", index, len(file.Key), ids.FileKeyLength)
 		}
-		copies[index] = pack.Copy{Key: ids.FileKey(file.Key), Info: pack.Info{UploadTime: now.Add(-max(file.getAge(), 0))}}
-		if r.tombstones.removeKey(copies[index].Key) {
-			copies[index].UploadTime = now // Only a change of the time invalidates the stored tombstone.
-		}
+		origin := r.getStoredOrigin(pack.Origin(min(file.Origin, uint32(pack.OriginDeleted))))
+		copies[index] = pack.Copy{Key: ids.FileKey(file.Key), Info: pack.Info{UploadTime: now.Add(-max(file.getAge(), 0)), Origin: origin}}
 	}
 	return r.options.Packs.RenewFiles(copies)
 }
@@ -52,12 +50,13 @@ func (r *LocalReplica) serveRenewal(_ context.Context, _ ids.NodeID, payload []b
 	return nil, r.renewFiles(request.Files)
 }
 
-// pushUploadTimes passes this node's upload times of files to the replicas that hold them.
-func (r *Repairer) pushUploadTimes(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) error {
+// pushUploadTimes passes this node's upload times of files to the replicas that hold them. A deleted file has none.
+func (r *Repairer) pushUploadTimes(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo, origins originTable) error {
 	request, packs := &GroupDifference{}, r.options.Packs
 	for _, file := range files {
-		if info, err := packs.Stat(file.Key); err == nil {
-			request.Files = append(request.Files, &ListedFile{Key: file.Key[:], AgeMilliseconds: packs.GetTime().Sub(info.UploadTime).Milliseconds()})
+		if info, err := packs.Stat(file.Key); err == nil && origins[file.Key] != pack.OriginDeleted {
+			age := packs.GetTime().Sub(info.UploadTime)
+			request.Files = append(request.Files, &ListedFile{Key: file.Key[:], AgeMilliseconds: age.Milliseconds(), Origin: uint32(origins[file.Key])})
 		}
 	}
 	for index := 0; index < len(replicas) && len(request.Files) > 0; index++ {
@@ -90,17 +89,17 @@ func (r *Repairer) pullUploadTimes(ctx context.Context, pass copyPass, source id
 	return nil
 }
 
-// renewUndeletedFiles is renewFiles, but keeps the tombstones that no later upload has superseded.
+// renewUndeletedFiles is renewFiles for the list of another node of this site.
 func (r *Repairer) renewUndeletedFiles(ctx context.Context, files []*ListedFile) error {
-	var deleted []ids.FileInfo
-	for _, key := range getListedKeys(files) {
-		if r.local.tombstones.hasKey(key) {
-			deleted = append(deleted, ids.FileInfo{Key: key})
-		}
-	}
-	states, err := r.findRevivedFiles(ctx, deleted)
+	origins, err := r.findCopyOrigins(ctx, getListedKeys(files))
 	if err != nil {
 		return err
 	}
-	return r.local.renewFiles(slices.DeleteFunc(slices.Clone(files), func(file *ListedFile) bool { return states[ids.FileKey(file.Key)] == deletionEffective }))
+	var renewals []*ListedFile
+	for _, file := range files {
+		if origin := origins[ids.FileKey(file.Key)]; origin != pack.OriginDeleted {
+			renewals = append(renewals, &ListedFile{Key: file.Key, AgeMilliseconds: file.AgeMilliseconds, Origin: uint32(origin)})
+		}
+	}
+	return r.local.renewFiles(renewals)
 }

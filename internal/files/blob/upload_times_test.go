@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/files/pack"
 )
 
 const oldUploadAge = 24 * time.Hour
@@ -17,7 +18,7 @@ func (c *testCluster) putAgedCopies(file testFile, age time.Duration, nodes ...i
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
 		packs := c.nodes[node].packs
-		packs.Put(file.Key, file.data, packs.GetTime().Add(-age), func(_ bool, err error) { results <- err })
+		packs.Put(file.Key, file.data, packs.GetTime().Add(-age), pack.OriginUpload, func(_ bool, err error) { results <- err })
 	}
 	for range nodes {
 		require.NoError(c.tb, <-results)

@@ -29,7 +29,7 @@ const (
 	methodExchangeLosses = transport.MethodBlobExchangeLosses
 	// methodRenew takes a GroupDifference, and lowers the age of each held file to at most the listed one.
 	methodRenew = transport.MethodBlobRenew
-	// methodAdoptTombstones takes concatenated keys of files that count as deleted. It needs cluster version 3.
+	// methodAdoptTombstones has no effect. A handoff of a program before cluster version 5 waits for its reply.
 	methodAdoptTombstones = transport.MethodBlobAdoptTombstones
 )
 
@@ -120,8 +120,8 @@ const (
 	modeVerify
 	// modePin pins the file at the lookup's epoch.
 	modePin
-	// modeUndeleted is modeStat, except for a file with a tombstone. It needs cluster version 3.
-	modeUndeleted
+	// modeExistence is modeStat, but from cluster version 5 a holder answers with a copyDescription.
+	modeExistence
 )
 
 // lookup asks one node about files.
@@ -172,7 +172,7 @@ func decodeLookup(payload []byte) (lookup, error) {
 	for index := range request.keys {
 		request.keys[index] = ids.FileKey(payload[lookupHeaderSize+index*ids.FileKeyLength:])
 	}
-	if len(request.keys) == 0 || request.mode > modeUndeleted {
+	if len(request.keys) == 0 || request.mode > modeExistence {
 		return lookup{}, fmt.Errorf("lookup has invalid mode %d or key count %d", request.mode, len(request.keys))
 	}
 	return request, nil

@@ -51,7 +51,7 @@ func runOpenLoop(b *testing.B, s *Store, filesPerSecond float64) (latencies []ti
 		time.Sleep(time.Until(arrival))
 		puts.Add(1)
 		startTime := arrival
-		s.Put(newBenchmarkKey(number), data[:2048+number%2048], baseTime, func(_ bool, err error) {
+		s.Put(newBenchmarkKey(number), data[:2048+number%2048], baseTime, OriginUpload, func(_ bool, err error) {
 			defer puts.Done()
 			if assert.NoError(b, err) {
 				latencies = append(latencies, time.Since(startTime))
@@ -68,7 +68,7 @@ func putFiles(b *testing.B, s *Store, size, windowSize int, shouldContinue func(
 	window := make(chan struct{}, windowSize)
 	for ; shouldContinue(fileCount); fileCount++ {
 		window <- struct{}{}
-		s.Put(newBenchmarkKey(fileCount), data, baseTime, func(_ bool, err error) {
+		s.Put(newBenchmarkKey(fileCount), data, baseTime, OriginUpload, func(_ bool, err error) {
 			assert.NoError(b, err)
 			<-window
 		})
@@ -97,7 +97,7 @@ func measureSmallPuts(b *testing.B, filesPerSecond float64, streamCount int) {
 			for time.Now().Before(end) && assert.NoError(b, writer.Write(chunk)) {
 				streamedBytes.Add(ChunkSize)
 			}
-			_, err := writer.Commit(baseTime)
+			_, err := writer.Commit(baseTime, OriginUpload)
 			assert.NoError(b, err)
 		})
 	}
@@ -229,7 +229,7 @@ func putTestFiles(b *testing.B, s *Store, fileCount, size int) (keys []ids.FileK
 		file := newTestFile(seed, size)
 		keys = append(keys, file.key)
 		pending.Add(1)
-		s.Put(file.key, file.data, baseTime, func(_ bool, err error) {
+		s.Put(file.key, file.data, baseTime, OriginUpload, func(_ bool, err error) {
 			assert.NoError(b, err)
 			pending.Done()
 		})

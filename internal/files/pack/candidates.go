@@ -19,6 +19,8 @@ var errScanStopped = errors.New("scan stopped")
 // CandidatePage holds keys that cleanup has not examined since they were written.
 type CandidatePage struct {
 	Keys []ids.FileKey
+	// UnconfirmedKeys holds those of Keys whose copy has an unconfirmed origin.
+	UnconfirmedKeys []ids.FileKey
 	// Cursor is the argument of AdvanceCandidates that removes Keys from the queue. It is valid until Close.
 	Cursor  []byte
 	HasMore bool
@@ -50,6 +52,9 @@ func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page Candidat
 			}
 			if current.hasCopy() || h.kind == kindCandidate {
 				page.Keys = append(page.Keys, h.key)
+			}
+			if !current.origin.IsConfirmed() {
+				page.UnconfirmedKeys = append(page.UnconfirmedKeys, h.key)
 			}
 		}
 		cursor.offset += uint32(h.getRecordLength())
@@ -124,4 +129,14 @@ func (s *Store) AddCandidates(keys []ids.FileKey, queueTime time.Time) error {
 		records[index] = &logRecord{header: header{kind: kindCandidate, key: key, uploadUnixMicro: queueTime.UnixMicro()}}
 	}
 	return s.runTask(func(c *committer) error { return c.appendRecords(records, func(*logRecord) error { return nil }) })
+}
+
+// ConfirmFiles durably gives the unconfirmed copies of keys OriginConfirmed. It changes no upload time, and queues no candidate.
+func (s *Store) ConfirmFiles(keys []ids.FileKey) error {
+	requests := make([]*request, len(keys))
+	for index, key := range keys {
+		requests[index] = new(request)
+		requests[index].header = header{kind: kindRenewal, key: key, origin: OriginConfirmed, isExamined: true}
+	}
+	return s.commitAndWait(requests...)
 }

@@ -29,8 +29,8 @@ type committer struct {
 	// The state of the current batch.
 	batch, accepted, tasks []*request
 	records                []*logRecord
-	// uploadTimes holds the upload time, in Unix microseconds, of each accepted upload.
-	uploadTimes map[ids.FileKey]int64
+	// uploads describes the accepted uploads and renewals.
+	uploads map[ids.FileKey]provenance
 }
 
 // runOnce finishes the current batch and starts the next. Once the queue is closed and empty, it makes
@@ -100,12 +100,12 @@ func (c *committer) finishBatch(err error) {
 	clear(c.accepted)
 	clear(c.records)
 	clear(c.tasks)
-	clear(c.uploadTimes)
+	clear(c.uploads)
 	c.accepted, c.records, c.tasks = c.accepted[:0], c.records[:0], c.tasks[:0]
 }
 
 func (c *committer) planUpload(r *request) {
-	batchUploadTime, isInBatch := c.uploadTimes[r.key]
+	accepted, isInBatch := c.uploads[r.key]
 	if r.kind == kindFile && (isInBatch || r.previous.isPresent()) {
 		if !isInBatch && r.verifiedLocation != r.previous.location {
 			c.verifiers.Go(func() { c.verifyHeldCopy(r) })
@@ -114,23 +114,23 @@ func (c *committer) planUpload(r *request) {
 		r.kind = kindRenewal
 	}
 	r.result = !isInBatch && !r.previous.isPresent()
-	// Each record carries the latest upload time, so that replay needs no superseded record.
-	if r.previous.isPresent() {
-		r.uploadUnixMicro = max(r.uploadUnixMicro, r.previous.uploadUnixMicro)
-	}
+	// Each record carries the merged provenance, so that replay needs no superseded record.
+	merged := r.getProvenance()
 	if isInBatch {
-		r.uploadUnixMicro = max(r.uploadUnixMicro, batchUploadTime)
+		merged = mergeProvenance(accepted, merged)
+	} else if r.previous.isPresent() {
+		merged = mergeProvenance(r.previous.getProvenance(), merged)
 	}
-	c.uploadTimes[r.key] = r.uploadUnixMicro
+	r.uploadUnixMicro, r.origin, c.uploads[r.key] = merged.uploadUnixMicro, merged.origin, merged
 	c.accepted = append(c.accepted, r)
 }
 
 // planRenewal ignores the reserve of free space, as deletes do, because the deletes of other nodes wait for it.
 func (c *committer) planRenewal(r *request) {
-	switch _, isInBatch := c.uploadTimes[r.key]; {
+	switch _, isInBatch := c.uploads[r.key]; {
 	case isInBatch:
 		c.store.queue.requeueRequest(r)
-	case r.previous.isPresent() && r.uploadUnixMicro > r.previous.uploadUnixMicro:
+	case r.previous.isPresent() && (r.uploadUnixMicro > r.previous.uploadUnixMicro || r.origin < r.previous.origin):
 		r.size = r.previous.size
 		c.planUpload(r)
 	default:
@@ -157,7 +157,7 @@ func (c *committer) verifyHeldCopy(r *request) {
 // planDelete removes the entry before the tombstone is written, and does not restore it if the write
 // fails. A tombstone may reach the disk despite an error, so no later Pin may rely on the file.
 func (c *committer) planDelete(r *request) {
-	_, isInBatch := c.uploadTimes[r.key]
+	_, isInBatch := c.uploads[r.key]
 	r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition) &&
 		c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
 	if r.result {

@@ -169,9 +169,9 @@ func (c *committer) copyRecords(records []*logRecord) error {
 			// The file may have been uploaded again.
 			record.kind = kindObsolete
 		}
-		if record.kind == kindFile || record.kind == kindStreamed {
-			// A replay may meet the file's renewal before this copy.
-			record.uploadUnixMicro = current.uploadUnixMicro
+		if record.kind == kindFile || record.kind == kindStreamed || record.kind == kindRenewal {
+			// A replay may meet the file's last renewal before this copy.
+			record.uploadUnixMicro, record.origin = current.uploadUnixMicro, current.origin
 		}
 		copies = append(copies, record)
 	}

@@ -78,7 +78,7 @@ func TestWriterDetectsLossOfItsPack(t *testing.T) {
 			packDamages[name](t, writer.file.path, 0)
 		}
 		require.ErrorIs(t, writers[0].Write(file.data), errDetached, name)
-		_, err := writers[1].Commit(baseTime)
+		_, err := writers[1].Commit(baseTime, OriginUpload)
 		require.ErrorIs(t, err, errDetached, name)
 		requireAbsent(t, s, file)
 	}

@@ -20,7 +20,9 @@ func (l location) isBefore(other location) bool {
 
 const (
 	locationLength = 16
-	entryLength    = locationLength + 16
+	// An entry has one further byte if damagedFlag or a bit of originMask is set.
+	entryLength = locationLength + 16
+	damagedFlag = 1
 )
 
 func appendLocation(buffer []byte, l location) []byte {
@@ -41,6 +43,7 @@ type entry struct {
 	location
 	size            int64
 	uploadUnixMicro int64
+	origin          Origin
 	// isDamaged marks a copy whose last read failed. It counts as absent, but its bytes stay on disk.
 	isDamaged bool
 }
@@ -57,12 +60,12 @@ func (e entry) getPresentSize() int64 {
 }
 
 func (e entry) getInfo() Info {
-	return Info{Size: e.size, UploadTime: time.UnixMicro(e.uploadUnixMicro)}
+	return Info{Size: e.size, UploadTime: time.UnixMicro(e.uploadUnixMicro), Origin: e.origin}
 }
 
 // applyRecord returns the entry that results from the log record h at recordLocation.
 func (e entry) applyRecord(h *header, recordLocation location) entry {
-	next := entry{size: h.size, uploadUnixMicro: h.uploadUnixMicro}
+	next := entry{size: h.size, uploadUnixMicro: h.uploadUnixMicro, origin: h.origin}
 	if e.hasCopy() {
 		next.uploadUnixMicro = max(e.uploadUnixMicro, h.uploadUnixMicro)
 	}
@@ -85,8 +88,12 @@ func appendEntry(buffer []byte, e entry) []byte {
 	buffer = appendLocation(buffer, e.location)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.size))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.uploadUnixMicro))
+	flags := byte(e.origin) << originShift
 	if e.isDamaged {
-		buffer = append(buffer, 1)
+		flags |= damagedFlag
+	}
+	if flags != 0 {
+		buffer = append(buffer, flags)
 	}
 	return buffer
 }
@@ -95,10 +102,15 @@ func parseEntry(data []byte) (entry, error) {
 	if len(data) != entryLength && len(data) != entryLength+1 {
 		return entry{}, fmt.Errorf("index entry has %d bytes, expected %d", len(data), entryLength)
 	}
+	var flags byte
+	if len(data) > entryLength {
+		flags = data[entryLength]
+	}
 	return entry{
 		location:        parseLocation(data),
 		size:            int64(binary.LittleEndian.Uint64(data[locationLength:])),
 		uploadUnixMicro: int64(binary.LittleEndian.Uint64(data[locationLength+8:])),
-		isDamaged:       len(data) > entryLength,
+		isDamaged:       flags&damagedFlag != 0,
+		origin:          Origin(flags & originMask >> originShift),
 	}, nil
 }

@@ -176,7 +176,7 @@ func TestQueueIsBoundedAndSharesOneSync(t *testing.T) {
 	var completedCount atomic.Int32
 	for seed := range fileCount {
 		files = append(files, newTestFile(seed, fileSize))
-		s.Put(files[seed].key, files[seed].data, baseTime, func(_ bool, err error) {
+		s.Put(files[seed].key, files[seed].data, baseTime, OriginUpload, func(_ bool, err error) {
 			assert.NoError(t, err)
 			completedCount.Add(1)
 		})

@@ -49,14 +49,19 @@ const (
 	kindCandidate                       // queues the key for cleanup, whether or not the file is held
 )
 
-// examinedFlag is set in the kind byte if header.isExamined is true.
-const examinedFlag = 0x80
+// The kind byte also holds header.isExamined and header.origin.
+const (
+	examinedFlag = 0x80
+	originShift  = 5
+	originMask   = 3 << originShift
+)
 
 // header is the fixed-length part of a record.
 type header struct {
 	kind recordKind
 	// isExamined marks a record that compaction has copied from behind the cleanup cursor.
 	isExamined bool
+	origin     Origin
 	key        ids.FileKey
 	// size is the length of the payload, or the length of the file for kindStreamed. A tombstone uses
 	// size and streamedMarker for the location of its copy.
@@ -112,7 +117,7 @@ func checkPreamble(preamble [preambleLength]byte) error {
 func appendHeader(buffer []byte, marker uint64, offset int64, h *header, payload []byte) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint64(buffer, marker)
-	kindByte := byte(h.kind)
+	kindByte := byte(h.kind) | byte(h.origin)<<originShift
 	if h.isExamined {
 		kindByte |= examinedFlag
 	}
@@ -134,7 +139,8 @@ func parseHeader(data []byte, marker uint64, offset int64) (h header, isValid bo
 		return header{}, false
 	}
 	h = header{
-		kind:            recordKind(data[9] &^ examinedFlag),
+		kind:            recordKind(data[9] &^ (examinedFlag | originMask)),
+		origin:          Origin(data[9] & originMask >> originShift),
 		isExamined:      data[9]&examinedFlag != 0,
 		key:             ids.FileKey(data[10:]),
 		size:            int64(binary.LittleEndian.Uint64(data[58:])),

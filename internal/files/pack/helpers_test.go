@@ -74,8 +74,12 @@ func reopenWithoutIndex(t *testing.T, s *Store) *Store {
 	return reopenStore(t, s)
 }
 
-// storeFile uses Put or a Writer, depending on the size, and waits for the result.
 func storeFile(s *Store, file testFile, uploadTime time.Time) (isNew bool, err error) {
+	return storeCopy(s, file, uploadTime, OriginUpload)
+}
+
+// storeCopy uses Put or a Writer, depending on the size, and waits for the result.
+func storeCopy(s *Store, file testFile, uploadTime time.Time, origin Origin) (isNew bool, err error) {
 	if len(file.data) > ChunkSize {
 		writer := s.NewWriter(file.key)
 		for chunk := range slices.Chunk(file.data, ChunkSize) {
@@ -83,10 +87,10 @@ func storeFile(s *Store, file testFile, uploadTime time.Time) (isNew bool, err e
 				return false, err
 			}
 		}
-		return writer.Commit(uploadTime)
+		return writer.Commit(uploadTime, origin)
 	}
 	completion := make(chan error, 1)
-	s.Put(file.key, file.data, uploadTime, func(result bool, err error) {
+	s.Put(file.key, file.data, uploadTime, origin, func(result bool, err error) {
 		isNew = result
 		completion <- err
 	})

@@ -195,7 +195,7 @@ func (s *Store) replayRecord(h *header, recordLocation location) error {
 		// The pack is gone if the commit failed or the file was later deleted or replaced.
 		status, err := s.disk.statPath(s.disk.getPackPath(packID{marker: h.streamedMarker}, h.key))
 		if errors.Is(err, fs.ErrNotExist) || err == nil && status.size < getStreamedLength(h.size) {
-			h = &header{kind: kindRenewal, key: h.key, uploadUnixMicro: h.uploadUnixMicro}
+			h = &header{kind: kindRenewal, key: h.key, uploadUnixMicro: h.uploadUnixMicro, origin: h.origin}
 		} else if err != nil && !isDamage(err) {
 			return err
 		}

@@ -65,6 +65,7 @@ type Info struct {
 	Size int64
 	// UploadTime is the latest upload time, truncated to microseconds.
 	UploadTime time.Time
+	Origin     Origin
 }
 
 // limits holds the bounds on resources. Tests lower them.
@@ -184,7 +185,7 @@ func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Lo
 			publishFile: s.activePack.Store, id: checkpointer.logEnd.pack,
 		},
 		checkpointer:  checkpointer,
-		uploadTimes:   make(map[ids.FileKey]int64),
+		uploads:       make(map[ids.FileKey]provenance),
 		writeAheadLog: writeAheadLog,
 		logResults:    make(chan error, 1),
 		result:        make(chan error, 1),
@@ -208,13 +209,13 @@ func (s *Store) Close() error { return s.closeOnce() }
 //
 // Put does not block. done runs once the change is durable, or before Put returns if the request is
 // refused, and must not block. data is never modified, and not retained after done.
-func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, done func(isNew bool, err error)) {
+func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, origin Origin, done func(isNew bool, err error)) {
 	if len(data) > ChunkSize {
 		done(false, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize))
 		return
 	}
 	r := &request{done: done}
-	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro()}
+	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro(), origin: origin}
 	r.payload = data
 	if err := s.queue.addRequest(r); err != nil {
 		done(false, err)
@@ -224,12 +225,12 @@ func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, done fun
 // SetPutGuard sets the guard under which Put verifies a copy that the store already holds.
 func (s *Store) SetPutGuard(guard ScrubGuard) { s.putGuard.Store(&guard) }
 
-// RenewFiles durably raises the upload time of each held file to at least that in copies.
+// RenewFiles durably raises the upload time of each held file to at least that in copies, and strengthens its origin likewise.
 func (s *Store) RenewFiles(copies []Copy) error {
 	requests := make([]*request, len(copies))
 	for index, file := range copies {
 		requests[index] = new(request)
-		requests[index].header = header{kind: kindRenewal, key: file.Key, uploadUnixMicro: file.UploadTime.UnixMicro()}
+		requests[index].header = header{kind: kindRenewal, key: file.Key, uploadUnixMicro: file.UploadTime.UnixMicro(), origin: file.Origin}
 	}
 	return s.commitAndWait(requests...)
 }

@@ -93,7 +93,7 @@ func TestWriterRules(t *testing.T) {
 	file := newTestFile(0, ChunkSize+1)
 	_, err := storeFile(s, testFile{}, baseTime)
 	require.NoError(t, err)
-	s.Put(file.key, file.data, baseTime, func(_ bool, putErr error) { err = putErr })
+	s.Put(file.key, file.data, baseTime, OriginUpload, func(_ bool, putErr error) { err = putErr })
 	require.ErrorContains(t, err, "at most")
 	require.ErrorContains(t, s.NewWriter(file.key).Write(file.data), "every chunk")
 
@@ -110,7 +110,7 @@ func TestWriterRules(t *testing.T) {
 	require.ErrorContains(t, writers[0].Write(file.data[:10]), "every chunk")
 	for _, writer := range writers {
 		writer.Abort()
-		_, err := writer.Commit(baseTime)
+		_, err := writer.Commit(baseTime, OriginUpload)
 		require.Error(t, err)
 	}
 	requireAbsent(t, s, file)
@@ -119,7 +119,7 @@ func TestWriterRules(t *testing.T) {
 
 	emptyFile := newTestFile(0, 0)
 	writer := s.NewWriter(emptyFile.key)
-	_, err = writer.Commit(baseTime)
+	_, err = writer.Commit(baseTime, OriginUpload)
 	require.NoError(t, err)
 	writer.Abort()
 	requireFiles(t, s, emptyFile)

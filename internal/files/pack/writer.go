@@ -52,11 +52,11 @@ func (w *Writer) Write(chunk []byte) error {
 }
 
 // Commit makes the file durable and visible. It replaces a copy that is already held.
-func (w *Writer) Commit(uploadTime time.Time) (isNew bool, err error) {
+func (w *Writer) Commit(uploadTime time.Time, origin Origin) (isNew bool, err error) {
 	if w.err != nil {
 		return false, w.err
 	}
-	isNew, err = w.commitPack(uploadTime)
+	isNew, err = w.commitPack(uploadTime, origin)
 	w.finishWriting(errWriterFinished, err == nil)
 	return isNew, err
 }
@@ -130,7 +130,7 @@ func (w *Writer) createPack() (err error) {
 	return err
 }
 
-func (w *Writer) commitPack(uploadTime time.Time) (isNew bool, err error) {
+func (w *Writer) commitPack(uploadTime time.Time, origin Origin) (isNew bool, err error) {
 	if w.chunkCount == 0 {
 		if err := w.writeChunk(nil); err != nil {
 			return false, err
@@ -145,7 +145,7 @@ func (w *Writer) commitPack(uploadTime time.Time) (isNew bool, err error) {
 	}
 	w.store.recentChecks.Add(w.id, recentCheck{checkTime: time.Now(), modificationTime: info.ModTime()})
 	r := new(request)
-	r.header = header{kind: kindStreamed, key: w.key, size: w.size, uploadUnixMicro: uploadTime.UnixMicro(), streamedMarker: w.id.marker}
+	r.header = header{kind: kindStreamed, key: w.key, size: w.size, uploadUnixMicro: uploadTime.UnixMicro(), origin: origin, streamedMarker: w.id.marker}
 	err = w.store.commitAndWait(r)
 	return r.result && err == nil, err
 }

@@ -26,12 +26,11 @@ func (s cleanupStore) ListCandidates(queuedBefore time.Time, limit int) (pack.Ca
 	return s.files.Local.ListCandidates(queuedBefore, limit)
 }
 
-// clearTombstonesOfOldDisk clears the tombstones whenever the disk is found to be an old copy. A forgotten upload may have ended them.
-func (n *node) clearTombstonesOfOldDisk() {
+// watchForOldDisk tells the comparison of files whenever the disk is found to be an old copy.
+func (n *node) watchForOldDisk() {
 	var wasOldCopy atomic.Bool
 	checkDisk := func() {
 		if isOldCopy := n.evidence.IsOldCopy(); !wasOldCopy.Swap(isOldCopy) && isOldCopy {
-			n.files.Local.ClearTombstones()
 			n.files.Coverage.RecordOldDisk()
 		}
 	}

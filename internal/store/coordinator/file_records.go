@@ -80,6 +80,7 @@ func (r *fileRecords) FindReferenced(ctx context.Context, keys []ids.FileKey) (i
 }
 
 // findClusterReferences asks both sites at once. It waits for the peer site only if this one lacks a reference.
+// With an error it returns the references that it has found.
 func (r *fileRecords) findClusterReferences(ctx context.Context, keys []ids.FileKey) (*shard.FileReply, error) {
 	request := &shard.FileRequest{}
 	for _, key := range keys {
@@ -94,7 +95,7 @@ func (r *fileRecords) findClusterReferences(ctx context.Context, keys []ids.File
 		return found, err
 	}
 	if err := <-peerErrors; err != nil {
-		return nil, err
+		return found, err
 	}
 	return found, addReferences(found, foundAtPeer)
 }
@@ -110,6 +111,9 @@ func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.Fil
 		}
 	}
 	hasAnswered := r.addNodeReferences(ctx, request, total)
+	if !slices.Contains(total.IsReferenced, false) {
+		return total, nil
+	}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	for id := range ids.Shard(r.options.ShardCount) {

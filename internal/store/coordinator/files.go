@@ -162,11 +162,16 @@ func (c *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storea
 // findDeletedFile returns the index of a file that cleanup has deleted, even if a node has brought a copy back, or -1.
 // With an error, the deletion of that file cannot be confirmed.
 func (c *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
-	deletedKeys, peerErr := c.options.Files.Downloader.FindDeletedFiles(ctx, keys)
-	for _, key := range deletedKeys {
-		// A merge may have restored a step that lists the file.
-		if isReferenced, err := lookups.startLookup(key).waitForResult(ctx); !isReferenced {
-			return slices.Index(keys, key), cmp.Or(err, peerErr)
+	files, err := c.options.Files.Downloader.FindUnprovenFiles(ctx, keys)
+	if err != nil {
+		return 0, err
+	}
+	for _, file := range files {
+		lookups.startLookup(file.Key) // All join one search.
+	}
+	for _, file := range files {
+		if isReferenced, err := lookups.startLookup(file.Key).waitForResult(ctx); !isReferenced {
+			return slices.Index(keys, file.Key), cmp.Or(file.Err, err)
 		}
 	}
 	return -1, nil

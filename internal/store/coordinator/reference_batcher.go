@@ -74,13 +74,16 @@ func (l referenceLookup) waitForResult(ctx context.Context) (isReferenced bool, 
 	case <-ctx.Done():
 		return false, context.Cause(ctx)
 	}
+	if found := batch.reply.GetIsReferenced(); index < len(found) && found[index] {
+		return true, nil // One reference needs no answer from the other shards.
+	}
 	if batch.err != nil {
 		return false, batch.err
 	}
-	if isReferenced = batch.reply.IsReferenced[index]; !isReferenced && slices.Contains(batch.reply.UncertainIndexes, uint32(index)) {
+	if slices.Contains(batch.reply.UncertainIndexes, uint32(index)) {
 		err = problem.Unavailablef(problem.ReasonFileUnavailable, "the only copies of file %s may be damaged, or on a node that is down", batch.keys[index].GetHash())
 	}
-	return isReferenced, err
+	return false, err
 }
 
 func (b *referenceBatcher) addKey(key ids.FileKey) (batch *referenceBatch, index int) {

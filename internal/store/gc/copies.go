@@ -20,7 +20,11 @@ type fileCopies struct {
 
 // isRetained reports whether a node keeps the file, or too few have answered to rule that out.
 func (f *fileCopies) isRetained() bool {
-	return f.retainedCount > 0 || f.nodeCount-f.absentCount-len(f.deletableNodes) > maxSilentNodes
+	return f.retainedCount > 0 || f.getSilentCount() > maxSilentNodes
+}
+
+func (f *fileCopies) getSilentCount() int {
+	return f.nodeCount - f.absentCount - f.retainedCount - len(f.deletableNodes)
 }
 
 // checkCopies asks the replicas and substitutes of each file whether they would delete it at epoch.

@@ -32,6 +32,8 @@ const (
 	Action_ACTION_DELETE Action = 3
 	// Appends the files to the node's queue.
 	Action_ACTION_POSTPONE Action = 4
+	// Confirms the node's copies of referenced files.
+	Action_ACTION_CONFIRM Action = 5
 )
 
 // Enum value maps for Action.
@@ -42,6 +44,7 @@ var (
 		2: "ACTION_CHECK",
 		3: "ACTION_DELETE",
 		4: "ACTION_POSTPONE",
+		5: "ACTION_CONFIRM",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -49,6 +52,7 @@ var (
 		"ACTION_CHECK":       2,
 		"ACTION_DELETE":      3,
 		"ACTION_POSTPONE":    4,
+		"ACTION_CONFIRM":     5,
 	}
 )
 
@@ -238,8 +242,10 @@ type Reply struct {
 	HasMore       bool   `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// On the node's own clock. It stays fixed during a round, so the round ends under any load.
 	QueuedBeforeUnixMicro int64 `protobuf:"varint,7,opt,name=queued_before_unix_micro,json=queuedBeforeUnixMicro,proto3" json:"queued_before_unix_micro,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Those of candidate_keys whose copy is unconfirmed. There are none before cluster version 5.
+	UnconfirmedKeys []byte `protobuf:"bytes,8,opt,name=unconfirmed_keys,json=unconfirmedKeys,proto3" json:"unconfirmed_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -321,6 +327,13 @@ func (x *Reply) GetQueuedBeforeUnixMicro() int64 {
 	return 0
 }
 
+func (x *Reply) GetUnconfirmedKeys() []byte {
+	if x != nil {
+		return x.UnconfirmedKeys
+	}
+	return nil
+}
+
 var File_internal_store_gc_gc_proto protoreflect.FileDescriptor
 
 const file_internal_store_gc_gc_proto_rawDesc = "" +
@@ -334,7 +347,7 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\x12%\n" +
 	"\x0esettled_cursor\x18\x06 \x01(\fR\rsettledCursor\x12<\n" +
 	"\x18queued_before_unix_micro\x18\a \x01(\x03H\x00R\x15queuedBeforeUnixMicro\x88\x01\x01B\x1b\n" +
-	"\x19_queued_before_unix_micro\"\x99\x02\n" +
+	"\x19_queued_before_unix_micro\"\xc4\x02\n" +
 	"\x05Reply\x120\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x18.serafin.gc.v1.FileStateR\x06states\x120\n" +
 	"\x14is_placement_changed\x18\x02 \x01(\bR\x12isPlacementChanged\x12\x19\n" +
@@ -342,13 +355,15 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x0ecandidate_keys\x18\x04 \x01(\fR\rcandidateKeys\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x127\n" +
-	"\x18queued_before_unix_micro\x18\a \x01(\x03R\x15queuedBeforeUnixMicro*k\n" +
+	"\x18queued_before_unix_micro\x18\a \x01(\x03R\x15queuedBeforeUnixMicro\x12)\n" +
+	"\x10unconfirmed_keys\x18\b \x01(\fR\x0funconfirmedKeys*\x7f\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_LIST\x10\x01\x12\x10\n" +
 	"\fACTION_CHECK\x10\x02\x12\x11\n" +
 	"\rACTION_DELETE\x10\x03\x12\x13\n" +
-	"\x0fACTION_POSTPONE\x10\x04*U\n" +
+	"\x0fACTION_POSTPONE\x10\x04\x12\x12\n" +
+	"\x0eACTION_CONFIRM\x10\x05*U\n" +
 	"\tFileState\x12\x17\n" +
 	"\x13FILE_STATE_RETAINED\x10\x00\x12\x18\n" +
 	"\x14FILE_STATE_DELETABLE\x10\x01\x12\x15\n" +

@@ -122,6 +122,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnconfirmedKeys) > 0 {
+		i -= len(m.UnconfirmedKeys)
+		copy(dAtA[i:], m.UnconfirmedKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedKeys)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.QueuedBeforeUnixMicro != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedBeforeUnixMicro))
 		i--
@@ -256,6 +263,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.QueuedBeforeUnixMicro != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedBeforeUnixMicro))
+	}
+	l = len(m.UnconfirmedKeys)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -702,6 +713,40 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedKeys = append(m.UnconfirmedKeys[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnconfirmedKeys == nil {
+				m.UnconfirmedKeys = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,7 +71,7 @@ func (n *modelNode) holdsFile(key ids.FileKey) bool {
 
 func (n *modelNode) putFile(key ids.FileKey, uploadTime time.Time) {
 	results := make(chan error, 1)
-	n.Put(key, key[:], uploadTime, func(_ bool, err error) { results <- err })
+	n.Put(key, key[:], uploadTime, pack.OriginUpload, func(_ bool, err error) { results <- err })
 	require.NoError(n.site.world.t, <-results)
 }
 
@@ -375,3 +375,5 @@ func (s *modelSite) moveFiles() {
 		}
 	}
 }
+
+func (*modelSite) allowsMissedDeletes() bool { return true }

@@ -16,6 +16,7 @@ type Store interface {
 	ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error)
 	AdvanceCandidates(cursor []byte) error
 	AddCandidates(keys []ids.FileKey, queueTime time.Time) error
+	ConfirmFiles(keys []ids.FileKey) error
 	CanDelete(key ids.FileKey, condition pack.DeleteCondition) (bool, error)
 	DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error)
 }
@@ -47,6 +48,8 @@ func (r *replica) serveRequest(request *Request) (*Reply, error) {
 		return r.listCandidates(request)
 	case Action_ACTION_POSTPONE:
 		return &Reply{}, r.store.AddCandidates(keys, r.store.GetTime())
+	case Action_ACTION_CONFIRM:
+		return &Reply{}, r.store.ConfirmFiles(keys)
 	case Action_ACTION_CHECK, Action_ACTION_DELETE:
 		condition := pack.DeleteCondition{Epoch: request.Epoch, UploadedBefore: r.getGraceCutoff()}
 		if request.PlacementVersion != r.getPlacementVersion() {
@@ -78,7 +81,7 @@ func (r *replica) listCandidates(request *Request) (*Reply, error) {
 	}
 	return &Reply{
 		StartId: r.startID, CandidateKeys: ids.JoinFileKeys(page.Keys), Cursor: page.Cursor, HasMore: page.HasMore,
-		QueuedBeforeUnixMicro: queuedBefore.UnixMicro(),
+		QueuedBeforeUnixMicro: queuedBefore.UnixMicro(), UnconfirmedKeys: ids.JoinFileKeys(page.UnconfirmedKeys),
 	}, err
 }
 

@@ -7,6 +7,7 @@ package gc
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
@@ -21,6 +22,8 @@ var errPlacementChanged = errors.New("the file placement has changed")
 type site interface {
 	getNodes() []ids.NodeID
 	getPlacement() *placement.Files
+	// allowsMissedDeletes is false before cluster version 5, when a silent node would later serve its copy of a deleted file.
+	allowsMissedDeletes() bool
 	// commitEpoch returns an epoch above every one that the site has used.
 	commitEpoch() (uint64, error)
 	callNodes(map[ids.NodeID]*Request) map[ids.NodeID]*Reply
@@ -73,6 +76,7 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 	if err != nil {
 		return err
 	}
+	r.confirmCopies(unreferenced)
 	for keys := range slices.Chunk(unreferenced, r.deleteBatchSize) {
 		remaining, err := r.deleteFiles(keys)
 		if err != nil {
@@ -83,6 +87,26 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 		}
 	}
 	return nil
+}
+
+// confirmCopies confirms the copies of the batch's referenced files, so that their downloads stop asking the peer site and the shards.
+func (r *round) confirmCopies(unreferenced []ids.FileKey) {
+	sorted, requests := slices.SortedFunc(slices.Values(unreferenced), ids.CompareFileKeys), map[ids.NodeID]*Request{}
+	for node, keys := range r.sources.unconfirmedKeys {
+		keys = slices.DeleteFunc(keys, func(key ids.FileKey) bool {
+			_, isUnreferenced := slices.BinarySearchFunc(sorted, key, ids.CompareFileKeys)
+			return isUnreferenced
+		})
+		if len(keys) > 0 {
+			requests[node] = &Request{Action: Action_ACTION_CONFIRM, FileKeys: ids.JoinFileKeys(keys)}
+		}
+	}
+	if len(requests) == 0 {
+		return
+	}
+	// A node that fails keeps its page of candidates for a later round.
+	replies := r.site.callNodes(requests)
+	maps.DeleteFunc(r.sources.nodeRequests, func(node ids.NodeID, _ *Request) bool { return requests[node] != nil && replies[node] == nil })
 }
 
 func newShardError(id ids.Shard) error {
@@ -106,7 +130,7 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err er
 	}
 	targets := map[ids.NodeID][]int{}
 	for index, file := range files {
-		if !file.isRetained() && !isRetainedAtPeer[index] {
+		if !file.isRetained() && !isRetainedAtPeer[index] && (file.getSilentCount() == 0 || r.site.allowsMissedDeletes()) {
 			for _, node := range file.deletableNodes {
 				targets[node] = append(targets[node], index)
 			}

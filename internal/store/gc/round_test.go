@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -101,6 +102,26 @@ func TestRoundPostponesFile(t *testing.T) {
 			require.Empty(t, s.getHolders(key))
 		})
 	}
+}
+
+func TestRoundConfirmsOnlyTheCopiesOfReferencedFiles(t *testing.T) {
+	w, s := newWorldWithFiles(t, 0)
+	node, referenced, unreferenced := s.nodes[1], w.addFile(), w.addFile()
+	for _, key := range w.keys {
+		results := make(chan error, 1)
+		node.Put(key, key[:], node.GetTime(), pack.OriginUncertain, func(_ bool, err error) { results <- err })
+		require.NoError(t, <-results)
+	}
+	s.shards[0].references[referenced]++
+	node.pinFile(unreferenced, s.epoch+1)
+	w.now += testGracePeriod + stepDuration
+	require.Equal(t, roundTotals{candidateCount: 2, postponedCount: 1}, mustRunRound(t, s))
+	for key, expected := range map[ids.FileKey]pack.Origin{referenced: pack.OriginConfirmed, unreferenced: pack.OriginUncertain} {
+		info, err := node.Stat(key)
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Origin)
+	}
+	require.Zero(t, mustRunRound(t, s))
 }
 
 func TestRoundIsCanceledWithoutThePeerSite(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -155,6 +156,10 @@ func (s *Service) getNodes() []ids.NodeID { return s.options.SiteMap.GetMap().Ge
 
 func (s *Service) getPlacement() *placement.Files {
 	return s.options.SiteMap.GetMap().GetFilePlacement()
+}
+
+func (s *Service) allowsMissedDeletes() bool {
+	return s.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules)
 }
 
 func (s *Service) commitEpoch() (uint64, error) {

@@ -18,6 +18,8 @@ type sources struct {
 	shardRequests map[ids.Shard]*shard.CleanupRequest
 	// startIDs holds the nodes that answered for the first batch, which precedes the round's epoch.
 	startIDs map[ids.NodeID]uint64
+	// unconfirmedKeys holds the candidates of the current batch of which a node has an unconfirmed copy.
+	unconfirmedKeys map[ids.NodeID][]ids.FileKey
 }
 
 func newSources(site site, nodes []ids.NodeID, shardCount int) *sources {
@@ -79,13 +81,14 @@ func (s *sources) readReleasedFiles() (keys []ids.FileKey, err error) {
 // readWrittenFiles drops a node that does not answer. Its queue waits for a later round.
 func (s *sources) readWrittenFiles() (keys []ids.FileKey, err error) {
 	requests := s.nodeRequests
-	s.nodeRequests = map[ids.NodeID]*Request{}
+	s.nodeRequests, s.unconfirmedKeys = map[ids.NodeID]*Request{}, map[ids.NodeID][]ids.FileKey{}
 	for node, reply := range s.site.callNodes(requests) {
 		page, err := decodeKeys(reply.CandidateKeys)
 		if err != nil {
 			return nil, fmt.Errorf("candidates of node %s: %w", node, err)
 		}
 		keys, s.startIDs[node] = append(keys, page...), reply.StartId
+		s.unconfirmedKeys[node] = ids.SplitFileKeySet(reply.UnconfirmedKeys)
 		if len(page) > 0 || reply.HasMore {
 			s.nodeRequests[node] = &Request{
 				Action: Action_ACTION_LIST, StartId: reply.StartId, SettledCursor: reply.Cursor, QueuedBeforeUnixMicro: new(reply.QueuedBeforeUnixMicro),

@@ -196,6 +196,9 @@ func (r *hostedReplica) ListFiles(cursor []byte, done func([]ids.FileInfo, []byt
 	lister := fileLister{shard: r.shard, shardCount: r.host.options.ShardCount, listGroup: r.host.options.Files.Quorum.ListGroupForSeed}
 	r.runInBackground(func(ctx context.Context) func() {
 		files, nextCursor, err := lister.listPage(ctx, cursor)
+		if err == nil {
+			files, err = r.host.options.Files.Quorum.OmitUnprovenFiles(ctx, files)
+		}
 		return func() { done(files, nextCursor, err) }
 	})
 }
