@@ -39,7 +39,7 @@ func TestRebuildWithALostFileFinishesOnceTheDeadNodeIsGivenUp(t *testing.T) {
 	})
 	acceptLoss()
 	f.InjectFaults("kill a", "start a1", "start a3")
-	f.CreateEnvelope("a")
+	f.WaitForSuccess("a", f.NewCreate(history.NewFile(scenario.SmallFileSize))) // A repeated attempt stores no further file.
 	acceptLoss()
 	f.InjectFaults("wipe b", "start b")
 	f.WaitForStatus("b", "lacks only the lost file", func(status client.SiteStatus) bool {
