@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"serafin.example/store/internal/base/commanddeadline"
 )
@@ -43,7 +45,9 @@ type call struct {
 	canRetry func() bool
 	// isConclusive reports whether a retryable error answers the call. It may be nil.
 	isConclusive func(error) bool
-	// handleResponse consumes a 2xx response. It may be nil.
+	// requiredMember, unless empty, names a member without which a JSON response does not confirm a write.
+	requiredMember string
+	// handleResponse consumes a 2xx response. If it is nil, the status must be 204.
 	handleResponse func(*http.Response) error
 	// hasAdvanced is set by handleResponse when it delivers new data, and restarts the retry timeout.
 	hasAdvanced bool
@@ -165,6 +169,9 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 		return problem
 	}
 	if call.handleResponse == nil {
+		if response.StatusCode != http.StatusNoContent {
+			return newVerificationError("response to %s %s has status %d, expected 204", call.method, call.path, response.StatusCode)
+		}
 		return nil
 	}
 	err = call.handleResponse(&watched)
@@ -214,8 +221,8 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 	setHeader("Authorization", c.authorization)
 	setHeader("Idempotency-Key", call.idempotencyKey)
 	setHeader("Content-Type", call.body.contentType)
-	if call.isCreate && call.outcome.includesOtherSite(target.site) {
-		setHeader(otherSiteHeaderName, "true")
+	if call.isCreate {
+		setHeader(otherSiteHeaderName, c.strictMode.getOtherSiteValue(call.outcome.includesOtherSite(target.site)))
 	}
 	if call.getRows != nil {
 		setHeader(rowsHeaderName, call.getRows())
@@ -251,13 +258,27 @@ func sendForJSON[Result any](ctx context.Context, c *Client, call *call) (Result
 		if err != nil {
 			return err
 		}
-		if err := json.Unmarshal(data, &result); err != nil {
+		if err := cmp.Or(json.Unmarshal(data, &result), checkRequiredMember(data, call.requiredMember)); err != nil {
 			return newVerificationError("response to %s %s: %v", call.method, call.path, err)
 		}
 		return nil
 	}
 	err := c.send(ctx, call)
 	return result, err
+}
+
+func checkRequiredMember(object []byte, name string) error {
+	if name == "" {
+		return nil
+	}
+	var members map[string]jsontext.Value
+	if err := json.Unmarshal(object, &members); err != nil {
+		return err
+	}
+	if _, isPresent := members[name]; !isPresent {
+		return fmt.Errorf("member %q is missing", name)
+	}
+	return nil
 }
 
 func readBody(response *http.Response) ([]byte, error) {

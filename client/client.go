@@ -51,6 +51,9 @@ type Options struct {
 	RetryTimeout time.Duration
 	// DisableRetries makes every call return the result of its first attempt.
 	DisableRetries bool
+	// StrictRepeats rules out a second envelope for one idempotency key. It is off by default, because the affected calls
+	// fail until the other site returns or is declared destroyed. Set it if a duplicate is worse; see journal/strict-repeat.md.
+	StrictRepeats StrictMode
 	// ProbeTimeout is how long a node may take to answer a readiness probe before its stalled
 	// requests are abandoned; a quarter of it suffices once half of its site has answered. The default
 	// is 600 ms; raise it above three network round trips.
@@ -71,6 +74,7 @@ type Client struct {
 	transport     http.RoundTripper
 	retryTimeout  time.Duration // 0 if retries are disabled
 	versions      *versionCache
+	strictMode    StrictMode
 	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
 	unresolvedWrites *lru.Cache[writeID, writeOutcome]
 	// singleSiteRows holds the single_site results of failed bulk sends, which a later call must not request again.
@@ -94,6 +98,7 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
+		strictMode:       options.StrictRepeats,
 		singleSiteRows:   singleSiteRows,
 		unresolvedWrites: unresolvedWrites,
 		transport:        options.Transport,

@@ -133,6 +133,9 @@ func readProblem(response *http.Response) *Problem {
 		problem = &Problem{Detail: http.StatusText(response.StatusCode)}
 	}
 	problem.Status = response.StatusCode
+	if location := response.Header.Get("Location"); location != "" && response.StatusCode < http.StatusBadRequest {
+		problem.Detail = fmt.Sprintf("the request was redirected to %.200q; use the URL of the redirect's target", location)
+	}
 	switch response.StatusCode {
 	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		problem.Retryable = true

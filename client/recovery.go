@@ -16,6 +16,6 @@ func (c *Client) RequestRecovery(ctx context.Context, site string) (waits []stri
 	type response struct {
 		Waits []string `json:"waits"`
 	}
-	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/recover", query: url.Values{"site": {site}}.Encode()})
+	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/recover", requiredMember: "waits", query: url.Values{"site": {site}}.Encode()})
 	return result.Waits, err
 }

@@ -120,7 +120,7 @@ func (c *Client) sendDeclaration(ctx context.Context, survivingSite, query strin
 		PendingShards []int      `json:"pending_shards"`
 	}
 	result, err := sendForJSON[response](ctx, restricted, &call{
-		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", query: query, extraIdleTimeout: declareIdleTimeout,
+		method: http.MethodPost, path: "/v1/admin/site/declare-peer-destroyed", query: query, extraIdleTimeout: declareIdleTimeout, requiredMember: "lost_steps",
 	})
 	if err == nil && len(result.PendingShards) > 0 {
 		err = fmt.Errorf("%w: %v", ErrDeclarationPending, result.PendingShards)
@@ -138,6 +138,6 @@ func (c *Client) AcceptLostFiles(ctx context.Context, site string) ([]string, er
 	type response struct {
 		LostFiles []string `json:"lost_files"`
 	}
-	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/accept-lost-files"})
+	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/accept-lost-files", requiredMember: "lost_files"})
 	return result.LostFiles, err
 }

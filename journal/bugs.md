@@ -8,11 +8,11 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
 | Z1 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost`, `TestNewAndRebalancedGroupsUseDistinctHosts`, `TestOnlyDecommissionGivesAHostAMajority`, `TestOnlyTheHostOfANewNodeIsChecked` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
-| Z2 | open | | Operator commands follow a redirect and report success |
+| Z2 | fixed | `TestNoCommandReportsAWriteThatReachedNoNode`, `TestRedirectThatKeepsTheMethodIsFollowed`, `TestOnlyAnAnswerOfTheAPIConfirmsAWrite` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z3 | open | | A withdrawn create returns in the recovery model after one fault |
-| Z4 | open | | An empty document is sealed |
+| Z4 | fixed | `TestEmptyDocumentIsRefusedUnlessItWasAcceptedBefore` | [empty-document](bugs/empty-document.md) |
 | Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
-| Z6 | open | | `token revoke` accepts a mistyped id |
+| Z6 | fixed | `TestRevocationChecksTheToken` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z7 | open | | The rebuild of a wiped site stops the healthy one |
 | Z8 | open | | Two dead machines stop their shards at both sites |
 | Z9 | open | | One tenant's reads stop another's signing |
@@ -27,8 +27,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z18 | open | | A disk without free inodes causes timeouts and no finding |
 | Z19 | open | | A first start with a read-only configuration reports `steps_lost` |
 | Z20 | open | | A feed cursor of 1,024 shards exceeds a proxy's limit |
-| Z21 | open | | `HTTP_PROXY` is ignored, `OPTIONS /readyz` gets 405, and released docs have dead links |
-| Z22 | open | | The write deadline of HTTP/2 is never cleared |
+| Z21 | open | `TestCommandsUseHTTPProxy` | Released docs have dead links. `HTTP_PROXY` and `OPTIONS /readyz` are fixed |
+| Z22 | fixed | `TestHTTP2PauseBetweenWritesIsNoWriteTimeout` | The write deadline of an HTTP/2 stream also ran between writes; each write now clears it |
 | Z23 | open | | Five wrong assumptions about libraries and file systems, found by reading |
 | Z24 | open | | A stale clone of a node makes the original exit |
 | K15 | assumption | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bugs/damaged-file-answers.md) |
@@ -48,7 +48,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker`, `TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes`, `TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss` | [store-loss-without-a-sign](bugs/store-loss-without-a-sign.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
-| EE7 | open | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced` | [retired-key-returns](bugs/retired-key-returns.md) |
+| EE7 | fixed | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, `TestRetirementCoversEarlierKeysInAnyOrder` | [retired-key-returns](bugs/retired-key-returns.md) |
 | EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bugs/invited-name-reissued.md) |
 | HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bugs/merge-sends-whole-chain.md) |
 | OU3 | open | `TestDiskWithoutHistoryIsBehindUnlessItsSiteMapIsNewer`, `TestSuccessorDiskIsNotBehindAnAnchorOfAnEarlierRelease` | [upgrade-after-going-back](bugs/upgrade-after-going-back.md) |

@@ -99,7 +99,10 @@ func newForkResolveCommand(flags *clusterclient.OperatorFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "resolve ENVELOPE_ID BRANCH", Short: "Make one branch the envelope's history at both sites; export the fork first", Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			_, err := callAnyNode[merge.Resolution](command, flags, bothSites, getForkPath(arguments[0])+adminapi.ResolveSuffix, merge.Resolution{BranchID: arguments[1]})
+			resolution, err := callAnyNode[merge.Resolution](command, flags, bothSites, getForkPath(arguments[0])+adminapi.ResolveSuffix, merge.Resolution{BranchID: arguments[1]})
+			if err == nil && resolution.BranchID != arguments[1] {
+				return clusterclient.ErrChangeNotShown
+			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Envelope %s now has branch %s.\n", arguments[0], arguments[1])
 			}

@@ -59,10 +59,11 @@ func newSendCommand() *cobra.Command {
 	}
 	addEnvelopeFlags(command, &options)
 	addIdempotencyKeyFlag(command, &options.Request.IdempotencyKey, "random")
-	setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) error {
+	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) error {
 		options.DocumentPaths = arguments
 		return session.SendEnvelope(ctx, options)
 	})
+	connection.AddStrictRepeatFlag(command)
 	return command
 }
 
@@ -126,6 +127,7 @@ To resume an interrupted bulk send, repeat the command.`,
 	addDateFlags(command, &options.CSV)
 
 	connection := clusterclient.AddTenantFlags(command)
+	connection.AddStrictRepeatFlag(command)
 	setPrinterRun(command, func(ctx context.Context, printer *cli.Printer, arguments []string) error {
 		options.CSVPath, options.DocumentPaths, options.Input = arguments[0], arguments[1:], command.InOrStdin()
 		if *isDryRun {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/server/adminapi"
 )
@@ -17,7 +18,11 @@ func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {
 		if _, err := f.newOperator(command, site); err != nil {
 			return err
 		}
-		result, err := callAnyNode[merge.Acknowledgement](command, f.OperatorFlags, [2]string{site}, adminapi.AcknowledgeLossPath, struct{}{})
+		// The pointer stays nil if the response has no member of an acknowledgement.
+		result, err := callAnyNode[struct{ *merge.Acknowledgement }](command, f.OperatorFlags, [2]string{site}, adminapi.AcknowledgeLossPath, struct{}{})
+		if err == nil && result.Acknowledgement == nil {
+			return clusterclient.ErrChangeNotShown
+		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Acknowledged at site %s. Lost steps: %d. Shards with possible loss: %d. Damaged replicas deleted: %d.\n",
 				site, result.Loss.LostStepCount, result.Loss.PossibleShardCount, result.ReleasedCount)

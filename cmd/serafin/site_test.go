@@ -61,6 +61,10 @@ func (s *fakeSites) serveRequest(site string, writer http.ResponseWriter, reques
 	default:
 		body, _ := io.ReadAll(request.Body)
 		s.commands = append(s.commands, site+" "+request.Method+" "+request.URL.Path+string(body))
+		if request.Method == http.MethodPut {
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
 		_, _ = io.WriteString(writer, `{"lost_steps":[{"tenant":"0f","envelope_id":"e1","version":3,"idempotency_key":"k"}]}`)
 	}
 }

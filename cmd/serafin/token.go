@@ -86,13 +86,23 @@ func printTokenInfo(output io.Writer, token string, isJSON bool) error {
 }
 
 func newTokenRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke TOKEN_ID --dir OPERATOR_DIR", Short: "Permanently reject one token at both sites", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke (TOKEN | TOKEN_ID | -) --dir OPERATOR_DIR", Short: "Permanently reject one token at both sites", Args: cobra.ExactArgs(1)}
 	command.Long = command.Short + `.
+
+With -, the token is read from standard input. A token is checked first. An id cannot be, so a mistyped one revokes nothing.
 
 The exit status is 0 only once a majority of each site has stored the revocation. Otherwise the nodes that were
 reached reject the token, and the error names the site that may still accept it.`
 	setAdministratorRun(command, func(ctx context.Context, administrator *admin.KeyAdministrator, arguments []string) error {
-		return administrator.RevokeToken(ctx, arguments[0])
+		if arguments[0] != "-" {
+			return administrator.RevokeToken(ctx, arguments[0])
+		}
+		// All input is read, so that a second token is refused instead of skipped.
+		input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), bufio.MaxScanTokenSize))
+		if err != nil {
+			return fmt.Errorf("read the token from standard input: %w", err)
+		}
+		return administrator.RevokeToken(ctx, strings.TrimSpace(string(input)))
 	})
 	return command
 }

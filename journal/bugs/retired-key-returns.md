@@ -14,13 +14,24 @@
 
 **Cost.** One file in the operator directory. It lacks the keys that an earlier release replaced; repeating the command after the disk's return retires those.
 
-## EE7, open: a key that an earlier release replaced
+## EE7: a key that an earlier release replaced
 
 **Found by** a developer, a model, who checked what the fix of RB7 had left.
 
 **How it showed.** Without that file, the same steps make the first missed key valid again. It needs two rotations by a release before `e7c7479`, which a whole site has missed ever since.
 The command fails while the other site does not answer, and says that it may still accept the tokens.
 
-**Why it is open.** Neither the operator directory nor any reachable node has the key's id. Only the rejected retirement by sequence could reach it.
+**Fix.** The retirement is one signed change that carries the key that stays and its sequence. A node rejects every key with a lower sequence,
+whenever that key arrives. `former-token-keys.json` is gone. The objection above, that this can retire the current key, ends because the change
+itself adds that key at that sequence, and the key of an interrupted rotation has a higher one.
 
-**Test.** `TestRetirementCoversKeysThatAnEarlierReleaseReplaced` is expected to fail.
+| Option | Result |
+| --- | --- |
+| A sequence that counts changes, as before | A directory without `token-key-sequence.json`, at a site that missed rotations, numbers its key below the missed ones. A sequence is now at least the time in milliseconds, and above all known ones. |
+| The time of the retirement as the bound | An outdated directory at a site that missed a rotation would retire the newest key. The bound is the sequence of the key that stays. |
+| A new kind of change, at cluster version 5 | `04f48ff` neither stores nor relays it, so the command would need a second path during an upgrade. It is a member of `add_token_key`, which that release ignores but keeps, and applies once upgraded. |
+| No retirement by id | Nodes of `04f48ff` would accept the old keys until their upgrade. The command still retires the known ids as well. |
+
+Reading this code showed a lockout: a repeated rotation could reuse a pending key that had been retired meanwhile. It now takes a new key.
+
+**Tests.** `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, which now also deletes the sequence file, and `TestRetirementCoversEarlierKeysInAnyOrder`.

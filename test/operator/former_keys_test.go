@@ -10,19 +10,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/domain/keychange"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
 func TestRetirementCoversKeysThatAnEarlierReleaseReplaced(t *testing.T) {
-	knownbug.AllowFailure(t, "EE7", "expected: 401")
+	t.Parallel()
 	f := startFixture(t, testcluster.Options{ShardCount: 2})
 	f.ApplyFaults("kill b")
 	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
 	missed := f.issueOperatorToken()
 	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
-	// The releases before e7c7479 did not write this file.
-	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "operator", "former-token-keys.json")))
+	// The directory then has no record of its rotations.
+	for _, name := range []string{"former-token-keys.json", "token-key-sequence.json"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.Directory, "config", "operator", name)))
+	}
 	f.ApplyFaults("kill a", "start b")
 	f.repeatSerafin("keys", "rotate-token-key", "--dir", f.Directory)
 	f.waitForText("site a may still accept", func() string {

@@ -108,7 +108,7 @@ func TestTokenRevocationAndRotation(t *testing.T) {
 	change, err := keychange.SignChange(foreignAuthority.PrivateKey, keychange.Change{Kind: keychange.RevokeToken, ID: revokedID})
 	require.NoError(t, err)
 	require.Equal(t, http.StatusBadRequest, f.sendRequest("a1", http.MethodPost, keychange.Path, reissued.OperatorToken, `{"change":"`+change+`"}`).status)
-	_, err = f.trySerafin("token", "revoke", current, "--dir", f.Directory)
+	_, err = f.trySerafin("token", "revoke", current[1:], "--dir", f.Directory)
 	require.ErrorContains(t, err, "not a token id")
 	f.ApplyFaults("kill b", "kill a1", "kill a2")
 	_, err = f.trySerafin("token", "revoke", revokedID, "--dir", f.Directory)

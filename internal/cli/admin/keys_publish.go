@@ -29,7 +29,7 @@ type KeyResult struct {
 
 // QueryNodes returns the keys of every node that answers.
 func (a *KeyAdministrator) QueryNodes(ctx context.Context) (*KeyResult, error) {
-	return a.callNodes(ctx, func(int) any { return nil })
+	return a.callNodes(ctx, nil, func(int) any { return nil })
 }
 
 // publishChange fails unless a majority of one site has stored change. Starting nodes rely on that majority.
@@ -38,7 +38,7 @@ func (a *KeyAdministrator) publishChange(ctx context.Context, change keychange.C
 	if err != nil {
 		return nil, err
 	}
-	result, err := a.callNodes(ctx, func(int) any { return keychange.Request{Change: signed} })
+	result, err := a.callNodes(ctx, &change, func(int) any { return keychange.Request{Change: signed} })
 	if err == nil && !result.hasMajority(ids.SiteA) && !result.hasMajority(ids.SiteB) {
 		err = fmt.Errorf("no majority of either site has stored the change, because nodes %v did not confirm; repeat this command: %w", result.MissingNodes, result.Failure)
 	}
@@ -48,7 +48,8 @@ func (a *KeyAdministrator) publishChange(ctx context.Context, change keychange.C
 // distributeSealKey fails unless every member has stored key. It sends nothing while any node lists a member that
 // does not answer: that may be a decommissioned one, to which the node would pass the key on.
 func (a *KeyAdministrator) distributeSealKey(ctx context.Context, key jose.JSONWebKey) (*KeyResult, error) {
-	signed, err := keychange.SignChange(a.operator.GetAuthorityKey(), keychange.Change{Kind: keychange.AddSealKey, Key: &key})
+	change := keychange.Change{Kind: keychange.AddSealKey, Key: &key}
+	signed, err := keychange.SignChange(a.operator.GetAuthorityKey(), change)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func (a *KeyAdministrator) distributeSealKey(ctx context.Context, key jose.JSONW
 		}
 		requests[index] = request
 	}
-	return requireAllNodes(a.callNodes(ctx, func(nodeIndex int) any { return requests[nodeIndex] }))
+	return requireAllNodes(a.callNodes(ctx, &change, func(nodeIndex int) any { return requests[nodeIndex] }))
 }
 
 func requireAllNodes(result *KeyResult, err error) (*KeyResult, error) {
@@ -89,13 +90,17 @@ func (a *KeyAdministrator) callNode(ctx context.Context, url string, body any) (
 	return summary, err
 }
 
-func (a *KeyAdministrator) callNodes(ctx context.Context, getBody func(nodeIndex int) any) (*KeyResult, error) {
+// callNodes counts a node as missing unless its response shows change, which is nil for a query.
+func (a *KeyAdministrator) callNodes(ctx context.Context, change *keychange.Change, getBody func(nodeIndex int) any) (*KeyResult, error) {
 	result := &KeyResult{MissingNodes: []ids.NodeID{}, Failure: errors.New("cluster.json does not list them")}
 	summaries, failures := make([]*keychange.Summary, len(a.nodes)), make([]error, len(a.nodes))
 	var calls sync.WaitGroup
 	for index, node := range a.nodes {
 		calls.Go(func() {
 			summaries[index], failures[index] = a.callNode(ctx, node.URL, getBody(index))
+			if failures[index] == nil && change != nil && !summaries[index].ShowsChange(*change) {
+				summaries[index], failures[index] = nil, fmt.Errorf("%s: %w", node.URL, clusterclient.ErrChangeNotShown)
+			}
 		})
 	}
 	calls.Wait()

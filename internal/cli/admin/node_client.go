@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/cluster/membership/nodeapi"
+	"serafin.example/store/internal/cluster/sitemap"
 )
 
 const (
@@ -35,15 +36,33 @@ func NewNodeClient(cluster *clusterfile.File) (*NodeClient, error) {
 	return &NodeClient{cluster: cluster, admin: admin}, err
 }
 
-// callSite sends a GET, or a POST if body is not nil, to a path below nodeapi.Path.
-func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, suffix string, body any) (*T, error) {
+// querySite sends a GET to a path below nodeapi.Path.
+func querySite[T any](ctx context.Context, c *NodeClient, site ids.Site, suffix string) (*T, error) {
+	return callSite(ctx, c, site, func(baseURL string) (*T, error) {
+		return clusterclient.CallNode[T](ctx, c.admin, baseURL, nodeapi.Path+suffix, nil)
+	})
+}
+
+// changeSite sends a POST to a path below nodeapi.Path, until showsChange accepts the response.
+func (c *NodeClient) changeSite(ctx context.Context, site ids.Site, suffix string, body any, showsChange func(*nodeapi.SiteNodes) bool) (*nodeapi.SiteNodes, error) {
+	return callSite(ctx, c, site, func(baseURL string) (*nodeapi.SiteNodes, error) {
+		nodes, err := clusterclient.CallNode[nodeapi.SiteNodes](ctx, c.admin, baseURL, nodeapi.Path+suffix, body)
+		if err == nil && !showsChange(nodes) {
+			return nil, fmt.Errorf("%s: %w", baseURL, clusterclient.ErrChangeNotShown)
+		}
+		return nodes, err
+	})
+}
+
+// callSite calls callNode with the nodes of site in turn, until it succeeds or is refused.
+func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, callNode func(baseURL string) (*T, error)) (*T, error) {
 	urls := c.cluster.GetURLs(site.String())
 	if len(urls) == 0 {
 		return nil, fmt.Errorf("the cluster file lists no node of site %s", site)
 	}
 	var reportedErr error
 	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
-		result, err := clusterclient.CallNode[T](ctx, c.admin, urls[c.urlIndex%len(urls)], nodeapi.Path+suffix, body)
+		result, err := callNode(urls[c.urlIndex%len(urls)])
 		if err == nil || clusterclient.IsRefusal(err) {
 			return result, err
 		}
@@ -52,7 +71,7 @@ func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, suffix s
 			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
 		}
 		if err := clock.Sleep(ctx, retryDelay); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w; last attempt: %w", err, reportedErr)
 		}
 	}
 }
@@ -67,21 +86,24 @@ func chooseReportedError(earlier, latest error) error {
 
 // ListNodes describes the nodes of site.
 func (c *NodeClient) ListNodes(ctx context.Context, site ids.Site) (*nodeapi.SiteNodes, error) {
-	return callSite[nodeapi.SiteNodes](ctx, c, site, "", nil)
+	return querySite[nodeapi.SiteNodes](ctx, c, site, "")
 }
 
 // CancelDecommission makes node an ordinary member again.
 func (c *NodeClient) CancelDecommission(ctx context.Context, node ids.NodeID) error {
-	_, err := callSite[nodeapi.SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.CancelSuffix, struct{}{})
+	_, err := c.changeSite(ctx, node.GetSite(), "/"+node.String()+nodeapi.CancelSuffix, struct{}{}, func(site *nodeapi.SiteNodes) bool {
+		status := site.FindNode(node)
+		return status != nil && status.State != sitemap.StateDecommissioning
+	})
 	return err
 }
 
 // ConfirmRemoval asks every process whether it knows that node is removed.
 func (c *NodeClient) ConfirmRemoval(ctx context.Context, node ids.NodeID) (*nodeapi.RemovalReport, error) {
-	return callSite[nodeapi.RemovalReport](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.RemovalSuffix, nil)
+	return querySite[nodeapi.RemovalReport](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.RemovalSuffix)
 }
 
 // CheckStop asks node's site whether node can be stopped now.
 func (c *NodeClient) CheckStop(ctx context.Context, node ids.NodeID) (*nodeapi.StopVerdict, error) {
-	return callSite[nodeapi.StopVerdict](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.SafeToStopSuffix, nil)
+	return querySite[nodeapi.StopVerdict](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.SafeToStopSuffix)
 }

@@ -38,7 +38,7 @@ func (c *NodeClient) InviteMachine(ctx context.Context, operator *provision.Oper
 	if err != nil {
 		return nil, err
 	}
-	_, err = callSite[nodeapi.SiteNodes](ctx, c, machine.Site, "", plan.Node)
+	_, err = c.changeSite(ctx, machine.Site, "", plan.Node, func(site *nodeapi.SiteNodes) bool { return site.FindNode(id) != nil })
 	return plan, err
 }
 
@@ -90,10 +90,17 @@ func getProgress(site *nodeapi.SiteNodes, id ids.NodeID) DecommissionProgress {
 	return progress
 }
 
+func (c *NodeClient) startDecommission(ctx context.Context, node ids.NodeID, request nodeapi.DecommissionRequest) (*nodeapi.SiteNodes, error) {
+	return c.changeSite(ctx, node.GetSite(), "/"+node.String()+nodeapi.DecommissionSuffix, request, func(site *nodeapi.SiteNodes) bool {
+		status := site.FindNode(node)
+		return status != nil && status.State == sitemap.StateDecommissioning || slices.Contains(site.Removed, node)
+	})
+}
+
 // DecommissionNode starts the decommission of node, and returns once node is removed. It calls report
 // after each poll. If ctx ends first, the site continues by itself.
 func (c *NodeClient) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(DecommissionProgress)) error {
-	site, err := callSite[nodeapi.SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.DecommissionSuffix, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed})
+	site, err := c.startDecommission(ctx, node, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed})
 	if err != nil {
 		return err
 	}
@@ -121,7 +128,7 @@ func (c *NodeClient) GiveUpFiles(ctx context.Context, node ids.NodeID, isRackLos
 	if err != nil {
 		return err
 	}
-	after, err := callSite[nodeapi.SiteNodes](ctx, c, node.GetSite(), "/"+node.String()+nodeapi.DecommissionSuffix, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
+	after, err := c.startDecommission(ctx, node, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed, IsDataLossConfirmed: true})
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ const (
 	requestTimeout = 8 * time.Second
 	// hedgeDelay is the wait before another node is asked as well.
 	hedgeDelay = 1500 * time.Millisecond
+	// maxRedirectCount is the default of http.Client, which CheckRedirect replaces.
+	maxRedirectCount = 10
 )
 
 // AdminClient is safe for concurrent use.
@@ -37,8 +39,25 @@ func NewAdminClient(cluster *clusterfile.File, token string) (*AdminClient, erro
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{DialContext: cluster.DialContext, TLSClientConfig: tlsConfig, DisableKeepAlives: true}
-	return &AdminClient{http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: token}, nil
+	transport := &http.Transport{Proxy: selectProxy(cluster), DialContext: cluster.DialContext, TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	return &AdminClient{http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: checkRedirect}, token: token}, nil
+}
+
+// WithToken returns a client that sends token instead.
+func (c *AdminClient) WithToken(token string) *AdminClient {
+	return &AdminClient{http: c.http, token: token}
+}
+
+// checkRedirect refuses a 301, 302 or 303 for a write. http.Client would follow it with a GET, which changes nothing and can succeed.
+func checkRedirect(next *http.Request, previous []*http.Request) error {
+	if first := previous[0]; next.Method != first.Method {
+		return &refusalError{next.Response.StatusCode, fmt.Sprintf("%s %s was not applied: it was redirected with status %d to %s; use the URL of the redirect's target",
+			first.Method, first.URL.Redacted(), next.Response.StatusCode, next.URL.Redacted())}
+	}
+	if len(previous) >= maxRedirectCount {
+		return fmt.Errorf("stopped after %d redirects", maxRedirectCount)
+	}
+	return nil
 }
 
 type refusalError struct {
@@ -48,16 +67,21 @@ type refusalError struct {
 
 func (e *refusalError) Error() string { return e.detail }
 
-// IsRefusal reports whether err wraps a problem document that is not retryable.
+// IsRefusal reports whether err wraps a problem document that is not retryable, or the redirect of a write.
 func IsRefusal(err error) bool {
 	_, isRefusal := errors.AsType[*refusalError](err)
 	return isRefusal
 }
 
 // IsTokenRejected reports whether err wraps a 401.
-func IsTokenRejected(err error) bool {
+func IsTokenRejected(err error) bool { return hasStatus(err, http.StatusUnauthorized) }
+
+// IsForbidden reports whether err wraps a 403.
+func IsForbidden(err error) bool { return hasStatus(err, http.StatusForbidden) }
+
+func hasStatus(err error, status int) bool {
 	refusal, isRefusal := errors.AsType[*refusalError](err)
-	return isRefusal && refusal.status == http.StatusUnauthorized
+	return isRefusal && refusal.status == status
 }
 
 func (c *AdminClient) sendRequest(request *http.Request) (*http.Response, error) {
@@ -69,6 +93,9 @@ func (c *AdminClient) sendRequest(request *http.Request) (*http.Response, error)
 
 // ErrOutcomeUnknown is in the error of a request that a node has proposed, and that can still take effect.
 var ErrOutcomeUnknown = errors.New("the outcome is unknown")
+
+// ErrChangeNotShown is the error for a 200 that does not confirm a write, as from a proxy or another service.
+var ErrChangeNotShown = errors.New("the response does not show the requested change")
 
 // CallNode sends a GET, or a POST if body is not nil, and decodes the JSON response.
 func CallNode[T any](ctx context.Context, c *AdminClient, baseURL, path string, body any) (*T, error) {

@@ -4,6 +4,7 @@ package clusterclient
 import (
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -13,6 +14,14 @@ import (
 
 // maxIdleConnections replaces the default of 2, beyond which concurrent requests keep opening connections.
 const maxIdleConnections = 64
+
+// selectProxy returns nil for a cluster with its own dialer, whose network does not contain the proxy of the environment.
+func selectProxy(cluster *clusterfile.File) func(*http.Request) (*url.URL, error) {
+	if cluster.DialContext != nil {
+		return nil
+	}
+	return http.ProxyFromEnvironment
+}
 
 // NewOptions returns the cluster's sites, in the order of the file, and a transport that trusts its
 // certificate authority. The caller sets the token.
@@ -26,7 +35,7 @@ func NewOptions(cluster *clusterfile.File) (client.Options, error) {
 		dial = (&net.Dialer{Timeout: 5 * time.Second}).DialContext
 	}
 	options := client.Options{Transport: &http.Transport{
-		TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
+		Proxy: selectProxy(cluster), TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
 		DialContext: dial, TLSHandshakeTimeout: 10 * time.Second,
 	}}
 	for _, node := range cluster.Nodes {

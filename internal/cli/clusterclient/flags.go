@@ -130,7 +130,8 @@ func readFlagFile(flagName, path string) (string, error) {
 // TenantFlags holds the connection flags of a tenant's command.
 type TenantFlags struct {
 	connectionFlags
-	tenant, site string
+	tenant, site   string
+	isStrictRepeat bool
 }
 
 // AddTenantFlags adds the flags to command and its subcommands.
@@ -148,6 +149,11 @@ func AddTenantFlags(command *cobra.Command) *TenantFlags {
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("site", cobra.FixedCompletions([]string{"a", "b"}, cobra.ShellCompDirectiveNoFileComp)))
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("tenant", f.completeTenant))
 	return f
+}
+
+// AddStrictRepeatFlag adds --strict-repeat to a command that creates envelopes.
+func (f *TenantFlags) AddStrictRepeatFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isStrictRepeat, "strict-repeat", false, "never make a second envelope for the idempotency key; a key that a site does not know then needs the other site")
 }
 
 // NewClient returns a client with the tenant's token.
@@ -171,6 +177,9 @@ func (f *TenantFlags) newClient(needsToken bool) (*client.Client, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if f.isStrictRepeat {
+		options.StrictRepeats = client.StrictAlways
 	}
 	created, err := client.New(options)
 	if err != nil || f.site == "" {

@@ -151,10 +151,10 @@ func TestOnlyTheHostOfANewNodeIsChecked(t *testing.T) {
 	directory, process, _ := createAndLoad(t, newOptions(t, machineList))
 	operator, err := OpenOperator(filepath.Join(directory, OperatorDirectoryName))
 	require.NoError(t, err)
-	members := append(process.Nodes, config.Node{ID: ids.NewNodeID(ids.SiteA, 4), APIAddress: "w.example:1", PeerAddress: "w.example:2"})
-	_, err = operator.PlanNode(ids.NewNodeID(ids.SiteA, 5), Machine{Host: "192.0.2.2", APIPort: 1, PeerPort: 2}, members)
+	process.Nodes = append(process.Nodes, config.Node{ID: ids.NewNodeID(ids.SiteA, 4), APIAddress: "w.example:1", PeerAddress: "w.example:2"})
+	_, err = operator.PlanNode(ids.NewNodeID(ids.SiteA, 5), Machine{Host: "192.0.2.2", APIPort: 1, PeerPort: 2}, process.Nodes)
 	require.NoError(t, err)
-	_, err = operator.PlanNode(ids.NewNodeID(ids.SiteA, 5), Machine{Host: "b1.example", APIPort: 1, PeerPort: 2}, members)
+	_, err = operator.PlanNode(ids.NewNodeID(ids.SiteA, 5), Machine{Host: "b1.example", APIPort: 1, PeerPort: 2}, process.Nodes)
 	require.ErrorContains(t, err, "host b1.example is at both sites, as node b1 and node a5")
 }
 

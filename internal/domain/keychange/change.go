@@ -44,6 +44,9 @@ type Change struct {
 	Key      *jose.JSONWebKey `json:"key,omitempty"`
 	ID       string           `json:"id,omitempty"`
 	Sequence int              `json:"sequence,omitempty"`
+	// RetiresEarlierKeys makes an AddTokenKey also retire every key whose highest Sequence is lower, including keys that
+	// arrive later. It is not a Kind, because a program of cluster version 4 would not store and pass on an unknown one.
+	RetiresEarlierKeys bool `json:"retires_earlier_keys,omitempty"`
 }
 
 func (c Change) validate() error {

@@ -1,6 +1,10 @@
 package keychange
 
-import "serafin.example/store/internal/base/ids"
+import (
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+)
 
 // Path returns a Summary. A POST first applies a Request. It is the only route that accepts a token of the certificate authority.
 const Path = "/v1/admin/keys"
@@ -24,6 +28,25 @@ type Summary struct {
 	RevokedTokenIDs    []string `json:"revoked_token_ids"`
 	SealKeyIDs         []string `json:"seal_key_ids"`
 	CurrentSealKeyID   string   `json:"current_seal_key_id"`
+	// TokenKeySequence is the Change.Sequence of NewestTokenKeyID.
+	TokenKeySequence int `json:"token_key_sequence,omitempty"`
 	// Certificate is in DER form. A node without one cannot decrypt a change.
 	Certificate []byte `json:"certificate,omitempty"`
+}
+
+// ShowsChange reports whether the node has the state that change requests.
+func (s *Summary) ShowsChange(change Change) bool {
+	switch change.Kind {
+	case AddTokenKey:
+		return slices.Contains(s.TokenKeyIDs, change.Key.KeyID)
+	case RetireTokenKey:
+		return slices.Contains(s.RetiredTokenKeyIDs, change.ID)
+	case RevokeToken:
+		return slices.Contains(s.RevokedTokenIDs, change.ID)
+	case AddSealKey:
+		return slices.Contains(s.SealKeyIDs, change.Key.KeyID)
+	case ActivateSealKey:
+		return s.CurrentSealKeyID == change.ID
+	}
+	return false
 }

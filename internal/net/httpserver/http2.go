@@ -36,6 +36,7 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 		exchange.arrivals, _ = request.Context().Value(arrivalObserverKey{}).(arrivalObserver)
 		defer exchange.stopWatch()
 		options.Handler(exchange)
+		exchange.setWriteDeadline() // net/http now sends the buffered rest of the response.
 	}
 	s := &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
 		Handler: http.HandlerFunc(serve), ReadHeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
@@ -112,7 +113,6 @@ func (e *http2Exchange) GetHeader(name string) []byte { return []byte(e.request.
 func (e *http2Exchange) CountHeaders(name string) int { return len(e.request.Header[name]) }
 func (e *http2Exchange) CopyHeaders() http.Header     { return e.request.Header.Clone() }
 func (e *http2Exchange) AddHeader(name, value string) { e.writer.Header().Add(name, value) }
-func (e *http2Exchange) Flush() error                 { return e.controller.Flush() }
 
 func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
 	// A stream's deadline cannot be extended once it has expired, so a timer sets it only when it is due.
@@ -159,9 +159,25 @@ func (e *http2Exchange) WriteHeader(status int, contentLength int64) {
 	e.writer.WriteHeader(status)
 }
 
+func (e *http2Exchange) setWriteDeadline() {
+	_ = e.controller.SetWriteDeadline(time.Now().Add(e.options.WriteTimeout)) // Write reports a closed stream.
+}
+
+// clearWriteDeadline must follow each write, because a stream's deadline resets it even if no write is in progress.
+func (e *http2Exchange) clearWriteDeadline() {
+	_ = e.controller.SetWriteDeadline(time.Time{}) // The next write reports a closed stream.
+}
+
+func (e *http2Exchange) Flush() error {
+	e.setWriteDeadline()
+	defer e.clearWriteDeadline()
+	return e.controller.Flush()
+}
+
 func (e *http2Exchange) WriteBody(data []byte) error {
+	defer e.clearWriteDeadline()
 	for chunk := range slices.Chunk(data, maxWriteSize) {
-		_ = e.controller.SetWriteDeadline(time.Now().Add(e.options.WriteTimeout)) // Write reports a closed stream.
+		e.setWriteDeadline()
 		if _, err := e.writer.Write(chunk); err != nil {
 			return err
 		}

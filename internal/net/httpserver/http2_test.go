@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -98,4 +99,22 @@ func TestUnreadHTTP2BodiesBlockNoOtherUpload(t *testing.T) {
 	sendUpload("/read")
 	close(released)
 	uploads.Wait()
+}
+
+func TestHTTP2PauseBetweenWritesIsNoWriteTimeout(t *testing.T) {
+	const writeTimeout = time.Second
+	options := newOptions(func(exchange Exchange) {
+		exchange.WriteHeader(http.StatusOK, UnknownLength)
+		_, _ = exchange.WriteBody([]byte("a")), exchange.Flush()
+		time.Sleep(writeTimeout * 3 / 2)
+		_ = exchange.WriteBody([]byte("b"))
+	})
+	options.WriteTimeout = writeTimeout
+	client, url := startHTTP2Server(t, options)
+	response, err := client.Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "ab", string(body))
 }

@@ -25,7 +25,7 @@ func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ storeapi.Sta
 	return storeapi.StagedFile{}, err
 }
 
-func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []storeapi.StagedFile, bool) (storeapi.Receipt, error) {
+func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []storeapi.StagedFile, storeapi.PeerAttempt) (storeapi.Receipt, error) {
 	return storeapi.Receipt{}, nil
 }
 

@@ -22,7 +22,7 @@ func (c *call) sendBulk() error {
 		return err
 	}
 	send := storeapi.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}
-	if send.MayExistAtPeer, err = parseOtherSiteHeader(c.exchange); err != nil {
+	if send.PeerAttempt, err = parseOtherSiteHeader(c.exchange); err != nil {
 		return err
 	}
 	if send.SelectedRows, err = parseRowsHeader(c.exchange, send.RowCount); err != nil {

@@ -15,7 +15,7 @@ import (
 type requestParser func(data []byte) (*envelope.Request, error)
 
 func (c *call) createEnvelope() error {
-	mayExistAtPeer, err := parseOtherSiteHeader(c.exchange)
+	peerAttempt, err := parseOtherSiteHeader(c.exchange)
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,7 @@ func (c *call) createEnvelope() error {
 		return err
 	}
 	c.hasSubmittedWrite = true
-	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, mayExistAtPeer)
+	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, peerAttempt)
 	if err != nil {
 		return err
 	}

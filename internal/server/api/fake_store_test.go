@@ -93,7 +93,7 @@ func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.Fil
 	return fakeFile{bytes.NewReader(content)}, int64(len(content)), err
 }
 
-func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ bool) (storeapi.Receipt, error) {
+func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ storeapi.PeerAttempt) (storeapi.Receipt, error) {
 	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged)
 }
 

@@ -19,7 +19,7 @@ import (
 // ambiguousStore applies each create, and then reports a timeout.
 type ambiguousStore struct{ *fakeStore }
 
-func (s ambiguousStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ bool) (storeapi.Receipt, error) {
+func (s ambiguousStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ storeapi.PeerAttempt) (storeapi.Receipt, error) {
 	if _, err := s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged); err != nil {
 		return storeapi.Receipt{}, err
 	}

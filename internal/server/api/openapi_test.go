@@ -172,6 +172,7 @@ func TestServerMatchesDocument(t *testing.T) {
 	checkAll(201, put, post, create, asMultipart(create))
 	checkAll(200, put, post, get, head, action, asMultipart(action), read, bulk, status, readiness, declare, accept,
 		action.withBody(strings.Replace(fullActionJSON, ":0,", ":3,", 1)).withHeaders(headers{"Idempotency-Key": "sign"}), read,
+		testRequest{method: "OPTIONS", path: "/healthz"}, testRequest{method: "OPTIONS", path: "/readyz"},
 		get.withPath("/healthz"), get.withPath("/v1/keys"), get.withPath("/openapi.json"))
 	withOptions := func(r testRequest) testRequest {
 		return r.withBody(`{"external_id":"x","expires_at":"9999-01-01T00:00:00+01:00","seal_mode":"manual",` + r.body[1:]).withHeaders(headers{"Idempotency-Key": ""})
@@ -212,7 +213,7 @@ func TestServerMatchesDocument(t *testing.T) {
 		problem.Purged:            {create, action, read},
 		problem.TooLarge:          {put, post},
 		problem.Overloaded:        append([]testRequest{status}, tenantRequests...),
-		problem.Unavailable:       slices.Concat(tenantRequests, operatorRequests, []testRequest{status, readiness}),
+		problem.Unavailable:       slices.Concat(tenantRequests, operatorRequests, []testRequest{status, readiness, {method: "OPTIONS", path: "/readyz"}}),
 	} {
 		injected.Store(problem.Errorf(code, "injected"))
 		checkAll(statusByCode[code], requests...)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/net/httpserver"
 )
 
@@ -13,14 +14,16 @@ const (
 	rowsHeaderName      = "Serafin-Rows"
 )
 
-// parseOtherSiteHeader reports whether the client says that an attempt at the other site has an unknown outcome.
-func parseOtherSiteHeader(exchange httpserver.Exchange) (bool, error) {
+var peerAttemptsByValue = map[string]storeapi.PeerAttempt{"false": storeapi.NoPeerAttempt, "true": storeapi.UnknownPeerAttempt, "strict": storeapi.StrictPeerAttempt}
+
+func parseOtherSiteHeader(exchange httpserver.Exchange) (storeapi.PeerAttempt, error) {
 	valueCount, value := exchange.CountHeaders(otherSiteHeaderName), string(exchange.GetHeader(otherSiteHeaderName))
-	if valueCount > 1 || valueCount == 1 && value != "true" && value != "false" {
-		return false, problem.Errorf(problem.InvalidRequest,
-			"header %s occurs %d times, first as %.80q; expected true or false, once", otherSiteHeaderName, valueCount, value)
+	attempt, isValid := peerAttemptsByValue[value]
+	if valueCount > 1 || valueCount == 1 && !isValid {
+		return attempt, problem.Errorf(problem.InvalidRequest,
+			"header %s occurs %d times, first as %.80q; expected true, strict or false, once", otherSiteHeaderName, valueCount, value)
 	}
-	return value == "true", nil
+	return attempt, nil
 }
 
 // parseRowsHeader returns a value for service.BulkSend.SelectedRows.

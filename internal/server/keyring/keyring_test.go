@@ -90,6 +90,26 @@ func TestResultDoesNotDependOnOrder(t *testing.T) {
 	require.Len(t, digests, 1)
 }
 
+func TestRetirementCoversEarlierKeysInAnyOrder(t *testing.T) {
+	f, earlier, kept, repeated, later := newFixture(t), newKey(t), newKey(t), newKey(t), newKey(t)
+	changes := []keychange.Change{
+		{Key: new(earlier.Public()), Sequence: 1}, {Key: new(repeated.Public()), Sequence: 2},
+		{Key: new(kept.Public()), Sequence: 3, RetiresEarlierKeys: true},
+		{Key: new(repeated.Public()), Sequence: 4}, {Key: new(later.Public()), Sequence: 5},
+		// An outdated operator directory sends this one.
+		{Key: new(earlier.Public()), Sequence: 1, RetiresEarlierKeys: true},
+	}
+	random := mathrand.New(mathrand.NewPCG(1, 2))
+	for range 10 {
+		ring := f.newRing()
+		for _, index := range random.Perm(len(changes)) {
+			changes[index].Kind = keychange.AddTokenKey
+			require.NoError(t, ring.applyChanges(f.signChange(changes[index])))
+		}
+		require.ElementsMatch(t, []string{kept.KeyID, repeated.KeyID, later.KeyID}, listKeyIDs(ring.current.Load().tokenKeys))
+	}
+}
+
 func TestEitherCopySurvivesDamageToTheOther(t *testing.T) {
 	f := newFixture(t)
 	for damagedIndex := range 2 {

@@ -53,8 +53,8 @@ func (e *Exchanger) getSummary(writer http.ResponseWriter, _ *http.Request) erro
 	return api.WriteJSON(writer, keychange.Summary{
 		Node: e.options.Transport.GetSelf(), Members: slices.Concat(e.options.GetNodes(ids.SiteA), e.options.GetNodes(ids.SiteB)),
 		ChangeCount: len(current.changes), TokenKeyIDs: listKeyIDs(current.tokenKeys), NewestTokenKeyID: current.newestTokenKeyID,
-		RetiredTokenKeyIDs: listMembers(current.retiredTokenKeyIDs),
-		RevokedTokenIDs:    listMembers(current.revokedIDs), SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: e.GetKeyID(),
+		RetiredTokenKeyIDs: listMembers(current.retiredTokenKeyIDs), TokenKeySequence: current.newestTokenKeySequence,
+		RevokedTokenIDs: listMembers(current.revokedIDs), SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: e.GetKeyID(),
 		Certificate: e.Ring.options.Certificate.Certificate[0],
 	})
 }

@@ -31,8 +31,9 @@ type state struct {
 	tokenKeys, sealKeys            jose.JSONWebKeySet
 	retiredTokenKeyIDs, revokedIDs map[string]bool
 	// newestTokenKeyID is empty until the first rotation.
-	newestTokenKeyID string
-	sealer           *envelope.Sealer
+	newestTokenKeyID       string
+	newestTokenKeySequence int
+	sealer                 *envelope.Sealer
 }
 
 func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.SignedChange) (_ *state, err error) {
@@ -40,7 +41,7 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 	tokenKeys, sealKeys := slices.Clone(initial.TokenKeys.Keys), slices.Clone(initial.SealKeys.Keys)
 	privateSealKeys := map[string]jose.JSONWebKey{initial.SealKey.KeyID: initial.SealKey}
 	activations := []keychange.Change{{ID: initial.SealKey.KeyID}}
-	newestTokenKeySequence, hash := 0, sha256.New()
+	tokenKeySequences, minTokenKeySequence, hash := map[string]int{}, 0, sha256.New()
 	for _, id := range slices.SortedFunc(maps.Keys(changes), func(a, b keychange.Digest) int { return bytes.Compare(a[:], b[:]) }) {
 		change := changes[id]
 		hash.Write(id[:])
@@ -48,8 +49,12 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 		switch change.Kind {
 		case keychange.AddTokenKey:
 			tokenKeys = append(tokenKeys, *change.Key)
-			if change.Sequence > newestTokenKeySequence {
-				s.newestTokenKeyID, newestTokenKeySequence = change.Key.KeyID, change.Sequence
+			tokenKeySequences[change.Key.KeyID] = max(tokenKeySequences[change.Key.KeyID], change.Sequence)
+			if change.RetiresEarlierKeys {
+				minTokenKeySequence = max(minTokenKeySequence, change.Sequence)
+			}
+			if change.Sequence > s.newestTokenKeySequence {
+				s.newestTokenKeyID, s.newestTokenKeySequence = change.Key.KeyID, change.Sequence
 			}
 		case keychange.RetireTokenKey:
 			s.retiredTokenKeyIDs[change.ID] = true
@@ -62,6 +67,11 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 		}
 	}
 	hash.Sum(s.digest[:0])
+	for _, key := range tokenKeys {
+		if tokenKeySequences[key.KeyID] < minTokenKeySequence {
+			s.retiredTokenKeyIDs[key.KeyID] = true
+		}
+	}
 	s.tokenKeys = newKeySet(slices.DeleteFunc(tokenKeys, func(key jose.JSONWebKey) bool { return s.retiredTokenKeyIDs[key.KeyID] }))
 	s.sealKeys = newKeySet(sealKeys)
 	// An activation has no effect until its key has arrived.

@@ -45,6 +45,9 @@ func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRow
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 // If its origin may be the peer, the other rows may exist there too.
 func (c *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
+	if err := c.envelopes.checkPeerAttempt(bulk.PeerAttempt); err != nil {
+		return err
+	}
 	pins, err := c.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
 		return problem.MarkNotApplied(err)
@@ -86,8 +89,8 @@ func (c *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 // sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
 func (c *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
-	key := c.envelopes.newCreateKey(tenant, request, 0).WithOrigin(c.envelopes.selectOrigin(bulk.MayExistAtPeer))
-	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins)}, size: request.SizeVT()}
+	key := c.envelopes.newCreateKey(tenant, request, 0).WithOrigin(c.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt))
+	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins, bulk.PeerAttempt)}, size: request.SizeVT()}
 	if !isSelected {
 		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
 	}
@@ -110,7 +113,7 @@ func (c *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk s
 		err = emit([]storeapi.RowResult{first})
 	}
 	// The answer for a purged row 0 names no origin.
-	return c.envelopes.selectOrigin(bulk.MayExistAtPeer || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
+	return c.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
 }
 
 // batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
@@ -128,7 +131,7 @@ func (c *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin
 				batches[id] = &rowBatch{shard: id}
 			}
 			batch := batches[id]
-			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newWriteOperation(key, request, pins))
+			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newWriteOperation(key, request, pins, bulk.PeerAttempt))
 			if batch.size += request.SizeVT(); len(batch.operations) == maxBatchRows || batch.size >= maxBatchSize {
 				delete(batches, id)
 				if !yield(batch) {
