@@ -42,10 +42,11 @@ func runChild(t *testing.T, test func(t *testing.T)) (string, error) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	child := exec.CommandContext(t.Context(), executable, "-test.v", "-test.run="+pattern)
-	// Few goroutines are runnable at one virtual instant, so further threads would only spin.
+	// The child has no real timeout, so it yields to the tests that do.
+	child := exec.CommandContext(t.Context(), "nice", executable, "-test.v", "-test.run="+pattern)
+	// Few goroutines are runnable at one virtual instant, so further threads would only spin. Most of the heap is disk content.
 	child.Env = append(os.Environ(), childVariable+"="+t.Name(), "TMPDIR="+t.TempDir(),
-		"GOMAXPROCS=1", "GOGC=200", "GODEBUG=tracebacklabels=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+		"GOMAXPROCS=1", "GOGC=50", "GODEBUG=tracebacklabels=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := child.CombinedOutput()
 	return string(output), err

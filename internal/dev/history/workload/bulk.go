@@ -39,7 +39,7 @@ func (t *task) reuseBulkKey() {
 func (t *task) sendLargeBulks() {
 	for history.Sleep(t.retryContext, time.Duration(t.random.Int64N(int64(maxLargeBulkGap)))) {
 		if file, isFound := pickSkewed(t.pool, t.random, &t.pool.files); isFound {
-			rows := t.sendRows(file, maxBulkRows+t.random.IntN(t.maxBulkRows), t.drawParties())
+			rows := t.sendRows(file, maxBulkRows+t.random.IntN(maxLargeBulkRows/t.costDivisor), t.drawParties())
 			t.addRows(rows[:maxBulkRows])
 		}
 	}

@@ -52,7 +52,7 @@ func (t *task) followFeed(chain *feedChain) {
 }
 
 func (t *task) pollStatus(site string) {
-	for history.Sleep(t.retryContext, statusInterval) {
+	for history.Sleep(t.retryContext, statusInterval*time.Duration(t.costDivisor)) {
 		t.recorder.ReadStatus(t.ctx, t.recorder.PickTarget(t.pickTenant(), site))
 	}
 }

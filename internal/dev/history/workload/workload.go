@@ -2,7 +2,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -31,8 +30,8 @@ type Options struct {
 	IsExtended bool
 	// ReusesBulkKeys follows some bulk sends with one that has the same key and other rows.
 	ReusesBulkKeys bool
-	// MaxBulkRows, if positive, replaces the default bound on the rows of a large bulk send.
-	MaxBulkRows int
+	// CostDivisor, if positive, divides the rows of large bulk sends, and the frequencies of medium files and status reads.
+	CostDivisor int
 }
 
 // task is one user's activity. Only one goroutine uses it at a time.
@@ -41,7 +40,7 @@ type task struct {
 	pool        *pool
 	random      *rand.Rand
 	isExtended  bool
-	maxBulkRows int
+	costDivisor int
 	// ctx outlives the workload, so that each request in flight gets its answer.
 	ctx context.Context
 	// retryContext ends with the workload.
@@ -84,7 +83,7 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	newTask := func() *task {
 		return &task{
 			recorder: recorder, pool: shared, random: forkRandom(random), isExtended: options.IsExtended, ctx: context.WithoutCancel(ctx), retryContext: ctx,
-			maxBulkRows: cmp.Or(options.MaxBulkRows, maxLargeBulkRows),
+			costDivisor: max(options.CostDivisor, 1),
 		}
 	}
 	var tasks sync.WaitGroup

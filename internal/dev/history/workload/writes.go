@@ -44,7 +44,7 @@ func (t *task) drawFile() history.File {
 	size := 16 + t.random.IntN(maxSmallFileSize)
 	if t.random.IntN(filesPerLargeFile) == 0 {
 		size += minLargeFileSize
-	} else if t.isExtended && t.random.IntN(filesPerMediumFile) == 0 {
+	} else if t.isExtended && t.random.IntN(filesPerMediumFile*t.costDivisor) == 0 {
 		// Each doubling is equally likely, so every size limit of the server has files on both sides.
 		minSize := maxSmallFileSize << t.random.IntN(maxMediumSizeShift)
 		size = minSize + 1 + t.random.IntN(minSize)

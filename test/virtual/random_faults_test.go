@@ -1,0 +1,46 @@
+package virtual
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/dev/history/trial"
+	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+const (
+	// seedsVariable holds an inclusive range such as defaultSeeds.
+	seedsVariable, defaultSeeds = "SERAFIN_TEST_SEEDS", "1-4"
+	roundCount                  = 3
+	tasksPerSecond              = 15
+	costDivisor                 = 8
+	recoveryTimeout             = time.Minute
+)
+
+func TestRandomFaultSchedules(t *testing.T) {
+	t.Parallel()
+	var firstSeed, lastSeed uint64
+	_, err := fmt.Sscanf(cmp.Or(os.Getenv(seedsVariable), defaultSeeds), "%d-%d", &firstSeed, &lastSeed)
+	require.NoError(t, err, "%s must have the form FIRST-LAST", seedsVariable)
+	require.LessOrEqual(t, firstSeed, lastSeed, seedsVariable)
+	for seed := firstSeed; seed <= lastSeed; seed++ {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, trial.Options{
+					Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, CostDivisor: costDivisor},
+					RecoveryTimeout: recoveryTimeout,
+				}))
+				s.CheckHistory()
+			}, func(options *testcluster.Options) {
+				options.NodesPerSite, options.ShardCount = []int{3, 3, 3, 4, 3, 5}[seed%6], 4
+			})
+		})
+	}
+}
