@@ -141,42 +141,44 @@ func TestOwedFiguresMatchIndependentCount(t *testing.T) {
 }
 
 func TestCreateAcknowledgedAheadOfBacklogIsNotAcceptedTwice(t *testing.T) {
-	s := startScenario(t, func(options *testcluster.Options) { options.ShardCount = 1 })
-	request := s.Recorder.NewRequest(client.StepCreate)
-	replicated := s.WaitForSuccess("a", s.NewCreate(history.NewFile(scenario.SmallFileSize))).Request
-	request.Parties, request.Files = replicated.Parties, replicated.Files
-	create := s.NewWrite("", request)
-	// A step whose file is held back keeps site b from ingesting the rest of the log.
-	s.InjectFaults("hold bulk")
-	s.RequireRefusals("a", s.NewCreate(history.NewFile(scenario.SmallFileSize)))
-	s.killAndAwaitHandoff("b")
-	s.InjectFaults("start b")
-	s.WaitUntil("the create is two_site", func() error {
-		if attempt := s.SendOnce("a", create); attempt.Durability != client.TwoSite {
-			return errors.New(attempt.String())
-		}
-		return nil
-	})
-	s.InjectFaults("kill a")
-	s.CreateEnvelope("b")
-	// The idempotency check allows the first receipt or 503.
-	t.Log(s.SendOnce("b", create))
-	s.InjectFaults("heal", "start a")
-	s.WaitForSuccess("b", create)
-	s.FinishScenario()
+	runVirtualScenario(t, func(t *testing.T, s *fixture) {
+		request := s.Recorder.NewRequest(client.StepCreate)
+		replicated := s.WaitForSuccess("a", s.NewCreate(history.NewFile(scenario.SmallFileSize))).Request
+		request.Parties, request.Files = replicated.Parties, replicated.Files
+		create := s.NewWrite("", request)
+		// A step whose file is held back keeps site b from ingesting the rest of the log.
+		s.InjectFaults("hold bulk")
+		s.RequireRefusals("a", s.NewCreate(history.NewFile(scenario.SmallFileSize)))
+		s.killAndAwaitHandoff("b")
+		s.InjectFaults("start b")
+		s.WaitUntil("the create is two_site", func() error {
+			if attempt := s.SendOnce("a", create); attempt.Durability != client.TwoSite {
+				return errors.New(attempt.String())
+			}
+			return nil
+		})
+		s.InjectFaults("kill a")
+		s.CreateEnvelope("b")
+		// The idempotency check allows the first receipt or 503.
+		t.Log(s.SendOnce("b", create))
+		s.InjectFaults("heal", "start a")
+		s.WaitForSuccess("b", create)
+		s.FinishScenario()
+	}, func(options *testcluster.Options) { options.ShardCount = 1 })
 }
 
 // https://github.com/minio/minio/issues/16339
 func TestReplicationResumesAfterLongCut(t *testing.T) {
 	// cutDuration exceeds the timeouts of calls, connections and the client's retries.
 	const cutDuration = 35 * time.Second
-	s := startScenario(t)
-	s.InjectFaults("cut a b")
-	s.WaitForActions(client.SingleSite, "a", "b")
-	s.StopLoad()
-	time.Sleep(cutDuration)
-	s.InjectFaults("heal")
-	s.finishCatchUp()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		s.InjectFaults("cut a b")
+		s.WaitForActions(client.SingleSite, "a", "b")
+		s.StopLoad()
+		time.Sleep(cutDuration)
+		s.InjectFaults("heal")
+		s.finishCatchUp()
+	})
 }
 
 // createVoidedEnvelope reads the envelope, so that the history holds its steps before a purge.
@@ -216,13 +218,14 @@ func TestPurgeNeedsBothSitesAndHoldsAtEach(t *testing.T) {
 
 // https://github.com/ceph/ceph/pull/51715
 func TestRebuildRevivesNoPurgedEnvelope(t *testing.T) {
-	s := startScenario(t)
-	ids := []string{s.createVoidedEnvelope("b"), s.createVoidedEnvelope("a"), s.createVoidedEnvelope("b")}
-	s.WaitForSuccess("a", s.NewPurge(ids[0]))
-	s.InjectFaults("wipe b", "start b")
-	for _, id := range ids[1:] {
-		s.WaitForSuccess("a", s.NewPurge(id))
-	}
-	s.finishCatchUp()
-	s.requirePurged("b", ids...)
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		ids := []string{s.createVoidedEnvelope("b"), s.createVoidedEnvelope("a"), s.createVoidedEnvelope("b")}
+		s.WaitForSuccess("a", s.NewPurge(ids[0]))
+		s.InjectFaults("wipe b", "start b")
+		for _, id := range ids[1:] {
+			s.WaitForSuccess("a", s.NewPurge(id))
+		}
+		s.finishCatchUp()
+		s.requirePurged("b", ids...)
+	})
 }

@@ -76,11 +76,12 @@ func TestDegradedNodeHandsOverAndReturns(t *testing.T) {
 
 // The two nodes lead the same shards, and neither is degraded.
 func TestSigningContinuesWithoutRouteBetweenTwoLeaders(t *testing.T) {
-	s := startScenario(t)
-	stopSigner := s.StartSigner()
-	s.InjectFaults("cut a1 b1")
-	time.Sleep(scenario.RefusalDuration)
-	s.ReportTiming("longest wait", stopSigner(), partialPartitionLimit)
-	s.InjectFaults("heal")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		stopSigner := s.StartSigner()
+		s.InjectFaults("cut a1 b1")
+		time.Sleep(scenario.RefusalDuration)
+		s.ReportTiming("longest wait", stopSigner(), partialPartitionLimit)
+		s.InjectFaults("heal")
+		s.FinishScenario()
+	})
 }

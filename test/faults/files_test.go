@@ -80,29 +80,31 @@ func TestEnvelopeIsNotSealedWhileItsDocumentIsLost(t *testing.T) {
 
 // https://gitlab.com/gitlab-org/gitlab/-/issues/381809
 func TestNoSiteCommitsStepWhileItsFileIsHeldBack(t *testing.T) {
-	s := startScenario(t)
-	id := s.CreateEnvelope("a")
-	s.InjectFaults("hold bulk")
-	sign := s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize))
-	s.RequireRefusals("a", sign, s.NewCreate(history.NewFile(scenario.LargeFileSize)), s.NewUpload(history.NewFile(scenario.SmallFileSize)))
-	s.RequireTimeout("a", s.NewCreate(history.NewFile(scenario.LargeFileSize)))
-	s.RequireTimeout("a", s.NewUpload(history.NewFile(scenario.LargeFileSize)))
-	s.InjectFaults("kill a")
-	require.Equal(t, 1, s.WaitForSuccess("b", s.NewRead(id)).Result.Version)
-	s.AuditSite("b")
-	s.InjectFaults("heal", "start a")
-	s.FinishScenario()
+	runVirtualScenario(t, func(t *testing.T, s *fixture) {
+		id := s.CreateEnvelope("a")
+		s.InjectFaults("hold bulk")
+		sign := s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize))
+		s.RequireRefusals("a", sign, s.NewCreate(history.NewFile(scenario.LargeFileSize)), s.NewUpload(history.NewFile(scenario.SmallFileSize)))
+		s.RequireTimeout("a", s.NewCreate(history.NewFile(scenario.LargeFileSize)))
+		s.RequireTimeout("a", s.NewUpload(history.NewFile(scenario.LargeFileSize)))
+		s.InjectFaults("kill a")
+		require.Equal(t, 1, s.WaitForSuccess("b", s.NewRead(id)).Result.Version)
+		s.AuditSite("b")
+		s.InjectFaults("heal", "start a")
+		s.FinishScenario()
+	})
 }
 
 func TestHalfArrivedEnvelopeIsNotServed(t *testing.T) {
-	s := startScenario(t)
-	s.killIdleSiteB()
-	document := history.NewFile(scenario.SmallFileSize)
-	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
-	s.startSiteBWithoutFiles()
-	s.RequireRefusals("b", s.NewRead(id), s.NewDownload(document))
-	s.InjectFaults("heal")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		s.killIdleSiteB()
+		document := history.NewFile(scenario.SmallFileSize)
+		id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+		s.startSiteBWithoutFiles()
+		s.RequireRefusals("b", s.NewRead(id), s.NewDownload(document))
+		s.InjectFaults("heal")
+		s.FinishScenario()
+	})
 }
 
 // https://github.com/seaweedfs/seaweedfs/issues/3714

@@ -1,4 +1,4 @@
-// Package faults runs fault scenarios on process clusters. Each runs under the workload of
+// Package faults runs fault scenarios on process clusters and in virtual time. Each runs under the workload of
 // `serafin check`, and ends with its audit and all its checks.
 package faults
 
@@ -24,4 +24,18 @@ func startScenario(t *testing.T, adjustments ...func(*testcluster.Options)) *fix
 	s.StartLoad()
 	s.WaitForActions(client.TwoSite, "a", "b")
 	return s
+}
+
+// runVirtualScenario is startScenario in virtual time.
+func runVirtualScenario(t *testing.T, test func(*testing.T, *fixture), adjustments ...func(*testcluster.Options)) {
+	runIdleVirtualScenario(t, func(t *testing.T, s *fixture) {
+		s.StartLoad()
+		s.WaitForActions(client.TwoSite, "a", "b")
+		test(t, s)
+	}, adjustments...)
+}
+
+// runIdleVirtualScenario starts no load.
+func runIdleVirtualScenario(t *testing.T, test func(*testing.T, *fixture), adjustments ...func(*testcluster.Options)) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) { test(t, &fixture{s, t}) }, adjustments...)
 }

@@ -108,74 +108,79 @@ func TestEachSiteKeepsItsEnvelopesDuringCut(t *testing.T) {
 }
 
 func TestIsolatedSiteAcceptsNewEnvelopes(t *testing.T) {
-	s := startScenario(t)
-	id := s.CreateEnvelope("a")
-	s.InjectFaults("cut a witness", "cut a b")
-	// Site b may have received this create and taken its envelope over, so site a can accept it but order no further step.
-	inFlightID := s.CreateEnvelope("a")
-	s.WaitForActions(client.SingleSite, "a")
-	s.ViewEnvelope("a", s.CreateEnvelope("a"))
-	s.ViewEnvelope("b", id)
-	s.RequireUnavailable("a", id)
-	s.InjectFaults("heal")
-	s.ViewEnvelope("a", inFlightID)
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		id := s.CreateEnvelope("a")
+		s.InjectFaults("cut a witness", "cut a b")
+		// Site b may have received this create and taken its envelope over, so site a can accept it but order no further step.
+		inFlightID := s.CreateEnvelope("a")
+		s.WaitForActions(client.SingleSite, "a")
+		s.ViewEnvelope("a", s.CreateEnvelope("a"))
+		s.ViewEnvelope("b", id)
+		s.RequireUnavailable("a", id)
+		s.InjectFaults("heal")
+		s.ViewEnvelope("a", inFlightID)
+		s.FinishScenario()
+	})
 }
 
 func TestOneWayCuts(t *testing.T) {
-	s := startScenario(t)
-	for _, cuts := range [][]string{{"cut a b --one-way"}, {"cut b a --one-way", "cut witness a --one-way"}} {
-		s.InjectFaults(cuts...)
-		s.WaitForActions(client.SingleSite, "a", "b")
-		s.InjectFaults("heal")
-		s.WaitForRecovery()
-	}
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		for _, cuts := range [][]string{{"cut a b --one-way"}, {"cut b a --one-way", "cut witness a --one-way"}} {
+			s.InjectFaults(cuts...)
+			s.WaitForActions(client.SingleSite, "a", "b")
+			s.InjectFaults("heal")
+			s.WaitForRecovery()
+		}
+		s.FinishScenario()
+	})
 }
 
 // https://github.com/ceph/ceph/pull/57906
 func TestFlappingLink(t *testing.T) {
-	s := startScenario(t)
-	// The cuts end before, around and after the failure detector's verdict.
-	for _, milliseconds := range []int{300, 900, 1100, 1300, 1000, 1600, 2300, 3000} {
-		cutDuration := time.Duration(milliseconds) * time.Millisecond
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		// The cuts end before, around and after the failure detector's verdict.
+		for _, milliseconds := range []int{300, 900, 1100, 1300, 1000, 1600, 2300, 3000} {
+			cutDuration := time.Duration(milliseconds) * time.Millisecond
+			s.InjectFaults("cut a b")
+			time.Sleep(cutDuration)
+			s.InjectFaults("heal")
+			time.Sleep(cutDuration / 4)
+		}
 		s.InjectFaults("cut a b")
-		time.Sleep(cutDuration)
+		s.CreateEnvelope("a")
+		s.CreateEnvelope("b")
 		s.InjectFaults("heal")
-		time.Sleep(cutDuration / 4)
-	}
-	s.InjectFaults("cut a b")
-	s.CreateEnvelope("a")
-	s.CreateEnvelope("b")
-	s.InjectFaults("heal")
-	s.FinishScenario()
+		s.FinishScenario()
+	})
 }
 
 func TestSiteThatDiesDuringCutIsNotHandedOff(t *testing.T) {
-	s := startScenario(t)
-	id := s.CreateEnvelope("a")
-	s.InjectFaults("cut a b")
-	s.ViewEnvelope("a", id)
-	s.InjectFaults("kill a", "heal")
-	s.RequireUnavailable("b", id)
-	s.CreateEnvelope("b")
-	s.InjectFaults("start a")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		id := s.CreateEnvelope("a")
+		s.InjectFaults("cut a b")
+		s.ViewEnvelope("a", id)
+		s.InjectFaults("kill a", "heal")
+		s.RequireUnavailable("b", id)
+		s.CreateEnvelope("b")
+		s.InjectFaults("start a")
+		s.FinishScenario()
+	})
 }
 
 // https://github.com/cloudnative-pg/cloudnative-pg/issues/1688
 func TestStaleSiteIsNotPromoted(t *testing.T) {
-	s := startScenario(t)
-	ids := []string{s.CreateEnvelope("a"), s.CreateEnvelope("b")}
-	s.InjectFaults("kill b")
-	for _, id := range ids {
-		s.ViewEnvelope("a", id)
-	}
-	s.InjectFaults("kill a", "start b")
-	s.CreateEnvelope("b")
-	s.RequireUnavailable("b", ids...)
-	s.InjectFaults("start a")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		ids := []string{s.CreateEnvelope("a"), s.CreateEnvelope("b")}
+		s.InjectFaults("kill b")
+		for _, id := range ids {
+			s.ViewEnvelope("a", id)
+		}
+		s.InjectFaults("kill a", "start b")
+		s.CreateEnvelope("b")
+		s.RequireUnavailable("b", ids...)
+		s.InjectFaults("start a")
+		s.FinishScenario()
+	})
 }
 
 func TestHandoffWaitsForWitness(t *testing.T) {
@@ -198,28 +203,30 @@ func TestHandoffWaitsForWitness(t *testing.T) {
 }
 
 func TestWipedWitnessRecoversAndHandsOff(t *testing.T) {
-	s := startScenario(t)
-	id := s.CreateEnvelope("a")
-	lossTime := s.Recorder.GetTime()
-	s.InjectFaults("wipe witness")
-	s.WaitForStatus("b", "has lost the witness", func(status client.SiteStatus) bool { return !status.WitnessReachable })
-	s.InjectFaults("start witness")
-	s.WaitForStatus("b", "reaches the witness", func(status client.SiteStatus) bool { return status.WitnessReachable })
-	s.WaitForRecovery()
-	s.ReportFailures(lossTime)
-	s.InjectFaults("kill a")
-	s.ViewEnvelope("b", id)
-	s.InjectFaults("start a")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		id := s.CreateEnvelope("a")
+		lossTime := s.Recorder.GetTime()
+		s.InjectFaults("wipe witness")
+		s.WaitForStatus("b", "has lost the witness", func(status client.SiteStatus) bool { return !status.WitnessReachable })
+		s.InjectFaults("start witness")
+		s.WaitForStatus("b", "reaches the witness", func(status client.SiteStatus) bool { return status.WitnessReachable })
+		s.WaitForRecovery()
+		s.ReportFailures(lossTime)
+		s.InjectFaults("kill a")
+		s.ViewEnvelope("b", id)
+		s.InjectFaults("start a")
+		s.FinishScenario()
+	})
 }
 
 func TestWipedWitnessDoesNotPromoteStaleSite(t *testing.T) {
-	s := startScenario(t)
-	id := s.CreateEnvelope("a")
-	s.InjectFaults("cut a b")
-	s.ViewEnvelope("a", id)
-	s.InjectFaults("kill a", "wipe witness", "start witness", "heal")
-	s.RequireUnavailable("b", id)
-	s.InjectFaults("start a")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		id := s.CreateEnvelope("a")
+		s.InjectFaults("cut a b")
+		s.ViewEnvelope("a", id)
+		s.InjectFaults("kill a", "wipe witness", "start witness", "heal")
+		s.RequireUnavailable("b", id)
+		s.InjectFaults("start a")
+		s.FinishScenario()
+	})
 }

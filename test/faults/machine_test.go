@@ -66,16 +66,17 @@ func TestMachineFailsWhileSiteIsAlone(t *testing.T) {
 }
 
 func TestEachMachineIsKilledInTurn(t *testing.T) {
-	s := startScenario(t)
-	stopSigner := s.StartSigner()
-	for _, node := range s.File.Nodes {
-		s.InjectFaults("kill " + node.Name)
-		s.WaitForActions(client.TwoSite, "a", "b")
-		s.InjectFaults("start " + node.Name)
-		s.WaitUntilRepaired(node.Site)
-	}
-	s.ReportTiming("longest wait", stopSigner(), machineFailureLimit)
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		stopSigner := s.StartSigner()
+		for _, node := range s.File.Nodes {
+			s.InjectFaults("kill " + node.Name)
+			s.WaitForActions(client.TwoSite, "a", "b")
+			s.InjectFaults("start " + node.Name)
+			s.WaitUntilRepaired(node.Site)
+		}
+		s.ReportTiming("longest wait", stopSigner(), machineFailureLimit)
+		s.FinishScenario()
+	})
 }
 
 func TestAllProcessesRestart(t *testing.T) {
@@ -123,22 +124,23 @@ func TestOtherMachineDiesBeforeWipedMachineIsRepaired(t *testing.T) {
 
 // Only a2 still has the step. The other two nodes are a majority, but must not act as one.
 func TestRolledBackMachineFormsNoMajorityWithStaleMachine(t *testing.T) {
-	s := startScenario(t)
-	id := s.CreateEnvelope("a")
-	s.killAndAwaitHandoff("b")
-	s.InjectFaults("snapshot a1")
-	s.WaitForActions(client.SingleSite, "a")
-	s.InjectFaults("kill a3")
-	s.WaitForSuccess("a2", s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize)))
-	s.InjectFaults("rollback a1", "kill a2", "start a3", "start a1")
-	// The second period covers the wait of a starting node for a missing one.
-	s.RequireUnavailable("a3", id)
-	s.RequireUnavailable("a3", id)
-	s.InjectFaults("start a2")
-	s.WaitUntilRepaired("a")
-	s.AuditSite("a")
-	s.InjectFaults("start b")
-	s.FinishScenario()
+	runVirtualScenario(t, func(_ *testing.T, s *fixture) {
+		id := s.CreateEnvelope("a")
+		s.killAndAwaitHandoff("b")
+		s.InjectFaults("snapshot a1")
+		s.WaitForActions(client.SingleSite, "a")
+		s.InjectFaults("kill a3")
+		s.WaitForSuccess("a2", s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize)))
+		s.InjectFaults("rollback a1", "kill a2", "start a3", "start a1")
+		// The second period covers the wait of a starting node for a missing one.
+		s.RequireUnavailable("a3", id)
+		s.RequireUnavailable("a3", id)
+		s.InjectFaults("start a2")
+		s.WaitUntilRepaired("a")
+		s.AuditSite("a")
+		s.InjectFaults("start b")
+		s.FinishScenario()
+	})
 }
 
 // The single_site_needs_outage check forbids any single_site answer here.
