@@ -62,7 +62,8 @@ func (l *Links) GetSegmentSize(offset int64) int {
 type Stream struct {
 	// AdmitSegment, unless nil, precedes each acknowledged segment of WriteSegment. release follows the acknowledgement.
 	AdmitSegment func(ctx context.Context, length int) (release func(), err error)
-	// OnProgress, unless nil, is called on any goroutine while a stream over InitialWindow advances in the queue of its link.
+	// OnProgress, unless nil, is called on any goroutine while a stream over InitialWindow advances in the queue of its link,
+	// and for each acknowledged segment.
 	OnProgress func()
 	// UsesLastLane keeps the stream off the connections that other streams prefer, so that they do not queue behind it.
 	UsesLastLane bool
@@ -205,6 +206,10 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 		s.addLaneBytes(-length)
 		s.addUnacknowledgedBytes(-length)
 		release()
+		// On a slow link, the last segments leave long after the body has ended. A failed segment is no progress.
+		if err == nil && s.OnProgress != nil {
+			s.OnProgress()
+		}
 	}, header)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// progressInterval is the least time between two calls of Stream.OnProgress.
+	// progressInterval is the least time between two calls of Stream.OnProgress by the watcher.
 	progressInterval = 250 * time.Millisecond
 	// maxConnectionSilence is the time without received bytes after which a probe decides whether the destination is unresponsive.
 	maxConnectionSilence = 1250 * time.Millisecond

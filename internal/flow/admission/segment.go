@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/watchdog"
 )
 
 type ticketKey struct{}
@@ -32,14 +31,9 @@ type SegmentGate struct {
 // The first one completes the MaxPermitBytes that were admitted with the request. The error is that of ctx.
 func (g *SegmentGate) AdmitSegment(ctx context.Context, length int) (release func(), err error) {
 	account, held := Account{g.Tenant, ClassUpload}, permits{}
-	release = func() {
-		held.releaseAll()
-		// On a slow link, the last segments leave long after the body has ended.
-		watchdog.ReportProgress(ctx)
-	}
 	if g.hasStarted {
 		held, err = g.Controller.acquirePermits(ctx, (*Limiter).WaitForPermit, Demand{Account: account, BodyBytes: int64(length), FileBytes: int64(length)})
-		return release, err
+		return held.releaseAll, err
 	}
 	g.hasStarted = true
 	held = permits{link: g.Controller.Link.takePermit(account, MaxPermitBytes), processing: g.Controller.Processing.takePermit(account, MaxPermitBytes)}
