@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"testing"
 
 	"serafin.example/store/internal/dev/history/injector"
@@ -15,7 +16,7 @@ func RunVirtual(t *testing.T, test func(t *testing.T, s *Scenario), adjustments 
 	t.Parallel()
 	virtualcluster.RunTest(t, func(t *testing.T) {
 		options := newOptions(adjustments)
-		options.Directory = t.TempDir()
+		options.Directory = os.TempDir() // It belongs to this child process, and the parent removes it.
 		virtual := virtualcluster.Start(t, options)
 		s := newScenario(t, testcluster.Attach(t, options.Directory, virtual.File, virtual.ApplyFault), options)
 		virtual.ResetLogTime()

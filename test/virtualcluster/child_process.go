@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"runtime/debug"
 	"strings"
@@ -18,7 +19,9 @@ import (
 const (
 	// childVariable holds the name of the test that a child process runs.
 	childVariable = "SERAFIN_TEST_VIRTUAL_CHILD"
-	successLine   = "the virtual-time test has passed\n"
+	// logDirectoryVariable names a directory that receives the temporary files of each failed child process.
+	logDirectoryVariable = "SERAFIN_TEST_LOG_DIR"
+	successLine          = "the virtual-time test has passed\n"
 )
 
 // RunTest runs test in a synctest bubble, in a child process that runs only t. Call it at most once per test or
@@ -42,13 +45,18 @@ func runChild(t *testing.T, test func(t *testing.T)) (string, error) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	directory := t.TempDir()
 	// The child has no real timeout, so it yields to the tests that do.
 	child := exec.CommandContext(t.Context(), "nice", executable, "-test.v", "-test.run="+pattern)
 	// Few goroutines are runnable at one virtual instant, so further threads would only spin. Most of the heap is disk content.
-	child.Env = append(os.Environ(), childVariable+"="+t.Name(), "TMPDIR="+t.TempDir(),
-		"GOMAXPROCS=1", "GOGC=50", "GODEBUG=tracebacklabels=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	child.Env = append(os.Environ(), childVariable+"="+t.Name(), "TMPDIR="+directory,
+		logDirectoryVariable+"=", "GOMAXPROCS=1", "GOGC=50", "GODEBUG=tracebacklabels=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := child.CombinedOutput()
+	if destination := os.Getenv(logDirectoryVariable); err != nil && destination != "" {
+		destination = filepath.Join(destination, fmt.Sprint(t.Name(), "-", child.ProcessState.Pid()))
+		t.Logf("copy the log and any saved history to %s: error %v", destination, os.CopyFS(destination, os.DirFS(directory)))
+	}
 	return string(output), err
 }
 

@@ -59,6 +59,8 @@ func (b *timedBody) recordProgress() {
 // streamAnswer sends request and sets the times and the outcome of operation. It passes the body of a
 // 2xx answer to consume. An error of consume means that the answer is incomplete.
 func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, request httpRequest, consume func(io.Reader) error) {
+	// In virtual time the request would otherwise start at the instant of the previous answer, and count as concurrent with it.
+	time.Sleep(time.Nanosecond)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body := &timedBody{operation: operation, recorder: r, timeout: time.AfterFunc(silenceTimeout, cancel)}

@@ -42,8 +42,10 @@ func (x *index) isNewCreate(o *operation) bool {
 		return false
 	}
 	creates := x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}]
-	return creates[0] == o || !slices.ContainsFunc(creates, func(other *operation) bool {
-		return other.Start <= o.End && !other.IsUnsent && (other.Site != o.Site || !other.IsRetryable())
+	// Of two creates that start at once, the one that reports the other may be sorted first. The site must believe
+	// that report even if the other create is never sent.
+	return creates[0] == o && !o.ReportsOtherSite || !slices.ContainsFunc(creates, func(other *operation) bool {
+		return other.Start <= o.End && !other.IsUnsent && (other.Site != o.Site || other.ReportsOtherSite || !other.IsRetryable())
 	})
 }
 

@@ -39,6 +39,16 @@ var legalHistories = []historyCase{
 			b.applyWrite("b", "third", request).Durability = client.SingleSite
 		})
 	}},
+	{"refusal of a create that reports a simultaneous one at the other site", func(b *builder, _ *operation) {
+		b.runDuringFault(linkCut, func() {
+			refused := setError(b.createEnvelope("b", "second"), client.CodeUnavailable)
+			accepted := b.applyWrite("a", "third", refused.Request)
+			refused.ReportsOtherSite, accepted.Start, accepted.Durability = true, refused.Start, client.SingleSite
+		})
+	}},
+	{"refusal of a create that reports an unsent one", func(b *builder, _ *operation) {
+		b.runDuringFault(linkCut, func() { setError(b.createEnvelope("b", "second"), client.CodeUnavailable).ReportsOtherSite = true })
+	}},
 	{"one create key at both sites during a catch-up", func(b *builder, _ *operation) {
 		b.runDuringFault(linkCut, func() {})
 		b.now += settleTime
