@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -26,6 +27,8 @@ type verificationState struct {
 	nonce uint64
 	// answers is not nil while the replica waits for answers. It has a key for each member to ask.
 	answers map[uint64]*ReplicaAnswer
+	// restartedVoters had answered as unverified or quarantined before nonce was drawn.
+	restartedVoters []uint64
 	// floor is the best log among the answers.
 	floor     logPosition
 	tickCount int
@@ -105,7 +108,16 @@ func (g *Group) startVerification() {
 }
 
 func (g *Group) resumeIfProven() {
-	if summary := g.summarizeAnswers(); summary.isProven {
+	state, summary := &g.verification, g.summarizeAnswers()
+	isNewRestart := func(voter uint64) bool { return !slices.Contains(state.restartedVoters, voter) }
+	switch {
+	case !summary.isProven:
+	case slices.ContainsFunc(summary.restartedVoters, isNewRestart):
+		members := slices.Collect(maps.Keys(state.answers))
+		state.nonce, state.restartedVoters = rand.Uint64(), append(state.restartedVoters, summary.restartedVoters...)
+		clear(state.answers)
+		g.addQueriedMembers(members...)
+	default:
 		g.resumeReplica(summary)
 	}
 }
@@ -136,8 +148,9 @@ func (g *Group) tickVerification() {
 			g.startVerification()
 		}
 	case state.tickCount < electionTicks || state.tickCount%slowQueryTicks == 0:
+		awaitsLeader := g.summarizeAnswers().awaitsLeader
 		for member, answer := range state.answers {
-			if member != g.self.getRaftID() && answer.Condition != ReplicaCondition_REPLICA_CONDITION_VERIFIED {
+			if member != g.self.getRaftID() && (awaitsLeader || !answer.isVerified()) {
 				g.sendQuery(member)
 			}
 		}
@@ -183,11 +196,11 @@ func (g *Group) describeReplica(query *ReplicaQuery) *ReplicaAnswer {
 	return answer
 }
 
-// mayHaveMissedPromotion reports whether the other of two voters may have committed entries with a promoted
-// learner alone. This replica then cannot vouch for that voter, whose restart is a cold start.
+// mayHaveMissedPromotion reports whether a quorum may have included a promoted learner, for whose answer a restarted
+// voter would not wait. This replica then cannot vouch for that voter.
 func (g *Group) mayHaveMissedPromotion() bool {
 	applied := g.log.applied
-	if len(applied.Voters) != 2 || len(applied.Learners) == 0 || g.log.lastIndex <= applied.Index {
+	if len(applied.Learners) == 0 || g.log.lastIndex <= applied.Index {
 		return false
 	}
 	entries, err := g.log.Entries(applied.Index+1, g.log.lastIndex+1, math.MaxUint64)

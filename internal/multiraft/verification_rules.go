@@ -14,7 +14,11 @@ import (
 // If a majority of the voters is unverified or missing at once, all holders of a committed entry may have
 // forgotten it. That is a cold start. The term then jumps into a new restart epoch, which tells the state
 // machine to seek evidence elsewhere, and keeps forgotten terms from being used again.
-// See journal/replica-verification.md.
+//
+// With four or more voters, a leader or candidate can hold a forgotten reply in a partial quorum, and complete that
+// after the other voters have answered. So a majority of answers does not replace a missing one, and answers count
+// only if they were requested after those of the other restarted voters.
+// See journal/replica-verification.md and journal/five-replicas.md.
 const (
 	// restartEpochShift is the position of the restart epoch in a term.
 	restartEpochShift = 20
@@ -43,12 +47,20 @@ func (a *ReplicaAnswer) hasLog() bool {
 	return a.GetCondition() >= ReplicaCondition_REPLICA_CONDITION_UNVERIFIED
 }
 
+func (a *ReplicaAnswer) isVerified() bool {
+	return a.GetCondition() == ReplicaCondition_REPLICA_CONDITION_VERIFIED
+}
+
 // answerSummary is what the answers so far allow a suspended replica to conclude.
 type answerSummary struct {
 	// missingVoters have not answered, or have answered from another disk.
 	missingVoters []uint64
+	// restartedVoters must have answered as such before the other answers were requested, or else isProven does not count.
+	restartedVoters []uint64
 	// isProven means that the replica may resume. isWaivable means that it may if the missing voters are waived.
 	isProven, isWaivable bool
+	// awaitsLeader means that a learner has the answers of a quorum, but none from its leader.
+	awaitsLeader bool
 	// isColdStartOnCurrentDisk is isColdStart for a replica whose own disk is proven to have all its writes.
 	isColdStart, isColdStartOnCurrentDisk bool
 	highestTerm                           uint64
@@ -86,19 +98,45 @@ func summarizeAnswers(self uint64, answers map[uint64]*ReplicaAnswer) (summary a
 			summary.missingVoters = append(summary.missingVoters, voter)
 		}
 	}
-	quorum := len(newest.Voters)/2 + 1
-	if !slices.Contains(newest.Voters, self) {
-		summary.isProven = verifiedCount >= quorum
-		return summary
+	quorum, isVoterMissing := len(newest.Voters)/2+1, len(summary.missingVoters) > 0
+	allowsPartialQuorum := quorum > 2
+	if slices.Contains(newest.Voters, self) {
+		summary.isWaivable = runningCount >= quorum
+		summary.isProven = summary.isWaivable && !isVoterMissing
+		summary.isColdStart = !includesHolder(verifiedCount, len(newest.Voters)) || allowsPartialQuorum && isVoterMissing
+		if !answers[self].isVerified() {
+			verifiedCount++
+		}
+		summary.isColdStartOnCurrentDisk = !includesHolder(verifiedCount, len(newest.Voters))
+	} else if verifiedCount >= quorum {
+		summary.awaitsLeader = allowsPartialQuorum && isVoterMissing && !hasLeaderAnswered(newest.Voters, answers)
+		summary.isProven = !summary.awaitsLeader
 	}
-	summary.isWaivable = runningCount >= quorum
-	summary.isProven = summary.isWaivable && len(summary.missingVoters) == 0
-	summary.isColdStart = len(newest.Voters)-verifiedCount >= quorum
-	if answers[self].Condition != ReplicaCondition_REPLICA_CONDITION_VERIFIED {
-		verifiedCount++
+	if allowsPartialQuorum && !summary.isColdStart {
+		summary.restartedVoters = slices.DeleteFunc(slices.Clone(newest.Voters), func(voter uint64) bool {
+			return voter == self || answers[voter].isVerified() || slices.Contains(summary.missingVoters, voter)
+		})
 	}
-	summary.isColdStartOnCurrentDisk = len(newest.Voters)-verifiedCount >= quorum
 	return summary
+}
+
+// includesHolder reports whether any count of voterCount voters include a holder of each committed entry. Half of
+// four or six do not: the other half may be a quorum of the previous configuration.
+func includesHolder(count, voterCount int) bool {
+	return 2*count > voterCount || count == 1 && voterCount == 2
+}
+
+// hasLeaderAnswered reports whether one of the verified voters leads the highest of their terms.
+func hasLeaderAnswered(voters []uint64, answers map[uint64]*ReplicaAnswer) bool {
+	var highestTerm, leaderTerm uint64
+	for _, voter := range voters {
+		if answer := answers[voter]; answer.isVerified() {
+			if highestTerm = max(highestTerm, answer.Term); answer.IsLeader {
+				leaderTerm = max(leaderTerm, answer.Term)
+			}
+		}
+	}
+	return leaderTerm == highestTerm
 }
 
 // prefixVerdict compares a replica's log with that of a leader of another restart epoch.

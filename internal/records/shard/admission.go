@@ -87,7 +87,7 @@ func (c *confirmer) describeDoubt() string {
 func (c *confirmer) describeAlternativeToPeer() string {
 	findings, declaration := c.rounds.findings, fmt.Sprintf("`serafin site declare-destroyed %s`", c.leader.machine.getPeerSite())
 	switch {
-	case findings.Voters.Behind > 1 || findings.Grant == crosssite.GrantForgotten:
+	case 2*findings.Voters.Behind > findings.Voters.Total || findings.Grant == crosssite.GrantForgotten:
 		return declaration
 	case findings.Voters.Stale > 0:
 		return "`serafin site recover`, because it had lost the witness before it stopped"

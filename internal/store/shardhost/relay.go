@@ -11,7 +11,7 @@ import (
 	"serafin.example/store/internal/records/shard"
 )
 
-// maxDirectAttempts is enough to ask each replica.
+// maxDirectAttempts is enough to ask a majority of the replicas.
 const maxDirectAttempts = 3
 
 // needsRelay reports whether the node that has just answered should make the call for this node. In a partly

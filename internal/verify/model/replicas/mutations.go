@@ -20,6 +20,11 @@ const (
 	inheritedPromotionIsIgnored  mutation = "inherited-promotion-is-ignored"
 	missedPromotionIsIgnored     mutation = "missed-promotion-is-ignored"
 	restartProvesOldDisk         mutation = "restart-proves-old-disk"
+	majorityReplacesMissingVoter mutation = "majority-replaces-missing-voter"
+	answersAreUnordered          mutation = "answers-are-unordered"
+	onlyThirdVoterIsMissed       mutation = "only-third-voter-is-missed"
+	learnerIgnoresLeader         mutation = "learner-ignores-leader"
+	halfOfFourVotersSuffices     mutation = "half-of-four-voters-suffices"
 )
 
 // mutations must each violate an invariant.

@@ -1,19 +1,15 @@
-// Package replicas is an explicit-state model of one Raft group whose three replicas restart on current or old disks.
+// Package replicas is an explicit-state model of one Raft group whose two to five voters restart on current or old disks.
 // Each mutation removes or weakens one rule of package multiraft. docs/model.md lists the invariants.
 package replicas
 
 import "slices"
 
 const (
-	voterCount = 3
-	// quorumSize is the majority of both two and three voters.
-	quorumSize   = 2
-	maxLogLength = 8
+	maxReplicaCount = 5
+	maxLogLength    = 8
 	// A term has its restart epoch above epochShift. Cold starts draw the epochs from 1 to maxEpoch.
 	epochShift = 4
 	maxEpoch   = 7
-	// learnerIndex is the replica that is a learner until its promotion is committed.
-	learnerIndex = 2
 )
 
 type term uint8
@@ -24,9 +20,10 @@ func (t term) getEpoch() uint8 { return uint8(t >> epochShift) }
 type entrySet uint8
 
 type entry struct {
-	term        term
-	id          entrySet
-	isPromotion bool
+	term term
+	id   entrySet
+	// voterCount exceeds that of the previous entry in a promotion.
+	voterCount uint8
 }
 
 // logEnd orders logs as Raft does: by their last term, then by their length.
@@ -52,17 +49,13 @@ func (d *disk) getEntries(length uint8) (entries entrySet) {
 	return entries
 }
 
-func (d *disk) hasPromotion(length uint8) bool {
-	return slices.ContainsFunc(d.log[:length], func(logged entry) bool { return logged.isPromotion })
-}
-
 // countVoters returns the size of the applied configuration, whose voters are the replicas with a lower index.
-func (d *disk) countVoters() uint8 {
-	if d.hasPromotion(d.commitIndex) {
-		return voterCount
-	}
-	return learnerIndex
-}
+func (d *disk) countVoters() uint8 { return d.log[d.commitIndex-1].voterCount }
+
+func getQuorum(voterCount uint8) uint8 { return voterCount/2 + 1 }
+
+// replicaSet has one bit for each replica index.
+type replicaSet uint8
 
 type condition uint8
 
@@ -78,6 +71,7 @@ type answer struct {
 	term                    term
 	logEnd                  logEnd
 	commitIndex, voterCount uint8
+	isLeader                bool
 }
 
 type role uint8
@@ -99,10 +93,22 @@ type replica struct {
 	// isDiskProven means that the anchor file shows that an unverified replica has forgotten nothing.
 	isDiskProven bool
 	// answers belongs to a suspended replica, and floor is the best log among them.
-	answers [voterCount]answer
+	answers [maxReplicaCount]answer
 	floor   logEnd
-	// matchIndex is the highest index that a follower has acknowledged to this leader.
-	matchIndex uint8
+	// restartedVoters had answered as unverified or quarantined before any of answers was requested.
+	restartedVoters replicaSet
+	// votes holds the other voters that have voted for this candidate.
+	votes replicaSet
+	// matchIndexes holds what each follower has acknowledged to this leader, or 0 if that is committed.
+	matchIndexes [maxReplicaCount]uint8
+}
+
+// findQuorumIndex returns the highest index that a quorum has acknowledged to the leader with the index self.
+func (r *replica) findQuorumIndex(self uint8) uint8 {
+	indexes, voterCount := r.matchIndexes, r.countVoters()
+	indexes[self] = r.length
+	slices.Sort(indexes[:voterCount])
+	return indexes[voterCount-getQuorum(voterCount)]
 }
 
 func (r *replica) isActive() bool {
@@ -111,7 +117,7 @@ func (r *replica) isActive() bool {
 
 func (r *replica) observeTerm(observed term) {
 	if observed > r.term {
-		r.term, r.hasVoted, r.role, r.matchIndex = observed, false, roleFollower, 0
+		r.term, r.hasVoted, r.role, r.votes, r.matchIndexes = observed, false, roleFollower, 0, [maxReplicaCount]uint8{}
 	}
 }
 
@@ -119,7 +125,7 @@ func (r *replica) observeTerm(observed term) {
 type budget struct{ appends, elections, backups, restarts, waivers, repeatedQueries, promotions uint8 }
 
 type state struct {
-	replicas   [voterCount]replica
+	replicas   [maxReplicaCount]replica
 	remaining  budget
 	entryCount uint8
 	// usedEpochs and checkedEpochs have one bit per epoch. The shard checks its state at the first commit of an epoch.

@@ -8,21 +8,18 @@ import (
 // answerSummary is what the answers so far allow a suspended replica to conclude.
 type answerSummary struct {
 	voterCount, missingCount, runningCount, verifiedCount uint8
-	isLearner                                             bool
+	hasQuorum, isColdStart, needsNewAnswers               bool
+	restartedVoters                                       replicaSet
 	highestTerm                                           term
 	bestLog                                               logEnd
 }
 
-func (s answerSummary) hasQuorum() bool {
-	return s.verifiedCount >= quorumSize || !s.isLearner && s.runningCount >= quorumSize
-}
-
 func (m model) describeReplica(r *replica) answer {
-	described := answer{r.condition, r.term, r.getLogEnd(), r.commitIndex, r.countVoters()}
+	described := answer{r.condition, r.term, r.getLogEnd(), r.commitIndex, r.countVoters(), r.role == roleLeader && m.size.replicaCount > 3}
 	mayHaveMissedPromotion := slices.ContainsFunc(r.log[r.commitIndex:r.length], func(logged entry) bool {
-		return logged.isPromotion && (r.role != roleLeader || logged.term != r.term && m.mutation != inheritedPromotionIsIgnored)
+		return logged.voterCount > r.countVoters() && (r.role != roleLeader || logged.term != r.term && m.mutation != inheritedPromotionIsIgnored)
 	})
-	if mayHaveMissedPromotion && m.mutation != missedPromotionIsIgnored {
+	if mayHaveMissedPromotion && m.mutation != missedPromotionIsIgnored && (m.mutation != onlyThirdVoterIsMissed || r.countVoters() == 2) {
 		described.condition = min(r.condition, conditionUnverified)
 	}
 	return described
@@ -40,43 +37,60 @@ func (m model) summarizeAnswers(st *state, self uint8) (summary answerSummary) {
 			summary.highestTerm = max(summary.highestTerm, given.term)
 		}
 	}
-	summary.voterCount, summary.isLearner = newest.voterCount, self >= newest.voterCount
-	for _, given := range answers[:summary.voterCount] {
-		switch given.condition {
-		case conditionMissing:
+	summary.voterCount = newest.voterCount
+	var leaderTerm, verifiedTerm term
+	for index, given := range answers[:summary.voterCount] {
+		switch {
+		case given.condition == conditionMissing:
 			summary.missingCount++
-			continue
-		case conditionQuarantined:
-			continue
-		case conditionVerified:
-			summary.verifiedCount++
-		case conditionUnverified:
+		case given.condition == conditionVerified:
+			summary.verifiedCount, verifiedTerm = summary.verifiedCount+1, max(verifiedTerm, given.term)
+		case uint8(index) != self:
+			summary.restartedVoters |= 1 << index
 		}
-		summary.runningCount++
-		summary.bestLog = max(summary.bestLog, given.logEnd)
+		if given.condition >= conditionUnverified {
+			summary.runningCount, summary.bestLog = summary.runningCount+1, max(summary.bestLog, given.logEnd)
+		}
+		if given.isLeader {
+			leaderTerm = max(leaderTerm, given.term)
+		}
 	}
-	if summary.missingCount > 0 && st.replicas[self].isDiskProven && !summary.isLearner && answers[self].condition == conditionUnverified {
+	quorum, isLearner := getQuorum(summary.voterCount), self >= summary.voterCount
+	usesDiskProof := summary.missingCount > 0 && st.replicas[self].isDiskProven && !isLearner
+	if usesDiskProof && answers[self].condition == conditionUnverified {
 		summary.verifiedCount++
 	}
+	// A leader or candidate may hold a forgotten reply, and complete its quorum after the answers.
+	mayHavePartialQuorum := quorum > 2 && !usesDiskProof
+	isHolderMissing := mayHavePartialQuorum && summary.missingCount > 0
+	if isLearner {
+		summary.hasQuorum = summary.verifiedCount >= quorum && (!isHolderMissing || leaderTerm >= verifiedTerm || m.mutation == learnerIgnoresLeader)
+	} else {
+		summary.hasQuorum = summary.runningCount >= quorum
+		summary.isColdStart = m.hasUnverifiedQuorum(summary) || isHolderMissing && m.mutation != majorityReplacesMissingVoter
+	}
+	summary.needsNewAnswers = mayHavePartialQuorum && summary.hasQuorum && !summary.isColdStart &&
+		summary.restartedVoters&^st.replicas[self].restartedVoters != 0 && m.mutation != answersAreUnordered
 	return summary
 }
 
-func (m model) isColdStart(summary answerSummary) bool {
-	switch m.mutation {
-	case coldStartKeepsEpoch:
-		return false
-	case missingVoterCountsAsVerified:
-		return summary.voterCount-summary.verifiedCount-summary.missingCount >= quorumSize
-	default:
-		return summary.voterCount-summary.verifiedCount >= quorumSize
+func (m model) hasUnverifiedQuorum(summary answerSummary) bool {
+	unverifiedCount := summary.voterCount - summary.verifiedCount
+	if m.mutation == missingVoterCountsAsVerified {
+		unverifiedCount -= summary.missingCount
 	}
+	if summary.voterCount == 4 && m.mutation != halfOfFourVotersSuffices {
+		// Two may be the quorum of the previous configuration.
+		unverifiedCount++
+	}
+	return unverifiedCount >= getQuorum(summary.voterCount) && m.mutation != coldStartKeepsEpoch
 }
 
 // listEpochs returns the possible epochs of a resumption, with 0 for no cold start. The wall clock puts a new epoch above all earlier ones.
 func (m model) listEpochs(st *state, summary answerSummary) (epochs []uint8) {
 	next := summary.highestTerm.getEpoch() + 1
 	switch {
-	case !m.isColdStart(summary):
+	case !summary.isColdStart:
 		return []uint8{0}
 	case m.mutation == epochIsReused:
 		return []uint8{next}
@@ -123,7 +137,7 @@ func (m model) resumeReplica(st *state, self, epoch uint8) {
 	}
 	r.hasVoted, r.role, r.floor = m.mutation != resumeAllowsVote, roleFollower, summary.bestLog
 	if m.mutation != answerWithoutNonce {
-		r.answers = [voterCount]answer{}
+		r.answers, r.restartedVoters = [maxReplicaCount]answer{}, 0
 	}
 	m.updateCondition(r)
 }
