@@ -14,7 +14,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
 | Z6 | fixed | `TestRevocationChecksTheToken` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z7 | open | | The rebuild of a wiped site stops the healthy one |
-| Z8 | open | | Two dead machines stop their shards at both sites |
+| Z8 | fixed | `TestSigningContinuesWithoutTwoOfSevenMachines`, `TestUpgradedLargeSiteSignsWithoutOneRack`, `TestVoterResumesWithoutTheFifthOnlyByItsDiskOrAColdStart` | [five-replicas](five-replicas.md) |
 | Z9 | open | | One tenant's reads stop another's signing |
 | Z10 | open | | A site whose machines boot 40 s apart stays fenced |
 | Z11 | open | | A site that loses its network and then its power never reaches `in_sync` |

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,7 @@ func startPreviousRelease(t *testing.T) *upgradeFixture {
 	return startRelease(t, clusterversion.Initial)
 }
 
+// startRelease applies Options.NodesPerSite only to site a. Node n of that site is in rack n modulo 3.
 func startRelease(t *testing.T, version clusterversion.Version, adjustments ...func(*testcluster.Options)) *upgradeFixture {
 	f := &upgradeFixture{}
 	f.fixture = startFixture(t, func(options *testcluster.Options) {
@@ -48,9 +50,11 @@ func startRelease(t *testing.T, version clusterversion.Version, adjustments ...f
 		}
 		// The cluster replaces these addresses with the ports that it reserves.
 		var machines strings.Builder
-		for index, site := range []string{"a", "a", "a", "b", "b", "b", "witness"} {
-			fmt.Fprintf(&machines, "%s 127.0.0.%d\n", site, index+1)
+		for index, site := range append(slices.Repeat([]string{"a"}, max(options.NodesPerSite, 3)), "b", "b", "b") {
+			fmt.Fprintf(&machines, "%s 127.0.0.%d rack=%[1]s%[3]d\n", site, index+1, (index+1)%3)
 		}
+		machines.WriteString("witness 127.0.0.100\n")
+		options.NodesPerSite = 0 // The configuration decides.
 		machinesPath := filepath.Join(t.TempDir(), "machines")
 		require.NoError(t, os.WriteFile(machinesPath, []byte(machines.String()), 0o600))
 		output, err := exec.CommandContext(t.Context(), f.previous, "init", "--machines", machinesPath,

@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/failover"
+	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -95,7 +96,11 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 		if err != nil {
 			return err
 		}
-		record = newInitialMap(roster, m.options.ShardCount, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
+		maxShardSize := placement.SmallGroupSize
+		if m.allowsLargeShards() {
+			maxShardSize = placement.LargeGroupSize
+		}
+		record = newInitialMap(roster, m.options.ShardCount, maxShardSize, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
 		for _, group := range record.Shards {
 			group.FollowsDeclaration = isDeclared || m.isDeclaredDestroyed.Load()
 		}

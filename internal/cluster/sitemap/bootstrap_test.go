@@ -25,7 +25,7 @@ func TestEmptySiteBootstraps(t *testing.T) {
 			for _, node := range site.nodes {
 				current := node.manager.GetMap()
 				require.Equal(t, site.getAllNodes(), current.GetNodes())
-				require.Equal(t, placement.GetInitialShardNodes(site.topology, testShardCount)[1], current.GetShardNodes(1))
+				require.Equal(t, placement.GetInitialShardNodes(site.topology, testShardCount, placement.LargeGroupSize)[1], current.GetShardNodes(1))
 				require.Equal(t, placement.GetInitialFileNodes(site.topology)[1023], current.GetFilePlacement().Groups[1023].Nodes)
 				require.EqualValues(t, 1, current.GetEpoch())
 				require.Equal(t, storeapi.ModeActive, current.GetSiteMode())
@@ -70,7 +70,7 @@ func TestBootstrapResumesAfterOnlyOneNodeInstalledTheMap(t *testing.T) {
 	site := newTestSite(t, 3)
 	const bootstrapID = 77
 	site.writeCache(1, func(c *cache) error {
-		return c.installMap(newInitialMap(newTestRoster(site.topology), testShardCount, nil, bootstrapID, 1))
+		return c.installMap(newInitialMap(newTestRoster(site.topology), testShardCount, placement.LargeGroupSize, nil, bootstrapID, 1))
 	})
 	site.writeCache(2, func(c *cache) error { return c.promiseBallot(1) })
 	site.writeCache(3, func(c *cache) error { return c.promiseBallot(2) })

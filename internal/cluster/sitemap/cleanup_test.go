@@ -13,7 +13,7 @@ import (
 )
 
 func TestRecoveredMapSkipsEpochs(t *testing.T) {
-	newest := newInitialMap(newTestRoster(placement.Topology{ids.NewNodeID(ids.SiteA, 1): {Rack: "rack"}}), 1, nil, 1, 1)
+	newest := newInitialMap(newTestRoster(placement.Topology{ids.NewNodeID(ids.SiteA, 1): {Rack: "rack"}}), 1, placement.LargeGroupSize, nil, 1, 1)
 	newest.CleanupRoundCount = 7
 	recovered := newRecoveredMap(newest, nil, 2, time.Now())
 	require.Greater(t, recovered.Epoch, newest.Epoch+1000)
@@ -21,7 +21,7 @@ func TestRecoveredMapSkipsEpochs(t *testing.T) {
 }
 
 func TestRepairAdoptsOnlyTheChangesOfCleanup(t *testing.T) {
-	queried := newInitialMap(newTestRoster(newTestTopology(3)), 1, nil, 1, 1)
+	queried := newInitialMap(newTestRoster(newTestTopology(3)), 1, placement.LargeGroupSize, nil, 1, 1)
 	newest := queried.newSuccessor().newSuccessor()
 	newest.Epoch++
 	require.Same(t, queried, queried.adoptCleanupChanges(newest), "one version has another cause")

@@ -41,7 +41,7 @@ func newFileModel(seed uint64) *fileModel {
 		copies: map[fileReplica]map[int]bool{}, progress: map[fileReplica]*FileProgressRecord{},
 	}
 	m.copyDelay = 1 + m.random.IntN(3)
-	m.record = newInitialMap(newTestRoster(newTestTopology(3+m.random.IntN(8))), 1, nil, testBootstrapID, 1)
+	m.record = newInitialMap(newTestRoster(newTestTopology(3+m.random.IntN(8))), 1, placement.LargeGroupSize, nil, testBootstrapID, 1)
 	m.record.Files.Groups = m.record.Files.Groups[:modelGroupCount]
 	m.history = append(m.history, m.record.Files.decode())
 	return m
@@ -222,7 +222,7 @@ func TestMovesLoseNoFileAndConvergeWithFullNodes(t *testing.T) {
 
 // newCopiedMove returns the input for one moving group whose target replicas have copied from all members but failedNodes.
 func newCopiedMove(group placement.FileGroup, failedNodes ...ids.NodeID) *repairInput {
-	input := &repairInput{current: newInitialMap(newTestRoster(newTestTopology(6)), 1, nil, testBootstrapID, 1), reports: newReports(), expiredNodes: failedNodes}
+	input := &repairInput{current: newInitialMap(newTestRoster(newTestTopology(6)), 1, placement.LargeGroupSize, nil, testBootstrapID, 1), reports: newReports(), expiredNodes: failedNodes}
 	input.current.Files.Groups = []*FileGroupRecord{encodeFileGroup(&group)}
 	input.current.Shards, input.current.MapGroup = nil, newGroup(1, group.GetTarget())
 	input.upNodes = slices.DeleteFunc(slices.Clone(group.GetMembers()), func(node ids.NodeID) bool { return slices.Contains(failedNodes, node) })
@@ -357,7 +357,7 @@ func TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens(t *testing.T) {
 }
 
 func TestDecommissionKeepsRackSpread(t *testing.T) {
-	record := newInitialMap(newTestRoster(placement.Topology{1: {Rack: "r1"}, 2: {Rack: "r2"}, 3: {Rack: "r3"}, 4: {Rack: "r1"}, 5: {Rack: "r1"}}), 1, nil, testBootstrapID, 1)
+	record := newInitialMap(newTestRoster(placement.Topology{1: {Rack: "r1"}, 2: {Rack: "r2"}, 3: {Rack: "r3"}, 4: {Rack: "r1"}, 5: {Rack: "r1"}}), 1, placement.LargeGroupSize, nil, testBootstrapID, 1)
 	require.ErrorContains(t, record.startDecommission(2, false), `last active node in rack "r2"`)
 	require.NoError(t, record.startDecommission(1, false))
 	require.NoError(t, record.startDecommission(2, true))

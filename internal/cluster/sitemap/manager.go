@@ -162,6 +162,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.isAdmitted.Store(true)
 	m.options.Members.Subscribe(m.wakeLoops)
 	m.options.Liveness.Subscribe(m.wakeLoops)
+	m.options.Transport.GetClusterVersion().Subscribe(m.wakeLoops)
 	m.startLoop(m.maintainReplicas)
 	m.startLoop(m.finishBallot)
 	m.startLoop((&mapGroupMonitor{Manager: m}).recreateStuckGroup)

@@ -55,6 +55,9 @@ func (m *Map) GetShardNodesBeforeMove(shard ids.Shard) []ids.NodeID {
 func (g *GroupRecord) getNodesBeforeMove() []ids.NodeID {
 	members := g.getListedMembers()
 	slices.SortFunc(members, func(a, b multiraft.Member) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	if g.IsGrowing {
+		return getMemberNodes(members[:len(g.Replicas)-1])
+	}
 	return getMemberNodes(members[:len(g.Replicas)])
 }
 
@@ -64,8 +67,8 @@ func (m *Map) FollowsDeclaration(shard ids.Shard, generation uint64) bool {
 	return group.FollowsDeclaration && group.Generation == generation
 }
 
-// IsShardMoving reports whether a replica of shard is moving to another node.
-func (m *Map) IsShardMoving(shard ids.Shard) bool { return len(m.record.Shards[shard].Departing) > 0 }
+// IsShardMoving reports whether a replica of shard is moving to another node, or being added.
+func (m *Map) IsShardMoving(shard ids.Shard) bool { return m.record.Shards[shard].isMoving() }
 
 // GetFilePlacement returns the placement of all file groups, with the moves that are in progress.
 func (m *Map) GetFilePlacement() *placement.Files { return m.files }
@@ -177,6 +180,8 @@ func (r *MapRecord) newSuccessor() *MapRecord {
 	successor.Version, successor.VersionBeforeRestart = r.Version+1, 0
 	return successor
 }
+
+func (g *GroupRecord) isMoving() bool { return len(g.Departing) > 0 || g.IsGrowing }
 
 // getListedMembers returns the target replicas, then the departing ones.
 func (g *GroupRecord) getListedMembers() []multiraft.Member {

@@ -25,7 +25,7 @@ const (
 )
 
 // newInitialMap returns the first map of a site whose nodes have the given stores.
-func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.NodeID]uint64, bootstrapID uint64, ballot uint32) *MapRecord {
+func newInitialMap(roster *membership.Roster, shardCount, maxShardSize int, storeIDs map[ids.NodeID]uint64, bootstrapID uint64, ballot uint32) *MapRecord {
 	record := &MapRecord{
 		FormatVersion: formatVersion,
 		BootstrapId:   bootstrapID,
@@ -45,7 +45,7 @@ func newInitialMap(roster *membership.Roster, shardCount int, storeIDs map[ids.N
 		topology = record.getTopology()
 	}
 	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(topology))
-	for _, nodes := range placement.GetInitialShardNodes(topology, shardCount) {
+	for _, nodes := range placement.GetInitialShardNodes(topology, shardCount, maxShardSize) {
 		record.Shards = append(record.Shards, newGroup(record.Version, nodes))
 	}
 	for _, nodes := range placement.GetInitialFileNodes(topology) {

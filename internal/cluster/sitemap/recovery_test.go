@@ -3,6 +3,7 @@ package sitemap
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -167,11 +168,11 @@ func TestRecoveryQuarantinesTheLastReplica(t *testing.T) {
 	site.writeValue()
 }
 
-func TestRecoveryMovesAShardOffTwoDeadNodes(t *testing.T) {
+func TestRecoveryMovesAShardOffThreeDeadNodes(t *testing.T) {
 	site := startHealthySite(t, 7)
 	site.hasOpenGrant.Store(true)
-	nodes := site.getRecord().Shards[0].getNodes()
-	site.crashNodes(nodes[1:]...)
+	nodes := slices.Sorted(slices.Values(site.getRecord().Shards[site.getShardsOn(6, 7)[0]].getNodes()))
+	site.crashNodes(nodes[2:]...)
 	site.waitUntil(func() error {
 		if site.nodes[nodes[0]].manager.RequestRecovery(t.Context()); site.getRecovery(nodes[0]).quarantinedCount.Load() == 0 {
 			return fmt.Errorf("node %s has quarantined no replica", nodes[0])

@@ -32,7 +32,7 @@ type repairer struct {
 
 // repairMap is the step of a loop.
 func (r *repairer) repairMap(ctx context.Context) time.Duration {
-	input := repairInput{current: r.cache.getRecord(), roster: *r.getRoster()}
+	input := repairInput{current: r.cache.getRecord(), roster: *r.getRoster(), allowsGrowth: r.allowsLargeShards()}
 	timeout := r.classifyNodes(&input)
 	if !r.isMapLeader.Load() {
 		r.lostSince = nil

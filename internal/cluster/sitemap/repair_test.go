@@ -92,9 +92,9 @@ func (s *testSite) getShardsOn(nodes ...ids.NodeID) (shards []multiraft.GroupID)
 func TestLostShardIsRecreatedOnlyAfterItsLastReplicaIsDeleted(t *testing.T) {
 	site := startHealthySite(t, 7)
 	before := site.getRecord()
-	shard := site.getShardsOn(7)[0] // Node 7 is outside the site map's group, which therefore keeps its quorum.
+	shard := site.getShardsOn(6, 7)[0] // These nodes are outside the site map's group, which therefore keeps its quorum.
 	nodes := slices.Sorted(slices.Values(before.Shards[shard].getNodes()))
-	survivor, wiped := nodes[0], nodes[1:]
+	survivor, wiped := nodes[0], nodes[2:]
 	lostShards := site.getShardsOn(wiped...)
 	site.crashNodes(survivor)
 	site.wipeNodes(wiped...)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/multiraft"
 )
 
@@ -18,7 +19,7 @@ func newTestMap() *MapRecord {
 	for node := range topology {
 		storeIDs[node] = uint64(node)
 	}
-	return newInitialMap(newTestRoster(topology), testShardCount, storeIDs, testBootstrapID, 1)
+	return newInitialMap(newTestRoster(topology), testShardCount, placement.LargeGroupSize, storeIDs, testBootstrapID, 1)
 }
 
 func TestDecideAdmission(t *testing.T) {
@@ -179,7 +180,7 @@ func TestPlanRepairMovesFewReplicasAtATime(t *testing.T) {
 	input := repairInput{current: newTestMap(), upNodes: []ids.NodeID{2, 3}, expiredNodes: []ids.NodeID{1}}
 	require.Nil(t, planRepair(input), "no spare node")
 
-	input.current, input.upNodes = newInitialMap(newTestRoster(newTestTopology(4)), 40, nil, testBootstrapID, 1), []ids.NodeID{4}
+	input.current, input.upNodes = newInitialMap(newTestRoster(newTestTopology(4)), 40, placement.LargeGroupSize, nil, testBootstrapID, 1), []ids.NodeID{4}
 	require.Nil(t, planRepair(input), "no group has a live majority")
 	input.upNodes = []ids.NodeID{2, 3, 4}
 	input.current = planRepair(input)

@@ -425,8 +425,10 @@ type GroupRecord struct {
 	RestartEpoch uint64 `protobuf:"varint,30,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
 	// From clusterversion.FinalRules: this generation of a shard is the first since the site was declared destroyed.
 	FollowsDeclaration bool `protobuf:"varint,80,opt,name=follows_declaration,json=followsDeclaration,proto3" json:"follows_declaration,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From clusterversion.ExtendedRules: the target has one replica more than the last stable configuration.
+	IsGrowing     bool `protobuf:"varint,81,opt,name=is_growing,json=isGrowing,proto3" json:"is_growing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -511,6 +513,13 @@ func (x *GroupRecord) GetRestartEpoch() uint64 {
 func (x *GroupRecord) GetFollowsDeclaration() bool {
 	if x != nil {
 		return x.FollowsDeclaration
+	}
+	return false
+}
+
+func (x *GroupRecord) GetIsGrowing() bool {
+	if x != nil {
+		return x.IsGrowing
 	}
 	return false
 }
@@ -1569,7 +1578,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroups\x1a=\n" +
 	"\x0fPeerTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb2\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd1\x03\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1580,7 +1589,9 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x10initial_replicas\x18\x05 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x0finitialReplicas\x12)\n" +
 	"\x10next_incarnation\x18\x06 \x01(\rR\x0fnextIncarnation\x12#\n" +
 	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\x12/\n" +
-	"\x13follows_declaration\x18P \x01(\bR\x12followsDeclaration\"E\n" +
+	"\x13follows_declaration\x18P \x01(\bR\x12followsDeclaration\x12\x1d\n" +
+	"\n" +
+	"is_growing\x18Q \x01(\bR\tisGrowing\"E\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"f\n" +

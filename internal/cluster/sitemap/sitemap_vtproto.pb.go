@@ -373,6 +373,18 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGrowing {
+		i--
+		if m.IsGrowing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.FollowsDeclaration {
 		i--
 		if m.FollowsDeclaration {
@@ -1667,6 +1679,9 @@ func (m *GroupRecord) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartEpoch))
 	}
 	if m.FollowsDeclaration {
+		n += 3
+	}
+	if m.IsGrowing {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3231,6 +3246,26 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsDeclaration = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGrowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGrowing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

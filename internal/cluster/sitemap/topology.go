@@ -12,13 +12,28 @@ func (r *MapRecord) getTopology() placement.Topology { return config.NewTopology
 func (m *Map) CountSingleHostGroups() (count int) {
 	topology := m.record.getTopology()
 	for _, group := range m.record.iterateGroups() {
-		quorumSize := len(group.Replicas)/2 + 1
-		if topology.HasQuorumOnOneHost(group.getTargetNodes(), quorumSize) || topology.HasQuorumOnOneHost(group.getNodesBeforeMove(), quorumSize) {
+		target, previous := group.getTargetNodes(), group.getNodesBeforeMove()
+		if topology.HasQuorumOnOneHost(target, len(target)/2+1) || topology.HasQuorumOnOneHost(previous, len(previous)/2+1) {
 			count++
 		}
 	}
 	for index := range m.files.Groups {
 		if topology.HasQuorumOnOneHost(m.files.Groups[index].Nodes, placement.FileWriteQuorum) {
+			count++
+		}
+	}
+	return count
+}
+
+// CountSingleRackGroups counts the shards, and the site map, that have no majority without one rack. It is 0 at
+// a site with fewer than three racks, where no placement avoids that.
+func (m *Map) CountSingleRackGroups() (count int) {
+	topology := m.record.getTopology()
+	if rackCount, _ := topology.CountUsableDomains(m.nodes); rackCount < placement.SmallGroupSize {
+		return 0
+	}
+	for _, group := range m.record.iterateGroups() {
+		if topology.HasHalfInOneRack(group.getTargetNodes()) {
 			count++
 		}
 	}

@@ -113,7 +113,7 @@ func (v *verifier) waiveCoveredShards(ctx context.Context, shards []ids.Shard) {
 // CountUnverifiedReplicas leaves out the replicas that are moving to this node, whose shards do not depend on them yet.
 func (m *Manager) CountUnverifiedReplicas() (count int) {
 	for group, target := range m.iterateHostedGroups(m.cache.getRecord()) {
-		if !group.IsVerified() && group.GetID() != GroupID && len(target.Departing) == 0 {
+		if !group.IsVerified() && group.GetID() != GroupID && !target.isMoving() {
 			count++
 		}
 	}

@@ -76,7 +76,7 @@ func TestGroupsUseDistinctNodesAndRacks(t *testing.T) {
 				require.Equal(t, min(replicaCount, rackCount), countRacks(topology, nodes[:replicaCount]))
 			}
 		}
-		checkGroups(GetInitialShardNodes(topology, shardCount), shardCount, replicaCount)
+		checkGroups(GetInitialShardNodes(topology, shardCount, SmallGroupSize), shardCount, replicaCount)
 		checkGroups(GetInitialFileNodes(topology), ids.FileGroupCount, min(FileNodeCount, len(topology)))
 	})
 }
@@ -87,7 +87,7 @@ func TestPlacementIsBalancedWithFewNeighbors(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
 			topology := newTopology(ids.SiteA, size.nodeCount, size.rackCount)
-			shards, files := GetInitialShardNodes(topology, size.shardCount), GetInitialFileNodes(topology)
+			shards, files := GetInitialShardNodes(topology, size.shardCount, SmallGroupSize), GetInitialFileNodes(topology)
 			lowest, highest := getCountRange(topology, shards, 1)
 			require.LessOrEqual(t, highest-lowest, 1, "leaders")
 			lowest, highest = getCountRange(topology, shards, FileCopyCount)
@@ -107,14 +107,14 @@ func TestLeadersAreBalancedAcrossUnequalRacks(t *testing.T) {
 	for _, node := range GetSortedNodes(topology)[:4] {
 		topology[node] = Location{Rack: "large"}
 	}
-	lowest, highest := getCountRange(topology, GetInitialShardNodes(topology, 60), 1)
+	lowest, highest := getCountRange(topology, GetInitialShardNodes(topology, 60, SmallGroupSize), 1)
 	require.LessOrEqual(t, highest-lowest, 2)
 }
 
 func TestSitesOfEqualSizeHaveTheSameLayout(t *testing.T) {
 	getNumbers := func(site ids.Site) (numbers []uint16) {
 		topology := newTopology(site, 40, 4)
-		for _, node := range slices.Concat(slices.Concat(GetInitialShardNodes(topology, 256), GetInitialFileNodes(topology))...) {
+		for _, node := range slices.Concat(slices.Concat(GetInitialShardNodes(topology, 256, SmallGroupSize), GetInitialFileNodes(topology))...) {
 			numbers = append(numbers, node.GetNumber())
 		}
 		return numbers

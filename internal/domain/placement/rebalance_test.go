@@ -55,7 +55,7 @@ func TestInitialPlacementNeedsNoMove(t *testing.T) {
 			topology[ids.NodeID(index+1)] = Location{Rack: rapid.SampledFrom([]string{"", "r1", "r1", "r2", "r3", "r4"}).Draw(t, "rack")}
 		}
 		site := newSettledSite(topology)
-		require.Empty(t, PlanMoves(site, GetInitialShardNodes(topology, rapid.IntRange(1, 256).Draw(t, "shardCount")), isAlwaysMovable, 1))
+		require.Empty(t, PlanMoves(site, GetInitialShardNodes(topology, rapid.IntRange(1, 256).Draw(t, "shardCount"), SmallGroupSize), isAlwaysMovable, 1))
 		var replicaSets [][]ids.NodeID
 		for _, nodes := range GetInitialFileNodes(topology) {
 			replicaSets = append(replicaSets, GetReplicas(nodes))
@@ -69,7 +69,7 @@ func TestMembershipChangeMovesLittleMoreThanNecessary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rackCount := rapid.SampledFrom([]int{0, 3, 4, 8}).Draw(t, "rackCount")
 		nodeCount, addedCount := rapid.IntRange(3, 40).Draw(t, "nodeCount"), rapid.IntRange(1, 5).Draw(t, "addedCount")
-		groups := GetInitialShardNodes(newTopology(ids.SiteA, nodeCount, rackCount), rapid.SampledFrom([]int{12, 256, 1024}).Draw(t, "groupCount"))
+		groups := GetInitialShardNodes(newTopology(ids.SiteA, nodeCount, rackCount), rapid.SampledFrom([]int{12, 256, 1024}).Draw(t, "groupCount"), SmallGroupSize)
 		limit := rapid.SampledFrom([]int{4, 256}).Draw(t, "limit")
 		requireFewMoves := func(moveCount, necessaryCount int) {
 			require.LessOrEqual(t, moveCount, necessaryCount+necessaryCount/4+2)
@@ -99,7 +99,7 @@ func TestMembershipChangeMovesLittleMoreThanNecessary(t *testing.T) {
 }
 
 func TestNodeThatIsDownSuspendsBalancing(t *testing.T) {
-	groups := GetInitialShardNodes(newTopology(ids.SiteA, 3, 0), 12)
+	groups := GetInitialShardNodes(newTopology(ids.SiteA, 3, 0), 12, SmallGroupSize)
 	site := Site{Topology: newTopology(ids.SiteA, 5, 0), Candidates: []ids.NodeID{1, 2, 3, 4}}
 	require.Empty(t, PlanMoves(site, groups, isAlwaysMovable, 4))
 	site.Candidates, site.Leaving = []ids.NodeID{2, 3, 4}, []ids.NodeID{1}
@@ -108,7 +108,7 @@ func TestNodeThatIsDownSuspendsBalancing(t *testing.T) {
 
 func TestReplacementIsSpreadOverTheSite(t *testing.T) {
 	topology := newTopology(ids.SiteA, 40, 8)
-	groups := GetInitialShardNodes(topology, ids.FileGroupCount)
+	groups := GetInitialShardNodes(topology, ids.FileGroupCount, SmallGroupSize)
 	site := Site{Topology: topology, Candidates: GetSortedNodes(topology)[1:], Failed: []ids.NodeID{1}}
 	targets := map[ids.NodeID]bool{}
 	for _, move := range PlanMoves(site, groups, isAlwaysMovable, countReplicas(groups, 1)) {

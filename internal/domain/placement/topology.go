@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -67,6 +68,11 @@ func (t Topology) HasQuorumOnOneHost(group []ids.NodeID, quorumSize int) bool {
 		}
 	}
 	return false
+}
+
+// HasHalfInOneRack reports whether at least half of the nodes of group share a rack.
+func (t Topology) HasHalfInOneRack(group []ids.NodeID) bool {
+	return slices.ContainsFunc(partitionNodes(group, t.getRack), func(nodes []ids.NodeID) bool { return 2*len(nodes) >= len(group) })
 }
 
 // CountUsableDomains returns over how many racks and hosts the replicas of a group can be spread on nodes.

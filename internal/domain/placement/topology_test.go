@@ -33,7 +33,7 @@ func TestNewAndRebalancedGroupsUseDistinctHosts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		topology, hostCount := drawHosts(t)
 		site, shardCount := newSettledSite(topology), rapid.IntRange(1, 64).Draw(t, "shardCount")
-		shards := GetInitialShardNodes(topology, shardCount)
+		shards := GetInitialShardNodes(topology, shardCount, SmallGroupSize)
 		require.Empty(t, PlanMoves(site, shards, isAlwaysMovable, 1))
 
 		// These lists were placed without regard to hosts.

@@ -171,6 +171,9 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	if site.SingleHostGroups > 0 {
 		l.addFinding(SeverityWarning, "shared_host", "The site separates them by itself while all its nodes are up. If it has fewer than three hosts with free space, add one with 'serafin node add'.",
 			"%d shards and file groups at site %s have a write quorum on one host, whose failure can stop them or lose single_site writes.", site.SingleHostGroups, site.Site)
+	} else if site.SingleRackGroups > 0 {
+		l.addFinding(SeverityWarning, "shared_rack", "The site spreads them by itself while all its nodes are up. If it has only two nodes outside its largest rack, add a third with 'serafin node add'.",
+			"%d shards at site %s would stop with one rack.", site.SingleRackGroups, site.Site)
 	}
 	if site.UnderReplicated > 0 {
 		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself. Stop no further node of the site until it ends.",

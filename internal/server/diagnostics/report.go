@@ -55,6 +55,8 @@ type SiteReport struct {
 	FilesLost int `json:"files_lost"`
 	// SingleHostGroups counts the groups in which the nodes of one host are a write quorum.
 	SingleHostGroups int `json:"single_host_groups"`
+	// SingleRackGroups counts the Raft groups that have no majority without one of three or more racks.
+	SingleRackGroups int `json:"single_rack_groups"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.
 	UnderReplicated   int    `json:"under_replicated"`
 	MovingShards      int    `json:"moving_shards"`

@@ -44,6 +44,7 @@ type siteSample struct {
 	Mode                           storeapi.SiteMode
 	MovingShards, MovingFileGroups int
 	UncoveredFileGroups            int
+	SingleRackGroups               int
 	SingleHostGroups               int
 	GCRoundsCompleted              uint64
 	// UnresponsiveNodes answer heartbeats, but sent no sample. DownNodeCount counts the other nodes without one.
@@ -126,7 +127,7 @@ func (s *Service) sampleSite() *siteSample {
 		}
 	}
 	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
-	sample.SingleHostGroups = siteMap.CountSingleHostGroups()
+	sample.SingleHostGroups, sample.SingleRackGroups = siteMap.CountSingleHostGroups(), siteMap.CountSingleRackGroups()
 	sample.UncoveredFileGroups = <-uncoveredCounts
 	return sample
 }

@@ -83,10 +83,12 @@ type model struct {
 	damagesQuarantinedDisks, damageDestroysTerms bool
 	// abandonsCreates allows detachAbandoningCreates.
 	abandonsCreates bool
+	// voterCounts is indexed by ids.Site, and 0 means 3. A missing disk stands for the largest minority.
+	voterCounts [2]int
 }
 
 func (m model) NewInitialState() *world {
-	w := &world{mutation: m.mutation, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
+	w := &world{mutation: m.mutation, voterCounts: m.voterCounts, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
 	w.abandonsCreates = m.abandonsCreates
 	first := &crosssite.State{}
 	for id, protocol := range []*crosssite.State{first, first.ReplacePeer(&crosssite.Sources{})} {

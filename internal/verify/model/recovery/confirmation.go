@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
@@ -147,9 +148,9 @@ func (w *world) judgeGrants(s *site, answer crosssite.PeerAnswer, variant uint8)
 // countVoters assumes that the disk counters clear an old disk only if no operator vouches for it, and either the
 // witness is the sole observer, or the machines were restored whole from a copy that could make steps final alone.
 func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
-	counts := crosssite.VoterCounts{Total: 3}
+	counts := crosssite.VoterCounts{Total: cmp.Or(w.voterCounts[s.id], 3)}
 	if s.missingDisk != nil && w.mutation != missingVoterIsIgnored {
-		counts.Missing, counts.Down = 1, 1
+		counts.Missing, counts.Down = (counts.Total-1)/2, (counts.Total-1)/2
 	}
 	isComparedByWitness := variant&isStopUnobserved != 0 && (variant&isPeerSilent != 0 || !w.getPeer(s).isRunning())
 	switch runningCount := counts.Total - counts.Missing; {

@@ -22,6 +22,8 @@ var scenarios = []struct {
 	{"1 fault", model{budget: newBudget(1, 0)}, nil},
 	{"2 faults", model{budget: newBudget(2, 0)}, mutations},
 	{"3 faults", model{budget: newBudget(3, 0)}, nil},
+	{"3 and 5 voters", model{budget: newBudget(3, 0), voterCounts: [2]int{3, 5}}, nil},
+	{"4 and 5 voters", model{budget: newBudget(2, 4), voterCounts: [2]int{4, 5}}, nil},
 	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
 	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},

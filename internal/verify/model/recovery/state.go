@@ -214,6 +214,7 @@ func (s *site) isEmpty() bool { return s.group == nil && !s.awaitsDisk }
 type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts int }
 
 type world struct {
+	voterCounts                                              [2]int
 	mutation                                                 mutation
 	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
 	abandonsCreates                                          bool

@@ -76,7 +76,7 @@ func (m model) ListActions(st *state, actions []action) []action {
 			addIf(r.role == roleSuspended && r.answers[other].condition != conditionVerified, actionQuery, other)
 		}
 		addIf(r.role == roleLeader && st.remaining.appends > 0, actionAppend, 0)
-		addIf(r.role == roleLeader && r.findQuorumIndex(self) > r.commitIndex, actionCommit, 0)
+		addIf(r.role == roleLeader && r.canCommit(self), actionCommit, 0)
 		addIf(r.role <= roleCandidate && r.condition == conditionVerified && st.remaining.elections > 0 && self < r.countVoters(), actionCampaign, 0)
 		addIf(r.role == roleLeader && st.remaining.promotions > 0 && r.log[r.length-1].voterCount == r.countVoters() && r.countVoters() < m.size.replicaCount, actionPromote, 0)
 		addIf(r.role == roleElected, actionLead, 0)

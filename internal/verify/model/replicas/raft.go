@@ -47,7 +47,12 @@ func (m model) replicateLog(st *state, leader *replica, followerIndex, length ui
 	if length > leader.commitIndex {
 		leader.matchIndexes[followerIndex] = max(leader.matchIndexes[followerIndex], length)
 	}
-	st.hasDeletedEntry = previous&st.committed&^follower.getEntries(follower.length)&^st.quarantined != 0
+	overwritten := previous & st.committed &^ follower.getEntries(follower.length) &^ st.quarantined
+	if m.size.replicaCount > 3 && leader.term < st.confirmedTerm {
+		// As in plain Raft, a deposed leader can overwrite a copy that was no part of the entry's quorum.
+		overwritten &^= st.confirmed
+	}
+	st.hasDeletedEntry = overwritten != 0
 	m.updateCondition(follower)
 }
 

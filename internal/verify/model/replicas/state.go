@@ -111,6 +111,11 @@ func (r *replica) findQuorumIndex(self uint8) uint8 {
 	return indexes[voterCount-getQuorum(voterCount)]
 }
 
+func (r *replica) canCommit(self uint8) bool {
+	index := r.findQuorumIndex(self)
+	return index > r.commitIndex && r.log[index-1].term == r.term
+}
+
 func (r *replica) isActive() bool {
 	return r.role != roleSuspended && r.condition != conditionQuarantined
 }

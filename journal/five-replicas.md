@@ -1,0 +1,61 @@
+# Five replicas in a large site
+
+## Problem
+
+A shard without a majority at one site stops at both, because its peer group waits for confirmations and the site as a whole is not gone. With
+three replicas, two dead machines were enough (Z8). Among 40 machines they stop too few shards for the site to fence itself, so the outage lasted until an
+operator acted.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Let one shard detach by itself | Rejected on paper. It answers `single_site` while both sites run. |
+| Seed the shard from the peer site at once | Rejected on paper, not measured. The wait grows with the shard, which holds about 30 GB after seven years. It also needs proof that the two silent replicas form no quorum elsewhere, and a timeout is no proof. |
+| **Five replicas from seven nodes up (chosen)** | Two failures cost one election. See the figures below. |
+| Five copies of files too | Not needed. A write has five nodes to choose two from, and a read has the other site. |
+
+## The restart rules did not carry over
+
+The first guess was that nothing in `multiraft` had to change, since every threshold was already computed from the voters. The model of one group had
+a constant quorum of two. Extended to five voters, it refutes five rules. Each is now a mutation with a recorded trace, and each loses a committed entry with no cold start.
+
+| Mutation | Counterexample | Rule now |
+| --- | --- | --- |
+| `majority-replaces-missing-voter` | A follower acknowledges an entry and restarts on an old disk. Three voters without the entry answer it, and the leader is waived. The leader then reaches one of the three and commits with the forgotten acknowledgement. | A waiver is a cold start unless the disk is proven current, as it always was with three. |
+| `answers-are-unordered` | The same, but the leader commits, restarts on an old disk too, and answers last. | After an unverified answer, all voters are asked again. That costs one round trip. |
+| `only-third-voter-is-missed` | A promoted learner leads, and the others have not applied its promotion, so nobody waits for its answer. | An unapplied promotion makes an answer unverified at any size. |
+| `learner-ignores-leader` | A learner forgets an entry that follows its own promotion. | Beside a missing voter, a learner needs the leader's answer. |
+| `half-of-four-voters-suffices` | Two of three commit a promotion and forget it. The other two of four are verified. | A majority must be verified, or one of two. `VoterCounts.intersectsQuorums` changed alike. |
+
+With a quorum of two, a forgotten reply completes a quorum at once, and the other member remembers it. With three, the reply can wait in a partial quorum.
+The release had these holes in the site map of a large site, and in any shard that had four voters during a move. None was seen in a running cluster.
+
+The first four came from reading the rules, and the model confirmed the written traces. The fifth came from 50,000 random walks. The walks are weak at this size: with the
+first mutation, minutes of them found nothing. The exhaustive search ended only for four voters with one restart (3.6 million states, before the last two changes to the model).
+The final rules pass 1,000,000 walks each for 4, 5, 3 to 4, 4 to 5 and 3 to 5 voters, 204 million states in all.
+Two further violations were defects of the model: its new partial replication committed an entry of an earlier term, and it forbade a deposed leader to overwrite a surplus copy.
+
+The recovery model passes with three voters at one site and five at the other, and with four and five. That shows little, because it gives all running voters of a group the same verdict.
+
+Two alternatives to the cold start were rejected on paper. Waiting for the missing voter keeps the node unready for up to `replace_after`.
+Crash vectors, by which a leader discards the replies of a voter that has restarted, need a new durable format.
+
+## Growth
+
+- A group gains one learner, becomes stable, and then gains the next. Adding both at once was the first plan. But the site map re-creates a retired group once a majority
+  of its *listed* replicas is deleted, and one voter with two learners is such a majority while the other two voters can still commit.
+- `is_growing` marks the learner as it does a moving replica, so its node stays ready during the snapshot.
+- Growth waits for cluster version 5, because the release's restart rules are unsafe for five voters.
+- The site map's group used to shrink below seven nodes. Now no group does, except that a decommission which leaves four or three nodes could otherwise never end.
+- Five replicas fit three racks at two each unless two racks have one node each. The third rack is then a majority of the site, whose loss is a failover anyway.
+
+## Results
+
+In virtual time, each of the 21 pairs of seven nodes was killed, powered off, wiped and restored from a copy under load, and started again 2 s apart
+(`SERAFIN_TEST_ALL_PAIRS=1 go test ./test/virtual -run TwoOfSeven`). All 84 runs had only `two_site` answers and no violation. The longest wait was 113 to 524 ms.
+
+`TestUpgradedLargeSiteSignsWithoutOneRack` starts a cluster of `04f48ff` with seven nodes at one site and three at the other, grows it under load, and kills a rack of three.
+In ten runs on a busy machine the longest wait was 299 to 639 ms.
+
+With two nodes of a file group down, an *unknown* file of that group still answers 503 instead of 404.

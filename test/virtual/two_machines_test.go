@@ -1,0 +1,58 @@
+package virtual
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+// With SERAFIN_TEST_ALL_PAIRS set, every pair of machines fails in each of four ways.
+func TestSigningContinuesWithoutTwoOfSevenMachines(t *testing.T) {
+	cases := []string{"power-off a2 a4", "wipe a1 a3"}
+	if os.Getenv("SERAFIN_TEST_ALL_PAIRS") != "" {
+		cases = nil
+		for _, fault := range []string{"kill", "power-off", "wipe", "restore"} {
+			for first := 1; first <= 7; first++ {
+				for second := first + 1; second <= 7; second++ {
+					cases = append(cases, fmt.Sprintf("%s a%d a%d", fault, first, second))
+				}
+			}
+		}
+	}
+	for _, name := range cases {
+		t.Run(name, func(t *testing.T) {
+			words := strings.Fields(name)
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) { failMachines(t, s, words[0], words[1:]) },
+				func(options *testcluster.Options) { options.NodesPerSite = 7 })
+		})
+	}
+}
+
+// failMachines applies fault to all nodes at once, and starts them in turn.
+func failMachines(t *testing.T, s *scenario.Scenario, fault string, nodes []string) {
+	const downtime = 2 * time.Second
+	s.InjectFaults("snapshot a")
+	s.StartLoad()
+	s.WaitForActions(client.TwoSite, "a", "b")
+	stopSigner := s.StartSigner()
+	for _, node := range nodes {
+		s.InjectFaults(fault + " " + node)
+	}
+	for _, node := range nodes {
+		time.Sleep(downtime)
+		s.InjectFaults("start " + node)
+	}
+	s.WaitForRecovery()
+	s.ReportTiming("longest wait", stopSigner(), time.Second)
+	require.Empty(t, s.ListOperations(0, func(operation *history.Operation) bool { return operation.Durability == client.SingleSite }))
+	s.FinishScenario()
+}
