@@ -1,6 +1,7 @@
 # Where a request's time goes
 
-The stage timing and the workloads are [removed](removed-features.md). The last commit with that code is 423ab7f.
+The stage timing and the workloads were [removed](removed-features.md) after 423ab7f, and restored after `04f48ff`. Two things differ. The bulk window keeps its explicit
+`has_crossed_link`, so no decision depends on these estimates. The log line also has the shard and the client's request id; the header has no shard, since only an operator can use it.
 
 Every bottleneck so far was first supposed and then tested, because a node reported only the total duration of a request. With eight machines on an
 action's path, a p99 named none of them.

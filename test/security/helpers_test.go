@@ -59,7 +59,7 @@ func (e endpoint) sendRequest(t *testing.T, r request) response {
 		require.NoError(t, err)
 		require.NoError(t, received.Body.Close())
 		if received.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
-			for _, name := range []string{"Date", "X-Request-Id"} { // These differ between any two answers.
+			for _, name := range []string{"Date", "Server-Timing", "X-Request-Id"} { // These differ between any two answers.
 				received.Header.Del(name)
 			}
 			return response{received.StatusCode, received.Header, string(body)}

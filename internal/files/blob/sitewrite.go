@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
@@ -44,6 +45,7 @@ type siteWrite struct {
 	// The fields below are set by Commit.
 	ctx       context.Context
 	done      func([]byte, error)
+	span      timing.Span
 	startTime time.Time
 
 	mutex sync.Mutex
@@ -170,7 +172,7 @@ func (w *siteWrite) Abort() {
 // Commit never blocks. It continues after ctx has ended, except to copy a large file again.
 func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
 	w.retainSegment(last)
-	w.ctx, w.done, w.startTime = ctx, done, time.Now()
+	w.ctx, w.done, w.span, w.startTime = ctx, done, timing.StartSpan(ctx), time.Now()
 	w.quorum.writes[getSlotIndex(w.key)].Store(w)
 	w.mutex.Lock()
 	if len(w.streams) == 0 {
@@ -265,7 +267,7 @@ func (w *siteWrite) finishAndUnlock() {
 
 func (w *siteWrite) reportResult(err error) {
 	w.retained.Release()
-	if err != nil {
+	if w.span.EndSpan(timing.StageLocalCopies, w.holder); err != nil {
 		w.done(nil, err)
 	} else {
 		w.done(encodeWriteResult(!w.outcome.isRenewal, nil))

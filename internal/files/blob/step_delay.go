@@ -3,6 +3,8 @@ package blob
 import (
 	"context"
 	"time"
+
+	"serafin.example/store/internal/base/timing"
 )
 
 // maxEstimatedLag is the lag above which the error of its estimate costs more than the round trip of a confirmation.
@@ -36,6 +38,7 @@ func (u *Upload) WaitUntilNearlyAtPeer(ctx context.Context) error {
 		waitCtx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
+	defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, partner)
 	_, _ = u.peerWrite.WaitForReply(waitCtx) // The resender repeats a write that has failed.
 	return ctx.Err()
 }

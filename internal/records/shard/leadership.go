@@ -21,6 +21,7 @@ type leadership struct {
 	// cleanupEpoch is the highest epoch committed or proposed. No later command may add a reference to a
 	// file that was pinned at an earlier one.
 	cleanupEpoch uint64
+	gateWaits    gateWaits
 	// individualStepTime is when the latest step outside a bulk send applied.
 	individualStepTime time.Time
 	pages              pagePacer

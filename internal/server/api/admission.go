@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/flow/admission"
 )
@@ -19,12 +20,13 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 	if err := c.addReservation(reservation{c.slots.requests, c.account, 1}); err != nil {
 		return err
 	}
-	if err := c.ticket.AdmitRequest(c.ctx, c.Admission, demand); err != nil {
+	span := timing.StartSpan(c.ctx)
+	err := c.ticket.AdmitRequest(c.ctx, c.Admission, demand)
+	if span.EndSpan(timing.StageAdmission, 0); err != nil {
 		return err
 	}
 	watchdog.AddQueueTime(c.ctx, time.Since(c.startTime))
-	err := handle(c)
-	if c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
+	if err = handle(c); c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
 		c.ticket.RecordWrite()
 	}
 	if err != nil && c.hasSubmittedWrite && (c.ctx.Err() != nil || problem.HasCode(err, problem.Unavailable)) {
@@ -75,6 +77,7 @@ func estimateBodyBytes(contentLength int64, hasFiles bool) int64 {
 
 // finishBody may wait, if the client was slow and other requests have taken its turn.
 func (c *call) finishBody() {
+	defer timing.StartSpan(c.ctx).EndSpan(timing.StageAdmission, 0)
 	c.ticket.FinishBody(c.ctx)
 }
 

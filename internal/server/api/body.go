@@ -5,10 +5,10 @@ import (
 	"errors"
 	"io"
 	"os"
-	"time"
 
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -22,8 +22,6 @@ const initialBufferSize = 2048
 type bodyReader struct {
 	call       *call
 	readLength int64
-	// waitDuration is the total time in Read.
-	waitDuration time.Duration
 	// err is the result of every further Read.
 	err error
 }
@@ -33,11 +31,11 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, r.err
 	}
 	c := r.call
-	startTime := time.Now()
+	span := timing.StartSpan(c.ctx)
 	pause := watchdog.StartPause(c.ctx)
 	length, err := c.exchange.ReadBody(buffer)
 	pause.EndPause()
-	r.waitDuration += time.Since(startTime)
+	span.EndSpan(timing.StageBody, 0)
 	if r.readLength += int64(length); length > 0 {
 		// A small body may have arrived long before the store reads it, so only the wait for it extends the timeout.
 		watchdog.ReportFile(c.ctx, max(r.readLength, c.request.ContentLength))

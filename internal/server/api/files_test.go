@@ -31,7 +31,7 @@ func TestFileRoundTrip(t *testing.T) {
 		require.Equal(t, `"`+hash+`"`, get.header.Get("ETag"))
 		require.Equal(t, "application/octet-stream", get.header.Get("Content-Type"))
 		require.Equal(t, "nosniff", get.header.Get("X-Content-Type-Options"))
-		for _, name := range []string{"Date", "X-Request-Id"} {
+		for _, name := range []string{"Date", "Server-Timing", "X-Request-Id"} {
 			head.header[name] = get.header[name]
 		}
 		require.Equal(t, get.header, head.header)

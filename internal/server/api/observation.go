@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/timing"
 )
 
 const (
 	requestIDHeaderName = "X-Request-Id"
-	// slowRequestDuration applies to requestTrace.serverDuration.
+	// maxClientRequestIDLength is the length to which the log truncates the id that a client has sent.
+	maxClientRequestIDLength = 128
+	// slowRequestDuration applies to the time until the response begins, without the wait for the client's bytes.
 	slowRequestDuration    = 250 * time.Millisecond
 	slowRequestLogInterval = time.Second
 )
@@ -27,8 +30,9 @@ type Observation struct {
 	Status        int
 	// RefusalCause may be set with status 429.
 	RefusalCause problem.Reason
-	// Duration ends with the response's body.
+	// Duration ends with the response's body, and Stages with its header.
 	Duration time.Duration
+	Stages   timing.Breakdown
 }
 
 // RequestObserver is called after each response, from the request's goroutine.
@@ -36,11 +40,13 @@ type RequestObserver func(Observation)
 
 // requestTrace is the part of callState that identifies and times the request.
 type requestTrace struct {
-	// requestID and serverDuration are set with the response's header.
-	requestID string
-	// serverDuration is the time until the response begins, without the wait for the client's bytes.
-	serverDuration time.Duration
-	refusalCause   problem.Reason
+	recorder *timing.Recorder
+	// clientRequestID is the header of the request. It is valid until the handler returns.
+	clientRequestID []byte
+	// requestID and stages are set with the response's header.
+	requestID    string
+	stages       timing.Breakdown
+	refusalCause problem.Reason
 	// isLongRunning exempts a request that waits on purpose from the log of slow requests.
 	isLongRunning bool
 }
@@ -48,16 +54,21 @@ type requestTrace struct {
 // addTraceHeaders uses a random id, because a counter would reveal the traffic of other tenants.
 func (c *call) addTraceHeaders() {
 	var random [8]byte
+	var buffer [320]byte
 	binary.BigEndian.PutUint64(random[:], rand.Uint64())
-	c.trace.requestID, c.trace.serverDuration = hex.EncodeToString(random[:]), time.Since(c.startTime)-c.body.waitDuration
+	c.trace.stages = c.trace.recorder.GetBreakdown(time.Since(c.startTime))
+	// Both values share one allocation.
+	values, idLength := string(c.trace.stages.AppendHeader(hex.AppendEncode(buffer[:0], random[:]))), hex.EncodedLen(len(random))
+	c.trace.requestID = values[:idLength]
 	c.exchange.AddHeader(requestIDHeaderName, c.trace.requestID)
+	c.exchange.AddHeader(timing.HeaderName, values[idLength:])
 }
 
 func (c *call) reportRequest() {
 	// Only a handler that panicked has set no status.
 	observed := Observation{
 		Route: c.route.pattern, Method: c.request.Method, Status: cmp.Or(c.status, http.StatusInternalServerError),
-		Duration: time.Since(c.startTime), RefusalCause: c.trace.refusalCause,
+		Duration: time.Since(c.startTime), Stages: c.trace.stages, RefusalCause: c.trace.refusalCause,
 	}
 	switch observed.Method {
 	case http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete, http.MethodOptions:
@@ -80,15 +91,32 @@ type slowRequestLog struct {
 }
 
 func (l *slowRequestLog) logIfSlow(logger *slog.Logger, now time.Time, trace *requestTrace, observed *Observation) {
-	if trace.serverDuration < slowRequestDuration {
+	own := observed.Stages
+	own.Total, own.Durations[timing.StageBody] = own.Total-own.Durations[timing.StageBody], 0
+	if own.Total < slowRequestDuration {
 		return
 	}
 	suppressedCount, isAllowed := l.reserveLine(now)
 	if !isAllowed {
 		return
 	}
-	logger.Warn("slow request", "request_id", trace.requestID, "method", observed.Method, "route", observed.Route, "status", observed.Status,
-		"duration", trace.serverDuration, "suppressed", suppressedCount)
+	stageName, nodeName := timing.UnattributedName, ""
+	if stage := own.FindLongestStage(); own.Durations[stage] >= own.GetUnattributed() {
+		if stageName = stage.String(); own.Nodes[stage] != 0 {
+			nodeName = own.Nodes[stage].String()
+		}
+	}
+	attributes := []any{
+		"request_id", trace.requestID, "method", observed.Method, "route", observed.Route, "status", observed.Status, "duration", own.Total,
+		"stage", stageName, "stage_node", nodeName, "timing", string(observed.Stages.AppendHeader(nil)), "suppressed", suppressedCount,
+	}
+	if shard, isKnown := trace.recorder.GetSlowestShard(); isKnown {
+		attributes = append(attributes, "shard", shard)
+	}
+	if id := trace.clientRequestID; len(id) > 0 {
+		attributes = append(attributes, "client_request_id", string(id[:min(len(id), maxClientRequestIDLength)]))
+	}
+	logger.Warn("slow request", attributes...)
 }
 
 // reserveLine returns the number of lines that were refused since the previous allowed one.

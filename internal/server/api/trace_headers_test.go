@@ -4,13 +4,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/timing"
 )
 
-func TestDocumentListsRequestIDInEveryResponse(t *testing.T) {
+func TestDocumentListsTraceHeadersInEveryResponse(t *testing.T) {
 	for path, item := range loadDocument(t).Paths.Map() {
 		for method, operation := range item.Operations() {
 			for status, response := range operation.Responses.Map() {
-				require.Contains(t, response.Value.Headers, requestIDHeaderName, "%s %s %s", method, path, status)
+				for _, name := range []string{requestIDHeaderName, timing.HeaderName} {
+					require.Contains(t, response.Value.Headers, name, "%s %s %s", method, path, status)
+				}
 			}
 		}
 	}

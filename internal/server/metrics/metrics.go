@@ -49,6 +49,7 @@ type Registry struct {
 	handler   http.Handler
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
+	stages    *stageHistograms
 	refusals  refusalCounters
 	// series is copied on write, so a request takes no lock and formats no label. Its keys are bounded,
 	// because routes are patterns and unknown methods have one name.
@@ -65,13 +66,13 @@ func New(options Options) *Registry {
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "serafin_http_request_duration_seconds", Help: "Time from the request's headers to the end of the response.", Buckets: durationBuckets,
 		}, []string{"route", "method"}),
-		refusals: newRefusalCounters(),
+		stages: newStageHistograms(), refusals: newRefusalCounters(),
 	}
 	r.series.Store(&map[requestKey]requestSeries{})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	prometheus.WrapRegistererWith(prometheus.Labels{"site": options.Node.GetSite().String(), "node": options.Node.String()}, registry).
-		MustRegister(r.requests, r.durations, r.refusals.vector, admissionCollector{options.Admission}, nodeCollector{options})
+		MustRegister(r.requests, r.durations, r.stages.vector, r.refusals.vector, admissionCollector{options.Admission}, nodeCollector{options})
 	r.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{
 		ErrorHandling: promhttp.ContinueOnError, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	})
@@ -96,6 +97,7 @@ func (r *Registry) ObserveRequest(observed api.Observation) {
 	}
 	series.counter.Inc()
 	series.duration.Observe(observed.Duration.Seconds())
+	r.stages.observeStages(&observed)
 	if observed.Status == http.StatusTooManyRequests {
 		r.refusals.countRefusal(observed.RefusalCause)
 	}

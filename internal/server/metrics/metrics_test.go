@@ -10,12 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
 )
 
-var exampleUpload = api.Observation{Route: "/v1/files", Method: http.MethodPost, Status: http.StatusCreated, Duration: time.Millisecond}
+var exampleUpload = api.Observation{
+	Route: "/v1/files", Method: http.MethodPost, Status: http.StatusCreated, Duration: time.Millisecond, Stages: timing.ParseHeader("local_copies;dur=0.5"),
+}
 
 func newRegistry() *Registry {
 	return New(Options{Node: ids.NewNodeID(ids.SiteB, 2), Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return nil, errors.New("timeout") }})
@@ -28,6 +31,7 @@ func TestRequestMetricsOutliveAFailedSample(t *testing.T) {
 	require.NoError(t, registry.GetRoute().Handlers[http.MethodGet](response, httptest.NewRequest(http.MethodGet, "/metrics", nil)))
 	require.Contains(t, response.Body.String(), `serafin_http_requests_total{code="201",method="POST",node="b2",route="/v1/files",site="b"} 10`)
 	require.Contains(t, response.Body.String(), `serafin_sample_succeeded{node="b2",site="b"} 0`)
+	require.Contains(t, response.Body.String(), `serafin_request_stage_duration_seconds_count{kind="write",node="b2",site="b",stage="local_copies"} 10`)
 	require.NotContains(t, response.Body.String(), "serafin_ready")
 }
 

@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
@@ -21,6 +22,7 @@ func (c *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, tar
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
+	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
 	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil}
 	if target.Request != nil {
 		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
@@ -48,6 +50,7 @@ func (c *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, conten
 	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
+	defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
 	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: storeapi.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
@@ -139,6 +142,7 @@ func (c *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File
 
 // OpenFile implements service.Store.
 func (c *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
+	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	if err := c.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
@@ -196,6 +200,7 @@ func (c *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenc
 
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
 func (c *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	ctx, lookups := c.prepareReferenceLookups(ctx)
 	if index, err := c.findDeletedFile(ctx, lookups, keys); index >= 0 {
 		sizes := make([]int64, len(keys))

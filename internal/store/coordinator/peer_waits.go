@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
@@ -32,6 +33,7 @@ func waitForPeerCopy(ctx context.Context, upload peerTransfer) error {
 // isUnsent means that upload must still cross before its step if the peer site returns.
 func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) (isUnsent bool, err error) {
 	if byteCount > shard.MaxGatedSize && !upload.CanOverlapStep() {
+		defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return false, err
 		}

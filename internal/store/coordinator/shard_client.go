@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/store/shardhost"
@@ -89,10 +90,11 @@ func (c *shardClient) callLeader(ctx context.Context, id ids.Shard, operations [
 		reply *shard.Reply
 		err   error
 	}
-	outcomes := make(chan outcome, 1)
+	outcomes, span := make(chan outcome, 1), timing.StartSpan(ctx)
 	call := &shard.Call{Operations: &shard.Operations{Operations: operations, TimeoutMilliseconds: uint32(max(timeout.Milliseconds(), 0))}}
 	c.options.Shards.StartCall(id, call, timeout+shardhost.ReplyMargin, func(reply *shard.Reply, err error) { outcomes <- outcome{reply, err} })
 	var result outcome
+	defer func() { c.recordLeaderCall(ctx, span, id, result.reply) }()
 	select {
 	case result = <-outcomes:
 	case <-ctx.Done():

@@ -124,7 +124,12 @@ func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respon
 	hosted := h.findReplica(id)
 	isQueued := hosted != nil && hosted.group.Do(func() {
 		if hosted.replica.IsLeader() {
-			hosted.replica.HandleCall(call, isFromPeer, func(reply *shard.Reply) { respond(response{reply: reply}) })
+			hosted.replica.HandleCall(call, isFromPeer, func(reply *shard.Reply) {
+				if call.Operations != nil {
+					reply.PeerLeader = uint32(h.GetCachedLeader(h.options.Replica.Site.GetPeer(), id))
+				}
+				respond(response{reply: reply})
+			})
 			return
 		}
 		// The caller may be unable to reach the leader, so the group checks it.
