@@ -1,6 +1,7 @@
 # Slowing one node of a local cluster
 
-This fault is [removed](removed-features.md). The last commit with that code is 423ab7f.
+This fault was [removed](removed-features.md) after 423ab7f, and restored after `04f48ff`. Meanwhile the proxy of a large cluster had been divided among
+processes. Moved sockets stay with a proxy in the supervisor, so no descriptor crosses processes, but there a cap holds per process. `--cpu-period` is new, for stops of 400 ms in every 500.
 
 `serafin fault slow NODE` must slow all that a node sends and receives, on established connections too, without root and without a
 hook in the server. Only traffic between sites passed through the proxy. Every local benchmark runs on this cluster, so a healthy

@@ -1,12 +1,15 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,6 +23,7 @@ import (
 )
 
 const (
+	// methodPing replies with its payload.
 	methodPing = transport.Method(1)
 	// Marker files in its data directory change the behavior of a fake child.
 	crashMarker, catchUpMarker, ignoreSIGTERMMarker = "crash", "catching-up", "ignore-sigterm"
@@ -43,6 +47,7 @@ func TestMain(m *testing.M) {
 }
 
 // runFakeChild serves the readiness endpoints, and /ping/{name}, which calls a process through the transport.
+// /echo/{name}/{size} does so with a payload and without a timeout, and answers with the duration of the call.
 func runFakeChild(configDirectory, dataDirectory string) error {
 	hasMarker := func(name string) bool {
 		_, err := os.Stat(filepath.Join(dataDirectory, name))
@@ -62,7 +67,7 @@ func runFakeChild(configDirectory, dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	network.Handle(methodPing, transport.ScopeCluster, func(request *transport.Request) { request.Reply() })
+	network.Handle(methodPing, transport.ScopeCluster, func(request *transport.Request) { request.Reply(request.Payload) })
 	if process.Self == ids.Witness {
 		select {}
 	}
@@ -81,6 +86,18 @@ func runFakeChild(configDirectory, dataDirectory string) error {
 		target, _ := ids.ParseNodeID(request.PathValue("name"))
 		_, err := network.Call(ctx, target, transport.ChannelBulk, methodPing)
 		fmt.Fprint(writer, err)
+	})
+	http.HandleFunc("/echo/{name}/{size}", func(writer http.ResponseWriter, request *http.Request) {
+		target, _ := ids.ParseNodeID(request.PathValue("name"))
+		size, _ := strconv.Atoi(request.PathValue("size"))
+		payload := make([]byte, size)
+		_, _ = rand.Read(payload)
+		startTime := time.Now()
+		if reply, err := network.Call(request.Context(), target, transport.ChannelBulk, methodPing, payload); err != nil || !bytes.Equal(reply, payload) {
+			fmt.Fprintf(writer, "reply of %d bytes, error %v", len(reply), err)
+			return
+		}
+		fmt.Fprint(writer, time.Since(startTime))
 	})
 	return http.ListenAndServe(process.APIListenAddress, nil)
 }

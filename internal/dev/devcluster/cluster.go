@@ -20,6 +20,7 @@ import (
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/dev/devcluster/linkproxy"
+	"serafin.example/store/internal/dev/devcluster/nodesockets"
 	"serafin.example/store/internal/net/tcpsocket"
 )
 
@@ -34,6 +35,7 @@ type Cluster struct {
 	lock    *os.File
 	ports   portReservations
 	proxy   *linkproxy.Pool
+	shaper  *nodesockets.Shaper
 	// members holds the nodes of site a, those of site b, and the witness. mutex guards it and topology.
 	members []*member
 	// topology also keeps the nodes that were decommissioned during this run.
@@ -102,6 +104,7 @@ func (c *Cluster) configureMembers(context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.shaper = nodesockets.NewShaper(c.proxy)
 	for _, settings := range layout.Processes {
 		settings.GatewayAddress, settings.UsesGatewayInsideSite = c.proxy.GetGatewayAddress(settings.Self), c.options.ProxiesInsideSites
 		added := newMember(&c.options, settings)
@@ -174,7 +177,7 @@ func (c *Cluster) startMembers(members []*member) error {
 			c.proxy.SetDown(true, m.Self)
 			return fmt.Errorf("start %s: %w", m.Self, err)
 		}
-		m.process = child
+		c.attachProcess(m, child)
 		go func() {
 			<-child.exited
 			c.mutex.Lock()
@@ -190,7 +193,7 @@ func (c *Cluster) recordExit(m *member, child *process) {
 	if m.process != child {
 		return
 	}
-	m.process = nil
+	c.detachProcess(m)
 	c.proxy.SetDown(true, m.Self)
 	switch {
 	case c.isRemoved(m):
@@ -209,11 +212,11 @@ func (c *Cluster) recordExit(m *member, child *process) {
 }
 
 // reapMembers waits for members to exit. It requires c.mutex.
-func reapMembers(members []*member) {
+func (c *Cluster) reapMembers(members []*member) {
 	for _, m := range members {
 		if m.process != nil {
 			<-m.process.exited
-			m.process = nil
+			c.detachProcess(m)
 		}
 	}
 }
@@ -233,7 +236,7 @@ func (c *Cluster) Stop() error {
 	}
 	terminateMembers(c.members, shutdownTimeout)
 	signalMembers(c.members, syscall.SIGKILL)
-	reapMembers(c.members)
+	c.reapMembers(c.members)
 	if c.proxy != nil {
 		c.proxy.Close()
 	}

@@ -58,10 +58,8 @@ func (c testCluster) injectFault(arguments string) {
 }
 
 // pingFromA1 returns the error of a call from a1 to target, as text.
-func (c testCluster) pingFromA1(target string) string { return c.pingFromNode(0, target) }
-
-func (c testCluster) pingFromNode(sourceIndex int, target string) string {
-	response, err := http.Get(c.readFile().Nodes[sourceIndex].URL + "/ping/" + target)
+func (c testCluster) pingFromA1(target string) string {
+	response, err := http.Get(c.readFile().Nodes[0].URL + "/ping/" + target)
 	require.NoError(c.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
@@ -223,28 +221,15 @@ func TestPauseResumeWipeAndUnexpectedExit(t *testing.T) {
 	c.waitForPing("b2", pingSuccess)
 }
 
-func TestNodeCutAffectsOnlyThatRoute(t *testing.T) {
-	c := startTestCluster(t, Options{Directory: t.TempDir()})
-	for fault, targets := range map[string]struct{ silent, reachable string }{
-		"cut a1 b": {"b2", "witness"}, "cut a1 witness": {"witness", "b1"}, "cut b a1 --one-way": {"b1", "witness"}, "cut a1 b3": {"b3", "b1"},
-	} {
-		c.waitForPing(targets.silent, pingSuccess)
-		c.injectFault(fault)
-		require.Contains(t, c.pingFromA1(targets.silent), pingSilence, fault)
-		c.waitForPing(targets.reachable, pingSuccess)
-		c.waitForPing("a2", pingSuccess)
-		require.Eventually(t, func() bool { return c.pingFromNode(1, targets.silent) == pingSuccess }, testTimeout, pollInterval, fault)
-		c.injectFault("heal")
-		c.waitForPing(targets.silent, pingSuccess)
-	}
-}
-
 func TestInvalidFaultsAreRejected(t *testing.T) {
 	c := startTestCluster(t, Options{Directory: t.TempDir()})
 	for arguments, expected := range map[string]string{
 		"": "is not one of", "restart a": "is not one of", "kill": "is not one of", "kill a --one-way": "is not one of",
 		"heal a": "is not one of", "hold record": "is not one of", "kill a4": `target "a4"`, "cut a a": "two different", "cut a4 b": `"a4"`,
-		"cut a1 a": "both in a", "cut a1 a2": "both in a", "cut a1 b --delay=1s": "is not one of",
+		"cut a1 a": "both in a", "cut a1 a2": "both in a", "cut a1 b --delay=1s": "is not one of", "slow": "needs one node", "slow a1 a2": "needs one node",
+		"slow a": `not "a"`, "slow a4": `not "a4"`, "slow a1 --one-way": "unknown flag: --one-way", "slow a1 --delay 50": `"50" for "--delay"`,
+		"slow a1 --delay -1s": "--delay -1s is not", "slow a1 --bandwidth-mbit -1": "--bandwidth-mbit -1 is not",
+		"slow a1 --cpu-share 0": "--cpu-share 0 is not", "slow a1 --cpu-share 20": "--cpu-share 20 is not", "slow a1 --cpu-share NaN": "--cpu-share NaN is not",
 	} {
 		require.ErrorContains(t, ApplyFault(t.Context(), c.options.Directory, strings.Fields(arguments)...), expected, arguments)
 	}

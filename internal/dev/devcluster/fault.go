@@ -25,7 +25,7 @@ const (
 	// listenTimeout bounds the wait for a started process to open its port.
 	listenTimeout      = time.Second
 	listenPollInterval = 5 * time.Millisecond
-	faultUsage         = "kill|stop|start|pause|resume|wipe TARGET, cut X Y [--one-way], hold bulk, or heal"
+	faultUsage         = "kill|stop|start|pause|resume|wipe TARGET, cut X Y [--one-way], " + slowUsage + ", hold bulk, or heal"
 )
 
 // applyFault parses the arguments of `serafin fault`, and returns once the fault is in force.
@@ -44,8 +44,9 @@ func (c *Cluster) applyFault(arguments []string) error {
 	case len(words) == 3 && words[0] == "cut":
 		return c.cutTraffic(words[1], words[2], isOneWay)
 	case slices.Equal(arguments, []string{"heal"}):
-		c.proxy.Heal()
-		return nil
+		return c.healFaults()
+	case len(arguments) > 0 && arguments[0] == "slow":
+		return c.slowNode(arguments[1:])
 	case slices.Equal(arguments, []string{"hold", "bulk"}):
 		c.proxy.HoldBulk()
 		return nil
@@ -106,7 +107,7 @@ func (c *Cluster) killMembers(members []*member) error {
 	}
 	c.proxy.SetDown(true, nodeIDs...)
 	signalMembers(members, syscall.SIGKILL)
-	reapMembers(members)
+	c.reapMembers(members)
 	return nil
 }
 
@@ -119,7 +120,7 @@ func (c *Cluster) stopMembers(members []*member) error {
 // terminateMembers sends SIGTERM, also to paused members, and waits up to timeout for their exits.
 func terminateMembers(members []*member, timeout time.Duration) {
 	signalMembers(members, syscall.SIGTERM)
-	signalMembers(members, syscall.SIGCONT)
+	setPaused(members, false)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	_ = waitForProcesses(ctx, members, (*process).hasExited) // The caller kills the rest.
@@ -155,13 +156,13 @@ func isListening(ctx context.Context, address string) bool {
 }
 
 func pauseMembers(members []*member) error {
-	signalMembers(members, syscall.SIGSTOP)
+	setPaused(members, true)
 	ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
 	defer cancel()
 	return waitForProcesses(ctx, members, (*process).isStopped)
 }
 
 func resumeMembers(members []*member) error {
-	signalMembers(members, syscall.SIGCONT)
+	setPaused(members, false)
 	return nil
 }

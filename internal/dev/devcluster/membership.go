@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -149,7 +148,7 @@ func (c *Cluster) removeNode(node ids.NodeID) error {
 			return false
 		case members[0].process != nil:
 			// The node stops by itself, and recordExit drops it.
-			signalMembers(members, syscall.SIGCONT)
+			setPaused(members, false)
 			return false
 		}
 		c.dropMember(members[0])

@@ -31,12 +31,15 @@ type member struct {
 	configDirectory, dataDirectory, logPath string
 	// process is nil while the member is down. Cluster.mutex guards it.
 	process *process
+	// slowdown is guarded by Cluster.mutex.
+	slowdown slowdown
 }
 
 func newMember(options *Options, settings config.Settings) *member {
 	name := settings.Self.String()
 	return &member{
 		Settings:        settings,
+		slowdown:        noSlowdown,
 		configDirectory: options.getConfigDirectory(name),
 		dataDirectory:   filepath.Join(options.Directory, "data", name),
 		logPath:         filepath.Join(options.Directory, "logs", name+".log"),
@@ -58,7 +61,8 @@ type process struct {
 	// logOffset is the size of the log before this run.
 	logOffset int64
 	// exited is closed once the process has been reaped, which means that its sockets and files are closed.
-	exited chan struct{}
+	exited     chan struct{}
+	suspension suspension
 }
 
 // getChildEnvironment limits the threads of each child, because many Go runtimes that each assume the whole

@@ -30,6 +30,12 @@ type stream struct {
 	connection *connection
 	from, to   *socket
 	link       *link
+	// senderSlowdown and receiverSlowdown are nil for a healthy process.
+	senderSlowdown, receiverSlowdown *slowdown
+	// quantumSize is the size of the largest read.
+	quantumSize int
+	// isThrottled is true while the stream waits for space in the interface of a slow process.
+	isThrottled bool
 	// queue holds the bytes that were read and not yet written. Its first arrivedByteCount bytes have crossed the link.
 	queue            byteQueue
 	arrivedByteCount int
@@ -43,23 +49,34 @@ type stream struct {
 	isEndSent, hasEndArrived bool
 }
 
-func (l *eventLoop) addConnection(descriptor int, accepted route) {
+// addConnection dials the target if targetDescriptor is noDescriptor.
+func (l *eventLoop) addConnection(dialerDescriptor, targetDescriptor int, accepted route) {
 	c := &connection{loop: l, route: accepted}
 	c.dialer = socket{connection: c, process: accepted.source}
 	c.target = socket{connection: c, process: accepted.target, descriptor: noDescriptor}
 	c.forward, c.backward = c.newStream(&c.dialer, &c.target), c.newStream(&c.target, &c.dialer)
 	l.connections[c] = struct{}{}
-	if err := c.dialer.attachDescriptor(descriptor); err != nil {
+	err := c.dialer.attachDescriptor(dialerDescriptor)
+	if targetDescriptor != noDescriptor {
+		err = errors.Join(err, c.target.attachDescriptor(targetDescriptor))
+	}
+	if err != nil {
 		slog.Warn("proxy cannot register a connection", "source", accepted.source, "error", err)
 		c.closeSockets()
 		return
 	}
-	for hello := bytes.NewReader(accepted.hello); hello.Len() > 0; {
-		_, count, _ := c.forward.queue.appendFrom(blockSize, hello.Read)
-		c.forward.sendBytes(count, l.getTime())
-	}
-	c.route.hello = nil
+	c.forward.sendInitialBytes(accepted.sourceBytes)
+	c.backward.sendInitialBytes(accepted.targetBytes)
+	c.route.sourceBytes, c.route.targetBytes = nil, nil
 	c.applyFaults()
+}
+
+func (s *stream) sendInitialBytes(data []byte) {
+	s.applySlowdowns()
+	for reader := bytes.NewReader(data); reader.Len() > 0; {
+		_, count, _ := s.queue.appendFrom(blockSize, reader.Read)
+		s.sendBytes(count, s.connection.loop.getTime())
+	}
 }
 
 func (c *connection) newStream(from, to *socket) stream {
@@ -69,6 +86,7 @@ func (c *connection) newStream(from, to *socket) stream {
 func (c *connection) applyFaults() {
 	for _, s := range []*stream{&c.forward, &c.backward} {
 		s.isStalled = c.loop.faults.isStalled(s.from.process, s.to.process, c.route.isBulk)
+		s.applySlowdowns()
 		s.from.isDead = s.from.isDead || s.isSenderSilent()
 		if s.from.isDead && s.isStalled {
 			// A dead machine does not retransmit after the cut has ended.
@@ -110,7 +128,7 @@ func (s *stream) isSenderSilent() bool {
 
 // canRead applies back-pressure: it is false while the receiver does not accept bytes or the buffers are full.
 func (s *stream) canRead() bool {
-	if !s.from.isReadable || s.from.isDead || s.to.isGone() || s.isStalled || s.isEndSent || s.isTruncated {
+	if !s.from.isReadable || s.from.isDead || s.to.isGone() || s.isStalled || s.isThrottled || s.isEndSent || s.isTruncated {
 		return false
 	}
 	isReceiverBlocked := s.arrivedByteCount > 0 && !s.to.isWritable

@@ -48,8 +48,8 @@ type route struct {
 	source, target ids.NodeID
 	targetAddress  netip.AddrPort
 	isBulk         bool
-	// hello holds the bytes that were read to determine the route.
-	hello []byte
+	// sourceBytes and targetBytes were already read from each end, such as the ClientHello that determined the route.
+	sourceBytes, targetBytes []byte
 }
 
 func (p *Proxy) acceptConnections(ctx context.Context, source ids.NodeID, listener net.Listener) {
@@ -98,15 +98,19 @@ func (p *Proxy) routeConnection(source ids.NodeID, accepted *net.TCPConn) error 
 	if isBulk {
 		loops = p.bulkLoops
 	}
-	loop := loops[p.connectionCount.Add(1)%uint32(len(loops))]
+	loop := p.pickLoop(loops)
 	added := make(chan struct{})
 	loop.postTask(func() {
-		loop.addConnection(descriptor, route{source, target, destination.address, isBulk, helloBytes})
+		loop.addConnection(descriptor, noDescriptor, route{source, target, destination.address, isBulk, helloBytes, nil})
 		close(added)
 	})
 	_ = accepted.Close()
 	<-added
 	return nil
+}
+
+func (p *Proxy) pickLoop(loops []*eventLoop) *eventLoop {
+	return loops[p.connectionCount.Add(1)%uint32(len(loops))]
 }
 
 // recordingConn keeps the bytes that are read, and discards those that are written.

@@ -23,15 +23,34 @@ type segment struct {
 	stream      *stream
 	size        int
 	arrivalTime time.Duration
+	// extraDelay follows arrivalTime if the sender or the receiver is slow.
+	extraDelay time.Duration
+}
+
+// bandwidth is the cap of a link or of a network interface.
+type bandwidth struct {
+	// nanosecondsPerByte is 0 without a cap.
+	nanosecondsPerByte float64
+	quantumSize        int
+}
+
+func newBandwidth(mbit int) bandwidth {
+	if mbit == 0 {
+		return bandwidth{quantumSize: blockSize}
+	}
+	nanosecondsPerByte := 8 * 1e3 / float64(mbit)
+	return bandwidth{nanosecondsPerByte, max(int(float64(quantumTime)/nanosecondsPerByte), minQuantumSize)}
+}
+
+func (b bandwidth) getTransmissionTime(size int) time.Duration {
+	return time.Duration(float64(size) * b.nanosecondsPerByte)
 }
 
 // link models one direction of the network: a FIFO router queue, then a fixed delay. It does no I/O.
 // Times are offsets on the monotonic clock.
 type link struct {
 	delay time.Duration
-	// nanosecondsPerByte is 0 without a cap.
-	nanosecondsPerByte float64
-	quantumSize        int
+	bandwidth
 	// idleTime is the time at which the router queue becomes empty.
 	idleTime  time.Duration
 	inTransit fifo[segment]
@@ -41,15 +60,10 @@ type link struct {
 }
 
 func newLink(options Options) *link {
-	result := &link{delay: options.RTT / 2, quantumSize: blockSize}
-	if options.BandwidthMbit > 0 {
-		result.nanosecondsPerByte = 8 * 1e3 / float64(options.BandwidthMbit)
-		result.quantumSize = max(int(float64(quantumTime)/result.nanosecondsPerByte), minQuantumSize)
-	}
-	return result
+	return &link{delay: options.RTT / 2, bandwidth: newBandwidth(options.BandwidthMbit)}
 }
 
-// getLinkIndex returns 0 for traffic that leaves site a or enters site b, and 1 for the reverse.
+// getLinkIndex returns 0 for traffic that leaves site a or enters site b, 1 for the reverse, and 2 inside a site.
 // Traffic of the witness thus shares the cap of the storage site at its other end.
 func getLinkIndex(from, to ids.Site) int {
 	if from == to {
@@ -62,8 +76,8 @@ func getLinkIndex(from, to ids.Site) int {
 }
 
 func (l *link) sendSegment(source *stream, size int, now time.Duration) {
-	l.idleTime = max(l.idleTime, now) + time.Duration(float64(size)*l.nanosecondsPerByte)
-	l.inTransit.pushBack(segment{source, size, l.idleTime + l.delay})
+	l.idleTime = max(l.idleTime, now) + l.getTransmissionTime(size)
+	l.inTransit.pushBack(segment{source, size, l.idleTime + l.delay, source.reserveInterfaces(size)})
 }
 
 // takeArrival removes the next segment if it has arrived.

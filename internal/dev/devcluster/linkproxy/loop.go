@@ -45,6 +45,7 @@ type eventLoop struct {
 	wakeTime     time.Duration
 	links        [3]*link
 	failures     failureQueue
+	timers       timerHeap
 	reader       timestampReader
 	isCapped     bool
 	faults       faults
@@ -178,10 +179,15 @@ func (l *eventLoop) deliverSegments() time.Duration {
 	now := l.getTime()
 	for _, current := range l.links {
 		for arrived, ok := current.takeArrival(now); ok; arrived, ok = current.takeArrival(now) {
+			if arrived.extraDelay > 0 {
+				l.delaySegment(arrived)
+				continue
+			}
 			arrived.stream.receiveSegment(arrived.size)
 			l.receivers = append(l.receivers, arrived.stream.connection)
 		}
 	}
+	l.expireTimers(now)
 	for _, receiver := range l.receivers {
 		if !receiver.isClosed {
 			receiver.advanceStreams()
@@ -194,7 +200,7 @@ func (l *eventLoop) deliverSegments() time.Duration {
 
 // waitForEvents blocks until the next deadline. If that is more than maxPollInterval away, an event also ends the wait.
 func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
-	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline(), l.links[siteLinkIndex].getDeadline()), l.getTime()
+	deadline, now := min(l.links[0].getDeadline(), l.links[1].getDeadline(), l.links[siteLinkIndex].getDeadline(), l.timers.getDeadline()), l.getTime()
 	if deadline <= now {
 		return waitForEpoll(l.epollDescriptor, events, noWait, true)
 	}
@@ -217,7 +223,7 @@ func (l *eventLoop) waitForEvents(events []unix.EpollEvent) (int, error) {
 // thread polls every 20 µs to take the processor back, which is a third of the proxy's CPU time. A loop that keeps
 // its processor gets a preemption signal every 10 ms, so an idle one releases it.
 func (l *eventLoop) canKeepProcessor(now time.Duration) bool {
-	isIdle := now-max(l.links[0].idleTime, l.links[1].idleTime) > idleTimeout
+	isIdle := now-max(l.links[0].idleTime, l.links[1].idleTime, l.links[2].idleTime) > idleTimeout
 	return !isIdle && 2*int(runningLoopCount.Load()) <= l.processorCount
 }
 

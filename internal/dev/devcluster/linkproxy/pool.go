@@ -8,6 +8,7 @@ import (
 	"net/rpc"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -16,6 +17,7 @@ import (
 // connections is quadratic in that of the nodes. A small cluster has one proxy, in the calling process.
 // The methods are those of Proxy, but calls must not overlap.
 type Pool struct {
+	// workers[0] is in the calling process. It has gateways only if it is the only worker.
 	workers          []worker
 	gatewayAddresses map[ids.NodeID]string
 	onFailure        func(error)
@@ -38,12 +40,13 @@ func StartPool(options Options, descriptorLimit int, onFailure func(error)) (*Po
 }
 
 func (p *Pool) startWorkers(options Options, processCount int) error {
-	startWorker, workerCount, targets := startWorkerProcess, processCount, options.Targets
-	if processCount == 0 {
-		startWorker, workerCount = startWorkerGoroutine, 1
-	}
-	options.Targets, options.ExpectedGatewayCount = nil, len(targets)/workerCount
-	for range workerCount {
+	targets := options.Targets
+	options.Targets, options.ExpectedGatewayCount = nil, len(targets)/max(processCount, 1)
+	for index := range 1 + processCount {
+		startWorker := startWorkerProcess
+		if index == 0 {
+			startWorker = startWorkerGoroutine
+		}
 		started, err := startWorker()
 		if err != nil {
 			return err
@@ -70,7 +73,10 @@ func (p *Pool) reportFailure(err error) {
 
 // AddTarget is Proxy.AddTarget. The workers get the gateways in turn.
 func (p *Pool) AddTarget(id ids.NodeID, address netip.AddrPort) error {
-	ownerIndex := len(p.gatewayAddresses) % len(p.workers)
+	ownerIndex := 0
+	if processCount := len(p.workers) - 1; processCount > 0 {
+		ownerIndex = 1 + len(p.gatewayAddresses)%processCount
+	}
 	for index, current := range p.workers {
 		var gatewayAddress string
 		if err := current.client.Call("Worker.AddTarget", TargetRequest{id, address, index == ownerIndex}, &gatewayAddress); err != nil {
@@ -95,6 +101,14 @@ func (p *Pool) SetDown(isDown bool, processes ...ids.NodeID) {
 func (p *Pool) Cut(from, to Endpoint, isOneWay bool) {
 	p.callWorkers("Worker.Cut", CutRequest{from, to, isOneWay})
 }
+
+// SlowProcess is Proxy.SlowProcess. Each worker applies the cap to its own connections.
+func (p *Pool) SlowProcess(process ids.NodeID, delay time.Duration, bandwidthMbit int) {
+	p.callWorkers("Worker.SlowProcess", SlowRequest{process, delay, bandwidthMbit})
+}
+
+// AddRelay is Proxy.AddRelay. It may overlap other calls, except Close.
+func (p *Pool) AddRelay(first, second RelayEnd) { p.workers[0].service.proxy.AddRelay(first, second) }
 
 // HoldBulk is Proxy.HoldBulk.
 func (p *Pool) HoldBulk() { p.callWorkers("Worker.HoldBulk", struct{}{}) }

@@ -163,7 +163,7 @@ func (p *Proxy) HoldBulk() {
 	p.changeFaults(func(state *faults) { state.isBulkHeld = true })
 }
 
-// Heal ends all cuts and the hold. Stalled connections resume.
+// Heal ends all cuts, the hold and all slowdowns. Stalled connections resume.
 func (p *Proxy) Heal() {
 	p.changeFaults(func(state *faults) { *state = newFaults(state.isDown) })
 }
@@ -205,12 +205,13 @@ type faults struct {
 	cuts       map[cut]struct{}
 	isBulkHeld bool
 	isDown     map[ids.NodeID]bool
+	slowdowns  map[ids.NodeID]*slowdown
 }
 
 type cut struct{ from, to Endpoint }
 
 func newFaults(isDown map[ids.NodeID]bool) faults {
-	return faults{cuts: map[cut]struct{}{}, isDown: isDown}
+	return faults{cuts: map[cut]struct{}{}, isDown: isDown, slowdowns: map[ids.NodeID]*slowdown{}}
 }
 
 func (f *faults) isStalled(from, to ids.NodeID, isBulk bool) bool {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -20,7 +21,7 @@ const workerProgramName = "serafin-link-proxy"
 // A worker process runs the program of its parent, which can be a test binary and so has no common subcommand.
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == workerProgramName {
-		serveWorker(pipePair{os.Stdin, os.Stdout})
+		new(workerService).serveCalls(pipePair{os.Stdin, os.Stdout})
 		os.Exit(0)
 	}
 }
@@ -34,16 +35,18 @@ type pipePair struct {
 type worker struct {
 	client      *rpc.Client
 	waitForExit func()
+	// service is nil for a worker in another process.
+	service *workerService
 }
 
 func startWorkerGoroutine() (worker, error) {
 	clientEnd, serverEnd := net.Pipe()
-	exited := make(chan struct{})
+	service, exited := &workerService{}, make(chan struct{})
 	go func() {
 		defer close(exited)
-		serveWorker(serverEnd)
+		service.serveCalls(serverEnd)
 	}()
-	return worker{rpc.NewClient(clientEnd), func() { <-exited }}, nil
+	return worker{rpc.NewClient(clientEnd), func() { <-exited }, service}, nil
 }
 
 func startWorkerProcess() (worker, error) {
@@ -57,16 +60,17 @@ func startWorkerProcess() (worker, error) {
 	if err := command.Start(); err != nil {
 		return worker{}, err
 	}
-	return worker{rpc.NewClient(pipePair{replies, requests}), func() { _ = command.Wait() }}, nil
+	return worker{rpc.NewClient(pipePair{replies, requests}), func() { _ = command.Wait() }, nil}, nil
 }
 
-func serveWorker(connection io.ReadWriteCloser) {
+func (s *workerService) serveCalls(connection io.ReadWriteCloser) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	server, service := rpc.NewServer(), &workerService{lifetime: lifetime}
-	_ = server.RegisterName("Worker", service) // Fails only for a type without suitable methods.
+	s.lifetime = lifetime
+	server := rpc.NewServer()
+	_ = server.RegisterName("Worker", s) // Fails only for a type without suitable methods.
 	server.ServeConn(pipePair{cancelingReader{connection, endLifetime}, connection})
-	if service.proxy != nil {
-		service.proxy.Close()
+	if s.proxy != nil {
+		s.proxy.Close()
 	}
 }
 
@@ -109,6 +113,13 @@ type CutRequest struct {
 	IsOneWay bool
 }
 
+// SlowRequest holds the arguments of Proxy.SlowProcess.
+type SlowRequest struct {
+	Process       ids.NodeID
+	Delay         time.Duration
+	BandwidthMbit int
+}
+
 func (s *workerService) StartProxy(options Options, _ *string) (err error) {
 	s.proxy, err = Start(options)
 	return err
@@ -133,6 +144,11 @@ func (s *workerService) SetDown(request DownRequest, _ *string) error {
 
 func (s *workerService) Cut(request CutRequest, _ *string) error {
 	s.proxy.Cut(request.From, request.To, request.IsOneWay)
+	return nil
+}
+
+func (s *workerService) SlowProcess(request SlowRequest, _ *string) error {
+	s.proxy.SlowProcess(request.Process, request.Delay, request.BandwidthMbit)
 	return nil
 }
 
