@@ -39,6 +39,9 @@ of latency that are 5% wide. Buckets merge by addition, and the report takes the
 `signed` needs a mean of 400 KiB and a tail to 25 MiB. With σ = 1, one original in 550,000 reaches that size, which no run would see. With σ = 1.2 it is one
 in 40,000, about one per minute at the peak rate. The document of `bulk` has exactly the mean size, since one random draw would decide the whole run.
 
+Since the restoration, a named workload spaces an envelope's steps by 1.5 s: at 250 ms the 1 s cache of file checks hid a quarter of the reads. Half of the envelopes of `signed` and
+`bulk` have `expires_at`, which exposes the wait for the comparison of clocks. Signatures are sent whole.
+
 A file is a range of an AES-CTR key stream, and a signature continues the saved SHA-256 state of its base, so the generator holds no content and hashes each
 new byte once. Originals are hashed 50 ms before their create; before, that time counted as latency. At 200 actions/s on a shared, busy machine the generator
 used 0.44 cores for `random`, 0.33 for `signed` and 0.26 for `bulk`, about a tenth of the servers. The cost of the recorder was not measured alone.

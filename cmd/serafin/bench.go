@@ -34,10 +34,21 @@ func newBenchCommand() *cobra.Command {
 		Short: "Generate load, check every answer and report latencies",
 		Long: "Runs an open-loop signing workload with Poisson arrivals. Latency counts from the intended start.\n" +
 			"The exit status is 1 if any answer was wrong.",
-		Example: "  serafin bench --cluster DIR/cluster.json --rate 3000 --duration 30s\n" +
+		Example: "  serafin bench --cluster DIR/cluster.json --workload signed --rate 300 --duration 30s\n" +
 			"  serafin bench --cluster DIR/cluster.json --retries --audit --series",
 	}
 	configureBenchMode(command, 4<<10, 8192, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		if flags := command.Flags(); flags.Changed("workload") {
+			if !flags.Changed("file-size") {
+				options.FileSize = bench.RealFileSize
+			}
+			if !flags.Changed("step-interval") {
+				mix.StepInterval = bench.RealStepInterval
+			}
+			if !flags.Changed("warm-up") {
+				mix.WarmUp = bench.RealWarmUp
+			}
+		}
 		mix.Audit = mix.Audit || len(mix.AuditSites) > 0
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(min(mix.EstimateThreadCount(options.FileSize), runtime.GOMAXPROCS(0)))
@@ -45,6 +56,10 @@ func newBenchCommand() *cobra.Command {
 		return bench.RunMix(ctx, options, mix)
 	})
 	flags := command.Flags()
+	flags.StringVar((*string)(&mix.Workload), "workload", string(mix.Workload), fmt.Sprintf(
+		"random (new bytes), signed (signatures extend a log-normal original) or bulk (one bulk-sent document); if given, the defaults are --file-size %d --step-interval %s --warm-up %s",
+		bench.RealFileSize, bench.RealStepInterval, bench.RealWarmUp))
+	flags.IntVar(&mix.BulkRowCount, "bulk-rows", 0, "rows per send of the workload bulk (default: the envelopes of one second)")
 	flags.Float64Var(&mix.Rate, "rate", mix.Rate, "actions per second; reads and downloads are additional")
 	flags.DurationVar(&mix.Duration, "duration", mix.Duration, "length of the measurement")
 	flags.DurationVar(&mix.WarmUp, "warm-up", mix.WarmUp, "load before the measurement; needs four step intervals to reach the rate")
@@ -123,6 +138,8 @@ func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultCo
 	flags := command.Flags()
 	flags.StringVar(&options.ClusterPath, "cluster", "", "path of cluster.json")
 	flags.StringSliceVar(&options.Sites, "sites", nil, "sites that receive requests (default: all)")
+	flags.StringSliceVar(&options.ExcludedNodes, "exclude-nodes", nil, "nodes that receive no requests")
+	flags.StringSliceVar(&options.Tenants, "tenants", nil, "tenants that send requests (default: all)")
 	flags.BoolVar(&options.Retries, "retries", false, "retry and fail over like an application, instead of counting each failed attempt")
 	flags.Int64Var(&options.FileSize, "file-size", defaultFileSize, "bytes per file")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultConcurrency, "limit of requests in flight")

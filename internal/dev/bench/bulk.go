@@ -71,25 +71,35 @@ func newBulkParties(rowIndex int) []client.Party {
 }
 
 func (r *bulkRun) sendRows(ctx context.Context, rows []client.BulkRow, firstRowNumber int) {
-	site, api := r.selectSite(0)
 	request := client.BulkRequest{Title: r.newTitle(), Documents: []client.File{r.document.GetReference()}, Rows: rows}
-	seenIDs, resultCount := make(map[string]bool, len(rows)), 0
-	startTime := time.Now()
-	err := api.SendBulk(ctx, request, func(row client.BulkResult) error {
-		resultCount++
-		result := outcome{endTime: time.Now(), err: checkBulkRow(row, seenIDs), isSingleSite: row.Receipt.Durability == client.SingleSite}
-		r.recorder.recordOperation(classBulkRow, site, startTime, result)
-		if result.err == nil && (firstRowNumber+row.RowIndex)%r.sampleStride == 0 {
+	r.measureBulkSend(ctx, request, func(row client.BulkResult) error {
+		if (firstRowNumber+row.RowIndex)%r.sampleStride == 0 {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.samples = append(r.samples, bulkSample{title: request.Title, rowIndex: row.RowIndex, receipt: row.Receipt})
 		}
 		return nil
 	})
+}
+
+// measureBulkSend sends request for the first tenant and records each row. acceptRow checks and takes the successful ones.
+func (g *generator) measureBulkSend(ctx context.Context, request client.BulkRequest, acceptRow func(client.BulkResult) error) {
+	site, api := g.selectSite(0)
+	seenIDs, resultCount := make(map[string]bool, len(request.Rows)), 0
+	startTime := time.Now()
+	err := api.SendBulk(ctx, request, func(row client.BulkResult) error {
+		resultCount++
+		result := outcome{endTime: time.Now(), err: checkBulkRow(row, seenIDs), isSingleSite: row.Receipt.Durability == client.SingleSite}
+		if result.err == nil {
+			result.err = acceptRow(row)
+		}
+		g.recorder.recordOperation(classBulkRow, site, startTime, result)
+		return nil
+	})
 	// A wrong answer after the last row, such as a malformed line, counts once.
 	if err != nil {
-		for range max(1, len(rows)-resultCount) {
-			r.recorder.recordOperation(classBulkRow, site, startTime, outcome{endTime: time.Now(), err: err})
+		for range max(1, len(request.Rows)-resultCount) {
+			g.recorder.recordOperation(classBulkRow, site, startTime, outcome{endTime: time.Now(), err: err})
 		}
 	}
 }

@@ -23,6 +23,10 @@ type Options struct {
 	ClusterPath string `json:"-"`
 	// Sites receive the requests. Empty means all.
 	Sites []string `json:"sites"`
+	// ExcludedNodes receive no requests.
+	ExcludedNodes []string `json:"excluded_nodes,omitempty"`
+	// Tenants send the requests. Empty means all.
+	Tenants []string `json:"tenants,omitempty"`
 	// Retries enables the client's retries and failover. Without it, each failed attempt is an error.
 	Retries  bool  `json:"retries"`
 	FileSize int64 `json:"file_size"`
@@ -46,6 +50,9 @@ func (o Options) getSeriesInterval() time.Duration { return cmp.Or(o.SeriesInter
 
 // MixOptions configures the open-loop workload.
 type MixOptions struct {
+	Workload Workload `json:"workload"`
+	// BulkRowCount is the size of a send in WorkloadBulk. 0 means the envelopes of one second.
+	BulkRowCount int `json:"bulk_rows,omitempty"`
 	// Rate is in actions per second. Reads and downloads are additional.
 	Rate     float64       `json:"rate"`
 	Duration time.Duration `json:"duration_ns"`
@@ -74,7 +81,7 @@ type MixOptions struct {
 // NewDefaultMixOptions returns the mix at the design's peak rate.
 func NewDefaultMixOptions() MixOptions {
 	return MixOptions{
-		Rate: 3000, Duration: 10 * time.Second, WarmUp: 3 * time.Second, StepInterval: 250 * time.Millisecond,
+		Workload: WorkloadRandom, Rate: 3000, Duration: 10 * time.Second, WarmUp: 3 * time.Second, StepInterval: 250 * time.Millisecond,
 		Skew: 1, HotShare: 0.05, HotEnvelopeCount: 4, HotStepCount: 500,
 		SharedShare: 0.2, UploadShare: 0.1, ReadsPerAction: 1.5,
 	}
@@ -87,8 +94,12 @@ func (o MixOptions) EstimateThreadCount(fileSize int64) int {
 	return minThreadCount + int(o.Rate/actionsPerThread+o.Rate*float64(fileSize)/bytesPerThread)
 }
 
+func (o MixOptions) getEnvelopeRate() float64 { return o.Rate * (1 - o.HotShare) / actionsPerEnvelope }
+
 func (o MixOptions) validate() error {
 	return errors.Join(
+		o.Workload.validate(),
+		checkRange("bulk-rows", o.BulkRowCount, 0, storeapi.MaxBulkRowCount),
 		checkRange("rate", o.Rate, 0.01, 1e6),
 		checkRange("duration", o.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("warm-up", o.WarmUp, 0, time.Hour),

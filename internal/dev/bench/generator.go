@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -45,13 +46,10 @@ func newGenerator(ctx context.Context, options Options) (*generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(cluster.Tokens) == 0 {
-		return nil, fmt.Errorf("cluster file %s has no tenant tokens", options.ClusterPath)
+	if err := restrictCluster(cluster, options); err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", options.ClusterPath, err)
 	}
-	g := &generator{options: options, runID: rand.Text()[:12]}
-	if g.files, err = newFileFactory(options.FileSize); err != nil {
-		return nil, err
-	}
+	g := &generator{options: options, runID: rand.Text()[:12], files: newFileFactory(rand.Text(), options.FileSize)}
 	if err := g.createClients(cluster); err != nil {
 		return nil, err
 	}
@@ -60,6 +58,34 @@ func newGenerator(ctx context.Context, options Options) (*generator, error) {
 		return nil, fmt.Errorf("get seal keys: %w", err)
 	}
 	return g, nil
+}
+
+// restrictCluster removes the nodes and the tenants that options leaves out.
+func restrictCluster(cluster *clusterfile.File, options Options) error {
+	for _, name := range options.ExcludedNodes {
+		if !slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.Name == name }) {
+			return fmt.Errorf("exclude-nodes names the unknown node %q", name)
+		}
+	}
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node clusterfile.Node) bool { return slices.Contains(options.ExcludedNodes, node.Name) })
+	for _, name := range options.Tenants {
+		if cluster.Tokens[name] == "" {
+			return fmt.Errorf("there is no token for tenant %q", name)
+		}
+	}
+	maps.DeleteFunc(cluster.Tokens, func(name, _ string) bool { return len(options.Tenants) > 0 && !slices.Contains(options.Tenants, name) })
+	if len(cluster.Tokens) == 0 {
+		return errors.New("there are no tenant tokens")
+	}
+	return nil
+}
+
+// newSharedFileFactory returns a factory that makes the same files in all copies with the same Options.StartTime.
+func (g *generator) newSharedFileFactory() *fileFactory {
+	if g.options.StartTime.IsZero() {
+		return g.files
+	}
+	return newFileFactory(strconv.FormatInt(g.options.StartTime.UnixNano(), 10), g.options.FileSize)
 }
 
 func (g *generator) createClients(cluster *clusterfile.File) error {
@@ -158,12 +184,15 @@ type write struct {
 	stepType client.StepType
 	partyID  string
 	files    []client.File
+	// expiryTime may be set for a create.
+	expiryTime time.Time
 	// isUploadedFirst sends the files in requests of their own instead of inline.
 	isUploadedFirst bool
 }
 
 func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, request write) outcome {
 	var result outcome
+	ctx, result.stages = captureStages(ctx)
 	files := slices.Clone(request.files)
 	for index, file := range files {
 		if file.Content == nil {
@@ -182,7 +211,7 @@ func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, re
 	key := model.getIdempotencyKey(requestIndex)
 	var receipt client.Receipt
 	if request.stepType == client.StepCreate {
-		receipt, result.err = api.CreateEnvelope(ctx, client.CreateRequest{IdempotencyKey: key, Title: model.title, Parties: envelopeParties, Documents: files})
+		receipt, result.err = api.CreateEnvelope(ctx, client.CreateRequest{IdempotencyKey: key, Title: model.title, Parties: envelopeParties, Documents: files, ExpiresAt: request.expiryTime})
 	} else {
 		receipt, result.err = api.ApplyAction(ctx, id, client.ActionRequest{IdempotencyKey: key, Type: request.stepType, PartyID: request.partyID, Files: files})
 	}
@@ -195,8 +224,9 @@ func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, re
 
 func (g *generator) readRecord(ctx context.Context, api *client.Client, model *envelopeModel) (*client.Record, outcome) {
 	id, versionFloor := model.getState()
+	ctx, stages := captureStages(ctx)
 	record, err := api.GetEnvelope(ctx, id)
-	result := outcome{endTime: time.Now(), err: err}
+	result := outcome{stages: stages, endTime: time.Now(), err: err}
 	if err == nil {
 		result.err = model.checkRecord(versionFloor, record, g.keys)
 	}
@@ -204,20 +234,22 @@ func (g *generator) readRecord(ctx context.Context, api *client.Client, model *e
 }
 
 func uploadFile(ctx context.Context, api *client.Client, file client.File) outcome {
+	ctx, stages := captureStages(ctx)
 	receipt, err := api.UploadFile(ctx, file)
 	if err == nil {
 		err = checkDurability(receipt.Durability)
 	}
-	return outcome{endTime: time.Now(), err: err, byteCount: file.Size, isSingleSite: receipt.Durability == client.SingleSite}
+	return outcome{endTime: time.Now(), err: err, stages: stages, byteCount: file.Size, isSingleSite: receipt.Durability == client.SingleSite}
 }
 
 // downloadFile relies on the client to verify the bytes against the hash.
 func downloadFile(ctx context.Context, api *client.Client, hash client.Hash) outcome {
+	ctx, stages := captureStages(ctx)
 	byteCount, err := api.DownloadFile(ctx, hash, io.Discard)
 	if err != nil {
 		err = fmt.Errorf("file %s: %w", hash, err)
 	}
-	return outcome{endTime: time.Now(), err: err, byteCount: byteCount}
+	return outcome{endTime: time.Now(), err: err, stages: stages, byteCount: byteCount}
 }
 
 func (o outcome) addEnvelopeID(id string) outcome {

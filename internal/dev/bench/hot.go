@@ -38,7 +38,7 @@ func (r *mixRun) scheduleHotViews(ctx context.Context, startTime time.Time) {
 		slots[index] = hotSlot{current: r.startHotEnvelope(), next: r.startHotEnvelope()}
 	}
 	sampler := newZipfSampler(len(slots), r.mix.Skew)
-	r.scheduleArrivals(ctx, startTime, r.mix.Rate*r.mix.HotShare, func(arrivalTime time.Time) {
+	r.scheduleArrivals(ctx, startTime, r.mix.Rate*r.mix.HotShare, 0, func(arrivalTime time.Time) {
 		if r.isSaturated() {
 			r.recorder.recordSkip(arrivalTime)
 			return
@@ -63,7 +63,11 @@ func (r *mixRun) startHotEnvelope() *hotEnvelope {
 	envelope := &hotEnvelope{model: r.newModel(r.tenantSampler.sampleIndex()), createDone: make(chan struct{})}
 	r.startTask(r.writeWorkers, func(ctx context.Context) {
 		defer close(envelope.createDone)
-		envelope.document = r.files.newFile("notice.pdf")
+		if r.bulkSupply != nil {
+			envelope.document = r.bulkSupply.document.GetReference()
+		} else {
+			envelope.document = r.files.newFile("notice.pdf")
+		}
 		now := time.Now()
 		envelope.createResult = r.measureOperation(classCreate, envelope.model.tenantIndex, now, now, func(api *client.Client) outcome {
 			return sendWrite(ctx, api, envelope.model, write{stepType: client.StepCreate, files: []client.File{envelope.document}})
@@ -102,7 +106,7 @@ func (r *mixRun) runHotView(ctx context.Context, envelope *hotEnvelope, intended
 	if sampleBool(hotReadShare) {
 		r.startTask(r.readWorkers, func(ctx context.Context) { r.measureRead(ctx, classHotRead, model, result.endTime) })
 	}
-	r.measureDownload(ctx, model, envelope.document.SHA256, result.endTime)
+	r.measureDownload(ctx, model.tenantIndex, envelope.document.SHA256, result.endTime)
 }
 
 // retireHotEnvelope reads the envelope after its last view, to compare all receipts with the record.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 )
@@ -52,7 +53,7 @@ func readResult(path string) (*Result, error) {
 	if result.FormatVersion != resultFormatVersion {
 		return nil, fmt.Errorf("format_version is %d, expected %d", result.FormatVersion, resultFormatVersion)
 	}
-	if result.Lag == nil ||
+	if result.Lag == nil || slices.ContainsFunc(slices.Collect(maps.Values(result.Stages)), (*StageStatistics).isIncomplete) ||
 		slices.ContainsFunc(result.Operations, func(o *Operation) bool { return o == nil || o.Latency == nil }) ||
 		slices.ContainsFunc(result.Series, func(s *Interval) bool { return s == nil || s.Actions.Latency == nil || s.Others.Latency == nil }) {
 		return nil, errors.New("a histogram is missing")
@@ -68,6 +69,8 @@ func (r *Result) mergeResult(other *Result) error {
 		return fmt.Errorf("start times %v and %v differ; give all copies the same --start-at and --warm-up", other.StartTime, r.StartTime)
 	case r.Options.getSeriesInterval() != other.Options.getSeriesInterval():
 		return fmt.Errorf("series intervals %v and %v differ", other.Options.getSeriesInterval(), r.Options.getSeriesInterval())
+	case r.Mix != nil && r.Mix.Workload != other.Mix.Workload:
+		return fmt.Errorf("workloads %q and %q differ", other.Mix.Workload, r.Mix.Workload)
 	case r.Mix != nil && r.Mix.Duration != other.Mix.Duration:
 		return fmt.Errorf("durations %v and %v differ", other.Mix.Duration, r.Mix.Duration)
 	}
@@ -82,6 +85,9 @@ func (r *Result) mergeResult(other *Result) error {
 	r.addWrongAnswers(other.WrongAnswerCount, other.WrongAnswerExamples...)
 	for _, operation := range other.Operations {
 		mergeOperation(&r.Operations, operation.Class, operation.Site, operation)
+	}
+	for class, stages := range other.Stages {
+		r.getStages(class).mergeStages(stages)
 	}
 	for index, interval := range other.Series {
 		r.getInterval(index).Actions.mergeStatistics(&interval.Actions)

@@ -15,6 +15,9 @@ const (
 	sharedDocumentsPerTenant = 16
 	// maxPendingTasks bounds goroutines, and so memory, when the cluster falls behind.
 	maxPendingTasks = 200_000
+	// Originals above maxUnpreparedFileSize are hashed preparationTime before their create, so that its latency excludes the hashing.
+	maxUnpreparedFileSize = 64 << 10
+	preparationTime       = 50 * time.Millisecond
 )
 
 // envelopeScript lists the actions of an ordinary envelope.
@@ -22,13 +25,12 @@ var envelopeScript = [actionsPerEnvelope]struct {
 	class    string
 	stepType client.StepType
 	partyID  string
-	fileName string
 }{
-	{classCreate, client.StepCreate, "", "contract.pdf"},
-	{classView, client.StepView, "p1", ""},
-	{classSign, client.StepSign, "p1", "signature.png"},
-	{classView, client.StepView, "p2", ""},
-	{classSign, client.StepSign, "p2", "signature.png"},
+	{classCreate, client.StepCreate, ""},
+	{classView, client.StepView, "p1"},
+	{classSign, client.StepSign, "p1"},
+	{classView, client.StepView, "p2"},
+	{classSign, client.StepSign, "p2"},
 }
 
 // mixRun is one run of the open-loop workload.
@@ -38,6 +40,7 @@ type mixRun struct {
 	endTime                      time.Time
 	tenantSampler, sharedSampler zipfSampler
 	sharedDocuments              [][]client.File // by tenant
+	bulkSupply                   *bulkSupply     // nil except in WorkloadBulk
 	requestSlots                 chan struct{}
 	tasks                        sync.WaitGroup
 	pendingTaskCount             atomic.Int64
@@ -64,11 +67,14 @@ func RunMix(ctx context.Context, options Options, mix MixOptions) (*Result, erro
 	if err != nil {
 		return nil, err
 	}
-	run := &mixRun{
-		generator: g, mix: mix, requestSlots: make(chan struct{}, options.Concurrency),
-		tenantSampler: newZipfSampler(len(g.clients), mix.Skew), sharedSampler: newZipfSampler(sharedDocumentsPerTenant, mix.Skew),
+	run := newMixRun(g, mix)
+	if mix.Workload == WorkloadBulk {
+		run.tenantSampler = newZipfSampler(1, 0)
+		run.bulkSupply, err = newBulkSupply(ctx, run)
+	} else {
+		err = run.uploadSharedDocuments(ctx)
 	}
-	if err := run.uploadSharedDocuments(ctx); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	result, err := run.generateLoad(ctx)
@@ -81,9 +87,14 @@ func RunMix(ctx context.Context, options Options, mix MixOptions) (*Result, erro
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	result.Mix = &mix
-	result.computeTotals()
 	return result, nil
+}
+
+func newMixRun(g *generator, mix MixOptions) *mixRun {
+	return &mixRun{
+		generator: g, mix: mix, requestSlots: make(chan struct{}, g.options.Concurrency),
+		tenantSampler: newZipfSampler(len(g.clients), mix.Skew), sharedSampler: newZipfSampler(sharedDocumentsPerTenant, mix.Skew),
+	}
 }
 
 func (r *mixRun) uploadSharedDocuments(ctx context.Context) error {
@@ -103,6 +114,7 @@ func (r *mixRun) uploadSharedDocuments(ctx context.Context) error {
 	})
 }
 
+// generateLoad starts tasks until r.endTime, and waits for them.
 func (r *mixRun) generateLoad(ctx context.Context) (*Result, error) {
 	startTime, err := r.getStartTime()
 	if err != nil {
@@ -113,33 +125,53 @@ func (r *mixRun) generateLoad(ctx context.Context) (*Result, error) {
 	r.writeWorkers, r.readWorkers = &workerPool{lifetime: ctx, onTaskDone: r.finishTask}, &workerPool{lifetime: ctx, onTaskDone: r.finishTask}
 	defer r.writeWorkers.stopWorkers()
 	defer r.readWorkers.stopWorkers()
-	r.tasks.Go(func() {
-		r.scheduleArrivals(ctx, startTime, r.mix.Rate*(1-r.mix.HotShare)/actionsPerEnvelope, func(arrivalTime time.Time) {
-			if r.isSaturated() {
-				r.skipActions(arrivalTime, 0)
-				return
-			}
-			r.startTask(r.writeWorkers, func(ctx context.Context) { r.runEnvelope(ctx, arrivalTime) })
-		})
-	})
+	r.tasks.Go(func() { r.scheduleEnvelopes(ctx, startTime) })
 	r.tasks.Go(func() { r.scheduleHotViews(ctx, startTime) })
-
 	sleepUntil(ctx, r.recorder.startTime)
 	firstCPU := sampleCPU(r.options.ClusterPath)
 	sleepUntil(ctx, r.endTime)
 	lastCPU := sampleCPU(r.options.ClusterPath)
 	r.tasks.Wait()
-	return r.buildResult("mix", r.mix.Duration, firstCPU, lastCPU), nil
+	result := r.buildResult("mix", r.mix.Duration, firstCPU, lastCPU)
+	result.Mix = &r.mix
+	result.computeTotals()
+	return result, nil
 }
 
-// scheduleArrivals calls handleArrival at the times of a Poisson process, whatever the cluster does.
-func (r *mixRun) scheduleArrivals(ctx context.Context, startTime time.Time, ratePerSecond float64, handleArrival func(time.Time)) {
+func (r *mixRun) scheduleEnvelopes(ctx context.Context, startTime time.Time) {
+	var leadTime time.Duration
+	if r.options.FileSize > maxUnpreparedFileSize {
+		leadTime = preparationTime
+	}
+	r.scheduleArrivals(ctx, startTime, r.mix.getEnvelopeRate(), leadTime, func(arrivalTime time.Time) {
+		switch {
+		case r.isSaturated():
+			r.skipActions(arrivalTime, 0)
+		case r.bulkSupply == nil:
+			r.startTask(r.writeWorkers, func(ctx context.Context) {
+				r.runEnvelope(ctx, arrivalTime, r.newModel(r.tenantSampler.sampleIndex()), r.newOriginal(), 0)
+			})
+		default:
+			ticket := r.bulkSupply.takeEnvelope()
+			r.startTask(r.writeWorkers, func(ctx context.Context) {
+				if model := ticket.waitForModel(); model != nil {
+					r.runEnvelope(ctx, arrivalTime, model, r.bulkSupply.document, 1)
+				} else {
+					r.skipActions(arrivalTime, 1)
+				}
+			})
+		}
+	})
+}
+
+// scheduleArrivals calls handleArrival leadTime before each time of a Poisson process, whatever the cluster does.
+func (r *mixRun) scheduleArrivals(ctx context.Context, startTime time.Time, ratePerSecond float64, leadTime time.Duration, handleArrival func(time.Time)) {
 	if ratePerSecond == 0 {
 		return
 	}
 	for arrivalTime := startTime; ; {
 		arrivalTime = arrivalTime.Add(sampleArrivalGap(ratePerSecond))
-		if !arrivalTime.Before(r.endTime) || !sleepUntil(ctx, arrivalTime) {
+		if !arrivalTime.Before(r.endTime) || !sleepUntil(ctx, arrivalTime.Add(-leadTime)) {
 			return
 		}
 		handleArrival(arrivalTime)
@@ -184,24 +216,24 @@ func (r *mixRun) skipActions(arrivalTime time.Time, firstActionIndex int) {
 
 // runEnvelope sends the actions of one envelope. An action that is due before the previous one is
 // acknowledged waits for it, and the wait counts as its latency.
-func (r *mixRun) runEnvelope(ctx context.Context, arrivalTime time.Time) {
-	model := r.newModel(r.tenantSampler.sampleIndex())
-	var documents []client.File
+func (r *mixRun) runEnvelope(ctx context.Context, arrivalTime time.Time, model *envelopeModel, original document, firstActionIndex int) {
+	latest, documents := original, []client.File{original.File}
+	if firstActionIndex == 0 && sampleBool(r.mix.SharedShare) {
+		documents = append(documents, r.sharedDocuments[model.tenantIndex][r.sharedSampler.sampleIndex()])
+	}
 	var previousEndTime time.Time
-	for actionIndex, action := range envelopeScript {
-		intendedTime := r.getActionTime(arrivalTime, actionIndex)
+	for actionIndex := firstActionIndex; actionIndex < actionsPerEnvelope; actionIndex++ {
+		action, intendedTime := envelopeScript[actionIndex], r.getActionTime(arrivalTime, actionIndex)
 		class, request := action.class, write{stepType: action.stepType, partyID: action.partyID}
-		if action.fileName != "" {
-			request.files = []client.File{r.files.newFile(action.fileName)}
-			if request.isUploadedFirst = sampleBool(r.mix.UploadShare); request.isUploadedFirst {
-				class = classUploadThenAction
-			}
+		switch class {
+		case classCreate:
+			request.files, request.expiryTime = documents, r.mix.Workload.sampleExpiryTime()
+		case classSign:
+			latest = r.signDocument(latest)
+			request.files = []client.File{latest.File}
 		}
-		if actionIndex == 0 {
-			if sampleBool(r.mix.SharedShare) {
-				request.files = append(request.files, r.sharedDocuments[model.tenantIndex][r.sharedSampler.sampleIndex()])
-			}
-			documents = request.files
+		if request.isUploadedFirst = request.files != nil && sampleBool(r.mix.UploadShare); request.isUploadedFirst {
+			class = classUploadThenAction
 		}
 		if !sleepUntil(ctx, intendedTime) {
 			return
@@ -239,7 +271,7 @@ func (r *mixRun) startFollowUps(model *envelopeModel, request write, documents [
 	}
 	if hasDownload {
 		hash := candidates[rand.IntN(len(candidates))].SHA256
-		r.startTask(r.readWorkers, func(ctx context.Context) { r.measureDownload(ctx, model, hash, startTime) })
+		r.startTask(r.readWorkers, func(ctx context.Context) { r.measureDownload(ctx, model.tenantIndex, hash, startTime) })
 	}
 }
 
@@ -250,8 +282,8 @@ func (r *mixRun) measureRead(ctx context.Context, class string, model *envelopeM
 	})
 }
 
-func (r *mixRun) measureDownload(ctx context.Context, model *envelopeModel, hash client.Hash, startTime time.Time) {
-	r.measureOperation(classDownload, model.tenantIndex, startTime, startTime, func(api *client.Client) outcome {
+func (r *mixRun) measureDownload(ctx context.Context, tenantIndex int, hash client.Hash, startTime time.Time) {
+	r.measureOperation(classDownload, tenantIndex, startTime, startTime, func(api *client.Client) outcome {
 		return downloadFile(ctx, api, hash)
 	})
 }

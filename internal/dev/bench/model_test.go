@@ -49,11 +49,11 @@ func TestModelRefusesChangedSeal(t *testing.T) {
 
 func TestGeneratedFilesAreNewAndReadableAtAnyOffset(t *testing.T) {
 	hashes := map[client.Hash]bool{}
-	for range 2 {
-		factory, err := newFileFactory(100)
-		require.NoError(t, err)
-		for range 2 {
-			file := factory.newFile("")
+	for _, seed := range []string{"first", "second"} {
+		factory := newFileFactory(seed, 100)
+		original := factory.newDocument("", 102)
+		signed := factory.extendDocument(original, 33)
+		for _, file := range []client.File{factory.newFile(""), signed.File, factory.extendDocument(original, 33).File, factory.extendDocument(signed, 20).File} {
 			hashes[file.SHA256] = true
 			var content bytes.Buffer
 			for offset := int64(0); offset < file.Size; offset += 5 {
@@ -63,7 +63,7 @@ func TestGeneratedFilesAreNewAndReadableAtAnyOffset(t *testing.T) {
 			require.Equal(t, file.SHA256, client.NewFile("", content.Bytes()).SHA256)
 		}
 	}
-	require.Len(t, hashes, 4)
+	require.Len(t, hashes, 8)
 }
 
 func TestWarmUpCountsOnlyWrongAnswers(t *testing.T) {

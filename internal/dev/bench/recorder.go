@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/base/timing"
 )
 
 // The classes of operation in a report.
@@ -24,14 +26,14 @@ const (
 	classBulkRow          = "bulk_row"
 )
 
-// classOrder is the order of a report's rows.
+// classOrder is the order of a report's rows. The actions precede classUpload.
 var classOrder = []string{
 	classCreate, classView, classSign, classHotView, classUploadThenAction, classBulkRow,
 	classUpload, classRead, classHotRead, classDownload,
 }
 
 func isActionClass(class string) bool {
-	return class != classUpload && class != classRead && class != classHotRead && class != classDownload
+	return slices.Index(classOrder, class) < slices.Index(classOrder, classUpload)
 }
 
 // The error codes that do not come from the server.
@@ -74,6 +76,8 @@ type outcome struct {
 	err          error
 	isSingleSite bool
 	byteCount    int64
+	// stages is nil, or has no Total, if the server has not reported them.
+	stages *timing.Breakdown
 }
 
 type operationKey struct{ class, site string }
@@ -125,6 +129,9 @@ func (r *recorder) recordOperation(class, site string, intendedTime time.Time, r
 	operation.FirstStartSeconds = min(operation.FirstStartSeconds, offset.Seconds())
 	operation.LastEndSeconds = max(operation.LastEndSeconds, (offset + latency).Seconds())
 	operation.addOutcome(code, latency, result)
+	if code == "" && result.stages != nil && result.stages.Total > 0 {
+		r.result.getStages(class).addOperation(latency, result.stages)
+	}
 	interval := r.result.getInterval(int(offset / r.result.Options.getSeriesInterval()))
 	if isActionClass(class) {
 		interval.Actions.addOutcome(code, latency, result)

@@ -18,12 +18,13 @@ func (r *Result) WriteText(output io.Writer, includeSeries bool) error {
 	fmt.Fprintf(&text, "%s: %.2f s, sites %s, %d-byte files, retries %t, copies %d", r.Mode, r.DurationSeconds,
 		strings.Join(r.Options.Sites, ","), r.Options.FileSize, r.Options.Retries, r.CopyCount)
 	if r.Mix != nil {
-		fmt.Fprintf(&text, ", %.0f actions/s offered", r.Mix.Rate)
+		fmt.Fprintf(&text, ", workload %s, %.0f actions/s offered", r.Mix.Workload, r.Mix.Rate)
 	}
 	text.WriteString("\n\n")
 	if includeSeries {
 		r.writeSeries(&text)
 	}
+	r.writeStages(&text)
 	r.writeOperations(&text)
 	r.writeSummary(&text)
 	_, err := io.WriteString(output, text.String())
@@ -43,6 +44,29 @@ func (r *Result) writeSeries(text *strings.Builder) {
 		fmt.Fprintf(table, "%.10g\t%d\t%.1f\t%.1f\t%.1f\t%d\t%d\t%d\t%.1f\t%d\n", float64(index)*r.Options.getSeriesInterval().Seconds(),
 			actions.Count, actions.Latency.GetPercentileMS(50), actions.Latency.GetPercentileMS(99), actions.LongestWaitMS,
 			actions.SingleSiteCount, actions.CountErrors(), others.Count, others.Latency.GetPercentileMS(99), others.CountErrors())
+	}
+	table.Flush()
+	text.WriteString("\n")
+}
+
+func (r *Result) writeStages(text *strings.Builder) {
+	if len(r.StageRows) == 0 {
+		return
+	}
+	columnNames := make([]string, columnCount)
+	for column := range columnNames {
+		columnNames[column] = getColumnName(column)
+	}
+	table := newTable(text, "stages, ms\t"+strings.Join(columnNames, "\t")+"\tnode of the longest")
+	for _, row := range r.StageRows {
+		fmt.Fprintf(table, "stages %s %s\t", row.Class, row.Statistic)
+		for _, name := range columnNames {
+			fmt.Fprintf(table, "%.1f\t", row.ValuesMS[name])
+		}
+		if row.TopNode != 0 {
+			fmt.Fprintf(table, "%s in %.0f%%", row.TopNode, 100*row.TopNodeShare)
+		}
+		fmt.Fprintln(table)
 	}
 	table.Flush()
 	text.WriteString("\n")

@@ -32,6 +32,9 @@ type Result struct {
 	Operations []*Operation `json:"operations"`
 	// Totals aggregates Operations over classes and sites.
 	Totals []*Operation `json:"totals"`
+	// StageRows summarizes Stages, which holds the Server-Timing headers by class.
+	StageRows []StageRow                  `json:"stage_summary,omitempty"`
+	Stages    map[string]*StageStatistics `json:"stages,omitempty"`
 	// Series has one entry per Options.SeriesInterval of intended start.
 	Series []*Interval `json:"series"`
 	// SkippedActionCount counts actions that were not sent, because an earlier action of their
@@ -171,6 +174,13 @@ func (r *Result) getInterval(index int) *Interval {
 	return r.Series[index]
 }
 
+func (r *Result) getStages(class string) *StageStatistics {
+	if r.Stages == nil {
+		r.Stages = map[string]*StageStatistics{}
+	}
+	return getStageStatistics(r.Stages, class)
+}
+
 func (r *Result) addWrongAnswers(count int64, examples ...string) {
 	r.WrongAnswerCount += count
 	freeCount := maxWrongAnswerExamples - len(r.WrongAnswerExamples)
@@ -182,7 +192,7 @@ func (r *Result) computeTotals() {
 	slices.SortFunc(r.Operations, func(a, b *Operation) int {
 		return cmp.Or(slices.Index(classOrder, a.Class)-slices.Index(classOrder, b.Class), cmp.Compare(a.Site, b.Site))
 	})
-	r.Totals = nil
+	r.Totals, r.StageRows = nil, computeStageRows(r.Stages)
 	if r.Mix != nil {
 		r.addTotal(totalWithFile, true, func(class string) bool { return class == classCreate || class == classSign })
 		r.addTotal(totalOrdinary, true, func(class string) bool { return class == classCreate || class == classView || class == classSign })

@@ -75,6 +75,7 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		pool.closeConnections() // The node has probably exited, which broke them all.
 		return nil, cmp.Or(writeError, err)
 	}
+	addResponseStages(ctx, result.response.Header)
 	result.bodyReader = newBodyReader(conn.reader, request.Method, &result.response, isChunked)
 	result.response.Body, result.isReusable = result, writeError == nil && !result.response.Close
 	return &result.response, nil
@@ -96,8 +97,7 @@ func (t *directTransport) getPool(host string) *connectionPool {
 }
 
 func (t *directTransport) dialConnection(ctx context.Context, target *url.URL) (*connection, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	socket, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme)))
+	socket, err := tcpsocket.DialContext(ctx, "tcp", net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme)))
 	if err != nil {
 		return nil, err
 	}

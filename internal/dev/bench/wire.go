@@ -10,6 +10,8 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"sync"
+
+	"serafin.example/store/internal/base/timing"
 )
 
 // This file is the subset of HTTP/1.1 that the client uses. Request.Write and ReadResponse of net/http
@@ -21,7 +23,7 @@ const writeBufferSize = 64 << 10
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
 
 // retainedHeaderNames lists the response fields that the client reads. All others are skipped.
-var retainedHeaderNames = []string{"Content-Range", "Retry-After"}
+var retainedHeaderNames = []string{"Content-Range", "Retry-After", timing.HeaderName}
 
 // writeRequest requires a known ContentLength and valid header values.
 func writeRequest(socket io.Writer, request *http.Request) error {
