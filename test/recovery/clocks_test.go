@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	_ "embed"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,25 +45,25 @@ type clockFixture struct {
 	offsets          map[string]clockOffsets
 }
 
-func buildWithClockOffsets(t *testing.T) string {
-	source, err := os.ReadFile("testdata/clock_offsets.go")
-	require.NoError(t, err)
-	const timePath = "$GOROOT/src/time/time.go"
-	return testcluster.GetPatchedExecutable(t, "clock-offsets", []testcluster.Patch{
-		{Path: "$GOROOT/src/time/clock_offsets.go", New: string(source)},
-		{Path: timePath, Old: ":= runtimeNow()", New: ":= readShiftedClocks()"},
-		{Path: timePath, Old: "subMono(runtimeNano()", New: "subMono(ClockOffsets[1].Load()+runtimeNano()"},
-		{Path: timePath, Old: "subMono(t.ext, runtimeNano()", New: "subMono(t.ext, ClockOffsets[1].Load()+runtimeNano()"},
-		{Path: "internal/base/clock/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
-		{Path: "internal/cluster/clustertime/clock.go", Old: "time.After(", New: "time.AfterShifted("},
-	}...)
-}
+//go:embed testdata/clock_offsets.go
+var clockOffsetsSource string
+
+const timePath = "$GOROOT/src/time/time.go"
+
+var clockOffsetsProgram = testcluster.DeclarePatchedProgram("clock-offsets", []testcluster.Patch{
+	{Path: "$GOROOT/src/time/clock_offsets.go", New: clockOffsetsSource},
+	{Path: timePath, Old: ":= runtimeNow()", New: ":= readShiftedClocks()"},
+	{Path: timePath, Old: "subMono(runtimeNano()", New: "subMono(ClockOffsets[1].Load()+runtimeNano()"},
+	{Path: timePath, Old: "subMono(t.ext, runtimeNano()", New: "subMono(t.ext, ClockOffsets[1].Load()+runtimeNano()"},
+	{Path: "internal/base/clock/boot_linux.go", Old: "now.Nano()", New: "now.Nano() + time.ClockOffsets[2].Load()"},
+	{Path: "internal/cluster/clustertime/clock.go", Old: "time.After(", New: "time.AfterShifted("},
+}...)
 
 // startClockFixture runs that build on otherNodes too.
 func startClockFixture(t *testing.T, otherNodes ...string) *clockFixture {
 	f := &clockFixture{programDirectory: t.TempDir(), offsets: map[string]clockOffsets{}}
 	f.fixture = startFixture(t, func(options *testcluster.Options) {
-		executable := buildWithClockOffsets(t)
+		executable := clockOffsetsProgram.GetExecutable(t)
 		launcher := testcluster.NewLauncher(t, executable)
 		for _, node := range slices.Concat(siteANodes, otherNodes) {
 			path := filepath.Join(f.programDirectory, node)

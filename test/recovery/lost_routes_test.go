@@ -16,12 +16,10 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// patchedFenceTimeout covers the delay of 4 s that startRouteFixture sets, and three checks of the fence monitor.
+// patchedFenceTimeout covers the delay of 4 s of routeCutsProgram, and three checks of the fence monitor.
 const patchedFenceTimeout = 12 * time.Second
 
-// startRouteFixture runs five nodes per site, with a program that supports cutRoute.
-func startRouteFixture(t *testing.T) *fixture {
-	const routeCheck = `package transport
+const routeCheck = `package transport
 
 import "os"
 
@@ -29,13 +27,18 @@ func isRouteCut(node string) bool {
 	_, err := os.Stat(os.Args[3] + "/cut-" + node)
 	return err == nil
 }`
+
+var routeCutsProgram = testcluster.DeclarePatchedProgram("route-cuts", []testcluster.Patch{
+	{Path: "internal/net/transport/route_check.go", New: routeCheck},
+	{Path: "internal/net/transport/transport.go", Old: "if t.isBlocked(to, method) {", New: "if t.isBlocked(to, method) || isRouteCut(to.String()) {"},
+	{Path: "internal/store/coordinator/fence_rules.go", Old: "return quorumFenceDelay", New: "return 4 * time.Second"},
+}...)
+
+// startRouteFixture runs five nodes per site, with a program that supports cutRoute.
+func startRouteFixture(t *testing.T) *fixture {
 	return startFixture(t, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount = 5, 10
-		options.Executable = testcluster.GetPatchedExecutable(t, "route-cuts", []testcluster.Patch{
-			{Path: "internal/net/transport/route_check.go", New: routeCheck},
-			{Path: "internal/net/transport/transport.go", Old: "if t.isBlocked(to, method) {", New: "if t.isBlocked(to, method) || isRouteCut(to.String()) {"},
-			{Path: "internal/store/coordinator/fence_rules.go", Old: "return quorumFenceDelay", New: "return 4 * time.Second"},
-		}...)
+		options.Executable = routeCutsProgram.GetExecutable(t)
 	})
 }
 

@@ -10,17 +10,19 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// lateViewsPatch changes the hash of each view, and so the seal.
-var lateViewsPatch = testcluster.Patch{
+var lowLimitProgram = testcluster.DeclarePatchedProgram("low-limit", testcluster.Patch{Path: "internal/domain/envelope/request.go", Old: "MaxViewVersion = 1800", New: "MaxViewVersion = 1"})
+
+// lateViewsProgram changes the hash of each view, and so the seal.
+var lateViewsProgram = testcluster.DeclarePatchedProgram("late-views", testcluster.Patch{
 	Path: "internal/domain/envelope/state.go", Old: "\tstep.Site = uint32(site)\n",
 	New: "\tstep.Site = uint32(site)\n\tif request.Type == StepType_STEP_TYPE_VIEW {\n\t\tstep.TimeUnixMicro++\n\t}\n",
-}
+})
 
 // startWithPatchedNode returns a cluster in which a1 has been restarted with a patched program.
-func startWithPatchedNode(t *testing.T, name string, patch testcluster.Patch) (f *fixture, launcher *testcluster.Launcher) {
+func startWithPatchedNode(t *testing.T, program *testcluster.Program) (f *fixture, launcher *testcluster.Launcher) {
 	var patched string
 	f = startFixture(t, func(options *testcluster.Options) {
-		patched, launcher = testcluster.GetPatchedExecutable(t, name, patch), testcluster.NewLauncher(t, testcluster.GetExecutable(t))
+		patched, launcher = program.GetExecutable(t), testcluster.NewLauncher(t, testcluster.GetExecutable(t))
 		options.Executable = launcher.Path
 	})
 	launcher.SetExecutable(patched, "a1")
@@ -58,7 +60,7 @@ func (f *fixture) requireEqualReplicas() {
 }
 
 func TestProgramWithAnotherLimitComputesTheSameSeals(t *testing.T) {
-	f, _ := startWithPatchedNode(t, "low-limit", testcluster.Patch{Path: "internal/domain/envelope/request.go", Old: "MaxViewVersion = 1800", New: "MaxViewVersion = 1"})
+	f, _ := startWithPatchedNode(t, lowLimitProgram)
 	f.sealViewedEnvelopes()
 	f.waitForStatusText("Healthy")
 	f.requireEqualReplicas()
@@ -66,7 +68,7 @@ func TestProgramWithAnotherLimitComputesTheSameSeals(t *testing.T) {
 
 // The patched node is the leader of some shards, where both followers differ from it, and a follower of the others.
 func TestProgramWithAnotherRuleServesNoOtherSeal(t *testing.T) {
-	f, launcher := startWithPatchedNode(t, "late-views", lateViewsPatch)
+	f, launcher := startWithPatchedNode(t, lateViewsProgram)
 	f.sealViewedEnvelopes()
 	f.WaitUntilHealthy()
 	f.waitForStatusText("replica_diverged")
@@ -77,7 +79,7 @@ func TestProgramWithAnotherRuleServesNoOtherSeal(t *testing.T) {
 
 // Only the patched leader's replica has the steps that it acknowledges.
 func TestProgramWithAnotherRuleLosesNoSingleSiteStep(t *testing.T) {
-	f, _ := startWithPatchedNode(t, "late-views", lateViewsPatch)
+	f, _ := startWithPatchedNode(t, lateViewsProgram)
 	envelopeIDs := f.createEnvelopes("a", 36)
 	f.InjectFaults("kill b")
 	f.signEnvelopes("a", envelopeIDs, signerIDs[0])

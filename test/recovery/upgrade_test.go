@@ -27,6 +27,8 @@ var releaseCommits = map[clusterversion.Version]string{
 	clusterversion.FinalRules: "04f48ff",
 }
 
+var nextVersionProgram = testcluster.DeclarePatchedProgram("next-version", testcluster.Patch{Path: "internal/base/clusterversion/version.go", Old: "\tCurrent = ", New: "\tCurrent = 1 + "})
+
 // upgradeFixture is a cluster that an earlier release has initialized and started.
 type upgradeFixture struct {
 	*fixture
@@ -214,7 +216,7 @@ func TestNextVersionBarsThisProgram(t *testing.T) {
 	var launcher *testcluster.Launcher
 	var next string
 	f := startFixture(t, func(options *testcluster.Options) {
-		next = testcluster.GetPatchedExecutable(t, "next-version", testcluster.Patch{Path: "internal/base/clusterversion/version.go", Old: "\tCurrent = ", New: "\tCurrent = 1 + "})
+		next = nextVersionProgram.GetExecutable(t)
 		launcher = testcluster.NewLauncher(t, testcluster.GetExecutable(t))
 		options.Executable = launcher.Path
 	})
