@@ -18,11 +18,21 @@
 
 The peer receives a step only after its commit, so its loss cannot take such a step. No tail is [dropped](committed-tail-is-dropped.md): a step without a conflict is still restored.
 
-**Tests.** `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup` fails without the rule. `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` covers the scope, and the recovery model uses the rule.
+**Tests.** `TestLossReportRestoresNoConflictingStepOfAnIntactGroup` fails without the rule. `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` covers the scope, and the recovery model uses the rule.
 On processes, the tester's scripts gave 64 duplicates and 4 forks before the fix, and none in 3 and 2 runs with it. That of TM4 left 5 envelopes unreadable in one of 2 runs before, and none in 2 runs after.
 
 **Cost.** One field in the shard's header.
 
-**Not covered**, by the code and not by a run. The earlier behaviour remains if the declaration precedes cluster version 4, if the shard has another loss (including steps that the declaration
-cuts back for lost files), if the peer's group is replaced with a loss report but without a declaration, and for a purge in the tail.
-`TestPeerLossWithoutADeclarationDoesNotConcernTheSurvivorsTail` is expected to fail, and TM2 stays open for these cases.
+## Any other loss (the rest of TM2)
+
+That fix left the old behaviour after any loss but a declaration, and for a purge in the tail. The first of its three conditions is now gone: a step or purge that
+the live, proven group ordered and now lacks was never committed, whatever else was lost. Deleting the condition alone would have had two holes, both found by reading:
+
+- `site recover` can confirm machines whose counters all compare, such as cold snapshots that were followed by an unobserved run. It reported possible loss, but did not
+  record an unproven run. The newest disk's conflicting steps would then have been dropped when it returned. Every confirmation with possible loss now records the run.
+- A step of the same site may come from an earlier group, and have been truncated for a lost file. The rule now compares the step's position with the group's.
+
+`04f48ff` has the first omission, so a replica from before cluster version 5 keeps the narrower rule, and `declaration_scopes` stays.
+
+**Tests.** `TestLossReportRestoresNoConflictingStepOfAnIntactGroup` and `TestLossReportRestoresNoUncommittedPurgeOfAnIntactGroup`. The recovery model runs the new rule, and both `TestLateVoter*` tests pass.
+The mutation `missed-takeover-keeps-epoch` was deleted. Its only counterexample was such a fork, and 2 million walks found no other.

@@ -8,7 +8,6 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/crosssite"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestLossConcernsOnlySourcesThatMayHoldLostSteps(t *testing.T) {
@@ -111,14 +110,4 @@ func TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss(t *testing.T) {
 			require.False(t, report.IsLimitedToDeclaredPeer(&Header{}), "%s: source with an unreadable header", name)
 		}
 	}
-}
-
-func TestPeerLossWithoutADeclarationDoesNotConcernTheSurvivorsTail(t *testing.T) {
-	knownbug.ExpectFailure(t, "TM2", "a merge would restore the uncommitted steps")
-	_, survivor := newMemoryPair()
-	survivor.header.ClusterVersion = uint32(clusterversion.FinalRules)
-	source := cloneMessage(survivor.header)
-	survivor.commitCommand(&Command{Reseed: &Reseed{LossCause: "grant", PeerSources: &crosssite.Sources{}, ExpectedClosed: survivor.header.Protocol.Closed}})
-	report := survivor.describeShard(nil).Loss
-	require.True(t, !report.ConcernsSource(source) || report.IsLimitedToDeclaredPeer(source), "a merge would restore the uncommitted steps of source")
 }

@@ -180,7 +180,8 @@ type SourceEnvelope struct {
 	// Tombstone is nil unless the envelope has a purge, whose finality is PurgeFinality.
 	Tombstone     Branch
 	PurgeFinality Finality
-	// PurgeEvent replaces a destroyed feed row. It is nil once the tombstone has replaced the purge's step.
+	// PurgeStep and PurgeEvent are nil once the tombstone has replaced the purge's step. PurgeEvent replaces a destroyed feed row.
+	PurgeStep  *StoredStep
 	PurgeEvent *FeedRow
 }
 
@@ -220,7 +221,7 @@ func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 			result.Tombstone, result.PurgeFinality = Branch{stored}, FinalityFinal
 		} else if loaded.purge != nil {
 			result.Tombstone, result.PurgeFinality = Branch{newTombstone(loaded.steps[0].fingerprint[:], key.GetOrigin(), 0)}, finality
-			result.PurgeEvent = newPurgeEvent(stored, loaded.state.GetStatus())
+			result.PurgeStep, result.PurgeEvent = stored, newPurgeEvent(stored, loaded.state.GetStatus())
 		} else {
 			chain.Branch, chain.Finalities = append(chain.Branch, stored), append(chain.Finalities, finality)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/crosssite"
@@ -48,13 +49,13 @@ func TestMergeStagesOnlyTheFilesOfUnacknowledgedSteps(t *testing.T) {
 	require.Equal(t, []*shard.FileReference{shard.NewFileReference(signatureFile, false)}, change.StagedFiles)
 }
 
-func TestDeclarationRestoresNoConflictingStepOfAnIntactGroup(t *testing.T) {
+func TestLossReportRestoresNoConflictingStepOfAnIntactGroup(t *testing.T) {
 	const a, b = ids.SiteA, ids.SiteB
 	tenant := ids.NewTenant("demo")
 	key := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(b, tenant, "key", 0))
 	source := &shard.Header{Protocol: &crosssite.State{Site: uint32(b)}}
 	report := &shard.LossReport{Id: 1, DeclarationScopes: []*shard.LossScope{{Site: uint32(a)}}}
-	intact := &shard.Description{Loss: report}
+	intact, undeclared := &shard.Description{Loss: report}, &shard.Description{Loss: &shard.LossReport{Id: 1}}
 	repeated := &shard.Comparison{HasOtherId: true}
 	differing := &shard.Comparison{CommonVersion: 1, StoredVersion: 1, LaterRequestIds: [][]byte{newRequestID(9)}}
 	for name, test := range map[string]struct {
@@ -73,7 +74,8 @@ func TestDeclarationRestoresNoConflictingStepOfAnIntactGroup(t *testing.T) {
 		"restored create":            {[]ids.Site{b}, true, intact, repeated, 1},
 		"run on unproven disks":      {[]ids.Site{b}, false, &shard.Description{Loss: report, UnprovenRunId: 7}, repeated, 1},
 		"replaced group":             {[]ids.Site{b}, false, &shard.Description{Loss: report, LogPosition: new(crosssite.State).Reseed().LogPosition}, repeated, 1},
-		"loss without a declaration": {[]ids.Site{b}, false, &shard.Description{Loss: &shard.LossReport{Id: 1}}, repeated, 1},
+		"loss without a declaration": {[]ids.Site{b}, false, undeclared, repeated, 1},
+		"action after such a loss":   {[]ids.Site{a, b}, false, undeclared, differing, 2},
 	} {
 		chain := newChain(slices.Repeat([]shard.Finality{shard.FinalityTentative}, len(test.stepSites))...)
 		var state envelope.State
@@ -89,13 +91,19 @@ func TestDeclarationRestoresNoConflictingStepOfAnIntactGroup(t *testing.T) {
 		if test.isRestored {
 			chain.Branch[0].Restoration = &shard.Restoration{LogSite: uint32(a)}
 		}
-		p := &pass{live: &LiveSite{Files: presentFiles{}}, source: &shard.ReplicaCopy{}, sealKeys: emptySealKeys{}, changes: findShardChanges(source, test.description)}
-		change, err := p.planChain(t.Context(), key, chain, test.live)
-		require.NoError(t, err, name)
-		request := change.GetMergeRequest()
-		require.Len(t, request.GetSteps(), test.expectedStepCount, name)
-		if request != nil {
-			require.Equal(t, !test.live.HasOtherId && test.live.CommonVersion == 0, request.IsCreateUnacknowledged, name)
+		for _, version := range []clusterversion.Version{clusterversion.FinalRules, clusterversion.ExtendedRules} {
+			source.ClusterVersion = uint32(version)
+			if version == clusterversion.ExtendedRules && test.description == undeclared {
+				test.expectedStepCount = 0
+			}
+			p := &pass{live: &LiveSite{Files: presentFiles{}}, source: &shard.ReplicaCopy{}, sealKeys: emptySealKeys{}, changes: findShardChanges(source, test.description)}
+			change, err := p.planChain(t.Context(), key, chain, test.live)
+			require.NoError(t, err, name)
+			request := change.GetMergeRequest()
+			require.Len(t, request.GetSteps(), test.expectedStepCount, "%s at version %d", name, version)
+			if request != nil {
+				require.Equal(t, !test.live.HasOtherId && test.live.CommonVersion == 0, request.IsCreateUnacknowledged, name)
+			}
 		}
 	}
 }

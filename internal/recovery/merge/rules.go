@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
@@ -19,9 +19,10 @@ type ShardChanges struct {
 	HasNewLoss bool
 	// IsReplaced means that the source's Raft group is gone or has resumed on unproven disks, so it has not decided on the source's last entries.
 	IsReplaced bool
-	// IsLossLimitedToPeer is the result of shard.LossReport.IsLimitedToDeclaredPeer for a source of SourceSite.
-	IsLossLimitedToPeer bool
-	SourceSite          ids.Site
+	// AreUnprovenRunsRecorded means that IsReplaced is set after every loss of commands that the source's group had committed.
+	AreUnprovenRunsRecorded bool
+	// Source is the source's protocol state. It is nil only if IsReplaced is set.
+	Source *crosssite.State
 }
 
 func findShardChanges(source *shard.Header, live *shard.Description) ShardChanges {
@@ -29,18 +30,23 @@ func findShardChanges(source *shard.Header, live *shard.Description) ShardChange
 		HasNewLoss: live.Loss.ConcernsSource(source),
 		IsReplaced: source.Protocol == nil || !crosssite.AreOfSameGroup(source.Protocol.LogPosition, live.LogPosition) ||
 			live.UnprovenRunId != source.Protocol.Recovery.GetUnprovenRunId(),
-		IsLossLimitedToPeer: live.Loss.IsLimitedToDeclaredPeer(source), SourceSite: ids.Site(source.Protocol.GetSite()),
+		AreUnprovenRunsRecorded: clusterversion.Version(source.ClusterVersion) >= clusterversion.ExtendedRules || live.Loss.IsLimitedToDeclaredPeer(source),
+		Source:                  source.Protocol,
 	}
 }
 
-// RestrictToChain clears HasNewLoss if only the peer has lost steps, the source's group is intact, and that group
-// ordered every step of chain that live lacks. The peer receives such a step only after its commit, so it held no last copy.
+// RestrictToChain is restrictToSteps for the steps of chain that live lacks.
 func (c ShardChanges) RestrictToChain(chain shard.SourceChain, live *shard.Comparison) ShardChanges {
+	return c.restrictToSteps(chain.Branch[min(int(live.CommonVersion), len(chain.Branch)):]...)
+}
+
+// restrictToSteps clears HasNewLoss if the source's group is the live one, and has ordered all of missingSteps. That group
+// has every command that it has committed, and no other copy receives a step before its commit.
+func (c ShardChanges) restrictToSteps(missingSteps ...*shard.StoredStep) ShardChanges {
 	isFromOtherGroup := func(stored *shard.StoredStep) bool {
-		return ids.Site(stored.Step.Site) != c.SourceSite || stored.Restoration != nil
+		return stored.Step.Site != c.Source.Site || stored.Restoration != nil || !crosssite.AreOfSameGroup(stored.Position, c.Source.LogPosition)
 	}
-	missingSteps := chain.Branch[min(int(live.CommonVersion), len(chain.Branch)):]
-	if c.IsLossLimitedToPeer && !c.IsReplaced && !slices.ContainsFunc(missingSteps, isFromOtherGroup) {
+	if c.AreUnprovenRunsRecorded && !c.IsReplaced && !slices.ContainsFunc(missingSteps, isFromOtherGroup) {
 		c.HasNewLoss = false
 	}
 	return c
@@ -107,6 +113,9 @@ func isRepeated(step *envelope.Step, live *shard.Comparison) bool {
 // decidePurge returns the request for the tombstone of source, or nil if none is needed. events holds the
 // source's feed rows of the envelope, which are all that remains of the purged branch.
 func decidePurge(source shard.SourceEnvelope, events []*shard.FeedRow, live *shard.Comparison, changes ShardChanges) *shard.MergeRequest {
+	if source.PurgeStep != nil {
+		changes = changes.restrictToSteps(source.PurgeStep)
+	}
 	if live.IsPurged || live.HasPurgedBranch || !changes.mayBeAcknowledged(source.PurgeFinality) {
 		return nil
 	}
@@ -207,6 +216,7 @@ func SelectFinalSteps(chain shard.SourceChain) shard.SourceChain {
 func precedesSource(s, other *shard.Source) bool { return !s.IsMerged && CompareSources(s, other) < 0 }
 
 // NeedsVoidedCreates reports whether s is merged before other, but only after other's records of voided creates.
+// A cold start gives old disks a later term than the newer disks that have voided their creates.
 func NeedsVoidedCreates(s, other *shard.Source) bool {
-	return precedesSource(s, other) && s.Protocol.HasUnservedDetach() && !other.IsMerged && !other.IsDamaged && !other.IsDeferred && !other.AreVoidedCreatesMerged
+	return precedesSource(s, other) && s.Protocol.IsUnconfirmed() && !other.IsMerged && !other.IsDamaged && !other.IsDeferred && !other.AreVoidedCreatesMerged
 }

@@ -162,3 +162,16 @@ func TestExtensionKeepsAnExtendedEventID(t *testing.T) {
 	require.NoError(t, restored.UnmarshalVT(newExtension(chain, 2, ShardChanges{}).Steps[1]))
 	require.EqualValues(t, 7, restored.Position)
 }
+
+func TestLossReportRestoresNoUncommittedPurgeOfAnIntactGroup(t *testing.T) {
+	state := new(crosssite.State).Reseed()
+	changes := ShardChanges{HasNewLoss: true, AreUnprovenRunsRecorded: true, Source: state}
+	isRestored := func(site uint32, position uint64) bool {
+		step := &shard.StoredStep{Position: position, Step: &envelope.Step{Site: site}}
+		source := shard.SourceEnvelope{Tombstone: shard.Branch{{IsPurge: true}}, PurgeFinality: shard.FinalityTentative, PurgeStep: step}
+		return decidePurge(source, nil, &shard.Comparison{}, changes) != nil
+	}
+	require.False(t, isRestored(state.Site, state.LogPosition))
+	require.True(t, isRestored(1-state.Site, state.LogPosition), "mirrored purge")
+	require.True(t, isRestored(state.Site, 1), "purge of an earlier group")
+}

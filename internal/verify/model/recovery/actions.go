@@ -85,6 +85,8 @@ type model struct {
 	abandonsCreates bool
 	// voterCounts is indexed by ids.Site, and 0 means 3. A missing disk stands for the largest minority.
 	voterCounts [2]int
+	// prefix precedes each walk, which concentrates the search on the states that follow it.
+	prefix []action
 }
 
 func (m model) NewInitialState() *world {
@@ -95,6 +97,9 @@ func (m model) NewInitialState() *world {
 		w.sites[id] = site{id: ids.Site(id), group: &group{protocol: protocol, initialHash: w.newInitialHash()}}
 	}
 	w.sites[0].mirrorHash, w.sites[1].mirrorHash = w.sites[1].initialHash, w.sites[0].initialHash
+	for _, a := range m.prefix {
+		w.applyAction(a)
+	}
 	return w
 }
 

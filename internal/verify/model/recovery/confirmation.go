@@ -229,7 +229,7 @@ func (w *world) adoptFindings(s *site, sourceNodes []uint32, findings crosssite.
 		}
 		if s.decided = (&decision{trust: adopted.Trust}); adopted.IsLossPossible && w.mutation != recoverHidesLoss {
 			w.reportLoss(s)
-			holds.IsLossPossible, w.majorFaultCount = true, w.majorFaultCount+1
+			holds.MayLackCommits, holds.IsLossPossible, w.majorFaultCount = w.mutation != unprovenRunIsNotRecorded, true, w.majorFaultCount+1
 		}
 		if adopted.IsLossPossible && findings.MayPeerBeNewer() && w.mutation != recoverIgnoresNewerPeer {
 			holds.PeerHold = new(crosssite.Hold_HOLD_ALL)

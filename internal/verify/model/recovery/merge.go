@@ -14,7 +14,7 @@ import (
 
 // newUnrepeatedStep returns a step of a source. It has no request id, since the model repeats no request.
 func newUnrepeatedStep(location crosssite.StepLocation) *shard.StoredStep {
-	stored := &shard.StoredStep{Step: &envelopepb.Step{Site: uint32(location.Site), Request: &envelopepb.Request{}}}
+	stored := &shard.StoredStep{Position: location.Position, Step: &envelopepb.Step{Site: uint32(location.Site), Request: &envelopepb.Request{}}}
 	if location.IsRestored {
 		stored.Restoration = &shard.Restoration{LogSite: uint32(location.Site)}
 	}
@@ -56,7 +56,8 @@ func (w *world) planPass(s *site) merge.PassPlan {
 func (w *world) getVoidedCreates(s *site) stepSet {
 	records := s.voidedCreates
 	for _, other := range s.sources[1:] {
-		if merge.NeedsVoidedCreates(w.describeSource(s.sources[0]), w.describeSource(other)) && w.mutation != voidedCreateIsMergedLate {
+		isLate := w.mutation == voidedCreateIsMergedLate || w.mutation == attachedSourceSkipsVoidedCreates && !s.sources[0].protocol.HasUnservedDetach()
+		if merge.NeedsVoidedCreates(w.describeSource(s.sources[0]), w.describeSource(other)) && !isLate {
 			records |= other.getCommittedVoidedCreates()
 		}
 	}
@@ -122,7 +123,7 @@ func (w *world) findMissingSteps(owner *site, index int) (extension []storedStep
 		}
 		header := &shard.Header{Protocol: merged.protocol, Loss: merged.loss}
 		comparison, changes := w.compareEnvelope(owner, index, kept.chain), merge.ShardChanges{
-			HasNewLoss: owner.loss.ConcernsSource(header), IsLossLimitedToPeer: owner.loss.IsLimitedToDeclaredPeer(header), SourceSite: owner.id,
+			HasNewLoss: owner.loss.ConcernsSource(header), AreUnprovenRunsRecorded: true, Source: merged.protocol,
 			IsReplaced: !crosssite.AreOfSameGroup(merged.protocol.LogPosition, owner.protocol.LogPosition) ||
 				merged.protocol.Recovery.UnprovenRunId != owner.protocol.Recovery.UnprovenRunId,
 		}

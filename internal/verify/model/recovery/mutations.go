@@ -67,7 +67,6 @@ const (
 	mergeIgnoresMissingVoter    mutation = "merge-ignores-missing-voter"
 	missedTakeoverVoidsOldLog   mutation = "missed-takeover-voids-old-log"
 	recordOverridesLoggedCreate mutation = "record-overrides-logged-create"
-	missedTakeoverKeepsEpoch    mutation = "missed-takeover-keeps-epoch"
 	unprovenRunIsNotRecorded    mutation = "unproven-run-is-not-recorded"
 	oldDeclarationIsTrusted     mutation = "old-declaration-is-trusted"
 	sourceOrderIgnoresTerm      mutation = "source-order-ignores-term"
@@ -77,6 +76,8 @@ const (
 	emptyMirrorHasNoHash        mutation = "empty-mirror-has-no-hash"
 	seedIgnoresLostTakeover     mutation = "seed-ignores-lost-takeover"
 	mergePrecedesTakeover       mutation = "merge-precedes-takeover"
+
+	attachedSourceSkipsVoidedCreates mutation = "attached-source-skips-voided-creates"
 
 	takeoverExcludesLaterGrant  mutation = "takeover-excludes-later-grant"
 	trustIgnoresPeerGrant       mutation = "trust-ignores-peer-grant"
@@ -111,7 +112,7 @@ var mutations = []mutation{
 	recoverHidesLoss, unconfirmedPeerGivesUp, missedTakeoverIsIgnored, takeoverIsAlwaysDoubtful, voidedStepIsTentative, tentativeStepIsFinal,
 	loggedStepIsFinal, mergeIgnoresLoss, mergeIgnoresReplacement, damagedCreateIsTrusted, voidedCreateIsNotRecorded, duplicateCreateIsDropped,
 	emptyPeerOmitsDownNode, voidedCreateIsNotMerged, unprovenRunIsNotRecorded, oldDeclarationIsTrusted,
-	missedTakeoverKeepsEpoch, missedTakeoverVoidsOldLog, recordOverridesLoggedCreate, mergeIgnoresMissingVoter, restartForgetsMissingVoter,
+	missedTakeoverVoidsOldLog, recordOverridesLoggedCreate, mergeIgnoresMissingVoter, restartForgetsMissingVoter,
 	sourceOrderIgnoresTerm, originIgnoresPeerMerge, unservedDetachKeepsCreate, voidedCreateIsMergedLate, seedIgnoresLostTakeover,
 	mergePrecedesTakeover, restoredMachineIsTrusted,
 }

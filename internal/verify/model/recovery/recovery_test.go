@@ -3,6 +3,9 @@ package recovery
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/verify/model/modeltest"
 	"serafin.example/store/internal/verify/model/search"
 )
@@ -14,12 +17,21 @@ func newBudget(faultCount, staleVerdictCount int) budget {
 	}
 }
 
+// walkCount is the default number of random walks of each scenario.
+const walkCount = 1500
+
+// withdrawnCreate starts after site a has withdrawn a create that its backup holds as tentative.
+var withdrawnCreate = model{budget: budget{creates: 2, detaches: 2, faults: 1}, prefix: []action{
+	{actionCreate, ids.SiteA, 0}, {actionCreate, ids.SiteB, 0}, {actionBackUp, ids.SiteA, 0}, {actionDetach, ids.SiteB, 0}, {actionIngest, ids.SiteA, 0},
+}}
+
 var scenarios = []struct {
 	name      string
 	model     model
 	mutations []mutation
 }{
 	{"1 fault", model{budget: newBudget(1, 0)}, nil},
+	{"withdrawn create", withdrawnCreate, nil},
 	{"2 faults", model{budget: newBudget(2, 0)}, mutations},
 	{"3 faults", model{budget: newBudget(3, 0)}, nil},
 	{"3 and 5 voters", model{budget: newBudget(3, 0), voterCounts: [2]int{3, 5}}, nil},
@@ -33,7 +45,7 @@ var scenarios = []struct {
 
 func TestInvariantsHold(t *testing.T) {
 	for _, scenario := range scenarios {
-		modeltest.RequireNoViolation(t, scenario.name, func() search.Result { return modeltest.WalkRandomly(scenario.model, 1500) })
+		modeltest.RequireNoViolation(t, scenario.name, func() search.Result { return modeltest.WalkRandomly(scenario.model, walkCount) })
 	}
 }
 
@@ -45,4 +57,12 @@ func TestMutationViolatesAnInvariant(t *testing.T) {
 			modeltest.RequireViolation(t, string(weakened), mutated, scenario.model)
 		}
 	}
+}
+
+func TestDefaultWalksFindARestoredWithdrawnCreate(t *testing.T) {
+	mutated := withdrawnCreate
+	mutated.mutation = attachedSourceSkipsVoidedCreates
+	result := modeltest.WalkRandomly(mutated, walkCount)
+	t.Log(result)
+	require.ErrorContains(t, result.Violation, "restores the voided create")
 }

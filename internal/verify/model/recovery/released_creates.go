@@ -11,7 +11,12 @@ func (w *world) checkReleasedCreates() error {
 	for index := 0; w.abandonsCreates && w.areGroupsPaired() && index < len(w.sites); index++ {
 		w.releaseCreates(&w.sites[index])
 	}
-	if shown := w.releasedCreates & w.everShown; shown != 0 && !w.isRollbackUnnoticed {
+	// A restore that leaves no trace can undo the Detach that kept a create. w.shown omits such a create.
+	var shown stepSet
+	for _, steps := range w.shown {
+		shown |= steps & w.releasedCreates
+	}
+	if shown != 0 && !w.isRollbackUnnoticed {
 		return fmt.Errorf("9: the creates %b are shown, although the peer may have created their keys", shown)
 	}
 	return nil

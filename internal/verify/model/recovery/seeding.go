@@ -89,9 +89,7 @@ func (w *world) seedGroup(s *site) {
 	sources.IsTakeoverDoubtful = sources.IsTakeoverDoubtful && w.mutation != missedTakeoverIsTrusted || w.mutation == takeoverIsAlwaysDoubtful
 	if position, isFound := w.mutation.weakenSurvivor(p).FindMissedTakeover(sources); isFound && w.mutation != missedTakeoverIsIgnored {
 		w.voidEntries(peer, &crosssite.Marker{Argument: position})
-		if w.mutation != missedTakeoverKeepsEpoch {
-			peer.idEpoch = w.newID()
-		}
+		peer.idEpoch = w.newID()
 	}
 	w.mergeRetainedSteps(peer)
 	hasLostBacklog := s.lostDetachNumber > p.Closed && s.isRecoveryRequested
@@ -128,10 +126,7 @@ func (w *world) declarePeerDestroyed(s *site) {
 		return
 	}
 	if w.mayHaveGrant(peer, s.protocol, declarationIgnoresPeerGrant) && w.mutation != declarationHidesLoss || s.protocol.HasDefect() {
-		scopes := s.loss.BuildNextDeclarationScopes(peer.id)
-		if w.reportLoss(s); !s.protocol.HasDefect() {
-			s.loss.DeclarationScopes = scopes
-		}
+		w.reportLoss(s)
 	}
 	// The declaration hides the anchors of the peer, and the operator has confirmed the loss.
 	w.isLossReported = w.isLossReported || peer.lostDetachNumber > s.protocol.Closed
