@@ -8,7 +8,17 @@ import (
 
 // RequestRecovery states, for the next 3 s, that the missing disks of site will not return. It returns one
 // sentence for each thing that the site still waits for; repeat it until there is none. It requires an operator's token.
+// It fails with CodeInvalidTransition, and has no effect, if the site may have acknowledged steps that no present copy has.
 func (c *Client) RequestRecovery(ctx context.Context, site string) (waits []string, err error) {
+	return c.sendRecoveryRequest(ctx, site, url.Values{"site": {site}})
+}
+
+// RequestRecoveryWithDataLoss is RequestRecovery, but gives up such steps. Their envelopes can be signed and sealed again.
+func (c *Client) RequestRecoveryWithDataLoss(ctx context.Context, site string) (waits []string, err error) {
+	return c.sendRecoveryRequest(ctx, site, url.Values{"site": {site}, "confirm_data_loss": {"true"}})
+}
+
+func (c *Client) sendRecoveryRequest(ctx context.Context, site string, query url.Values) (waits []string, err error) {
 	restricted, err := c.RestrictToSite(site)
 	if err != nil {
 		return nil, err
@@ -16,6 +26,6 @@ func (c *Client) RequestRecovery(ctx context.Context, site string) (waits []stri
 	type response struct {
 		Waits []string `json:"waits"`
 	}
-	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/recover", requiredMember: "waits", query: url.Values{"site": {site}}.Encode()})
+	result, err := sendForJSON[response](ctx, restricted, &call{method: http.MethodPost, path: "/v1/admin/site/recover", requiredMember: "waits", query: query.Encode()})
 	return result.Waits, err
 }

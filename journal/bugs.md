@@ -9,8 +9,9 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | --- | --- | --- | --- |
 | Z1 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost`, `TestNewAndRebalancedGroupsUseDistinctHosts`, `TestOnlyDecommissionGivesAHostAMajority`, `TestOnlyTheHostOfANewNodeIsChecked` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
 | Z2 | fixed | `TestNoCommandReportsAWriteThatReachedNoNode`, `TestRedirectThatKeepsTheMethodIsFollowed`, `TestOnlyAnAnswerOfTheAPIConfirmsAWrite` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
-| Z3 | open | | A withdrawn create returns in the recovery model after one fault |
 | Z4 | fixed | `TestEmptyDocumentIsRefusedUnlessItWasAcceptedBefore` | [empty-document](bugs/empty-document.md) |
+| Z3 | fixed | `TestInvariantsHold`, `TestDefaultWalksFindARestoredWithdrawnCreate` | [old-disk-is-merged-before-withdrawal](bugs/old-disk-is-merged-before-withdrawal.md) |
+| RV1 | open | | [forgotten-reseed-voids-step](bugs/forgotten-reseed-voids-step.md) |
 | Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
 | Z6 | fixed | `TestRevocationChecksTheToken` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z7 | open | | The rebuild of a wiped site stops the healthy one |
@@ -55,13 +56,13 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | OU3 | open | `TestDiskWithoutHistoryIsBehindUnlessItsSiteMapIsNewer`, `TestSuccessorDiskIsNotBehindAnAnchorOfAnEarlierRelease` | [upgrade-after-going-back](bugs/upgrade-after-going-back.md) |
 | AV3 | assumption | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
-| TM2 | open | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss`, `TestPeerLossWithoutADeclarationDoesNotConcernTheSurvivorsTail` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
+| TM2 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss`, `TestLossReportRestoresNoUncommittedPurgeOfAnIntactGroup` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
 | TR2 | assumption | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
 | TS3 | open | `TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks` | [safe-to-stop-blocks-the-upgrade](bugs/safe-to-stop-blocks-the-upgrade.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TX1 | open | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bugs/new-node-killed-at-registration.md) |
-| U3 | open | `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
+| U3 | fixed | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
 | FN1 | assumption | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
 | K43 | assumption | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
 | EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
@@ -395,8 +396,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TM1 | fixed | `TestLongCreateOfADisconnectedClientIsNotAppliedAtAnyAge` | [large-create-hides-its-age](bugs/large-create-hides-its-age.md) |
 | TL1 | fixed | `TestDepartingReplicaCountsAsVoterOnceItsSuccessorIsPromoted`, `TestSiteResumesOnlyWithSpaceAndLeaders` | [departed-replica-fences-site](bugs/departed-replica-fences-site.md) |
 | TL2 | fixed | `TestBootstrapWithAllNodesFollowsADeclarationOnlyIfThePeerHasOne` | [node-fails-during-declared-rebuild](bugs/node-fails-during-declared-rebuild.md) |
-| TM3 | fixed | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
-| TM4 | fixed | `TestDeclarationRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
+| TM3 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
+| TM4 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
 | CI23 | fixed | `TestCommandThatFailsWhileItsNodeIsBeingRemovedIsNoError` | [snapshot-of-removed-node](bugs/snapshot-of-removed-node.md) |
 | TN1 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost`, `TestIndexIsUnchangedIfBeforeNewIndexFails`, `TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks` | [new-index-hides-a-loss](bugs/new-index-hides-a-loss.md) |
 | TN2 | fixed | `TestSiteIsNotInSyncIfBothSitesLostCopiesOfAGroupWithAnAbsentNode` | [in-sync-despite-known-losses](bugs/in-sync-despite-known-losses.md) |

@@ -53,6 +53,7 @@ func (f *siteFlags) newProcedureCommand(name, summary string, run func(admin.Sit
 // newRecoverCommand does not use newOperator, because a site that waits for its disks has no status. The request names the site instead.
 func (f *siteFlags) newRecoverCommand() *cobra.Command {
 	command := newSiteSubcommand("recover", "State that SITE's missing disks will not return, and rebuild its stuck shards from every copy that is left")
+	isLossConfirmed := command.Flags().Bool("confirm-data-loss", false, "give up acknowledged steps that no present copy has; their envelopes can be sealed again")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options, err := f.BuildOptions(arguments[0])
 		if err != nil {
@@ -66,7 +67,7 @@ func (f *siteFlags) newRecoverCommand() *cobra.Command {
 			report, err := fetchDiagnosis[diagnostics.Report](ctx, f.OperatorFlags, diagnostics.StatusPath)
 			return err == nil && report.Sites[site].AwaitsRecovery()
 		}
-		return operator.RecoverSite(command.Context(), arguments[0])
+		return operator.RecoverSite(command.Context(), arguments[0], *isLossConfirmed)
 	}
 	return command
 }

@@ -93,6 +93,16 @@ func (r ReplicaReader) GetIdentity() (generation uint64, self Member, err error)
 	return stored.Generation, decodeMember(stored.RaftId), err
 }
 
+// ReadVoters returns the voters as of appliedIndex.
+func (r ReplicaReader) ReadVoters() (voters []Member, appliedIndex uint64, err error) {
+	var applied AppliedState
+	err = r.scan.readRecord(r.keys.applied, &applied)
+	for _, raftID := range applied.Voters {
+		voters = append(voters, decodeMember(raftID))
+	}
+	return voters, applied.Index, err
+}
+
 // Get returns the value of a key of the state machine, which lacks the group's prefix, or nil.
 func (r ReplicaReader) Get(key []byte) ([]byte, error) {
 	return r.scan.getValue(slices.Concat(r.keys.state.Start, key))

@@ -89,13 +89,13 @@ Each case has a harmless twin that leaves the same state in every reachable proc
 
 | Case | Twin | Why no process can hold evidence | What 503 would mean for the twin |
 | --- | --- | --- | --- |
-| `site recover` while the newest disks are unmounted | Those disks are destroyed | The store does know that steps are missing, and answers 503 until the command. Nothing that runs can know whether a disk still exists. | The shard never serves again. A second confirmation would only repeat the first. |
+| `site recover` while the newest disks are unmounted | Those disks are destroyed | The store does know that steps are missing, and answers 503 until the command. Nothing that runs can know whether a disk still exists. | The shard never serves again. The command now needs a [confirmation](../recovery-confirmation.md). |
 | Both sites are restored whole, and the witness has heard nothing later, has lost its disk or is restored too | All stopped at the time of the copy | Every process that received a message after that time has forgotten it. | No cluster restarts unaided, and the operator has no evidence either. |
 | A site creates envelopes while cut from both others, and is restored whole to before the cut | It lost power at the time of the copy | No message left the site, and promise A2 forbids waiting for one. The others saw the same silence. | Each power loss of a site needs an operator, against B7 and A7. |
 | A lone site is cut from the witness, and then restored with its memory, or its anchors' file system is rolled back without a reboot | It was paused, or killed, at the time of the copy | No message left the site, and the copy includes the stamp. A jump of the wall clock occurs in both. | A grant ends whenever the witness is out of reach, or the lone site restarts. |
 
 In the first case the witness could list the envelopes that went on, so that only those stay at 503. That list is complete only if each step under a grant waits for the witness, which has the cost of the last row.
 The store names the nodes before the command, reports the loss after it, and keeps both seals as a fork when a disk returns: `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`.
-`TestRecoveryWithoutUnmountedDisksSealsNothingTwice` is expected to fail. Such a list in the anchor files would narrow the case to machines that lose those too. It was not tried: it needs a write per step, and a new replicated state that both sites obey.
+Such a list in the anchor files would narrow the case to machines that lose those too. It was not tried: it needs a write per step, and a new replicated state that both sites obey.
 
 An anchor of `fa3a08f` has no stamp, so the restore of a snapshot from before the upgrade is trusted unless an observer that was not restored objects.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -93,7 +92,7 @@ func TestLoneSiteRestartsWithOneMachineMissing(t *testing.T) {
 	id := s.CreateEnvelope("a")
 	s.InjectFaults("kill a", "start a2", "start a3")
 	s.RequireUnavailable("a", id)
-	s.runProcedure(admin.SiteOperator.RecoverSite)
+	s.recoverSiteA()
 	s.WaitForActions(client.SingleSite, "a")
 	s.AuditSite("a")
 	s.InjectFaults("start a", "start b")

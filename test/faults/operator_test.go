@@ -24,6 +24,14 @@ func (s *fixture) runProcedure(procedure func(admin.SiteOperator, context.Contex
 	require.NoError(s.t, procedure(admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}, ctx, "a"))
 }
 
+// recoverSiteA confirms no loss of data.
+func (s *fixture) recoverSiteA() {
+	s.t.Helper()
+	s.runProcedure(func(operator admin.SiteOperator, ctx context.Context, site string) error {
+		return operator.RecoverSite(ctx, site, false)
+	})
+}
+
 // destroySiteA wipes site a and has site b give up on it. It returns the steps that site b reports as lost.
 func (s *fixture) destroySiteA(beforeDeclaration func()) (lostSteps []client.LostStep) {
 	s.t.Helper()

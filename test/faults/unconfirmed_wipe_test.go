@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/injector"
 )
@@ -31,7 +30,7 @@ func TestDiskIsWipedBeforeColdStartIsConfirmed(t *testing.T) {
 		return nil
 	})
 	s.RequireUnavailable("a", id)
-	s.runProcedure(admin.SiteOperator.RecoverSite)
+	s.recoverSiteA()
 	// The checks of timing end the allowed wait at the first recorded in_sync.
 	s.WaitUntilHealthy()
 	s.WaitForSuccess("a", func(target history.Target) *history.Operation { return s.Recorder.ReadStatus(t.Context(), target) })

@@ -65,7 +65,7 @@ func TestLossOfIsolatedStepsNeedsTheOperator(t *testing.T) {
 			f.InjectFaults("kill a", variant.diskFault, "heal", "start a")
 			f.waitForStatusText("serafin site recover")
 			f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
-			f.requireCommand("site", "recover", "a")
+			f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 			f.waitForStatusText("entries that were appended in isolation")
 			f.WaitUntilHealthy()
 
@@ -108,14 +108,14 @@ func TestLoneSiteDoesNotServeCopiesThatNoObserverDisproves(t *testing.T) {
 	f.InjectFaults("heal", "start a")
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
 
-	_, err := f.GetOperator().RequestRecovery(t.Context(), "a")
+	_, err := f.GetOperator().RequestRecoveryWithDataLoss(t.Context(), "a")
 	require.NoError(t, err)
 	declaration := []string{"site", "declare-destroyed", "b", "--confirm-data-loss"}
 	f.requireRefusedCommand("run on old or empty disks", declaration...)
 	f.probeEnvelopes(2*time.Second, envelopeIDs, "a")
 
 	f.requireCommand(append(declaration, "--accept-old-disks")...)
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForStatusText("steps_lost")
 }
 
@@ -133,8 +133,8 @@ func TestRestoreOfAllDataDirectoriesNeedsTheOperator(t *testing.T) {
 	lostIDs := f.createEnvelopesAtBothSites()
 	f.InjectFaults("kill witness", "kill a", "kill b", "rollback a", "rollback b", "rollback witness", "start witness", "start a", "start b")
 	f.probeEnvelopes(2*time.Second, lostIDs, "a", "b")
-	f.requireCommand("site", "recover", "a")
-	f.requireCommand("site", "recover", "b")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
+	f.requireCommand("site", "recover", "b", "--confirm-data-loss")
 	f.waitForStatusText("steps_lost")
 	f.signEnvelopes("a", keptIDs, signerIDs...)
 }

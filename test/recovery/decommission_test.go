@@ -41,7 +41,7 @@ func TestDecommissionWaitsForMergeOfQuarantine(t *testing.T) {
 	f.InjectFaults("stop a", "wipe a2", "wipe a3", "start a")
 	var recovery errgroup.Group
 	recovery.Go(func() error {
-		_, err := f.runCommand("site", "recover", "a")
+		_, err := f.runCommand("site", "recover", "a", "--confirm-data-loss")
 		return err
 	})
 	isPeerStarted := false
@@ -64,7 +64,7 @@ func TestRemovalOfADeadMergingNodeReportsLoss(t *testing.T) {
 	f := startFixture(t, func(options *testcluster.Options) { options.ReplaceAfter = time.Second })
 	f.createInIsolation()
 	f.InjectFaults("unmount a", "start a")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitForRecovery()
 	f.requireCommand("site", "drain", "a")
 	f.InjectFaults("cut a b", "remount a1", "start a1")

@@ -28,7 +28,7 @@ func TestNodeWithoutAMajorityAcceptsTheDeclaration(t *testing.T) {
 	f.InjectFaults("wipe b", "wipe a2", "wipe a3", "start a")
 	f.waitForStatusText("node_not_admitted")
 	f.declareDestroyed("b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.requireServed("a")
 	f.InjectFaults("start b")
 	f.requireRecovery()

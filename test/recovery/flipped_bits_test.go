@@ -14,7 +14,7 @@ func TestFlippedBitsInTheLastCopyLoseNothing(t *testing.T) {
 	f.damageDiskFiles("a1", "records/*.sst", flipBitAt(100))
 	f.damageDiskFiles("a1", "records/*.sst", flipLastRecord)
 	f.InjectFaults("start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.signEnvelopes("b", envelopeIDs, signerIDs[1])
 	f.requireRecovery()
 }

@@ -34,7 +34,7 @@ func (f *fixture) killMergingNode() (envelopeIDs []string) {
 	envelopeIDs = f.signWhileAlone()
 	f.InjectFaults("wipe a2", "wipe a3", "start a", "start b")
 	f.WaitUntil("all shards are being seeded", func() error {
-		_, err := f.GetOperator().RequestRecovery(f.t.Context(), "a")
+		_, err := f.GetOperator().RequestRecoveryWithDataLoss(f.t.Context(), "a")
 		if count := f.countSeededShards("a"); err == nil && count < shardCount {
 			return fmt.Errorf("%d of %d are", count, shardCount)
 		}
@@ -54,7 +54,7 @@ func TestHoldOutlastsARestartOfTheMergingNode(t *testing.T) {
 func TestRecoveryGivesUpOnADeadMergingNode(t *testing.T) {
 	f := startFixture(t)
 	envelopeIDs := f.killMergingNode()
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForStatusText("a lost group had the witness's grant")
 	// The hold must end without an acknowledgement.
 	for _, id := range envelopeIDs {

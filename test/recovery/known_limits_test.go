@@ -18,15 +18,6 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-func TestRecoveryWithoutUnmountedDisksSealsNothingTwice(t *testing.T) {
-	knownbug.AllowFailure(t, "U3", "history.json.gz has")
-	f := startFixture(t)
-	envelopeIDs := f.signWhileAlone()
-	f.InjectFaults("kill a", "unmount a", "start a", "start b")
-	f.requireCommand("site", "recover", "a")
-	f.probeEnvelopes(time.Second, envelopeIDs, "a")
-}
-
 func TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals(t *testing.T) {
 	f := startFixture(t)
 	envelopeIDs := f.createEnvelopes("a", 2)
@@ -34,7 +25,7 @@ func TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals(t *testing
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.InjectFaults("kill a", "unmount a", "start a", "start b")
 	f.waitForStatusText("nodes [a1 a2 a3] have no usable disk")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForStatusText("steps_lost")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.InjectFaults("remount a1", "start a1")
@@ -67,7 +58,7 @@ func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
 	f.InjectFaults("kill a")
 	f.damageDiskFiles("a", "records/MANIFEST-*", os.Remove)
 	f.InjectFaults("heal", "start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitForRecovery()
 	require.Contains(t, f.requireCommand("fork", "list"), "No envelope is forked")
 }

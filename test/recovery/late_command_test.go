@@ -62,7 +62,7 @@ func TestEndedRecoveryDoesNotApplyAtAResumedNode(t *testing.T) {
 	envelopeIDs := f.signWhileAlone()
 	f.InjectFaults("kill a", "unmount a", "start a1", "start a2", "start b")
 	requestRecovery := func() error {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.GetNode("a2").URL+"/v1/admin/site/recover?site=a", nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.GetNode("a2").URL+"/v1/admin/site/recover?site=a&confirm_data_loss=true", nil)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+f.File.OperatorToken)
 		response, err := http.DefaultClient.Do(request)

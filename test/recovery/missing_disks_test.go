@@ -71,7 +71,7 @@ func TestLastReplicaSurvivesTwoWipedDisks(t *testing.T) {
 	envelopeIDs := f.signWhileAlone()
 	f.InjectFaults("wipe a2", "wipe a3", "start a", "start b")
 	f.probeEnvelopes(6*time.Second, envelopeIDs, "a", "b")
-	require.Contains(t, f.requireCommand("site", "recover", "a"), "has recovered")
+	require.Contains(t, f.requireCommand("site", "recover", "a", "--confirm-data-loss"), "has recovered")
 	f.probeEnvelopes(time.Second, envelopeIDs, "a", "b")
 	f.requireRecovery()
 	f.requireCommand("site", "recover", "a")

@@ -8,6 +8,6 @@ func TestMergeReplaysCreatesWithTheirIssuedIDs(t *testing.T) {
 	f.InjectFaults("kill b", "kill a3")
 	f.createEnvelopes("a", 48)
 	f.InjectFaults("kill a", "wipe a2", "wipe a3", "start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.requireRecovery()
 }

@@ -106,7 +106,7 @@ func TestLastSiteRestoredFromBeforeTwoReplacementsAcceptsUploads(t *testing.T) {
 	declaration := []string{"site", "declare-destroyed", "b", "--confirm-data-loss", "--accept-old-disks"}
 	// A node that is starting or stalled misses the declaration, and the recovery then asks for it again.
 	f.WaitUntil("site a has recovered without site b", func() error {
-		for _, arguments := range [][]string{declaration, {"site", "recover", "a"}} {
+		for _, arguments := range [][]string{declaration, {"site", "recover", "a", "--confirm-data-loss"}} {
 			if output, err := f.runCommand(arguments...); err != nil {
 				return fmt.Errorf("%w: %s", err, output)
 			}
@@ -192,7 +192,7 @@ func TestRestoredSiteMergesTheDisksOfNodesAddedLater(t *testing.T) {
 	f.waitForStatusText("shard_in_doubt")
 	f.InjectFaults("start a4", "start a5")
 	f.WaitForStatus("a", "has the added nodes", func(status client.SiteStatus) bool { return status.NodesUp == 5 })
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	attempts := slices.Concat(downloads, reads)
 	for _, site := range []string{"a", "b"} {
 		f.SendConcurrently(site, len(attempts), func(index int) scenario.AttemptFunc { return attempts[index] })

@@ -29,7 +29,7 @@ func TestRestoredDiskThatIsMountedLateSealsNothingTwice(t *testing.T) {
 	f.waitUntilLogContains("a2", "moved replicas to the quarantine")
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
 	f.waitForStatusText("serafin site recover")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForStatusText("steps_lost")
 	f.WaitUntilHealthy()
 }

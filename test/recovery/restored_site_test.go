@@ -77,8 +77,8 @@ func TestSitesRestoredFromDifferentTimesConverge(t *testing.T) {
 			f.probeEnvelopes(2*time.Second, envelopeIDs, olderSite)
 			f.InjectFaults("start " + newerSite)
 			f.probeEnvelopes(time.Second, envelopeIDs, "a", "b")
-			f.requireCommand("site", "recover", olderSite)
-			f.requireCommand("site", "recover", newerSite)
+			f.requireCommand("site", "recover", olderSite, "--confirm-data-loss")
+			f.requireCommand("site", "recover", newerSite, "--confirm-data-loss")
 			f.requireRecovery()
 			f.requireTakeover(newerSite, olderSite)
 		})
@@ -95,7 +95,7 @@ func TestRestoredMajorityWithOpenGrantWaitsForTheOperator(t *testing.T) {
 	f.InjectFaults("stop a", "rollback a1", "rollback a2", "start a", "start b")
 	f.RequireUnavailable("a", envelopeIDs...)
 	f.probeEnvelopes(time.Second, envelopeIDs, "a", "b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.requireRecovery()
 	f.requireTakeover("a", "b")
 }
@@ -108,7 +108,7 @@ func TestForgottenGrantIsReportedAndBlocksNoLaterTakeover(t *testing.T) {
 	f.InjectFaults("rollback a", "start a", "start b")
 	f.RequireUnavailable("a", envelopeIDs...)
 	f.RequireUnavailable("b", envelopeIDs...)
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitUntilHealthy()
 	status, _ := f.runCommand("status")
 	require.Contains(t, status, "steps_lost")
@@ -156,7 +156,7 @@ func TestLastSiteRecoversAfterTheOtherIsDestroyed(t *testing.T) {
 				f.WaitUntilRepaired("a")
 				f.InjectFaults("stop a", diskFault+" a1", diskFault+" a2", "start a")
 				f.RequireUnavailable("a", envelopeIDs...)
-				recoverSite := func() error { _, err := f.runCommand("site", "recover", "a"); return err }
+				recoverSite := func() error { _, err := f.runCommand("site", "recover", "a", "--confirm-data-loss"); return err }
 				if !isDeclaredFirst {
 					results := make(chan error)
 					go func(run func() error) { results <- run() }(recoverSite)

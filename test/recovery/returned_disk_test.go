@@ -77,7 +77,7 @@ func TestReturnedDiskRestoresAStepWhoseFileArrivesLater(t *testing.T) {
 		require.NoError(t, scenario.RemoveCopy(location))
 	}
 	f.InjectFaults("unmount a", "start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitUntilHealthy()
 	f.InjectFaults("remount a1", "start a1")
 	f.waitUntilLogContains("a1", "a quarantined replica has steps that the live shard lacks")
@@ -100,7 +100,7 @@ func TestCleanupKeepsTheFilesOfStepsThatMayStillReturn(t *testing.T) {
 	f.InjectFaults("stop a")
 	f.damageDiskFiles("a", "streamed/*/*.pack", os.Remove)
 	f.InjectFaults("unmount a", "start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitForSuccess("a", f.NewPurge(firstID))
 	f.waitForFindings("steps_lost")
 	time.Sleep(3 * gracePeriod)
@@ -124,7 +124,7 @@ func TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne(t *testing.T) {
 	f.InjectFaults("kill a", "wipe a3")
 	f.damageDiskFiles("a2", "records/MANIFEST-*", os.Remove)
 	f.InjectFaults("start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.requireRecovery()
 }
 

@@ -64,7 +64,7 @@ func TestWitnessDoesNotConfirmCopiesFromTheStartOfACut(t *testing.T) {
 			} else {
 				// Site b has written to other disks meanwhile, so neither site can prove that its own are the newest.
 				f.InjectFaults("remount b", "start b")
-				f.requireCommand("site", "recover", "b")
+				f.requireCommand("site", "recover", "b", "--confirm-data-loss")
 			}
 			f.requireRecovery()
 		})
@@ -137,6 +137,6 @@ func TestOriginalDisksDoNotStandInForCopiesThatRanLater(t *testing.T) {
 	}
 	f.InjectFaults("heal")
 	f.probeEnvelopes(witnessSettleTime, newIDs, "a", "b")
-	f.requireCommand("site", "recover", "b")
+	f.requireCommand("site", "recover", "b", "--confirm-data-loss")
 	f.waitForStatusText("steps_lost")
 }

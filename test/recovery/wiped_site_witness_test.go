@@ -10,7 +10,7 @@ func TestWipedSiteNeedsRecoveryIfTheWitnessLostItsLedger(t *testing.T) {
 	f.InjectFaults("wipe witness", "wipe a", "start witness", "start a")
 	f.waitUntilLogContains("a1", "the witness has not confirmed")
 	f.waitUntilLogContains("a2", "node a1 has not bootstrapped the site")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.requireRecovery()
 }

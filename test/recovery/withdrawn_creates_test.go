@@ -36,7 +36,7 @@ func TestMergeAfterLossRestoresNoWithdrawnCreate(t *testing.T) {
 	f.InjectFaults("snapshot a", "kill b")
 	f.WaitForStatus("a", "has taken over", func(status client.SiteStatus) bool { return status.ShardsTakenOver > 0 })
 	f.InjectFaults("rollback a", "start a", "start b")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForFindings("steps_lost")
 
 	f.InjectFaults("kill b2", "remount b2", "start b2")

@@ -16,14 +16,17 @@ const (
 	settledPollCount = 6
 	// stalledRecoveryTimeout is how long the waits may show no progress. Merging reports its progress in them.
 	stalledRecoveryTimeout = 30 * time.Second
-	waitPrintInterval      = 3 * time.Second
+	// refusalTimeout is how long a refused request is repeated, because nodes that are starting may have the missing copies.
+	refusalTimeout    = 5 * time.Second
+	waitPrintInterval = 3 * time.Second
 )
 
 // RecoverSite states that the missing disks of site will not return, until all its shards serve again.
-func (o SiteOperator) RecoverSite(ctx context.Context, site string) error {
+// Unless isLossConfirmed is set, it fails if the site may have acknowledged steps that no present copy has.
+func (o SiteOperator) RecoverSite(ctx context.Context, site string, isLossConfirmed bool) error {
 	progress, changeTime, printTime := recoveryProgress{seenWaits: map[string]bool{}}, time.Now(), time.Now()
 	for settledCount := 0; settledCount < settledPollCount; {
-		list, err := o.Client.RequestRecovery(ctx, site)
+		list, err := o.requestRecovery(ctx, site, isLossConfirmed)
 		if client.HasCode(err, client.CodeNotFound) {
 			return fmt.Errorf("recover site %s: %w\nRelease 05315de lacks this command. Upgrade all nodes of site %[1]s, and repeat it", site, err)
 		}
@@ -52,6 +55,18 @@ func (o SiteOperator) RecoverSite(ctx context.Context, site string) error {
 	}
 	fmt.Fprintf(o.Output, "Site %s has recovered. `serafin status` reports any fork or loss.\n", site)
 	return nil
+}
+
+func (o SiteOperator) requestRecovery(ctx context.Context, site string, isLossConfirmed bool) (waits []string, err error) {
+	if isLossConfirmed {
+		return o.Client.RequestRecoveryWithDataLoss(ctx, site)
+	}
+	for deadline := time.Now().Add(refusalTimeout); ; {
+		waits, err = o.Client.RequestRecovery(ctx, site)
+		if !client.HasCode(err, client.CodeInvalidTransition) || time.Now().After(deadline) || clock.Sleep(ctx, statusPollInterval) != nil {
+			return waits, err
+		}
+	}
 }
 
 // describePeerRecovery returns a line to append if the other site is known to wait for its own recovery, and otherwise "".

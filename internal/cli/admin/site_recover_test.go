@@ -43,7 +43,7 @@ func runRecovery(t *testing.T, report *diagnostics.Report, listWaits func(pollCo
 		defer cancel()
 		err = SiteOperator{Client: operatorClient, Output: io.Discard, AwaitsRecovery: func(_ context.Context, site ids.Site) bool {
 			return report != nil && report.Sites[site].AwaitsRecovery()
-		}}.RecoverSite(ctx, "a")
+		}}.RecoverSite(ctx, "a", false)
 	})
 	return err
 }
@@ -56,7 +56,7 @@ func TestRecoveryAtANodeWithoutTheRouteNamesTheUpgrade(t *testing.T) {
 	defer server.Close()
 	operatorClient, err := client.New(client.Options{Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}, Token: "operator"})
 	require.NoError(t, err)
-	require.ErrorContains(t, SiteOperator{Client: operatorClient, Output: io.Discard}.RecoverSite(t.Context(), "a"), "Upgrade all nodes of site a")
+	require.ErrorContains(t, SiteOperator{Client: operatorClient, Output: io.Discard}.RecoverSite(t.Context(), "a", false), "Upgrade all nodes of site a")
 }
 
 func TestRecoveryEndsIfItsWaitsOnlyAlternate(t *testing.T) {

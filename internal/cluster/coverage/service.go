@@ -50,12 +50,23 @@ func hasLevel(levels map[ids.Shard]failover.CoverageLevel, shards []ids.Shard, m
 }
 
 func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard, detachNumbers map[ids.Shard]uint64) map[ids.Shard]failover.CoverageLevel {
+	evidence, levels := CollectEvidence(ctx, endpoint, peerNodes, shards), map[ids.Shard]failover.CoverageLevel{}
+	for shard := range evidence.Mirrors {
+		levels[shard] = evidence.DecideLevel(endpoint.GetSelf().GetSite(), shard, detachNumbers[shard])
+	}
+	return levels
+}
+
+// CollectEvidence asks the witness and peerNodes about shards.
+func CollectEvidence(ctx context.Context, endpoint *transport.Transport, peerNodes []ids.NodeID, shards []ids.Shard) failover.CoverageEvidence {
 	replies := make(chan []byte, len(peerNodes))
 	for _, node := range peerNodes {
 		endpoint.StartCall(node, transport.ChannelRequest, methodListMirrors, callTimeout, func(payload []byte, _ error) { replies <- payload })
 	}
-	grants, levels := queryWitness(endpoint, shards), map[ids.Shard]failover.CoverageLevel{}
-	mirrorsByShard := map[ids.Shard][]failover.Mirror{}
+	evidence := failover.CoverageEvidence{Grants: queryWitness(endpoint, shards), Mirrors: map[ids.Shard][]failover.Mirror{}}
+	isUndeclared := func(shard ids.Shard) bool {
+		return evidence.DecideLevel(endpoint.GetSelf().GetSite(), shard, 0) < failover.CoverageDeclared
+	}
 	for range peerNodes {
 		var mirrors []failover.Mirror
 		select {
@@ -64,19 +75,18 @@ func compareWithPeer(ctx context.Context, endpoint *transport.Transport, peerNod
 				continue
 			}
 		case <-ctx.Done():
-			return levels
+			return evidence
 		}
 		for _, mirror := range mirrors {
-			if state, isRequested := grants[mirror.Shard]; isRequested {
-				mirrorsByShard[mirror.Shard] = append(mirrorsByShard[mirror.Shard], mirror)
-				levels[mirror.Shard] = failover.CombineMirrors(endpoint.GetSelf().GetSite(), mirrorsByShard[mirror.Shard], state, detachNumbers[mirror.Shard])
+			if _, isRequested := evidence.Grants[mirror.Shard]; isRequested {
+				evidence.Mirrors[mirror.Shard] = append(evidence.Mirrors[mirror.Shard], mirror)
 			}
 		}
-		if hasLevel(levels, shards, failover.CoverageDeclared) {
+		if !slices.ContainsFunc(shards, isUndeclared) {
 			break
 		}
 	}
-	return levels
+	return evidence
 }
 
 // queryWitness returns an entry for each of shards, which is nil if the query failed.

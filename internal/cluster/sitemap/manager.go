@@ -86,8 +86,8 @@ type Manager struct {
 	reconciledVersion atomic.Uint64
 	// mapRestartEpoch is the restart epoch of the site map's group while this node leads it.
 	mapRestartEpoch atomic.Uint64
-	// recoveryDeadline is when the operator's last request for recovery ends, or nil.
-	recoveryDeadline atomic.Pointer[time.Time]
+	// recoveryOrder is the operator's last request for recovery, or nil.
+	recoveryOrder atomic.Pointer[recoveryOrder]
 	// isDeclaredDestroyed is the last result of Recovery.QueryDeclaration.
 	isDeclaredDestroyed atomic.Bool
 	// bootstrapRank gives NodeState.BootstrapRank, and is 0 until updateBootstrapRank sets it.

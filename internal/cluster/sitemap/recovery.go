@@ -34,6 +34,8 @@ type Recovery interface {
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool
+	// IsNodeDiskBehind is IsDiskBehind of any node of the site, and false while that node is disconnected.
+	IsNodeDiskBehind(ids.NodeID) bool
 	// HasDiskLastWrites reports whether the anchor file or a final counter shows that the disk lacks no write.
 	HasDiskLastWrites() bool
 	// IsPastUnknown gives NodeState.IsPastUnknown.
@@ -56,8 +58,23 @@ type Recovery interface {
 // IsRecoveryRequested reports whether the operator is stating that the site's missing disks will not return.
 // A declaration that the site is destroyed states that too, until the node has a new map.
 func (m *Manager) IsRecoveryRequested() bool {
-	deadline := m.recoveryDeadline.Load()
-	return deadline != nil && time.Now().Before(*deadline) || m.isDeclaredDestroyed.Load() && m.cache.getRecord() == nil
+	return m.GetRecoveryRequest() != nil || m.isDeclaredDestroyed.Load() && m.cache.getRecord() == nil
+}
+
+type recoveryOrder struct {
+	request  *RecoveryRequest
+	deadline time.Time
+}
+
+// GetRecoveryRequest returns the operator's last request, which must not be modified. It returns nil if that has
+// expired, or if an observer has since found the disk of a required node to be old.
+func (m *Manager) GetRecoveryRequest() *RecoveryRequest {
+	order := m.recoveryOrder.Load()
+	isBehind := func(node uint32) bool { return m.options.Recovery.IsNodeDiskBehind(ids.NodeID(node)) }
+	if order == nil || !time.Now().Before(order.deadline) || slices.ContainsFunc(order.request.RequiredNodes, isBehind) {
+		return nil
+	}
+	return order.request
 }
 
 // RecoveryProgress is the state of a site during `serafin site recover`.
@@ -69,10 +86,10 @@ type RecoveryProgress struct {
 
 // RequestRecovery makes IsRecoveryRequested true on all nodes of the site, for recoveryRequestLifetime.
 // It may be called before admission.
-func (m *Manager) RequestRecovery(ctx context.Context) RecoveryProgress {
-	nodes, replyCount := m.getSurveyedNodes(), 0
+func (m *Manager) RequestRecovery(ctx context.Context, request *RecoveryRequest) RecoveryProgress {
+	nodes, payload, replyCount := m.getSurveyedNodes(), encodeMessage(request), 0
 	progress := RecoveryProgress{Site: m.self.GetSite().String(), Waits: []string{}}
-	for reply := range m.callNodes(ctx, nodes, methodRequestRecovery, fullSurveyTimeout, func(ids.NodeID) []byte { return nil }) {
+	for reply := range m.callNodes(ctx, nodes, methodRequestRecovery, fullSurveyTimeout, func(ids.NodeID) []byte { return payload }) {
 		var report RecoveryReport
 		if err := errors.Join(reply.err, report.UnmarshalVT(reply.payload)); err == nil {
 			replyCount++
@@ -98,8 +115,12 @@ func (m *Manager) GetAdmissionWait() string {
 	return errNotAdmitted.Error()
 }
 
-func (m *Manager) handleRequestRecovery(ctx context.Context, _ *transport.Request) ([]byte, error) {
-	m.recoveryDeadline.Store(new(time.Now().Add(recoveryRequestLifetime)))
+func (m *Manager) handleRequestRecovery(ctx context.Context, request *transport.Request) ([]byte, error) {
+	order := &recoveryOrder{request: &RecoveryRequest{}, deadline: time.Now().Add(recoveryRequestLifetime)}
+	if err := order.request.UnmarshalVT(request.Payload); err != nil {
+		return nil, err
+	}
+	m.recoveryOrder.Store(order)
 	m.wakeLoops()
 	if !m.isAdmitted.Load() {
 		return encodeMessage(&RecoveryReport{Waits: []string{m.GetAdmissionWait()}}), nil

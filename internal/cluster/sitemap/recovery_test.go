@@ -2,6 +2,7 @@ package sitemap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -114,7 +115,7 @@ func (r *fakeRecovery) FindCoverage(_ context.Context, shards []ids.Shard) map[i
 func (s *testSite) recoverSite(node ids.NodeID) {
 	s.t.Helper()
 	s.waitUntil(func() error {
-		if waits := s.nodes[node].manager.RequestRecovery(s.t.Context()).Waits; len(waits) > 0 {
+		if waits := s.nodes[node].manager.RequestRecovery(s.t.Context(), &RecoveryRequest{}).Waits; len(waits) > 0 {
 			return fmt.Errorf("recovery waits for %q", waits)
 		}
 		return nil
@@ -174,7 +175,7 @@ func TestRecoveryMovesAShardOffThreeDeadNodes(t *testing.T) {
 	nodes := slices.Sorted(slices.Values(site.getRecord().Shards[site.getShardsOn(6, 7)[0]].getNodes()))
 	site.crashNodes(nodes[2:]...)
 	site.waitUntil(func() error {
-		if site.nodes[nodes[0]].manager.RequestRecovery(t.Context()); site.getRecovery(nodes[0]).quarantinedCount.Load() == 0 {
+		if site.nodes[nodes[0]].manager.RequestRecovery(t.Context(), &RecoveryRequest{}); site.getRecovery(nodes[0]).quarantinedCount.Load() == 0 {
 			return fmt.Errorf("node %s has quarantined no replica", nodes[0])
 		}
 		return nil
@@ -233,4 +234,20 @@ func TestNodeOfAnAbandonedBootstrapRestarts(t *testing.T) {
 	site.startNodes(3)
 	site.waitUntilHealthy()
 	site.requireValues()
+}
+
+func (r *fakeRecovery) IsNodeDiskBehind(ids.NodeID) bool { return r.IsDiskBehind() }
+
+func TestLosslessRequestEndsOnceARequiredDiskIsBehind(t *testing.T) {
+	site := startHealthySite(t, 3)
+	manager := site.nodes[2].manager
+	site.waitUntil(func() error {
+		site.nodes[1].manager.RequestRecovery(t.Context(), &RecoveryRequest{IsLossless: true, RequiredNodes: []uint32{2}})
+		if !manager.IsRecoveryRequested() {
+			return errors.New("IsRecoveryRequested is false")
+		}
+		return nil
+	})
+	site.getRecovery(2).isDiskBehind.Store(true)
+	require.False(t, manager.IsRecoveryRequested())
 }

@@ -83,7 +83,7 @@ func TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown(t *testing.T) {
 		"node returns": func(site *testSite) { site.startNodes(3) },
 		"site recover": func(site *testSite) {
 			site.waitUntil(func() error {
-				if site.nodes[1].manager.RequestRecovery(site.t.Context()); !site.nodes[1].isAdmitted() {
+				if site.nodes[1].manager.RequestRecovery(site.t.Context(), &RecoveryRequest{}); !site.nodes[1].isAdmitted() {
 					return errNotAdmitted
 				}
 				return nil

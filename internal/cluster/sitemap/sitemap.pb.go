@@ -1536,6 +1536,60 @@ func (x *RecoveryReport) GetWaits() []string {
 	return nil
 }
 
+// RecoveryRequest is an order of `serafin site recover`. It is empty if the operator has confirmed the loss of data.
+type RecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A check has found a copy of every acknowledged step, at the other site or on required_nodes.
+	IsLossless    bool     `protobuf:"varint,1,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
+	RequiredNodes []uint32 `protobuf:"varint,2,rep,packed,name=required_nodes,json=requiredNodes,proto3" json:"required_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRequest) Reset() {
+	*x = RecoveryRequest{}
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRequest) ProtoMessage() {}
+
+func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
+func (*RecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecoveryRequest) GetIsLossless() bool {
+	if x != nil {
+		return x.IsLossless
+	}
+	return false
+}
+
+func (x *RecoveryRequest) GetRequiredNodes() []uint32 {
+	if x != nil {
+		return x.RequiredNodes
+	}
+	return nil
+}
+
 var File_internal_cluster_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
@@ -1678,7 +1732,11 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12%\n" +
 	"\x0ecurrent_voters\x18\x02 \x03(\rR\rcurrentVoters\"&\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
-	"\x05waits\x18\x01 \x03(\tR\x05waits*Y\n" +
+	"\x05waits\x18\x01 \x03(\tR\x05waits\"Y\n" +
+	"\x0fRecoveryRequest\x12\x1f\n" +
+	"\vis_lossless\x18\x01 \x01(\bR\n" +
+	"isLossless\x12%\n" +
+	"\x0erequired_nodes\x18\x02 \x03(\rR\rrequiredNodes*Y\n" +
 	"\n" +
 	"GroupState\x12\x16\n" +
 	"\x12GROUP_STATE_STABLE\x10\x00\x12\x1d\n" +
@@ -1698,7 +1756,7 @@ func file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_sitemap_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_sitemap_sitemap_proto_goTypes = []any{
 	(GroupState)(0),              // 0: serafin.sitemap.v1.GroupState
 	(*MapRecord)(nil),            // 1: serafin.sitemap.v1.MapRecord
@@ -1719,9 +1777,10 @@ var file_internal_cluster_sitemap_sitemap_proto_goTypes = []any{
 	(*FileProgressRecord)(nil),   // 16: serafin.sitemap.v1.FileProgressRecord
 	(*LedGroup)(nil),             // 17: serafin.sitemap.v1.LedGroup
 	(*RecoveryReport)(nil),       // 18: serafin.sitemap.v1.RecoveryReport
-	nil,                          // 19: serafin.sitemap.v1.MemberRecord.PeerTokensEntry
-	nil,                          // 20: serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	nil,                          // 21: serafin.sitemap.v1.Report.LedGroupsEntry
+	(*RecoveryRequest)(nil),      // 19: serafin.sitemap.v1.RecoveryRequest
+	nil,                          // 20: serafin.sitemap.v1.MemberRecord.PeerTokensEntry
+	nil,                          // 21: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	nil,                          // 22: serafin.sitemap.v1.Report.LedGroupsEntry
 }
 var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
 	2,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
@@ -1729,7 +1788,7 @@ var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
 	3,  // 2: serafin.sitemap.v1.MapRecord.shards:type_name -> serafin.sitemap.v1.GroupRecord
 	5,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
 	2,  // 4: serafin.sitemap.v1.MapRecord.invited:type_name -> serafin.sitemap.v1.MemberRecord
-	19, // 5: serafin.sitemap.v1.MemberRecord.peer_tokens:type_name -> serafin.sitemap.v1.MemberRecord.PeerTokensEntry
+	20, // 5: serafin.sitemap.v1.MemberRecord.peer_tokens:type_name -> serafin.sitemap.v1.MemberRecord.PeerTokensEntry
 	0,  // 6: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
 	4,  // 7: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
 	4,  // 8: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
@@ -1738,11 +1797,11 @@ var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
 	7,  // 11: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
 	1,  // 12: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
 	7,  // 13: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
-	20, // 14: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	21, // 14: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
 	4,  // 15: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
 	4,  // 16: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
 	16, // 17: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
-	21, // 18: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
+	22, // 18: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
 	13, // 19: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
 	17, // 20: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
 	21, // [21:21] is the sub-list for method output_type
@@ -1763,7 +1822,7 @@ func file_internal_cluster_sitemap_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_sitemap_sitemap_proto_rawDesc), len(file_internal_cluster_sitemap_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

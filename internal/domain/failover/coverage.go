@@ -84,3 +84,15 @@ func judgeGrants(site ids.Site, mirror Mirror, grants *GrantState) CoverageLevel
 		return CoverageProven
 	}
 }
+
+// CoverageEvidence holds the answers of the witness and of the peer site's replicas, by shard.
+type CoverageEvidence struct {
+	// Grants has nil for a query that failed.
+	Grants  map[ids.Shard]*GrantState
+	Mirrors map[ids.Shard][]Mirror
+}
+
+// DecideLevel takes the highest detachNumber that a replica of shard at site is known to have.
+func (e CoverageEvidence) DecideLevel(site ids.Site, shard ids.Shard, detachNumber uint64) CoverageLevel {
+	return CombineMirrors(site, e.Mirrors[shard], e.Grants[shard], detachNumber)
+}

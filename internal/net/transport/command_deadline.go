@@ -20,8 +20,8 @@ const (
 )
 
 // MarkOperatorMethod keeps a call of method from taking effect long after it was sent, as at a node that was paused.
-// Call and StartCall first obtain a deadline from the receiver, and send it as the payload. So method must have no payload
-// of its own. The mark must precede Handle.
+// Call and StartCall first obtain a deadline from the receiver, and send it ahead of the payload.
+// The mark must precede Handle.
 func (t *Transport) MarkOperatorMethod(method Method) { t.isOperatorMethod[method].Store(true) }
 
 func (t *Transport) serveCommandDeadlines() {
@@ -44,18 +44,19 @@ func (t *Transport) fetchCommandDeadline(ctx context.Context, node ids.NodeID, c
 func (t *Transport) enforceCommandDeadline(handler Handler) Handler {
 	return func(request *Request) {
 		payload := request.Payload
-		isInTime := len(payload) == commandDeadlineSize && binary.BigEndian.Uint64(payload) == t.commandDeadlineID &&
+		isInTime := len(payload) >= commandDeadlineSize && binary.BigEndian.Uint64(payload) == t.commandDeadlineID &&
 			uint64(clock.ReadClock()) < binary.BigEndian.Uint64(payload[commandDeadlineSize/2:])
 		if len(payload) > 0 && !isInTime {
 			request.Fail(fmt.Errorf("the operator's command took over %s to reach node %s", commandTimeout, t.options.Self))
 			return
 		}
+		request.Payload = payload[min(len(payload), commandDeadlineSize):]
 		handler(request)
 	}
 }
 
-func (t *Transport) callWithTimeout(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error)) {
+func (t *Transport) callWithTimeout(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts [][]byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	done(t.Call(ctx, to, channel, method))
+	done(t.Call(ctx, to, channel, method, parts...))
 }

@@ -14,7 +14,10 @@ func TestOperatorMethodRefusesAnExpiredOrForeignDeadline(t *testing.T) {
 	_, client, server := startPair(t, echoRequest)
 	server.MarkOperatorMethod(method)
 	server.Handle(method, transport.ScopeSite, func(request *transport.Request) { request.Reply(request.Payload) })
-	deadline, err := server.Call(t.Context(), a2, transport.ChannelRequest, method)
+	reply, err := server.Call(t.Context(), a2, transport.ChannelRequest, method, []byte("order"))
+	require.NoError(t, err)
+	require.Equal(t, "order", string(reply))
+	deadline, err := client.Call(t.Context(), a2, transport.ChannelRequest, transport.MethodTransportGetCommandDeadline)
 	require.NoError(t, err)
 	require.Len(t, deadline, 2*fieldSize)
 	for _, payload := range [][]byte{slices.Concat(deadline[:fieldSize], make([]byte, fieldSize)), slices.Concat(make([]byte, fieldSize), deadline[fieldSize:])} {

@@ -147,7 +147,7 @@ func (t *Transport) Send(to ids.NodeID, channel Channel, method Method, parts ..
 // StartCall queues a call. done is called exactly once, possibly before StartCall returns, and must not block.
 func (t *Transport) StartCall(to ids.NodeID, channel Channel, method Method, timeout time.Duration, done func([]byte, error), parts ...[]byte) {
 	if t.isOperatorMethod[method].Load() {
-		go t.callWithTimeout(to, channel, method, timeout, done)
+		go t.callWithTimeout(to, channel, method, timeout, done, parts)
 		return
 	}
 	t.StartBodyCall(to, channel, method, timeout, done, parts, iobuffer.Shared{})
@@ -164,7 +164,7 @@ func (t *Transport) Call(ctx context.Context, to ids.NodeID, channel Channel, me
 		if err != nil {
 			return nil, err
 		}
-		parts = [][]byte{deadline}
+		parts = append([][]byte{deadline}, parts...)
 	}
 	outcomes := make(chan outcome, 1)
 	call, err := t.startRequest(to, channel, method, 0, func(payload []byte, err error) { outcomes <- outcome{payload, err} }, parts, Body{})

@@ -131,12 +131,23 @@ func parseFeedQuery(rawQuery string) (storeapi.FeedQuery, error) {
 // CheckDeclaration returns the error of checkDisks, which may be nil, unless the query of declare-peer-destroyed waives it.
 func CheckDeclaration(rawQuery string, checkDisks func() error) error {
 	p := newQueryParser(rawQuery, "accept_old_disks")
-	value := p.values.Get("accept_old_disks")
-	if value != "" && value != "true" && value != "false" {
-		p.rejectQuery("accept_old_disks is %.80q; expected true or false", value)
-	}
-	if p.err != nil || value == "true" || checkDisks == nil {
+	if acceptsOldDisks := p.readBoolean("accept_old_disks"); p.err != nil || acceptsOldDisks || checkDisks == nil {
 		return p.err
 	}
 	return checkDisks()
+}
+
+// ParseRecoveryQuery returns the parameters of a request to recover a site.
+func ParseRecoveryQuery(rawQuery string) (site string, isLossConfirmed bool, err error) {
+	p := newQueryParser(rawQuery, "site", "confirm_data_loss")
+	isLossConfirmed = p.readBoolean("confirm_data_loss")
+	return p.values.Get("site"), isLossConfirmed, p.err
+}
+
+func (p *queryParser) readBoolean(name string) bool {
+	value := p.values.Get(name)
+	if value != "" && value != "true" && value != "false" {
+		p.rejectQuery("%s is %.80q; expected true or false", name, value)
+	}
+	return value == "true"
 }

@@ -70,8 +70,10 @@ func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
 
 func (r diskRecovery) IsDiskProvenBySite() bool { return r.evidence.IsProvenBySite() }
 
-func (r diskRecovery) IsDiskBehind() bool {
-	return r.evidence.GetVerdict(r.process.Self) == rollback.Behind
+func (r diskRecovery) IsDiskBehind() bool { return r.IsNodeDiskBehind(r.process.Self) }
+
+func (r diskRecovery) IsNodeDiskBehind(node ids.NodeID) bool {
+	return r.evidence.GetVerdict(node) == rollback.Behind
 }
 
 func (r diskRecovery) HasDiskLastWrites() bool {
@@ -109,15 +111,17 @@ func (r diskRecovery) isQuarantined(id multiraft.GroupID, generation uint64, mem
 
 func (r diskRecovery) ListIntactQuarantined(id multiraft.GroupID, generation uint64) (members []multiraft.Member) {
 	for _, replica := range r.quarantine.ListReplicas() {
-		if replica.Group != id || replica.Generation != generation || replica.IsDamaged || replica.IsOldCopy {
-			continue
-		}
-		// A reset does not wait for the observers, so IsOldCopy may predate their answers.
-		if verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID); !isFound || verdict >= rollback.ComparedByWitness {
+		if replica.Group == id && replica.Generation == generation && r.isQuarantinedIntact(replica) {
 			members = append(members, replica.Member)
 		}
 	}
 	return members
+}
+
+func (r diskRecovery) isQuarantinedIntact(replica quarantine.Replica) bool {
+	// A reset does not wait for the observers, so IsOldCopy may predate their answers.
+	verdict, isFound := r.evidence.GetReplacedVerdict(replica.StoreID)
+	return !replica.IsDamaged && !replica.IsOldCopy && (!isFound || verdict >= rollback.ComparedByWitness)
 }
 
 func (r diskRecovery) ListShardWaits(ctx context.Context) []string {

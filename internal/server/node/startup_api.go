@@ -101,14 +101,3 @@ func (n *node) deferDeclaration(writer http.ResponseWriter, request *http.Reques
 func (n *node) newAdmissionError() error {
 	return problem.Unavailablef(problem.ReasonStarting, "node %s is %s", n.process.Self, n.siteMap.GetAdmissionWait())
 }
-
-func (n *node) getRecoveryRoute() api.Route {
-	return api.Route{Pattern: "/v1/admin/site/recover", Access: api.AccessOperator, Handlers: map[string]api.Handler{
-		http.MethodPost: func(writer http.ResponseWriter, request *http.Request) error {
-			if site, expected := request.URL.Query().Get("site"), n.process.Self.GetSite().String(); site != expected {
-				return problem.Errorf(problem.InvalidRequest, "query parameter site is %.20q, but node %s belongs to site %s", site, n.process.Self, expected)
-			}
-			return api.WriteJSON(writer, n.siteMap.RequestRecovery(request.Context()))
-		},
-	}}
-}

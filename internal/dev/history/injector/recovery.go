@@ -30,7 +30,7 @@ func (i *Injector) runCommand(ctx context.Context, kind history.FaultKind, targe
 		return errors.New("a program cannot reach a virtual cluster; call package admin instead")
 	}
 	arguments := map[history.FaultKind][]string{
-		history.Recover:     {"site", "recover", target},
+		history.Recover:     {"site", "recover", target, "--confirm-data-loss"},
 		history.ConfirmDisk: {"witness", "confirm-disk"},
 		history.Destroy:     {"site", "declare-destroyed", target, "--confirm-data-loss"},
 	}[kind]

@@ -19,5 +19,8 @@ func (w *world) updateAnchors() {
 
 func (w *world) mayLackBacklog(s *site, voters crosssite.VoterCounts) bool {
 	peer := w.getPeer(s)
-	return peer.isRunning() && voters.MayLackBacklog(s.lostDetachNumber, peer.protocol.Closed)
+	if s.isRunning() && s.protocol.HasDefect() && !w.hasAnchors {
+		voters.MayBeRestored = voters.Behind
+	}
+	return peer.isRunning() && (voters.MayLackBacklog(s.lostDetachNumber, peer.protocol.Closed) || voters.MayLackGrantedSteps(w.granted[s.id], peer.protocol))
 }
