@@ -43,11 +43,11 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
 | LE2 | assumption | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DR2 | assumption | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
-| DM2 | open | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md) |
+| DM2 | fixed | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md), [reference-audit](reference-audit.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
 | DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bugs/owed-file-counts-twice.md) |
 | TE2 | fixed | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain` | [move-drops-tombstones](bugs/move-drops-tombstones.md), [copy-origins](copy-origins.md) |
-| EA1 | open | `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker`, `TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes`, `TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss` | [store-loss-without-a-sign](bugs/store-loss-without-a-sign.md) |
+| EA1 | fixed | `TestAuditKeepsTheStoppedNodeWithTheLastCopies`, `TestAuditReportsLostFilesThatNoRequestHasNeeded` | [store-loss-without-a-sign](bugs/store-loss-without-a-sign.md), [reference-audit](reference-audit.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
 | EE7 | fixed | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, `TestRetirementCoversEarlierKeysInAnyOrder` | [retired-key-returns](bugs/retired-key-returns.md) |
@@ -61,7 +61,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TS3 | open | `TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks` | [safe-to-stop-blocks-the-upgrade](bugs/safe-to-stop-blocks-the-upgrade.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
-| TX1 | open | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bugs/new-node-killed-at-registration.md) |
+| TX1 | fixed | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bugs/new-node-killed-at-registration.md), [reference-audit](reference-audit.md) |
 | U3 | fixed | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
 | FN1 | assumption | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
 | K43 | assumption | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
@@ -73,7 +73,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TC2 | fixed | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog`, `TestAbandonedCreateIsRepeatedAtEitherSiteDuringCatchUp`, `TestDestroyedSiteRevivesNoAbandonedCreateThatItHasReplaced` | [repeat-waits-for-catch-up](bugs/repeat-waits-for-catch-up.md) |
 | HT5 | fixed | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteCannotOmitAMissingFirstRow`, `TestBulkSendWithoutItsFirstRowWaitsAfterATakeover` | [bulk-key-without-first-row](bugs/bulk-key-without-first-row.md) |
 | TF3 | fixed | `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md) |
-| TF1 | fixed | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestPeerSiteReplacesAbsentNodesOnlyIfItKeptItsFilesSinceTheyFailed`, `TestOneAbsentNodeIsNotReplacedIfASecondMayHaveLostCopies`, `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md) |
+| TF1 | fixed | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
 | T3 | fixed | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer`, `TestStallExcusesSingleSiteAnswersThatBeginSoonAfterIt`, `TestOutageExcusesNoSingleSiteAnswerAfterItsProvenEnd` | [two-site-repeat-after-wipe](bugs/two-site-repeat-after-wipe.md), [wide-excuses](bugs/wide-excuses.md) |
 | T4 | fixed | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard`, `TestPartitionInsideSiteStopsOnlyTheMinority`, `TestOnlyCutsAffectTrafficInsideSite`, `TestPowerOffMakesLoneSiteWaitForTheOperator`, `TestDestroySiteLosesOnlySingleSiteWrites`, `TestWorkloadReusesBulkKeys` | [faults-without-tests](bugs/faults-without-tests.md) |
 | RT1 | fixed | `TestOverloadedLinkWithPacketLossGivesNoVerdict`, `TestRepliesOnDataConnectionPreventVerdictUnlessFencedSiteWouldSendThem`, `TestSilentConnectionsAreResetOnlyWithoutOtherTraffic` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
@@ -94,7 +94,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K6 | fixed | `TestRestoredWitnessGrantsNothingToOneSite` | [restored-witness](bugs/restored-witness.md) |
 | K7 | fixed | `TestExpressCopyDoesNotReplaceFinalSteps` | [halt-after-fork](bugs/halt-after-fork.md) |
 | K8 | fixed | `TestSecondSiteIsNotFencedWithoutAVerdict`, `TestOnlyOneSiteCanBeFenced`, `TestRunningSiteCannotBeDeclaredDestroyed` | [both-sites-fenced](bugs/both-sites-fenced.md) |
-| K9 | fixed | `TestSiteThatLosesHalfItsDisksFetchesTheirFiles`, `TestMoveWithoutTwoFailedNodesVoidsACertificate` | [in-sync-without-files](bugs/in-sync-without-files.md) |
+| K9 | fixed | `TestSiteThatLosesHalfItsDisksFetchesTheirFiles` | [in-sync-without-files](bugs/in-sync-without-files.md), [reference-audit](reference-audit.md) |
 | K10 | fixed | `TestTransientReadErrorLosesNothing` | [read-error-deletes-copies](bugs/read-error-deletes-copies.md) |
 | K11 | fixed | `TestPinCountsOnlyIntactCopies`, `TestScrubBypassesThePageCache` | [pin-trusts-index](bugs/pin-trusts-index.md) |
 | K12 | fixed | `TestDecommissionWaitsForTheNodeWithTheOnlyCopies`, `TestMoveSkipsAFailedNodeOnlyIfNoOtherMemberHasLostCopies` | [move-skips-last-copy](bugs/move-skips-last-copy.md) |
@@ -123,7 +123,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K47 | fixed | `TestStartingNodeWaitsForRevocations` | [start-without-revocations](bugs/start-without-revocations.md) |
 | K48 | fixed | `TestNewDirectoryAndItsAncestorsSurviveAPowerLoss` | [directory-not-synced](bugs/directory-not-synced.md) |
 | K49 | fixed | `TestCommands` | [bulk-send-silently-sends-nothing](bugs/bulk-send-silently-sends-nothing.md) |
-| N1 | fixed | `TestDecommissionWaitsForTheNodeWithTheOnlyCopies`, `TestFailedNodesBlockTheEndOfAMoveUntilEachIsGivenUp`, `TestFailedNodesAreRemovedOnlyAfterThePeerSiteHasSuppliedTheirFiles`, `TestConfirmedDataLossEndsTheDecommissionOfADeadNode` | [decommission-drops-files](bugs/decommission-drops-files.md) |
+| N1 | fixed | `TestDecommissionWaitsForTheNodeWithTheOnlyCopies`, `TestFailedNodesBlockTheEndOfAMoveUntilEachIsGivenUp`, `TestConfirmedDataLossEndsTheDecommissionOfADeadNode` | [decommission-drops-files](bugs/decommission-drops-files.md), [reference-audit](reference-audit.md) |
 | N2 | fixed | `TestFencedSiteKeepsItsFindings` | [fenced-site-hides-findings](bugs/fenced-site-hides-findings.md) |
 | N3 | fixed | `TestSubstitutesPassOnTheUploadTime`, `TestMoveTakesTheUploadTimesOfALeavingNode` | [upload-time-on-substitutes](bugs/upload-time-on-substitutes.md) |
 | N4 | fixed | `TestFencedLeaderOrdersNoStep`, `TestStepInFlightAtAFenceGetsNoReceipt` | [fenced-site-acknowledges-rows](bugs/fenced-site-acknowledges-rows.md) |
@@ -225,7 +225,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | FI1 | fixed | `TestDeclarationReportsOnlyWhatEveryShardHasDone` | [declaration-repeat-refused](bugs/declaration-repeat-refused.md) |
 | FI2 | fixed | `TestRotationAtASiteThatMissedOneIsTheNewest` | [rotation-order](bugs/rotation-order.md) |
 | FI3 | fixed | `TestQueriesOfANodeWithoutHeartbeatsSettleThePresence` | [declaration-without-heartbeats](bugs/declaration-without-heartbeats.md) |
-| FI4 | fixed | `TestRebuiltPeerSiteDoesNotReplaceAFailedNode`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles`, `TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode` | [decommission-trusts-rebuilt-peer](bugs/decommission-trusts-rebuilt-peer.md) |
+| FI4 | fixed | `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` | [decommission-trusts-rebuilt-peer](bugs/decommission-trusts-rebuilt-peer.md), [reference-audit](reference-audit.md) |
 | HI1 | fixed | `TestRequestWhoseStepWasVoidedIsNotRejected` | [voided-step-rejected](bugs/voided-step-rejected.md) |
 | HI2 | fixed | `TestCursorBeyondTheMirrorMayHaveAnOldTime` | [valid-cursor-refused](bugs/valid-cursor-refused.md) |
 | HI3 | fixed | `TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt` | [doubtful-takeover-duplicates](bugs/doubtful-takeover-duplicates.md) |
@@ -319,8 +319,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HT2 | fixed | `TestExtensionKeepsTheKeyAndTheEventIDOnlyOfStepsThatMayBeAcknowledged` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
 | TD1 | fixed | `TestLateVoterRestoresWhatAnOldDiskThatIsDownAgainHasForgotten` | [committed-tail-is-dropped](bugs/committed-tail-is-dropped.md) |
 | OT1 | fixed | `TestRestoredSiteCollectsTheFilesOfEnvelopesPurgedSince`, `TestFileThatThePeerSiteHasCollectedIsACandidateOfTheNextRound` | [restore-keeps-purged-files](bugs/restore-keeps-purged-files.md) |
-| OT3 | fixed | `TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens` | [upgrade-keeps-a-dead-node](bugs/upgrade-keeps-a-dead-node.md) |
-| OT7 | fixed | `TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode` | [peer-growth-keeps-a-dead-node](bugs/peer-growth-keeps-a-dead-node.md) |
+| OT3 | fixed | `TestNodeThatIsDownIsRemovedOnlyAfterACleanAuditOrAConfirmation` | [upgrade-keeps-a-dead-node](bugs/upgrade-keeps-a-dead-node.md), [reference-audit](reference-audit.md) |
+| OT7 | fixed | `TestNodeThatIsDownIsRemovedOnlyAfterACleanAuditOrAConfirmation` | [peer-growth-keeps-a-dead-node](bugs/peer-growth-keeps-a-dead-node.md), [reference-audit](reference-audit.md) |
 | TB1 | fixed | `TestRepairConfirmsTheCopyOfALaterUpload`, `TestLaterUploadExistsWithOneHolder` | [stale-tombstones](bugs/stale-tombstones.md) |
 | TB4 | fixed | `TestRepairConfirmsTheCopyOfALaterUpload`, `TestLaterUploadExistsWithOneHolder` | [stale-tombstones](bugs/stale-tombstones.md) |
 | TB2 | fixed | `TestComparisonDoesNotFetchARevivedFile` | [comparison-fetches-deleted-files](bugs/comparison-fetches-deleted-files.md) |
@@ -344,8 +344,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TD2 | fixed | `TestLateVoterRestoresWhatAnOldDiskHasForgotten` | [committed-tail-is-dropped](bugs/committed-tail-is-dropped.md) |
 | TD3 | fixed | `TestOldDiskLeavesARunUnprovenBeforeAnyDecision`, `TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven` | [committed-tail-is-dropped](bugs/committed-tail-is-dropped.md) |
 | TD4 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bugs/csv-signer-with-wrong-address.md) |
-| TF2 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md) |
-| TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource`, `TestSiteWithoutAWriteQuorumOfStoresGivesNoFileEvidence` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md) |
+| TF2 | fixed | `TestNodeThatIsDownIsRemovedOnlyAfterACleanAuditOrAConfirmation` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
+| TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
 | TF4 | fixed | `TestAttemptRequestsALostRowBeforeTheRowsOfThePreviousAttempt` | [resumed-bulk-send-omits-first-row](bugs/resumed-bulk-send-omits-first-row.md) |
 | CI22 | fixed | `TestRemovedNodeCommitsNoRegistration` | [removed-node-registers-again](bugs/removed-node-registers-again.md) |
 | EE2 | fixed | `TestRestoredDiskThatIsMountedLateSealsNothingTwice`, `TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk` | [restored-disk-mounted-late](bugs/restored-disk-mounted-late.md) |
@@ -383,11 +383,11 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | OU1 | fixed | `TestSiteWithAnExhaustedNodeAndAReplacedDiskFencesItselfUntilThereIsSpace`, `TestNonvotingReplicaDoesNotCountTowardsTheQuorumOfItsShard` | [new-replica-counts-as-voter](bugs/new-replica-counts-as-voter.md) |
 | OU2 | fixed | `TestSiteWithADeadNodeAndAReplacedDiskFencesItself`, `TestOneDeadNodeCanBreakTheQuorumOfAnUnstableShard` | [new-replica-counts-as-voter](bugs/new-replica-counts-as-voter.md) |
 | OU6 | fixed | `TestDeclaredSiteThatIsRebuiltWithoutANodeDoubtsNoEnvelope`, `TestOnlyTheFirstGenerationFollowsADeclaration` | [partial-rebuild-stays-in-doubt](bugs/partial-rebuild-stays-in-doubt.md) |
-| TG1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestStopOfASecondNodeWaitsForTheRenewal`, `TestRestartOfAFormerMemberDoesNotCountAfterTheRenewal` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md) |
-| TG2 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestMoveToTwoNewNodesWaitsForTheRenewal`, `TestMemberThatIsJoiningAgainCountsAsChanged` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md) |
+| TG1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
+| TG2 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
 | EA2 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` | [removal-under-overload](bugs/removal-under-overload.md) |
 | HW1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog` | [merge-ignores-repeat-behind-backlog](bugs/merge-ignores-repeat-behind-backlog.md) |
-| ER1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite`, `TestRemovalOfAFormerMemberWaitsForTheRenewal` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md) |
+| ER1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
 | TK2 | fixed | `TestRecoveryAtTheInitialVersionKeepsTheOnlyCurrentReplica`, `TestQuarantinedReplicaKeepsAGroupEmptyAtTheInitialVersion`, `TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfTheyCanBeMerged` | [recover-replaces-replica-at-version-1](bugs/recover-replaces-replica-at-version-1.md) |
 | TK3 | fixed | `TestDeclarationAtTheInitialVersionNamesTheUpgrade`, `TestRecoveryAtTheInitialVersionKeepsTheOnlyCurrentReplica` | [restore-starts-empty-at-version-1](bugs/restore-starts-empty-at-version-1.md) |
 | ET1 | fixed | `TestEmptyDiskIsNotRestartedAsBehindDuringUpgrade` | [empty-disk-restarts-at-version-1](bugs/empty-disk-restarts-at-version-1.md) |
@@ -399,8 +399,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TM3 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
 | TM4 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
 | CI23 | fixed | `TestCommandThatFailsWhileItsNodeIsBeingRemovedIsNoError` | [snapshot-of-removed-node](bugs/snapshot-of-removed-node.md) |
-| TN1 | fixed | `TestFileStoreWithoutItsIndexCountsAsLost`, `TestIndexIsUnchangedIfBeforeNewIndexFails`, `TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks` | [new-index-hides-a-loss](bugs/new-index-hides-a-loss.md) |
-| TN2 | fixed | `TestSiteIsNotInSyncIfBothSitesLostCopiesOfAGroupWithAnAbsentNode` | [in-sync-despite-known-losses](bugs/in-sync-despite-known-losses.md) |
+| TN1 | fixed | `TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks` | [new-index-hides-a-loss](bugs/new-index-hides-a-loss.md), [reference-audit](reference-audit.md) |
+| TN2 | fixed | `TestDecommissionWaitsIfIndexesOutliveTheirPacks` | [in-sync-despite-known-losses](bugs/in-sync-despite-known-losses.md), [reference-audit](reference-audit.md) |
 | TQ1 | fixed | `TestLossIsLimitedToDeclaredPeerForSourcesBetweenDeclarations` | [second-declaration-restores-own-tail](bugs/second-declaration-restores-own-tail.md) |
 | TP1 | fixed | `TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply`, `TestNodeKeepsClusterVersion1UntilTheWitnessHasReplied` | [upgraded-peer-marks-disk-checked](bugs/upgraded-peer-marks-disk-checked.md) |
 | TP2 | fixed | `TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply`, `TestOneSilentFollowerOfAnyPartyIsReported` | [silent-site-node-ignored-at-version-1](bugs/silent-site-node-ignored-at-version-1.md) |
@@ -414,7 +414,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TS1 | fixed | `TestSiteRestoredDuringTheUpgradeWaitsForTheWitness`, `TestSiteWithADeadNodeReturnsUnaidedDuringTheUpgrade` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md) |
 | TS2 | fixed | `TestMachineRestoredDuringTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md) |
 | HY1 | fixed | `TestDeclarationRemovesNoStepThatTheSurvivorAcknowledges` | [declaration-removes-new-steps](bugs/declaration-removes-new-steps.md) |
-| EX1 | fixed | `TestStoreLossMarkerIsKeptOnlyByANodeThatReceivesWrites` | [new-node-counts-as-a-lost-store](bugs/new-node-counts-as-a-lost-store.md) |
+| EX1 | fixed | `TestNodeThatIsDownIsRemovedOnlyAfterACleanAuditOrAConfirmation` | [new-node-counts-as-a-lost-store](bugs/new-node-counts-as-a-lost-store.md), [reference-audit](reference-audit.md) |
 | TU1 | fixed | `TestNodesWithoutCountersFormNoMajorityBesideASilentNode` | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
 | CI24 | fixed | `TestLegalHistoriesHaveNoViolation`, `TestEachCheckFindsItsPlantedBugs` | [checker-ignores-lost-expiry](bugs/checker-ignores-lost-expiry.md) |
 | TW1 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |

@@ -183,7 +183,7 @@ func (f *nodeFlags) newDecommissionCommand() *cobra.Command {
 		})
 	command.Long = command.Short + `. The node's process then exits with status 0.
 The site continues if this command is interrupted; repeat it to follow the progress.
-A node that is down is removed only once each of its files is known to have another copy at this site.`
+A node that is down is removed only once each referenced file and each recent upload is known to have another copy at this site.`
 	command.Flags().BoolVar(&isRackLossAllowed, "allow-rack-loss", false, "proceed although replicas would then be spread over fewer racks or hosts")
 	command.Flags().BoolVar(&isCanceling, "cancel", false, "end a decommission that has not completed")
 	command.Flags().BoolVar(&isDataLossConfirmed, "confirm-data-loss", false, "if the node is down, give up the files of which it has the only copies")
@@ -218,12 +218,13 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(admin.Decomm
 			f.printResult(command, progress, remaining+"\n", progress.Node, progress.ShardCount, progress.FileGroupCount)
 		}
 		if progress.AreFilesGivenUp && !previous.AreFilesGivenUp {
-			command.PrintErrf("Giving up the files that only node %s holds, in up to %d file groups. `serafin status` counts one in files_lost once a request or the other site needs it.\n",
+			command.PrintErrf("Giving up the files that only node %s holds, in up to %d file groups. `serafin status` counts one in files_lost once a request or an audit misses it.\n",
 				progress.Node, cmp.Or(progress.FileGroupCount, ids.FileGroupCount))
 		}
 		if len(progress.DownNodes) > 0 && len(previous.DownNodes) == 0 && !progress.IsRemoved {
-			command.PrintErrln("If a node that is down may have the only copies of files, the removal waits until it returns or the other site has supplied them. " +
-				"If neither can happen, give them up with `serafin node decommission --confirm-data-loss NAME` for each lost node. " +
+			command.PrintErrln("A node that is down is removed once both sites are in sync and an audit has found every referenced file on other nodes. " +
+				"If other nodes have failed or restarted too, it must first have been down for the file grace period. " +
+				"To end the wait, start the node, or give up the files that only it holds with `serafin node decommission --confirm-data-loss NAME` for each lost node. " +
 				"A shard that has lost its majority is rebuilt from the other site. If that may lack steps, the shard waits for its nodes or for `serafin site recover`. " +
 				"A shard with a replica that is down and one on a full disk cannot move: free space on the nodes that `serafin status` names under disk_nearly_full. " +
 				"A fenced site needs `serafin site resume` before it can fetch anything.")

@@ -71,6 +71,14 @@ groups:
           summary: "Site {{ $labels.site }} has found files of which neither site has an intact copy."
           runbook: runbook.md#lost-file
 
+      - alert: SerafinFilesUnavailable
+        expr: max by (site) (serafin_audit_unavailable_files) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No running node of site {{ $labels.site }} has some files that envelopes list, and they could not be fetched."
+          runbook: runbook.md#unavailable-file
+
       - alert: SerafinStepsLost
         expr: sum by (site) (serafin_lost_steps + serafin_shards_with_possible_loss) > 0
         labels: {severity: critical}

@@ -13,3 +13,5 @@ The decommission of a4 did wait.
 
 **Cost.** The copies that the two sites lost in a group may be of different files, or repaired since. The status is then `catching_up` although no file is missing, but only while the decommission would wait too.
 From the code, the other site does not fence itself for lost quorums meanwhile.
+
+**Later.** The [audit of references](../reference-audit.md) and its removal rule replaced this mechanism and its unit tests, and closed what is called open above.

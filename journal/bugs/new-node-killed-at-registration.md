@@ -20,3 +20,5 @@ The test failed 10 of 10 runs, in 27 to 37 s, with a3 in 1,024 file groups and t
 The test keeps a5 and site b down for 3 s after the switch. Without that, only 5 of 14 runs stalled, although a5 kept the marker in the four passing runs that logged it. The reason is not known.
 
 **Cost.** None: no production code changed.
+
+**Later.** The [audit of references](../reference-audit.md) and its removal rule replaced this mechanism and its unit tests, and closed what is called open above.

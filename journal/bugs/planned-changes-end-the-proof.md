@@ -38,3 +38,5 @@ From the code, two removed nodes could also exit before the renewal that follows
 **Tests.** The case `replaced_nodes` of the process test, and `TestRemovalOfAFormerMemberWaitsForTheRenewal`.
 
 **Cost.** A move that directly follows another, and the removal of a running node, wait for a renewal. An exhaustive certificate lists its members, in a message that no release sends.
+
+**Later.** The [audit of references](../reference-audit.md) and its removal rule replaced this mechanism and its unit tests, and closed what is called open above.

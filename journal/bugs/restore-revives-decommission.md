@@ -16,3 +16,5 @@ So does every ballot, because only the lost voters may have known of a cancellat
 
 **Remains.** If the disk is not yet known to be old, as after a restore of whole machines, the decommission resumes. It then gives up no file. Canceling at every cold start would let a power loss end any decommission.
 `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` is expected to fail.
+
+**Later.** The [audit of references](../reference-audit.md) and its removal rule replaced this mechanism and its unit tests, and closed what is called open above.

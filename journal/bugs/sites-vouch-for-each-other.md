@@ -49,3 +49,5 @@ would stop the automatic replacement of one dead machine after a power loss at b
 A site without the proof repeats its comparison every second. A node's report has twice the certificates.
 
 Below cluster version 4 the rules of the first fix apply. A dead member holds that version back, so TF1 can still hit a cluster that removes dead nodes in order to finish its upgrade.
+
+**Later.** The [audit of references](../reference-audit.md) and its removal rule replaced this mechanism and its unit tests, and closed what is called open above.

@@ -15,3 +15,5 @@ A node that loses only its records, and gets the file again, now has the marker 
 without `--confirm-data-loss`, and unknown files of those groups would answer 503. That was rejected on paper, because it is far more common than three simultaneous losses.
 
 **Test.** `TestComparisonCountsANodeThatLostItsStoreWithoutAMarker` is expected to fail.
+
+**Later.** The [audit of references](../reference-audit.md) and its removal rule replaced this mechanism and its unit tests, and closed what is called open above.

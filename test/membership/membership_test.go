@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cluster/membership/nodeapi"
@@ -75,10 +76,22 @@ func TestCrashesDuringMovesLoseNothing(t *testing.T) {
 	s.waitForNodes("a", "is balanced", isBalanced)
 	// With five nodes a5 is in every list, so no file move can complete while it is paused.
 	s.injectFaults("pause a5")
-	waitForRemoval := s.startDecommission("a1")
+	const cancellationMessage = "by a restart of the site"
+	firstResult := make(chan error, 1)
+	go func() { firstResult <- runNodeCommand(t, s.Directory, nil, "decommission", "a1") }()
 	s.waitForNodes("a", "moves files", func(site *nodeapi.SiteNodes) bool { return site.MovingFileGroups > 0 })
 	s.waitForActions(client.TwoSite, "a")
 	s.injectFaults("kill a1", "start a1", "kill a", "start a")
+	require.ErrorContains(t, <-firstResult, cancellationMessage)
+	// Crashes in quick succession can also restart the majority of the site map.
+	var removal errgroup.Group
+	removal.Go(func() error {
+		for {
+			if err := runNodeCommand(t, s.Directory, nil, "decommission", "a1"); err == nil || !strings.Contains(err.Error(), cancellationMessage) {
+				return err
+			}
+		}
+	})
 
 	// These crashes hit sources and targets in whatever phase the resumed moves are.
 	for _, fault := range []string{"kill a2", "kill a3", "wipe a4"} {
@@ -88,7 +101,7 @@ func TestCrashesDuringMovesLoseNothing(t *testing.T) {
 		t.Logf("%s while %d shards and %d file groups move", fault, site.MovingShards, site.MovingFileGroups)
 		s.injectFaults(fault, "start "+strings.Fields(fault)[1])
 	}
-	waitForRemoval()
+	require.NoError(t, removal.Wait())
 	s.finishScenario()
 	s.auditSiteAlone("a")
 }

@@ -75,7 +75,7 @@ func (f *fixture) decommissionConcurrently(nodes ...ids.NodeID) {
 }
 
 func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
-	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
+	f := startFixture(t, withShortGracePeriod, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 5, 2*time.Second })
 	envelopeIDs := f.createEnvelopes("a", 40)
 	f.WaitForRecovery()
 	f.InjectFaults("wipe a4", "wipe a5")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 
 // startWithDeadHolder injects faults, stores files, and kills a4 as the last node of site a with intact copies of its files.
 func startWithDeadHolder(t *testing.T, faults ...string) (*fixture, []history.File) {
-	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
+	f := startFixture(t, withShortGracePeriod, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
 	f.InjectFaults(faults...)
 	files := f.storeFiles(12)
 	f.WaitUntilRepaired("a")
@@ -54,6 +55,26 @@ func (f *fixture) removeHolder(onProgress func(admin.DecommissionProgress)) {
 	cluster, err := clusterfile.Read(filepath.Join(f.Directory, clusterfile.Name))
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.Recorder.SetCluster(cluster))
+}
+
+// giveUpFiles has the effect of --confirm-data-loss, once node counts as down.
+func (f *fixture) giveUpFiles(node ids.NodeID) {
+	nodeClient, err := admin.NewNodeClient(f.File)
+	require.NoError(f.t, err)
+	f.WaitUntil("the files of "+node.String()+" are given up", func() error {
+		result := errors.New("the node counts as up")
+		err := nodeClient.GiveUpFiles(f.t.Context(), node, true, func(admin.DecommissionProgress) { result = nil })
+		return errors.Join(err, result)
+	})
+}
+
+// uploadDestroyedFiles uploads those of allFiles that are not among keptFiles. No site is in sync while an envelope lists a lost file.
+func (f *fixture) uploadDestroyedFiles(allFiles, keptFiles []history.File) {
+	for _, file := range allFiles {
+		if !slices.Contains(keptFiles, file) {
+			f.WaitForSuccess("a", f.NewUpload(file))
+		}
+	}
 }
 
 func TestDecommissionWaitsForTheNodeWithTheOnlyCopies(t *testing.T) {
@@ -98,11 +119,11 @@ func TestConfirmedDataLossEndsTheDecommissionOfADeadNode(t *testing.T) {
 
 func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
-	files := f.storeFiles(12)
+	allFiles := f.storeFiles(12)
 	f.WaitUntilHealthy()
 	// Only a4 and site b keep their files, and site a cannot fetch any.
 	f.InjectFaults("hold bulk", "stop a")
-	files = f.SelectStoredFiles(files, "a4")
+	files := f.SelectStoredFiles(allFiles, "a4")
 	require.NotEmpty(t, files)
 	for _, node := range allNodeNames[:3] {
 		f.removeFileStores(node)
@@ -110,7 +131,7 @@ func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 	f.InjectFaults("start a1", "start a2", "start a3")
 	isStarted := false
 	f.removeHolder(func(progress admin.DecommissionProgress) {
-		if isStarted || progress.ShardCount+progress.FileGroupCount > 0 {
+		if isStarted || progress.ShardCount > 0 {
 			return
 		}
 		f.InjectFaults("stop b")
@@ -130,50 +151,42 @@ func TestDecommissionWaitsIfThePeerSiteLosesItsFiles(t *testing.T) {
 		f.InjectFaults("start a4")
 	})
 	require.True(t, isStarted)
+	f.uploadDestroyedFiles(allFiles, files)
 	f.WaitForState("a", client.StateInSync)
 	f.SendConcurrently("b", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
 }
 
 func TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes(t *testing.T) {
-	requireDecommissionWaitsForStoppedNodes(t, func(*fixture, string) {})
+	requireDecommissionWaitsForStoppedNodes(t, (*fixture).removeFileStores)
 }
 
-func TestDecommissionWaitsIfBootstrapMarkersAreInstalledOnEmptiedNodes(t *testing.T) {
-	requireDecommissionWaitsForStoppedNodes(t, (*fixture).installBootstrapMarker)
+func TestDecommissionWaitsIfIndexesOutliveTheirPacks(t *testing.T) {
+	requireDecommissionWaitsForStoppedNodes(t, func(f *fixture, node string) {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.Injector.ListDataDirectories(node)[0], "files", "log")))
+	})
 }
 
 func TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks(t *testing.T) {
 	requireDecommissionWaitsForStoppedNodes(t, func(f *fixture, node string) {
+		f.removeFileStores(node)
 		directory := filepath.Join(f.Injector.ListDataDirectories(node)[0], "files")
 		require.NoError(t, os.MkdirAll(filepath.Join(directory, "index"), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "REBUILD"), nil, 0o600))
 	})
 }
 
-func TestWipedNodeWithABootstrapMarkerRecordsItsStoreLoss(t *testing.T) {
-	f := startFixture(t)
-	require.Empty(t, f.findDiskFiles("a", "file-store-lost"))
-	// Without site b, no comparison ends the loss.
-	f.InjectFaults("kill b", "wipe a2")
-	f.installBootstrapMarker("a2")
-	f.InjectFaults("start a2")
-	f.waitUntilLogContains("a2", "registered an empty disk")
-	require.NotEmpty(t, f.findDiskFiles("a2", "file-store-lost"))
-}
-
-// requireDecommissionWaitsForStoppedNodes calls prepareNode for each node that has lost its file store, before that starts.
-func requireDecommissionWaitsForStoppedNodes(t *testing.T, prepareNode func(*fixture, string)) {
+// requireDecommissionWaitsForStoppedNodes calls destroyFiles for each node but a4 and b4, which stay stopped.
+func requireDecommissionWaitsForStoppedNodes(t *testing.T, destroyFiles func(*fixture, string)) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
-	files := f.storeFiles(12)
+	allFiles := f.storeFiles(12)
 	f.WaitUntilHealthy()
 	f.InjectFaults("stop a", "stop b")
-	files = f.SelectStoredFiles(files, "a4")
+	files := f.SelectStoredFiles(allFiles, "a4")
 	require.NotEmpty(t, files)
 	emptiedNodes := []string{"a1", "a2", "a3", "b1", "b2", "b3"}
 	var starts []string
 	for _, node := range emptiedNodes {
-		f.removeFileStores(node)
-		prepareNode(f, node)
+		destroyFiles(f, node)
 		starts = append(starts, "start "+node)
 	}
 	f.InjectFaults(starts...)
@@ -196,26 +209,21 @@ func requireDecommissionWaitsForStoppedNodes(t *testing.T, prepareNode func(*fix
 		f.InjectFaults("start a4", "start b4")
 	})
 	require.True(t, isStarted)
+	f.uploadDestroyedFiles(allFiles, files)
 	f.WaitForState("a", client.StateInSync)
 	f.SendConcurrently("b", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
 }
 
 func TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther(t *testing.T) {
-	f := startFixture(t, func(options *testcluster.Options) {
+	f := startFixture(t, withShortGracePeriod, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 7, 1, 3*time.Second
 	})
 	f.storeFiles(100)
 	f.WaitUntilHealthy()
 	f.injectFaultOnEach("kill", []string{"a3", "a5", "a7", "b3", "b5", "b7"})
-	nodeClient, err := admin.NewNodeClient(f.File)
-	require.NoError(t, err)
 	lostNodes := []ids.NodeID{ids.NewNodeID(ids.SiteB, 3), ids.NewNodeID(ids.SiteB, 5), ids.NewNodeID(ids.SiteB, 7)}
 	for _, node := range lostNodes {
-		f.WaitUntil("the files of "+node.String()+" are given up", func() error {
-			result := errors.New("the node counts as up")
-			err := nodeClient.GiveUpFiles(t.Context(), node, true, func(admin.DecommissionProgress) { result = nil })
-			return errors.Join(err, result)
-		})
+		f.giveUpFiles(node)
 	}
 	f.removeNodes(lostNodes...)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -79,6 +79,13 @@ func TestRemovalOfADeadMergingNodeReportsLoss(t *testing.T) {
 		return err
 	})
 	f.InjectFaults("kill a1", "heal")
-	f.replaceFirstNode(func(admin.DecommissionProgress) {})
+	isConfirmed := false
+	f.replaceFirstNode(func(progress admin.DecommissionProgress) {
+		if progress.ShardCount == 0 && !isConfirmed {
+			require.False(t, progress.IsRemoved, "a1 was removed without a confirmation, although a loss is unacknowledged")
+			isConfirmed = true
+			f.giveUpFiles(progress.Node)
+		}
+	})
 	f.waitForStatusText("node a1 was decommissioned before its quarantined replica was merged")
 }

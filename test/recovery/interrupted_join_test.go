@@ -15,14 +15,12 @@ import (
 	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
 func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.T) {
-	knownbug.AllowFailure(t, "TX1", "last progress")
-	const setupTimeout, additionalDowntime, decommissionTimeout = 20 * time.Second, 3 * time.Second, 12 * time.Second
-	f := startFixture(t, func(options *testcluster.Options) {
+	const additionalDowntime = 3 * time.Second
+	f := startFixture(t, withShortGracePeriod, func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = 4, 4, 3*time.Second
 	})
 	nodeClient, err := admin.NewNodeClient(f.File)
@@ -30,12 +28,11 @@ func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.
 	deadNode := ids.NewNodeID(ids.SiteA, 3)
 	f.storeFiles(12)
 	f.WaitUntilHealthy()
-	setupCtx, cancelSetup := context.WithTimeout(t.Context(), setupTimeout)
+	setupCtx, cancelSetup := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancelSetup()
 	f.InjectFaults("kill a3", "kill a1", "start a1", "kill b")
 
-	// The file service reads lost-files before the marker file-store-lost, so a FIFO blocks a5 after its registration
-	// and before it removes the marker.
+	// The file service reads lost-files at its start, so a FIFO blocks a5 after its registration.
 	dataDirectory := filepath.Join(f.Directory, "data", "a5")
 	fifoPath := filepath.Join(dataDirectory, "lost-files")
 	require.NoError(t, os.MkdirAll(dataDirectory, 0o700))
@@ -58,16 +55,15 @@ func TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration(t *testing.
 		}
 		require.True(t, history.Sleep(setupCtx, probeInterval), "setup: a3 still has file replicas; ListNodes error: %v", err)
 	}
-	// This is the duration of a fault. If a5 and site b return at once, the decommission often finishes despite the marker.
+	// This is the duration of a fault.
 	time.Sleep(additionalDowntime)
 	f.ApplyFaults("start a5")
 	require.NoError(t, addition.Wait(), "setup: add a5")
 	f.InjectFaults("start b")
 
-	ctx, cancel := context.WithTimeout(t.Context(), decommissionTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	var lastProgress admin.DecommissionProgress
 	err = nodeClient.DecommissionNode(ctx, deadNode, false, func(progress admin.DecommissionProgress) { lastProgress = progress })
-	_, markerErr := os.Stat(filepath.Join(dataDirectory, "file-store-lost"))
-	require.NoError(t, err, "last progress: %+v; a5 has the marker file-store-lost: %t", lastProgress, markerErr == nil)
+	require.NoError(t, err, "last progress: %+v", lastProgress)
 }

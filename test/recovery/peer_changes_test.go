@@ -17,7 +17,7 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// restartSiteBInTurn holds the comparisons between the sites meanwhile, on which no renewal of a certificate may depend.
+// restartSiteBInTurn holds the comparisons between the sites meanwhile.
 func (f *fixture) restartSiteBInTurn() {
 	f.InjectFaults("hold bulk")
 	nodeClient, err := admin.NewNodeClient(f.File)
@@ -62,7 +62,7 @@ func TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite(t *testing.T
 		"replaced_nodes":  (*fixture).replaceNodesOfSiteB,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, func(options *testcluster.Options) { options.ShardCount, options.ReplaceAfter = 1, 2*time.Second })
+			f := startFixture(t, withShortGracePeriod, func(options *testcluster.Options) { options.ShardCount, options.ReplaceAfter = 1, 2*time.Second })
 			f.addNodes("r4", "r5")
 			files := f.storeFiles(12)
 			f.WaitUntilHealthy()

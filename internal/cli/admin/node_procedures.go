@@ -112,7 +112,7 @@ func (c *NodeClient) DecommissionNode(ctx context.Context, node ids.NodeID, isRa
 		if status := site.FindNode(node); status != nil && status.State == sitemap.StateDecommissioning {
 			lastConfirmation = time.Now()
 		} else if time.Since(lastConfirmation) > cancellationTimeout {
-			return fmt.Errorf("the decommission of node %s was canceled", node)
+			return fmt.Errorf("the decommission of node %s was canceled, by a command or by a restart of the site; repeat the command to continue it", node)
 		}
 		if err = clock.Sleep(ctx, progressPollInterval); err == nil {
 			site, err = c.ListNodes(ctx, node.GetSite())

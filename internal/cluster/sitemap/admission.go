@@ -113,12 +113,6 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 
 	a.isDeclaredDestroyed.Store(newest == nil && a.needsDeclaration(replies) && a.options.Recovery.QueryDeclaration(ctx, a.listShards()))
 	disk := a.host.GetDiskState()
-	if registeredID := newest.findMember(a.self).GetStoreId(); registeredID != 0 && registeredID != disk.StoreID && a.options.Recovery.HasBootstrapMarker() {
-		// The marker was installed again, so the node took its empty file store for that of a new cluster.
-		if err := a.options.RecordStoreLoss(); err != nil {
-			return fmt.Errorf("record the loss of the disk with store id %d: %w", registeredID, err)
-		}
-	}
 	switch decideAdmission(admissionInput{
 		self: a.self, disk: disk, isDiskNew: a.isDiskNew, newest: newest, survey: replies, hasWaitExpired: hasWaitExpired,
 		isRecoveryRequested: a.IsRecoveryRequested(),

@@ -33,10 +33,10 @@ func TestRepairAdoptsOnlyTheChangesOfCleanup(t *testing.T) {
 
 func TestDecommissionEndsIfACleanupRoundOverlapsEachEvidenceQuery(t *testing.T) {
 	site := newTestSite(t, 4)
-	site.collectFileEvidence = func(manager *Manager) placement.FileEvidence {
+	site.checkFileAudit = func(manager *Manager) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 		defer cancel()
-		return placement.FileEvidence{IsSiteComplete: manager.CountCleanupRound(ctx) == nil}
+		return manager.CountCleanupRound(ctx) == nil
 	}
 	site.startNodes(site.getAllNodes()...)
 	site.waitUntilHealthy()

@@ -45,51 +45,19 @@ func (r *MapRecord) getCopyingNodes() (nodes []ids.NodeID) {
 	return nodes
 }
 
-// needsFileEvidence reports whether a move or a removal may depend on repairInput.fileEvidence.
-func (r *MapRecord) needsFileEvidence(expiredNodes []ids.NodeID) bool {
-	return countNodesIn(r.getCopyingNodes(), expiredNodes) > 0 || slices.ContainsFunc(r.Members, func(member *MemberRecord) bool {
-		return member.HasUncopiedFiles || member.IsDecommissioning && len(member.StrayGroups) > 0
-	})
-}
-
-// mayHaveOnlyCopies reports whether the removal of a member that has no role could lose files that the operator has not given up.
-func (r *MemberRecord) mayHaveOnlyCopies(evidence placement.FileEvidence) bool {
-	return !r.AreFilesGivenUp && (r.HasUncopiedFiles || len(r.StrayGroups) > 0 && (!evidence.IsSiteComplete || !evidence.IsPeerComplete))
-}
-
-// excludeAbsentMisplacedHolders returns nodes without those that are down with misplaced files which the operator has not given up.
-// Such files can be from a disk that no site has ever compared with, so no placement.FileEvidence covers them.
-func (input repairInput) excludeAbsentMisplacedHolders(nodes []ids.NodeID) []ids.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool {
-		member := input.current.findMember(node)
-		return len(member.GetStrayGroups()) > 0 && !member.GetAreFilesGivenUp() && !slices.Contains(input.upNodes, node)
-	})
-}
-
-// ListUncopiedNodes returns the members that may have files which the site lacks, and which the operator has not given up.
-func (m *Map) ListUncopiedNodes() (nodes []ids.NodeID) {
-	for _, member := range m.record.Members {
-		if member.HasUncopiedFiles && !member.AreFilesGivenUp {
-			nodes = append(nodes, ids.NodeID(member.Node))
-		}
-	}
-	return nodes
-}
-
 // fileMover computes the next version of the file placement.
 type fileMover struct {
 	record   *MapRecord
 	site     placement.Site
 	upNodes  []ids.NodeID
 	reports  reports
-	evidence placement.FileEvidence
+	evidence fileEvidence
 	files    *placement.Files
 }
 
 // moveFileGroups advances the moves whose phase is complete, and announces further ones.
 func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (hasChanged bool) {
 	m := &fileMover{record: record, site: site, upNodes: input.upNodes, reports: input.reports, evidence: input.fileEvidence, files: record.Files.decode()}
-	// The evidence is older than the moves that complete below, so it must not clear their marks.
 	hasChanged = m.clearMemberMarks()
 	m.files.Version++
 	for index := range m.files.Groups {
@@ -106,22 +74,14 @@ func moveFileGroups(record *MapRecord, site placement.Site, input repairInput) (
 	return hasChanged
 }
 
+// clearMemberMarks concerns members that have returned. Those hand off their files as misplaced ones.
 func (m *fileMover) clearMemberMarks() (hasChanged bool) {
-	for _, member := range m.record.Members {
-		isUp := slices.Contains(m.upNodes, ids.NodeID(member.Node))
-		if member.HasUncopiedFiles && len(member.PeerTokens) == 0 && len(m.evidence.PeerTokens) > 0 {
-			// A mark of cluster version 2 has only PeerGeneration for the time before this evidence.
-			member.PeerTokens, hasChanged = m.evidence.PeerTokens, true
-		}
-		switch {
-		case !member.HasUncopiedFiles || !m.evidence.IsSiteComplete:
-		case member.PeerGeneration == m.evidence.PeerGeneration && !m.evidence.PeerTokens.MayHaveLostFilesSince(member.PeerTokens):
+	for _, node := range m.upNodes {
+		member := m.record.findMember(node)
+		if member.GetHasUncopiedFiles() && slices.Contains(m.evidence.auditedNodes, node) {
 			member.HasUncopiedFiles, hasChanged = false, true
-		case isUp:
-			// A peer site that has lost files is only a copy of this one. A running member reports its files as misplaced groups.
-			member.PeerGeneration, member.PeerTokens, hasChanged = m.evidence.PeerGeneration, m.evidence.PeerTokens, true
 		}
-		if member.AreFilesGivenUp && isUp {
+		if member.GetAreFilesGivenUp() {
 			member.AreFilesGivenUp, hasChanged = false, true
 		}
 	}
@@ -138,9 +98,7 @@ func (m *fileMover) advanceIfComplete(id ids.FileGroup) {
 	}
 	if len(group.Next) == 0 && !m.areFilesOnOtherMembers(id, missing) {
 		for _, node := range missing {
-			if member := m.record.findMember(node); !member.HasUncopiedFiles {
-				member.HasUncopiedFiles, member.PeerGeneration, member.PeerTokens = true, m.evidence.PeerGeneration, m.evidence.PeerTokens
-			}
+			m.record.findMember(node).HasUncopiedFiles = true
 		}
 	}
 	*group = advanceMove(group, m.files.Version)
@@ -152,13 +110,17 @@ func (m *fileMover) canCompleteWithout(id ids.FileGroup, missing []ids.NodeID) b
 	}
 	awaited := slices.DeleteFunc(slices.Clone(missing), func(node ids.NodeID) bool {
 		member := m.record.findMember(node)
-		return member.IsDecommissioning && (member.AreFilesGivenUp || m.evidence.IsPeerComplete)
+		return member.IsDecommissioning && member.AreFilesGivenUp || slices.Contains(m.evidence.auditedNodes, node)
 	})
 	if group := &m.files.Groups[id]; len(group.Next) > 0 {
+		// A switch gives up no file, because the nodes become former members.
+		awaited = slices.DeleteFunc(awaited, func(node ids.NodeID) bool {
+			return m.evidence.isPeerComplete && m.record.findMember(node).IsDecommissioning
+		})
 		// A search of the old list alone can report absence with one answer missing, so two must refuse it.
 		return len(group.Nodes)-countNodesIn(group.Nodes, awaited) >= placement.FileWriteQuorum
 	}
-	return len(awaited) == 0 || len(awaited) < placement.FileWriteQuorum && m.evidence.IsPeerComplete || m.areFilesOnOtherMembers(id, missing)
+	return len(awaited) == 0 || m.areFilesOnOtherMembers(id, missing)
 }
 
 // areFilesOnOtherMembers reports whether each acknowledged file has a copy on a member that is not in missing.

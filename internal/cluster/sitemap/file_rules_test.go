@@ -254,7 +254,7 @@ func TestMoveSkipsAFailedNodeOnlyIfNoOtherMemberHasLostCopies(t *testing.T) {
 		input = newCopiedMove(switchedGroup, 4)
 		input.reports.files[fileReplica{0, wipedNode}].MayHaveLostCopies = true
 		require.False(t, tryEndingPhase(input))
-		input.fileEvidence.IsPeerComplete = true
+		input.fileEvidence.auditedNodes = input.expiredNodes
 		require.True(t, tryEndingPhase(input))
 	}
 }
@@ -273,87 +273,9 @@ func TestFailedNodesBlockTheEndOfAMoveUntilEachIsGivenUp(t *testing.T) {
 
 	input.upNodes, input.expiredNodes = append(input.upNodes, 5), []ids.NodeID{4}
 	tryEndingPhase(input)
-	input.current.removeVacatedNodes([]ids.NodeID{4, 5}, input.fileEvidence)
+	input.removableNodes = []ids.NodeID{4, 5}
+	input.current.removeVacatedNodes(input.selectNodesWithoutLastCopies())
 	require.Equal(t, []uint32{4}, input.current.RemovedNodes, "node 5 has returned with its files")
-}
-
-func TestFailedNodesAreRemovedOnlyAfterThePeerSiteHasSuppliedTheirFiles(t *testing.T) {
-	input := newCopiedMove(switchedGroup, 4, 5)
-	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true}
-	require.False(t, tryEndingPhase(input), "no node is being decommissioned")
-	input.current.findMember(4).IsDecommissioning = true
-	require.True(t, tryEndingPhase(input))
-	require.False(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
-
-	input.fileEvidence.IsSiteComplete = true
-	tryEndingPhase(input)
-	require.True(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
-}
-
-func TestRebuiltPeerSiteDoesNotReplaceAFailedNode(t *testing.T) {
-	input := newCopiedMove(switchedGroup, 4, 5)
-	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, PeerGeneration: 1}
-	input.current.findMember(4).IsDecommissioning = true
-	require.True(t, tryEndingPhase(input))
-
-	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true, PeerGeneration: 2}
-	for range 2 {
-		tryEndingPhase(input)
-		require.False(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
-	}
-	input.current.findMember(4).AreFilesGivenUp = true
-	require.True(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence))
-}
-
-func TestPeerSiteThatMayHaveLostFilesDoesNotReplaceAFailedNode(t *testing.T) {
-	for name, test := range map[string]struct {
-		earlier, later placement.FileTokens
-		isRemoved      bool
-	}{
-		"one restart":                {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 4, 2: 2, 3: 3}, true},
-		"two restarts":               {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 4, 2: 5, 3: 3}, false},
-		"two nodes down":             {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{3: 3}, false},
-		"two joins":                  {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 1, 2: 2, 3: 3, 4: 4, 5: 5}, true},
-		"join during a join":         {placement.FileTokens{1: 1, 2: 2, 3: 3, 4: 0}, placement.FileTokens{1: 1, 2: 2, 3: 3, 4: 4, 5: 5}, true},
-		"one replacement":            {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 1, 2: 2, 4: 4}, true},
-		"two joins and one restart":  {placement.FileTokens{1: 1, 2: 2, 3: 3}, placement.FileTokens{1: 6, 2: 2, 3: 3, 4: 4, 5: 5}, false},
-		"one restart during repairs": {placement.FileTokens{1: 0, 2: 2, 3: 3}, placement.FileTokens{1: 0, 2: 5, 3: 3}, false},
-	} {
-		input := newCopiedMove(switchedGroup, 4, 5)
-		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, PeerTokens: test.earlier}
-		input.current.findMember(4).IsDecommissioning = true
-		require.True(t, tryEndingPhase(input), name)
-
-		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true, PeerTokens: test.later}
-		tryEndingPhase(input)
-		require.Equal(t, test.isRemoved, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence), name)
-	}
-}
-
-func TestMarkOfClusterVersion2AdoptsTheFirstPeerTokens(t *testing.T) {
-	firstTokens := placement.FileTokens{1: 1, 2: 2, 3: 3}
-	for name, test := range map[string]struct {
-		tokens     placement.FileTokens
-		generation uint64
-		isRemoved  bool
-	}{
-		"no change":    {firstTokens, 0, true},
-		"two restarts": {placement.FileTokens{1: 4, 2: 5, 3: 3}, 0, false},
-		"seeded shard": {firstTokens, 1, false},
-	} {
-		input := newCopiedMove(switchedGroup, 4, 5)
-		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true}
-		input.current.findMember(4).IsDecommissioning = true
-		require.True(t, tryEndingPhase(input), name)
-
-		input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, PeerTokens: firstTokens, PeerGeneration: test.generation}
-		tryEndingPhase(input)
-		require.False(t, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence), name)
-
-		input.fileEvidence.IsSiteComplete, input.fileEvidence.PeerTokens = true, test.tokens
-		tryEndingPhase(input)
-		require.Equal(t, test.isRemoved, input.current.removeVacatedNodes(input.expiredNodes, input.fileEvidence), name)
-	}
 }
 
 func TestDecommissionKeepsRackSpread(t *testing.T) {
@@ -373,17 +295,4 @@ func TestMoveToAFailedNodeIsUndone(t *testing.T) {
 	group.moveReplica(0, 1)
 	require.Equal(t, original, convertToMembers(group.Replicas))
 	require.Equal(t, []ids.NodeID{1, 2, 3, 4}, group.getNodes())
-}
-
-func TestAbsentMisplacedHolderIsRemovedOnlyAfterAConfirmation(t *testing.T) {
-	input := newCopiedMove(switchedGroup, 4)
-	require.True(t, tryEndingPhase(input))
-	input.fileEvidence = placement.FileEvidence{IsPeerComplete: true, IsSiteComplete: true}
-	input.removableNodes = input.expiredNodes
-	holder := input.current.findMember(4)
-	holder.IsDecommissioning, holder.StrayGroups = true, []byte{1}
-	for _, isGivenUp := range []bool{false, true} {
-		holder.AreFilesGivenUp = isGivenUp
-		require.Equal(t, isGivenUp, len(planRepair(*input).GetRemovedNodes()) > 0)
-	}
 }

@@ -132,6 +132,9 @@ func (m *Manager) handleProposeMap(ctx context.Context, request *transport.Reque
 	if expected := m.cache.getRecord().GetBootstrapId(); record.BootstrapId != expected {
 		return nil, fmt.Errorf("proposed site map has bootstrap id %x, expected %x", record.BootstrapId, expected)
 	}
+	if record.MapGroup.RestartEpoch != m.mapRestartEpoch.Load() && slices.ContainsFunc(record.Members, (*MemberRecord).GetIsDecommissioning) {
+		return nil, errors.New("the first site map after a restart, which would cancel the proposed decommission, has not been committed")
+	}
 	return nil, m.proposeMap(ctx, request.Payload)
 }
 
@@ -144,10 +147,6 @@ func (m *Manager) handleGetReplicaStates(ctx context.Context, request *transport
 		return nil, fmt.Errorf("replicas do not match map version %#x", query.MapVersion)
 	}
 	reply := &ReplicaStates{Groups: map[uint32]*ReplicaState{}, HasUnmergedData: m.options.Recovery.HasUnmergedData()}
-	if !reply.HasUnmergedData && slices.Contains(m.cache.getRecord().listVacatedNodes(), m.self) {
-		// A pending renewal delays the removal of this node in the same way.
-		reply.HasUnmergedData = m.options.CountPendingRenewals(ctx, m.self) > 0
-	}
 	reply.HasShardWaits = query.IncludesShardWaits && len(m.options.Recovery.ListShardWaits(ctx)) > 0
 	for _, id := range query.Groups {
 		group := m.host.GetGroup(multiraft.GroupID(id))

@@ -10,10 +10,3 @@ func CheckStoredIdentity(db *pebble.DB, expected *Identity) error {
 	}
 	return nil
 }
-
-// HasStoredMap reports whether db has a cached site map. An unreadable record counts as one.
-func HasStoredMap(db *pebble.DB) bool {
-	stored := new(CacheRecord)
-	_, err := readMessage(db, cacheKey, stored)
-	return err != nil || stored.Map != nil
-}

@@ -54,13 +54,14 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// GetFileProgress describes this node's file replicas, or only those that move. It is called after admission.
 	GetFileProgress func(isComplete bool) []placement.FileProgress
-	// CountPendingRenewals is blob.Coverage.CountPendingRenewals. It is called after admission.
-	CountPendingRenewals func(context.Context, ids.NodeID) int
-	// RecordStoreLoss is called during admission if a node with a bootstrap marker replaces a registered disk. It is idempotent.
-	RecordStoreLoss func() error
-	// CollectFileEvidence queries both sites. It is called after admission.
-	CollectFileEvidence func() placement.FileEvidence
-	Recovery            Recovery
+	// FileGracePeriod is the time for which an upload is kept without a reference.
+	FileGracePeriod time.Duration
+	// IsPeerComplete reports whether the peer site is known to lack no file. It queries both sites, after admission.
+	IsPeerComplete func() bool
+	// CheckFileAudit reports whether both sites are in sync, and an audit that began after notBefore has found all referenced
+	// files on the live nodes. If not, it requests an audit. It queries both sites, after admission.
+	CheckFileAudit func(notBefore time.Time) bool
+	Recovery       Recovery
 	// IsShardConfirmed reports whether this node's replica of a shard is known not to be an old copy. It must not block.
 	IsShardConfirmed func(ids.Shard) bool
 	// IsDiskFull reports whether this node refuses files. It may be nil.
@@ -173,7 +174,7 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop(m.newMapPoller())
 	m.startLoop(m.completePendingFence)
 	m.startLoop(newGroupMaintainer(m).maintainGroups)
-	m.startLoop((&repairer{Manager: m, downSince: map[ids.NodeID]time.Time{}}).repairMap)
+	m.startLoop((&repairer{Manager: m, downSince: map[ids.NodeID]time.Time{}, wasSeenUp: map[ids.NodeID]bool{}}).repairMap)
 	m.startLoop((&distributor{Manager: m, deliveries: map[ids.NodeID]delivery{}}).distributeMap)
 	return nil
 }

@@ -67,7 +67,6 @@ func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot u
 	record := newest.newSuccessor()
 	record.Version = uint64(ballot) << ballotShift
 	record.skipLostNumbers(now)
-	record.revokeLossConfirmations()
 	record.cancelUnfinishedDecommissions(removedNodes)
 	record.replaceStores(storeIDs)
 	record.MapGroup = record.MapGroup.newGeneration(record.Version)
@@ -76,12 +75,12 @@ func newRecoveredMap(newest *MapRecord, storeIDs map[ids.NodeID]uint64, ballot u
 
 // newMapAfterRestart returns the first map of a restart epoch of the site map's group. The disks may be old
 // copies, so it skips the numbers that forgotten maps may have used.
-func newMapAfterRestart(newest *MapRecord, restartEpoch uint64, now time.Time) *MapRecord {
+func newMapAfterRestart(newest *MapRecord, restartEpoch uint64, now time.Time, removedNodes ...ids.NodeID) *MapRecord {
 	record := proto.CloneOf(newest)
 	record.Version, record.VersionBeforeRestart = newest.Version+recoveryVersionGap, newest.Version
 	record.MapGroup.RestartEpoch = restartEpoch
 	record.skipLostNumbers(now)
-	record.revokeLossConfirmations()
+	record.cancelUnfinishedDecommissions(removedNodes)
 	return record
 }
 

@@ -128,17 +128,10 @@ func (r *MapRecord) cancelDecommission(node ids.NodeID) error {
 	return nil
 }
 
-// revokeLossConfirmations is for a map that may be an old copy: a forgotten successor may have canceled them.
-func (r *MapRecord) revokeLossConfirmations() {
-	for _, member := range r.Members {
-		member.AreFilesGivenUp = false
-	}
-}
-
-// cancelUnfinishedDecommissions is for a map from an old disk or a ballot. Only the decommissions of removedNodes are known not to have been canceled.
+// cancelUnfinishedDecommissions is for a map that may be an old copy. Only the decommissions of removedNodes are known not to have been canceled.
 func (r *MapRecord) cancelUnfinishedDecommissions(removedNodes []ids.NodeID) {
 	for _, member := range r.Members {
-		member.IsDecommissioning = slices.Contains(removedNodes, ids.NodeID(member.Node))
+		member.IsDecommissioning, member.AreFilesGivenUp = slices.Contains(removedNodes, ids.NodeID(member.Node)), false
 	}
 }
 
@@ -190,10 +183,10 @@ func (r *MapRecord) listVacatedNodes() (nodes []ids.NodeID) {
 	return nodes
 }
 
-// removeVacatedNodes removes those of listVacatedNodes that are among removableNodes, and whose files are not needed.
-func (r *MapRecord) removeVacatedNodes(removableNodes []ids.NodeID, evidence placement.FileEvidence) (hasChanged bool) {
+// removeVacatedNodes removes those of listVacatedNodes that are among removableNodes.
+func (r *MapRecord) removeVacatedNodes(removableNodes []ids.NodeID) (hasChanged bool) {
 	for _, node := range r.listVacatedNodes() {
-		if slices.Contains(removableNodes, node) && !r.findMember(node).mayHaveOnlyCopies(evidence) {
+		if slices.Contains(removableNodes, node) {
 			r.removeNode(node)
 			hasChanged = true
 		}

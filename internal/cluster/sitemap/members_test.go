@@ -128,9 +128,6 @@ func TestStopIsSafeOnlyWithTwoOtherCurrentCopies(t *testing.T) {
 		})
 	}
 	waitForVerdict(2)
-	site.pendingRenewalCount.Store(7)
-	waitForVerdict(2, "7 of the file groups have not been verified since another node started or stopped; repeat the command")
-	site.pendingRenewalCount.Store(0)
 	site.getRecovery(2).hasUnmergedData.Store(true)
 	waitForVerdict(2, hazardUnmergedData)
 	waitForVerdict(3)

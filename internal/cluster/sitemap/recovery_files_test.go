@@ -10,7 +10,6 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestRecoveryGivesUpOnlyRemovedMembers(t *testing.T) {
@@ -41,7 +40,7 @@ func TestRecoveryWaitsForFileGroupsWithoutAWriteQuorum(t *testing.T) {
 func TestMapThatMayBeAnOldCopyGivesUpNoFiles(t *testing.T) {
 	record := newCopiedMove(switchedGroup, 4).current
 	record.findMember(4).IsDecommissioning, record.findMember(4).AreFilesGivenUp = true, true
-	for _, successor := range []*MapRecord{newMapAfterRestart(record, 1, time.Now()), newRecoveredMap(record, nil, 2, time.Now(), 4)} {
+	for _, successor := range []*MapRecord{newMapAfterRestart(record, 1, time.Now(), 4), newRecoveredMap(record, nil, 2, time.Now(), 4)} {
 		require.True(t, successor.findMember(4).IsDecommissioning)
 		require.False(t, successor.findMember(4).AreFilesGivenUp)
 	}
@@ -57,7 +56,6 @@ func TestBallotOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
 
 // No disk is known to be old after a restore of whole machines, so the first map is that of a power loss.
 func TestColdStartOnAnOldMapRevivesNoCanceledDecommission(t *testing.T) {
-	knownbug.ExpectFailure(t, "DM2", "Should be false")
 	oldCopy := newCopiedMove(switchedGroup, 4).current
 	oldCopy.findMember(4).IsDecommissioning = true
 	require.False(t, newMapAfterRestart(oldCopy, 1, time.Now()).findMember(4).IsDecommissioning)

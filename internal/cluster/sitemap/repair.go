@@ -26,6 +26,7 @@ const (
 type repairer struct {
 	*Manager
 	downSince            map[ids.NodeID]time.Time
+	wasSeenUp            map[ids.NodeID]bool
 	lostSince            map[multiraft.GroupID]time.Time
 	nextFileEvidenceTime time.Time
 }
@@ -49,11 +50,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		}
 	}
 	input.states = r.queryReplicaStates(ctx, input.current.Version, unstable)
-	needsFileEvidence := input.current.needsFileEvidence(input.expiredNodes)
-	if startTime := time.Now(); needsFileEvidence && startTime.After(r.nextFileEvidenceTime) {
-		input.fileEvidence = r.options.CollectFileEvidence()
-		r.nextFileEvidenceTime = time.Now().Add(max(fileEvidenceIdleFactor*time.Since(startTime), minFileEvidencePause))
-	}
+	needsFileEvidence := r.collectFileEvidence(&input)
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, input.upNodes, false)
 	vacatedNodes := input.current.listVacatedNodes()
@@ -81,6 +78,21 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	return timeout
 }
 
+// collectFileEvidence sets fileEvidence if a query is due, and reports whether a move or a removal depends on it.
+func (r *repairer) collectFileEvidence(input *repairInput) (isNeeded bool) {
+	needsPeer := input.needsPeerEvidence()
+	nodes, notBefore := input.listNodesAwaitingAudit()
+	isNeeded = needsPeer || len(nodes) > 0
+	if startTime := time.Now(); isNeeded && startTime.After(r.nextFileEvidenceTime) {
+		input.fileEvidence.isPeerComplete = needsPeer && r.options.IsPeerComplete()
+		if len(nodes) > 0 && r.options.CheckFileAudit(notBefore) {
+			input.fileEvidence.auditedNodes = nodes
+		}
+		r.nextFileEvidenceTime = time.Now().Add(max(fileEvidenceIdleFactor*time.Since(startTime), minFileEvidencePause))
+	}
+	return isNeeded
+}
+
 // selectRemovableNodes leaves out the nodes that may have an unmerged replica or misplaced file. Those are no role in the
 // map, but may be the only copies of acknowledged writes. An expired node cannot answer, so it stays while any shard is recovering.
 func (r *repairer) selectRemovableNodes(ctx context.Context, input repairInput, vacatedNodes []ids.NodeID) []ids.NodeID {
@@ -102,20 +114,23 @@ func (r *repairer) selectRemovableNodes(ctx context.Context, input repairInput, 
 	return append(mergedNodes, input.expiredNodes...)
 }
 
-// classifyNodes sets upNodes and expiredNodes, and returns the time until the next node expires.
+// classifyNodes sets upNodes, downtimes and expiredNodes, and returns the time until the next node expires.
 // A member that a lost map has removed cannot return, so it expires at once.
 func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 	timeout := noTimeout
+	input.downtimes = map[ids.NodeID]downtime{}
 	for _, member := range input.current.Members {
 		node := ids.NodeID(member.Node)
 		if r.isUp(node) {
 			delete(r.downSince, node)
+			r.wasSeenUp[node] = true
 			input.upNodes = append(input.upNodes, node)
 			continue
 		}
 		if r.downSince[node].IsZero() {
 			r.downSince[node] = time.Now()
 		}
+		input.downtimes[node] = downtime{r.downSince[node], r.wasSeenUp[node], time.Since(r.downSince[node]) >= r.options.FileGracePeriod}
 		if remaining := r.options.ReplaceAfter - time.Since(r.downSince[node]); remaining > 0 && !slices.Contains(input.roster.Removed, node) {
 			timeout = min(timeout, remaining)
 		} else {
@@ -169,11 +184,7 @@ func (r *repairer) enterRestartEpoch(ctx context.Context, current *MapRecord) bo
 	replies, _ := r.surveyNodes(ctx, slices.DeleteFunc(slices.Clone(r.getSurveyedNodes()), func(node ids.NodeID) bool { return !r.isUp(node) }), 0)
 	err := r.installNewestMap(ctx, replies.selectBootstrap(current.BootstrapId))
 	if err == nil {
-		successor := newMapAfterRestart(r.cache.getRecord(), restartEpoch, time.Now())
-		if r.options.Recovery.IsDiskBehind() {
-			successor.cancelUnfinishedDecommissions(r.getRoster().Removed)
-		}
-		err = r.commitMap(ctx, successor)
+		err = r.commitMap(ctx, newMapAfterRestart(r.cache.getRecord(), restartEpoch, time.Now(), r.getRoster().Removed...))
 	}
 	if err != nil {
 		r.logger.Debug("the first site map after a restart was not committed", "error", err)

@@ -3,7 +3,6 @@ package sitemap
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
@@ -152,11 +151,5 @@ func (m *Manager) FindStopHazards(ctx context.Context, node ids.NodeID) ([]strin
 	case record.findMember(node) == nil:
 		return nil, newUnknownNodeError(node)
 	}
-	if reasons := findStopHazards(current, node, m.collectReports(ctx, current.GetNodes(), true)); len(reasons) > 0 {
-		return reasons, nil
-	}
-	if groupCount := m.options.CountPendingRenewals(ctx, node); groupCount > 0 {
-		return []string{fmt.Sprintf("%d of the file groups have not been verified since another node started or stopped; repeat the command", groupCount)}, nil
-	}
-	return nil, nil
+	return findStopHazards(current, node, m.collectReports(ctx, current.GetNodes(), true)), nil
 }

@@ -46,8 +46,7 @@ type testSite struct {
 	// acknowledged lists the values that every shard has committed.
 	acknowledged []string
 
-	collectFileEvidence func(*Manager) placement.FileEvidence
-	pendingRenewalCount atomic.Int32
+	checkFileAudit func(*Manager) bool
 }
 
 type testNode struct {
@@ -71,7 +70,7 @@ func newAdditionalSite(t *testing.T, nodeCount int) *testSite {
 	site := &testSite{
 		t: t, network: transporttest.NewNetwork(t), topology: newTestTopology(nodeCount), shardCount: testShardCount,
 		disks: map[ids.NodeID]*vfs.MemFS{}, nodes: map[ids.NodeID]*testNode{}, recoveries: map[ids.NodeID]*fakeRecovery{},
-		collectFileEvidence: func(*Manager) placement.FileEvidence { return placement.FileEvidence{} },
+		checkFileAudit: func(*Manager) bool { return true },
 	}
 	for node := range site.topology {
 		site.disks[node] = vfs.NewCrashableMem()
@@ -130,11 +129,10 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		node.manager, err = New(Options{
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
 			Recovery: s.getRecovery(id), IsShardConfirmed: func(ids.Shard) bool { return true },
-			GetFileProgress:     func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
-			CollectFileEvidence: func() placement.FileEvidence { return s.collectFileEvidence(node.manager) },
-			ClusterID:           "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
-			RecordStoreLoss:      func() error { return nil },
-			CountPendingRenewals: func(context.Context, ids.NodeID) int { return int(s.pendingRenewalCount.Load()) },
+			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
+			IsPeerComplete:  func() bool { return false },
+			CheckFileAudit:  func(time.Time) bool { return s.checkFileAudit(node.manager) },
+			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter,
 		})
 		require.NoError(s.t, err)
 		node.host, err = multiraft.NewHost(multiraft.Options{

@@ -279,12 +279,8 @@ type MemberRecord struct {
 	IsDecommissioning bool `protobuf:"varint,7,opt,name=is_decommissioning,json=isDecommissioning,proto3" json:"is_decommissioning,omitempty"`
 	// The operator has given up the files that only this node holds. It ends when the node returns.
 	AreFilesGivenUp bool `protobuf:"varint,12,opt,name=are_files_given_up,json=areFilesGivenUp,proto3" json:"are_files_given_up,omitempty"`
-	// A move has completed without this node because the peer site had all files. It ends once this site has them too.
+	// A move has completed without copying from this node. It ends with a clean audit after the node's return.
 	HasUncopiedFiles bool `protobuf:"varint,13,opt,name=has_uncopied_files,json=hasUncopiedFiles,proto3" json:"has_uncopied_files,omitempty"`
-	// The placement.FileEvidence.PeerGeneration on which has_uncopied_files relies.
-	PeerGeneration uint64 `protobuf:"varint,30,opt,name=peer_generation,json=peerGeneration,proto3" json:"peer_generation,omitempty"`
-	// Likewise, placement.FileEvidence.PeerTokens.
-	PeerTokens map[uint32]uint64 `protobuf:"bytes,31,rep,name=peer_tokens,json=peerTokens,proto3" json:"peer_tokens,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// A bitmap of the file groups that do not list this node, and of which it may have the only copies.
 	StrayGroups   []byte `protobuf:"bytes,14,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -382,20 +378,6 @@ func (x *MemberRecord) GetHasUncopiedFiles() bool {
 		return x.HasUncopiedFiles
 	}
 	return false
-}
-
-func (x *MemberRecord) GetPeerGeneration() uint64 {
-	if x != nil {
-		return x.PeerGeneration
-	}
-	return 0
-}
-
-func (x *MemberRecord) GetPeerTokens() map[uint32]uint64 {
-	if x != nil {
-		return x.PeerTokens
-	}
-	return nil
 }
 
 func (x *MemberRecord) GetStrayGroups() []byte {
@@ -1614,7 +1596,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
 	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\x124\n" +
 	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
-	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xa4\x04\n" +
+	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xf5\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
@@ -1625,14 +1607,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x0eremote_address\x18\x06 \x01(\tR\rremoteAddress\x12-\n" +
 	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\x12+\n" +
 	"\x12are_files_given_up\x18\f \x01(\bR\x0fareFilesGivenUp\x12,\n" +
-	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12'\n" +
-	"\x0fpeer_generation\x18\x1e \x01(\x04R\x0epeerGeneration\x12Q\n" +
-	"\vpeer_tokens\x18\x1f \x03(\v20.serafin.sitemap.v1.MemberRecord.PeerTokensEntryR\n" +
-	"peerTokens\x12!\n" +
-	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroups\x1a=\n" +
-	"\x0fPeerTokensEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd1\x03\n" +
+	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12!\n" +
+	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroupsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xd1\x03\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1756,7 +1732,7 @@ func file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_sitemap_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_sitemap_sitemap_proto_goTypes = []any{
 	(GroupState)(0),              // 0: serafin.sitemap.v1.GroupState
 	(*MapRecord)(nil),            // 1: serafin.sitemap.v1.MapRecord
@@ -1778,9 +1754,8 @@ var file_internal_cluster_sitemap_sitemap_proto_goTypes = []any{
 	(*LedGroup)(nil),             // 17: serafin.sitemap.v1.LedGroup
 	(*RecoveryReport)(nil),       // 18: serafin.sitemap.v1.RecoveryReport
 	(*RecoveryRequest)(nil),      // 19: serafin.sitemap.v1.RecoveryRequest
-	nil,                          // 20: serafin.sitemap.v1.MemberRecord.PeerTokensEntry
-	nil,                          // 21: serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	nil,                          // 22: serafin.sitemap.v1.Report.LedGroupsEntry
+	nil,                          // 20: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	nil,                          // 21: serafin.sitemap.v1.Report.LedGroupsEntry
 }
 var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
 	2,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
@@ -1788,27 +1763,26 @@ var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
 	3,  // 2: serafin.sitemap.v1.MapRecord.shards:type_name -> serafin.sitemap.v1.GroupRecord
 	5,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
 	2,  // 4: serafin.sitemap.v1.MapRecord.invited:type_name -> serafin.sitemap.v1.MemberRecord
-	20, // 5: serafin.sitemap.v1.MemberRecord.peer_tokens:type_name -> serafin.sitemap.v1.MemberRecord.PeerTokensEntry
-	0,  // 6: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
-	4,  // 7: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 8: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 9: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	6,  // 10: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
-	7,  // 11: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
-	1,  // 12: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
-	7,  // 13: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
-	21, // 14: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	4,  // 15: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 16: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
-	16, // 17: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
-	22, // 18: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
-	13, // 19: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
-	17, // 20: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 5: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
+	4,  // 6: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	4,  // 7: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
+	4,  // 8: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	6,  // 9: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
+	7,  // 10: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
+	1,  // 11: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
+	7,  // 12: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
+	20, // 13: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	4,  // 14: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
+	4,  // 15: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
+	16, // 16: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
+	21, // 17: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
+	13, // 18: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
+	17, // 19: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_sitemap_sitemap_proto_init() }
@@ -1822,7 +1796,7 @@ func file_internal_cluster_sitemap_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_sitemap_sitemap_proto_rawDesc), len(file_internal_cluster_sitemap_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

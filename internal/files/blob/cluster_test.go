@@ -78,6 +78,7 @@ type testNode struct {
 // testCluster runs two sites with real transports and pack stores. Liveness reports only what a test
 // sets, so a stopped or stalled node counts as up until setDown.
 type testCluster struct {
+	version   clusterversion.Version
 	tb        testing.TB
 	ctx       context.Context
 	directory string
@@ -103,13 +104,17 @@ type testCluster struct {
 var clusterSlots = make(chan struct{}, 6)
 
 func newTestCluster(tb testing.TB, nodesPerSite int) *testCluster {
+	return newTestClusterAtVersion(tb, nodesPerSite, clusterversion.Current)
+}
+
+func newTestClusterAtVersion(tb testing.TB, nodesPerSite int, version clusterversion.Version) *testCluster {
 	clusterSlots <- struct{}{}
 	tb.Cleanup(func() { <-clusterSlots })
 	ctx, cancel := context.WithTimeout(tb.Context(), testTimeout)
 	tb.Cleanup(cancel)
 	c := &testCluster{
 		tb: tb, ctx: ctx, directory: tb.TempDir(), network: transporttest.NewNetwork(tb),
-		nodes: map[ids.NodeID]*testNode{},
+		nodes: map[ids.NodeID]*testNode{}, version: version,
 	}
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
 		for index := range nodesPerSite {
@@ -169,7 +174,7 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	packs, err := pack.Open(pack.Options{FS: fillableFS{vfs.Default, c, node}, Directory: filepath.Join(c.getDirectory(node), "files"), OnFatal: func(err error) { c.tb.Error(err) }})
 	require.NoError(c.tb, err)
 	started := &testNode{packs: packs, transport: c.network.StartTransport(node)}
-	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))
+	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(c.version))
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
 		LossPath:     filepath.Join(c.getDirectory(node), "lost-files"),

@@ -27,25 +27,18 @@ const (
 type CoverageReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes whenever the node may have lost a copy. 0 while the node does not know what it holds.
-	Token        uint64         `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	Certificates []*Certificate `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Token       uint64            `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Checkpoints []*SyncCheckpoint `protobuf:"bytes,2,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// A bitmap of the groups of which the node holds files without being a member.
 	StrayGroups []byte `protobuf:"bytes,3,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
 	// The part of stray_groups that no move is known to have copied.
 	UncopiedGroups []byte `protobuf:"bytes,5,opt,name=uncopied_groups,json=uncopiedGroups,proto3" json:"uncopied_groups,omitempty"`
-	// The node has lost its file store, and no complete source is known to have refilled it. From cluster version 3 on.
-	HasStoreLoss bool `protobuf:"varint,6,opt,name=has_store_loss,json=hasStoreLoss,proto3" json:"has_store_loss,omitempty"`
-	// Only in a reply to the peer site: the members without a report, and those with has_store_loss.
-	AbsentNodes    []uint32 `protobuf:"varint,7,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
-	StoreLossNodes []uint32 `protobuf:"varint,8,rep,packed,name=store_loss_nodes,json=storeLossNodes,proto3" json:"store_loss_nodes,omitempty"`
-	// Absent nodes may hold the only copies of files that the node should have.
-	NeedsAbsentNodes bool `protobuf:"varint,9,opt,name=needs_absent_nodes,json=needsAbsentNodes,proto3" json:"needs_absent_nodes,omitempty"`
-	// Certificates that include the files on the peer site's absent nodes. From cluster version 4 on.
-	ExhaustiveCertificates []*Certificate `protobuf:"bytes,10,rep,name=exhaustive_certificates,json=exhaustiveCertificates,proto3" json:"exhaustive_certificates,omitempty"`
-	// Only in a reply to the peer site: every file group has a valid exhaustive certificate.
-	IsExhaustive  bool `protobuf:"varint,11,opt,name=is_exhaustive,json=isExhaustive,proto3" json:"is_exhaustive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node leads the audit of references, which has missed files or is due.
+	MayLackReferencedFiles bool `protobuf:"varint,9,opt,name=may_lack_referenced_files,json=mayLackReferencedFiles,proto3" json:"may_lack_referenced_files,omitempty"`
+	// Only for release 04f48ff: the checkpoints of comparisons from which no node was absent.
+	ExhaustiveCheckpoints []*SyncCheckpoint `protobuf:"bytes,10,rep,name=exhaustive_checkpoints,json=exhaustiveCheckpoints,proto3" json:"exhaustive_checkpoints,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CoverageReport) Reset() {
@@ -85,9 +78,9 @@ func (x *CoverageReport) GetToken() uint64 {
 	return 0
 }
 
-func (x *CoverageReport) GetCertificates() []*Certificate {
+func (x *CoverageReport) GetCheckpoints() []*SyncCheckpoint {
 	if x != nil {
-		return x.Certificates
+		return x.Checkpoints
 	}
 	return nil
 }
@@ -106,75 +99,45 @@ func (x *CoverageReport) GetUncopiedGroups() []byte {
 	return nil
 }
 
-func (x *CoverageReport) GetHasStoreLoss() bool {
+func (x *CoverageReport) GetMayLackReferencedFiles() bool {
 	if x != nil {
-		return x.HasStoreLoss
+		return x.MayLackReferencedFiles
 	}
 	return false
 }
 
-func (x *CoverageReport) GetAbsentNodes() []uint32 {
+func (x *CoverageReport) GetExhaustiveCheckpoints() []*SyncCheckpoint {
 	if x != nil {
-		return x.AbsentNodes
+		return x.ExhaustiveCheckpoints
 	}
 	return nil
 }
 
-func (x *CoverageReport) GetStoreLossNodes() []uint32 {
-	if x != nil {
-		return x.StoreLossNodes
-	}
-	return nil
-}
-
-func (x *CoverageReport) GetNeedsAbsentNodes() bool {
-	if x != nil {
-		return x.NeedsAbsentNodes
-	}
-	return false
-}
-
-func (x *CoverageReport) GetExhaustiveCertificates() []*Certificate {
-	if x != nil {
-		return x.ExhaustiveCertificates
-	}
-	return nil
-}
-
-func (x *CoverageReport) GetIsExhaustive() bool {
-	if x != nil {
-		return x.IsExhaustive
-	}
-	return false
-}
-
-// Certificate states that its node held every file of the peer site that this site needs.
-type Certificate struct {
+// SyncCheckpoint states that its node held every file of the peer site that this site needs.
+type SyncCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The tokens of the site's nodes from before the comparison.
 	Tokens map[uint32]uint64 `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// A bitmap of the compared groups.
-	Groups []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
-	// Only in an exhaustive certificate: the members of those groups when it was issued.
-	Members       []uint32 `protobuf:"varint,3,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Groups        []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Certificate) Reset() {
-	*x = Certificate{}
+func (x *SyncCheckpoint) Reset() {
+	*x = SyncCheckpoint{}
 	mi := &file_internal_files_blob_comparison_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Certificate) String() string {
+func (x *SyncCheckpoint) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Certificate) ProtoMessage() {}
+func (*SyncCheckpoint) ProtoMessage() {}
 
-func (x *Certificate) ProtoReflect() protoreflect.Message {
+func (x *SyncCheckpoint) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_files_blob_comparison_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -186,28 +149,21 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
-func (*Certificate) Descriptor() ([]byte, []int) {
+// Deprecated: Use SyncCheckpoint.ProtoReflect.Descriptor instead.
+func (*SyncCheckpoint) Descriptor() ([]byte, []int) {
 	return file_internal_files_blob_comparison_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Certificate) GetTokens() map[uint32]uint64 {
+func (x *SyncCheckpoint) GetTokens() map[uint32]uint64 {
 	if x != nil {
 		return x.Tokens
 	}
 	return nil
 }
 
-func (x *Certificate) GetGroups() []byte {
+func (x *SyncCheckpoint) GetGroups() []byte {
 	if x != nil {
 		return x.Groups
-	}
-	return nil
-}
-
-func (x *Certificate) GetMembers() []uint32 {
-	if x != nil {
-		return x.Members
 	}
 	return nil
 }
@@ -276,10 +232,10 @@ type GroupQuery struct {
 	Buckets uint64 `protobuf:"fixed64,4,opt,name=buckets,proto3" json:"buckets,omitempty"`
 	// If not empty, the files of differing buckets are listed from this key on.
 	ListStart []byte `protobuf:"bytes,5,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
-	// A receiver that may lack files of the sender drops its certificate.
-	RevokesCertificates bool `protobuf:"varint,6,opt,name=revokes_certificates,json=revokesCertificates,proto3" json:"revokes_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A receiver that may lack files of the sender drops its checkpoint.
+	RevokesCheckpoints bool `protobuf:"varint,6,opt,name=revokes_checkpoints,json=revokesCheckpoints,proto3" json:"revokes_checkpoints,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupQuery) Reset() {
@@ -347,9 +303,9 @@ func (x *GroupQuery) GetListStart() []byte {
 	return nil
 }
 
-func (x *GroupQuery) GetRevokesCertificates() bool {
+func (x *GroupQuery) GetRevokesCheckpoints() bool {
 	if x != nil {
-		return x.RevokesCertificates
+		return x.RevokesCheckpoints
 	}
 	return false
 }
@@ -407,8 +363,8 @@ type GroupDifference struct {
 	CollectedKeys []byte `protobuf:"bytes,2,opt,name=collected_keys,json=collectedKeys,proto3" json:"collected_keys,omitempty"`
 	// In ascending order.
 	Files []*ListedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	// The answering site's nodes that may hold files of the group and took no part, and those that took part
-	// but may have lost copies. From cluster version 4 on.
+	// Only for release 04f48ff: the answering site's members of the group that took no part, and those that took part
+	// but may have lost copies. A node of a later release always counts as one of the latter.
 	AbsentCount    uint32 `protobuf:"varint,4,opt,name=absent_count,json=absentCount,proto3" json:"absent_count,omitempty"`
 	StoreLossCount uint32 `protobuf:"varint,5,opt,name=store_loss_count,json=storeLossCount,proto3" json:"store_loss_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -554,30 +510,25 @@ var File_internal_files_blob_comparison_proto protoreflect.FileDescriptor
 
 const file_internal_files_blob_comparison_proto_rawDesc = "" +
 	"\n" +
-	"$internal/files/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a internal/files/blob/repair.proto\"\xd1\x03\n" +
+	"$internal/files/blob/comparison.proto\x12\x0fserafin.blob.v1\x1a internal/files/blob/repair.proto\"\xe0\x02\n" +
 	"\x0eCoverageReport\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\x12@\n" +
-	"\fcertificates\x18\x02 \x03(\v2\x1c.serafin.blob.v1.CertificateR\fcertificates\x12!\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12A\n" +
+	"\vcheckpoints\x18\x02 \x03(\v2\x1f.serafin.blob.v1.SyncCheckpointR\vcheckpoints\x12!\n" +
 	"\fstray_groups\x18\x03 \x01(\fR\vstrayGroups\x12'\n" +
-	"\x0funcopied_groups\x18\x05 \x01(\fR\x0euncopiedGroups\x12$\n" +
-	"\x0ehas_store_loss\x18\x06 \x01(\bR\fhasStoreLoss\x12!\n" +
-	"\fabsent_nodes\x18\a \x03(\rR\vabsentNodes\x12(\n" +
-	"\x10store_loss_nodes\x18\b \x03(\rR\x0estoreLossNodes\x12,\n" +
-	"\x12needs_absent_nodes\x18\t \x01(\bR\x10needsAbsentNodes\x12U\n" +
-	"\x17exhaustive_certificates\x18\n" +
-	" \x03(\v2\x1c.serafin.blob.v1.CertificateR\x16exhaustiveCertificates\x12#\n" +
-	"\ris_exhaustive\x18\v \x01(\bR\fisExhaustive\"\xbc\x01\n" +
-	"\vCertificate\x12@\n" +
-	"\x06tokens\x18\x01 \x03(\v2(.serafin.blob.v1.Certificate.TokensEntryR\x06tokens\x12\x16\n" +
-	"\x06groups\x18\x02 \x01(\fR\x06groups\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\rR\amembers\x1a9\n" +
+	"\x0funcopied_groups\x18\x05 \x01(\fR\x0euncopiedGroups\x129\n" +
+	"\x19may_lack_referenced_files\x18\t \x01(\bR\x16mayLackReferencedFiles\x12V\n" +
+	"\x16exhaustive_checkpoints\x18\n" +
+	" \x03(\v2\x1f.serafin.blob.v1.SyncCheckpointR\x15exhaustiveCheckpointsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\xae\x01\n" +
+	"\x0eSyncCheckpoint\x12C\n" +
+	"\x06tokens\x18\x01 \x03(\v2+.serafin.blob.v1.SyncCheckpoint.TokensEntryR\x06tokens\x12\x16\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groups\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x03\x10\x04\"i\n" +
 	"\x11ComparisonRequest\x125\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1b.serafin.blob.v1.GroupQueryR\aqueries\x12\x1d\n" +
 	"\n" +
-	"is_routine\x18\x02 \x01(\bR\tisRoutine\"\xee\x01\n" +
+	"is_routine\x18\x02 \x01(\bR\tisRoutine\"\xec\x01\n" +
 	"\n" +
 	"GroupQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x129\n" +
@@ -585,8 +536,8 @@ const file_internal_files_blob_comparison_proto_rawDesc = "" +
 	"\rexcluded_keys\x18\x03 \x01(\fR\fexcludedKeys\x12\x18\n" +
 	"\abuckets\x18\x04 \x01(\x06R\abuckets\x12\x1d\n" +
 	"\n" +
-	"list_start\x18\x05 \x01(\fR\tlistStart\x121\n" +
-	"\x14revokes_certificates\x18\x06 \x01(\bR\x13revokesCertificates\"U\n" +
+	"list_start\x18\x05 \x01(\fR\tlistStart\x12/\n" +
+	"\x13revokes_checkpoints\x18\x06 \x01(\bR\x12revokesCheckpoints\"U\n" +
 	"\x0fComparisonReply\x12B\n" +
 	"\vdifferences\x18\x01 \x03(\v2 .serafin.blob.v1.GroupDifferenceR\vdifferences\"\xd2\x01\n" +
 	"\x0fGroupDifference\x12\x18\n" +
@@ -617,19 +568,19 @@ func file_internal_files_blob_comparison_proto_rawDescGZIP() []byte {
 var file_internal_files_blob_comparison_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_files_blob_comparison_proto_goTypes = []any{
 	(*CoverageReport)(nil),    // 0: serafin.blob.v1.CoverageReport
-	(*Certificate)(nil),       // 1: serafin.blob.v1.Certificate
+	(*SyncCheckpoint)(nil),    // 1: serafin.blob.v1.SyncCheckpoint
 	(*ComparisonRequest)(nil), // 2: serafin.blob.v1.ComparisonRequest
 	(*GroupQuery)(nil),        // 3: serafin.blob.v1.GroupQuery
 	(*ComparisonReply)(nil),   // 4: serafin.blob.v1.ComparisonReply
 	(*GroupDifference)(nil),   // 5: serafin.blob.v1.GroupDifference
 	(*ListedFile)(nil),        // 6: serafin.blob.v1.ListedFile
-	nil,                       // 7: serafin.blob.v1.Certificate.TokensEntry
+	nil,                       // 7: serafin.blob.v1.SyncCheckpoint.TokensEntry
 	(*SetSummary)(nil),        // 8: serafin.blob.v1.SetSummary
 }
 var file_internal_files_blob_comparison_proto_depIdxs = []int32{
-	1, // 0: serafin.blob.v1.CoverageReport.certificates:type_name -> serafin.blob.v1.Certificate
-	1, // 1: serafin.blob.v1.CoverageReport.exhaustive_certificates:type_name -> serafin.blob.v1.Certificate
-	7, // 2: serafin.blob.v1.Certificate.tokens:type_name -> serafin.blob.v1.Certificate.TokensEntry
+	1, // 0: serafin.blob.v1.CoverageReport.checkpoints:type_name -> serafin.blob.v1.SyncCheckpoint
+	1, // 1: serafin.blob.v1.CoverageReport.exhaustive_checkpoints:type_name -> serafin.blob.v1.SyncCheckpoint
+	7, // 2: serafin.blob.v1.SyncCheckpoint.tokens:type_name -> serafin.blob.v1.SyncCheckpoint.TokensEntry
 	3, // 3: serafin.blob.v1.ComparisonRequest.queries:type_name -> serafin.blob.v1.GroupQuery
 	8, // 4: serafin.blob.v1.GroupQuery.summaries:type_name -> serafin.blob.v1.SetSummary
 	5, // 5: serafin.blob.v1.ComparisonReply.differences:type_name -> serafin.blob.v1.GroupDifference

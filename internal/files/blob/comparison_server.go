@@ -62,18 +62,14 @@ func (s comparisonServer) serveComparison(ctx context.Context, from ids.NodeID, 
 func (s comparisonServer) compareAtSite(ctx context.Context, request *ComparisonRequest, reply *ComparisonReply) error {
 	plan, files := map[ids.NodeID][]int{}, s.options.GetPlacement()
 	misplacedHolders := s.Coverage.view.Load().misplacedHolders
-	// The map that takes a node out of a group also lists it here, so this is read after the placement.
-	uncopiedNodes := s.Coverage.listUncopiedNodes()
 	for index, query := range request.Queries {
 		group := &files.Groups[query.Group]
-		holders := slices.Concat(group.GetMembers(), misplacedHolders[ids.FileGroup(query.Group)], uncopiedNodes)
+		holders := slices.Concat(group.GetMembers(), misplacedHolders[ids.FileGroup(query.Group)])
 		slices.Sort(holders)
 		for _, node := range slices.Compact(holders) {
 			switch {
 			case s.isUp(node):
 				plan[node] = append(plan[node], index)
-			case slices.Contains(uncopiedNodes, node):
-				reply.Differences[index].AbsentCount += writeQuorum // The other holder of its files may have been removed.
 			case isMember(group, node) && !isJoining(group, node):
 				reply.Differences[index].AbsentCount++
 			}
@@ -134,7 +130,7 @@ func (s comparisonServer) compareLocally(query *GroupQuery, isRoutine bool, diff
 	if isRoutine && !isCurrent {
 		return nil
 	}
-	if !s.options.Packs.ArePacksChecked() || s.Coverage.hasStoreLoss.Load() || state.hasLostCopy && !state.hasAuthority() {
+	if s.Coverage.mayHavePreviousRelease() {
 		difference.StoreLossCount = 1
 	}
 	local := summarizeGroup(s.options.Packs, group, len(query.Summaries) > 1, ids.SplitFileKeySet(query.ExcludedKeys))
@@ -146,8 +142,8 @@ func (s comparisonServer) compareLocally(query *GroupQuery, isRoutine bool, diff
 			mayLackFiles = mayLackFiles || query.Summaries[index].FileCount > 0
 		}
 	}
-	if mayLackFiles && query.RevokesCertificates {
-		s.Coverage.setCertificate(group, nil)
+	if mayLackFiles && query.RevokesCheckpoints {
+		s.Coverage.dropCheckpoint(group)
 		syncutil.Notify(s.Coverage.changed)
 	}
 	if len(query.ListStart) > 0 {

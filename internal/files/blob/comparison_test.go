@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/pack"
@@ -51,7 +50,6 @@ func (c *testCluster) startComparisons(records Records, gracePeriod time.Duratio
 	var running sync.WaitGroup
 	for _, id := range c.siteNodes[ids.SiteB] {
 		node := c.nodes[id]
-		require.NoError(c.tb, node.transport.GetClusterVersion().RaiseVersion(clusterversion.Current))
 		running.Go(func() { node.Coverage.RunComparisons(ctx, records, gracePeriod) })
 	}
 	stop = func() {
@@ -62,8 +60,8 @@ func (c *testCluster) startComparisons(records Records, gracePeriod time.Duratio
 	return stop
 }
 
-// waitForCertificates waits until every replica of site b has compared under the current tokens.
-func (c *testCluster) waitForCertificates() {
+// waitForCheckpoints waits until every replica of site b has compared under the current tokens.
+func (c *testCluster) waitForCheckpoints() {
 	const site = ids.SiteB
 	c.tb.Helper()
 	c.waitUntil(func(t *assert.CollectT) {
@@ -73,8 +71,8 @@ func (c *testCluster) waitForCertificates() {
 		}
 		for group, state := range c.placement[site].Load().Groups {
 			for _, id := range placement.GetReplicas(state.Nodes) {
-				certificate := c.nodes[id].Coverage.getCertificate(ids.FileGroup(group))
-				require.True(t, certificate != nil && countChangedTokens(certificate.tokens, tokens, state.Nodes) == 0)
+				checkpoint := c.nodes[id].Coverage.getCheckpoint(ids.FileGroup(group))
+				require.True(t, checkpoint != nil && countChangedTokens(checkpoint.tokens, tokens, state.Nodes) == 0)
 			}
 		}
 	})
@@ -84,7 +82,7 @@ func TestCoverageSurvivesOneRestartButNotTwo(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3)
 	stop := c.startComparisons(&testRecords{}, time.Hour)
-	c.waitForCertificates()
+	c.waitForCheckpoints()
 	stop()
 	observer := c.getNode(ids.SiteB, 3)
 	for index, expectedCount := range []int{0, ids.FileGroupCount} {
@@ -108,7 +106,7 @@ func TestComparisonOwesOnlyNeededFiles(t *testing.T) {
 	require.True(t, node.SuspectFiles.IsDoubtful(referenced.FileInfo))
 
 	require.Empty(t, node.Backlog.Drain(c.ctx, records.listOwed()))
-	c.waitForCertificates()
+	c.waitForCheckpoints()
 	require.Empty(t, c.getHolders(ids.SiteB, collected))
 }
 
@@ -125,7 +123,7 @@ func TestCollectedFileCausesNoListing(t *testing.T) {
 		comparison.excludeKeys(sender.cleanup.collected.listKeys(comparison.group))
 		worker := &comparer{Service: sender.Service, view: &coverageView{}}
 		require.Empty(t, worker.sampleSummaries(c.ctx, []*groupComparison{comparison}, false, true))
-		require.NotNil(t, sender.Coverage.getCertificate(comparison.group))
+		require.NotNil(t, sender.Coverage.getCheckpoint(comparison.group))
 	}
 }
 
@@ -219,7 +217,7 @@ func TestFileThatThePeerSiteHasCollectedIsACandidateOfTheNextRound(t *testing.T)
 	require.Equal(t, []ids.FileKey{expired.Key}, listCandidates(firstCutoff), "the pack log names the file once")
 
 	c.startComparisons(&testRecords{}, gracePeriod)
-	c.waitForCertificates()
+	c.waitForCheckpoints()
 	require.Empty(t, listCandidates(firstCutoff), "the round began before the comparison")
 	require.Equal(t, []ids.FileKey{expired.Key}, listCandidates(node.packs.GetTime().Add(-gracePeriod)))
 }

@@ -49,19 +49,9 @@ func (m *CoverageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsExhaustive {
-		i--
-		if m.IsExhaustive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
-	if len(m.ExhaustiveCertificates) > 0 {
-		for iNdEx := len(m.ExhaustiveCertificates) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ExhaustiveCertificates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.ExhaustiveCheckpoints) > 0 {
+		for iNdEx := len(m.ExhaustiveCheckpoints) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExhaustiveCheckpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -71,65 +61,15 @@ func (m *CoverageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
-	if m.NeedsAbsentNodes {
+	if m.MayLackReferencedFiles {
 		i--
-		if m.NeedsAbsentNodes {
+		if m.MayLackReferencedFiles {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
 		dAtA[i] = 0x48
-	}
-	if len(m.StoreLossNodes) > 0 {
-		var pksize2 int
-		for _, num := range m.StoreLossNodes {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.StoreLossNodes {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x42
-	}
-	if len(m.AbsentNodes) > 0 {
-		var pksize4 int
-		for _, num := range m.AbsentNodes {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.AbsentNodes {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x3a
-	}
-	if m.HasStoreLoss {
-		i--
-		if m.HasStoreLoss {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if len(m.UncopiedGroups) > 0 {
 		i -= len(m.UncopiedGroups)
@@ -145,9 +85,9 @@ func (m *CoverageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.Certificates) > 0 {
-		for iNdEx := len(m.Certificates) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Certificates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Checkpoints) > 0 {
+		for iNdEx := len(m.Checkpoints) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Checkpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -166,7 +106,7 @@ func (m *CoverageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Certificate) MarshalVT() (dAtA []byte, err error) {
+func (m *SyncCheckpoint) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -179,12 +119,12 @@ func (m *Certificate) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Certificate) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SyncCheckpoint) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Certificate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SyncCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -195,26 +135,6 @@ func (m *Certificate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Members) > 0 {
-		var pksize2 int
-		for _, num := range m.Members {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Members {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if len(m.Groups) > 0 {
 		i -= len(m.Groups)
@@ -327,9 +247,9 @@ func (m *GroupQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RevokesCertificates {
+	if m.RevokesCheckpoints {
 		i--
-		if m.RevokesCertificates {
+		if m.RevokesCheckpoints {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -554,8 +474,8 @@ func (m *CoverageReport) SizeVT() (n int) {
 	if m.Token != 0 {
 		n += 9
 	}
-	if len(m.Certificates) > 0 {
-		for _, e := range m.Certificates {
+	if len(m.Checkpoints) > 0 {
+		for _, e := range m.Checkpoints {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -568,40 +488,20 @@ func (m *CoverageReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HasStoreLoss {
+	if m.MayLackReferencedFiles {
 		n += 2
 	}
-	if len(m.AbsentNodes) > 0 {
-		l = 0
-		for _, e := range m.AbsentNodes {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.StoreLossNodes) > 0 {
-		l = 0
-		for _, e := range m.StoreLossNodes {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.NeedsAbsentNodes {
-		n += 2
-	}
-	if len(m.ExhaustiveCertificates) > 0 {
-		for _, e := range m.ExhaustiveCertificates {
+	if len(m.ExhaustiveCheckpoints) > 0 {
+		for _, e := range m.ExhaustiveCheckpoints {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.IsExhaustive {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Certificate) SizeVT() (n int) {
+func (m *SyncCheckpoint) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -618,13 +518,6 @@ func (m *Certificate) SizeVT() (n int) {
 	l = len(m.Groups)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Members) > 0 {
-		l = 0
-		for _, e := range m.Members {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -675,7 +568,7 @@ func (m *GroupQuery) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RevokesCertificates {
+	if m.RevokesCheckpoints {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -791,7 +684,7 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Certificates", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -818,8 +711,8 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Certificates = append(m.Certificates, &Certificate{})
-			if err := m.Certificates[len(m.Certificates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Checkpoints = append(m.Checkpoints, &SyncCheckpoint{})
+			if err := m.Checkpoints[len(m.Checkpoints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -891,181 +784,9 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 				m.UncopiedGroups = []byte{}
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasStoreLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasStoreLoss = bool(v != 0)
-		case 7:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.AbsentNodes = append(m.AbsentNodes, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.AbsentNodes) == 0 {
-					m.AbsentNodes = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.AbsentNodes = append(m.AbsentNodes, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AbsentNodes", wireType)
-			}
-		case 8:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.StoreLossNodes = append(m.StoreLossNodes, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.StoreLossNodes) == 0 {
-					m.StoreLossNodes = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.StoreLossNodes = append(m.StoreLossNodes, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreLossNodes", wireType)
-			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAbsentNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackReferencedFiles", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1082,10 +803,10 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NeedsAbsentNodes = bool(v != 0)
+			m.MayLackReferencedFiles = bool(v != 0)
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExhaustiveCertificates", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExhaustiveCheckpoints", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1112,31 +833,11 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ExhaustiveCertificates = append(m.ExhaustiveCertificates, &Certificate{})
-			if err := m.ExhaustiveCertificates[len(m.ExhaustiveCertificates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.ExhaustiveCheckpoints = append(m.ExhaustiveCheckpoints, &SyncCheckpoint{})
+			if err := m.ExhaustiveCheckpoints[len(m.ExhaustiveCheckpoints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExhaustive", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExhaustive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1159,7 +860,7 @@ func (m *CoverageReport) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Certificate) UnmarshalVT(dAtA []byte) error {
+func (m *SyncCheckpoint) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1182,10 +883,10 @@ func (m *Certificate) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Certificate: wiretype end group for non-group")
+			return fmt.Errorf("proto: SyncCheckpoint: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Certificate: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SyncCheckpoint: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1312,82 +1013,6 @@ func (m *Certificate) UnmarshalVT(dAtA []byte) error {
 				m.Groups = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Members = append(m.Members, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Members) == 0 {
-					m.Members = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Members = append(m.Members, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1677,7 +1302,7 @@ func (m *GroupQuery) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RevokesCertificates", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokesCheckpoints", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1694,7 +1319,7 @@ func (m *GroupQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RevokesCertificates = bool(v != 0)
+			m.RevokesCheckpoints = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,7 @@ const (
 	pausePerNode = 25 * time.Millisecond
 )
 
-// Coverage holds this node's certificates, and collects those of its site. coverage_rules.go has the rules.
+// Coverage holds this node's checkpoints, and collects those of its site. coverage_rules.go has the rules.
 type Coverage struct {
 	service *Service
 	// token starts at a random value and rises with each lost copy.
@@ -33,24 +33,22 @@ type Coverage struct {
 	copyLost         chan struct{}
 	gate             gateCoverage
 	misplacedReports misplacedReportTable
-	// hasStoreLoss is the field of this node's CoverageReport.
-	hasStoreLoss atomic.Bool
+	// uncoveredTime is the result of GetUncoveredTime.
+	uncoveredTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
-	// certificates holds the view from before each group's latest complete comparison, or nil.
-	certificates certificateTable
-	// exhaustiveCertificates is described in exhaustive_coverage.go.
-	exhaustiveCertificates certificateTable
-	// sourceGaps describes the comparison behind each of certificates.
-	sourceGaps      [ids.FileGroupCount]sourceGap
+	// checkpoints holds the view from before each group's latest complete comparison, or nil.
+	checkpoints checkpointTable
+	// hadAbsentNode is set if a member of the peer site was down during that comparison.
+	hadAbsentNode   [ids.FileGroupCount]bool
 	misplacedGroups groupSet
 	// uncopiedGroups is the result of selectUncopiedGroups for misplacedGroups.
 	uncopiedGroups groupSet
 	isRunning      bool
 }
 
-// certificateTable is indexed by ids.FileGroup.
-type certificateTable [ids.FileGroupCount]*coverageView
+// checkpointTable is indexed by ids.FileGroup.
+type checkpointTable [ids.FileGroupCount]*coverageView
 
 func newCoverage(s *Service) *Coverage {
 	c := &Coverage{service: s, changed: make(chan struct{}, 1), copyLost: make(chan struct{}, 1)}
@@ -58,34 +56,34 @@ func newCoverage(s *Service) *Coverage {
 	c.token.Store(rand.Uint64()>>1 + 1)
 	c.view.Store(&coverageView{uncoveredCount: ids.FileGroupCount})
 	c.gate.view.Store(c.view.Load())
+	c.uncoveredTime.Store(&time.Time{})
 	return c
 }
 
 // CountUncovered asks every live node of the site, and returns the number of file groups of which the
-// site may lack acknowledged files. The uncopied files of a failed node may be in any group.
+// site may lack acknowledged files. A file that the audit of references misses may be in any group.
 func (c *Coverage) CountUncovered(ctx context.Context) int {
-	if len(c.listUncopiedNodes()) > 0 {
-		return ids.FileGroupCount
-	}
 	reports := c.collectReachableReports(ctx)
 	for _, report := range reports {
-		if report.NeedsAbsentNodes {
+		if report.MayLackReferencedFiles {
 			return ids.FileGroupCount
 		}
 	}
 	return computeCoverage(reports, c.service.options.GetPlacement()).uncoveredCount
 }
 
-func (c *Coverage) listUncopiedNodes() []ids.NodeID {
-	if listNodes := c.service.options.ListUncopiedNodes; listNodes != nil {
-		return listNodes()
-	}
-	return nil
-}
+// IsCovered reports whether every file group was covered at this node's latest refresh.
+func (c *Coverage) IsCovered() bool { return c.view.Load().uncoveredCount == 0 }
 
-// CountUncompared is CountUncovered for the files that the peer site holds.
-func (c *Coverage) CountUncompared(ctx context.Context) int {
-	return computeCoverage(c.collectReachableReports(ctx), c.service.options.GetPlacement()).uncoveredCount
+// GetUncoveredTime returns the time of the latest refresh that found an uncovered group, or the zero time.
+func (c *Coverage) GetUncoveredTime() time.Time { return *c.uncoveredTime.Load() }
+
+// GetToken returns a number that changes whenever this node may have lost a copy. It is 0 while the node does not know what it holds.
+func (c *Coverage) GetToken() uint64 {
+	if !c.service.options.Packs.ArePacksChecked() {
+		return 0
+	}
+	return c.token.Load()
 }
 
 func (c *Coverage) recordLostCopy() {
@@ -94,39 +92,39 @@ func (c *Coverage) recordLostCopy() {
 	syncutil.Notify(c.changed)
 }
 
-func (c *Coverage) setCertificate(group ids.FileGroup, view *coverageView) {
+// recordCheckpoint takes the result of a complete comparison that began under view.
+func (c *Coverage) recordCheckpoint(group ids.FileGroup, view *coverageView, hadAbsentNode bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.certificates[group] = view
+	c.checkpoints[group], c.hadAbsentNode[group] = view, hadAbsentNode
 }
 
-func (c *Coverage) getCertificate(group ids.FileGroup) *coverageView {
+func (c *Coverage) dropCheckpoint(group ids.FileGroup) { c.recordCheckpoint(group, nil, false) }
+
+func (c *Coverage) getCheckpoint(group ids.FileGroup) *coverageView {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.certificates[group]
+	return c.checkpoints[group]
 }
 
 func (c *Coverage) buildReport() *CoverageReport {
+	mayLackFiles := c.service.options.MayLackReferencedFiles
+	report := &CoverageReport{MayLackReferencedFiles: mayLackFiles != nil && mayLackFiles()}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	report := &CoverageReport{HasStoreLoss: c.hasStoreLoss.Load()}
-	if c.isRunning {
-		report.StrayGroups, report.UncopiedGroups = new(c.misplacedGroups)[:], new(c.uncopiedGroups)[:]
-	}
-	if !c.isRunning || !c.service.options.Packs.ArePacksChecked() {
+	if !c.isRunning {
 		return report
 	}
-	report.Token = c.token.Load()
-	view, files := c.view.Load(), c.service.options.GetPlacement()
-	report.Certificates = c.certificates.encodeCertificates(view.tokens, files)
-	report.ExhaustiveCertificates = c.exhaustiveCertificates.encodeCertificates(view.tokens, files)
-	c.exhaustiveCertificates.addMembers(report.ExhaustiveCertificates)
-	report.NeedsAbsentNodes = report.NeedsAbsentNodes || c.needsAbsentPeerNodesLocked(view, report.HasStoreLoss)
+	report.StrayGroups, report.UncopiedGroups = new(c.misplacedGroups)[:], new(c.uncopiedGroups)[:]
+	if report.Token = c.GetToken(); report.Token != 0 {
+		report.Checkpoints = c.checkpoints.encodeCheckpoints(c.view.Load().tokens, c.service.options.GetPlacement())
+		report.ExhaustiveCheckpoints = c.encodeExhaustiveCheckpointsLocked()
+	}
 	return report
 }
 
-// encodeCertificates first drops the certificates for which hasLostWriteQuorum holds.
-func (t *certificateTable) encodeCertificates(tokens tokenMap, files *placement.Files) (certificates []*Certificate) {
+// encodeCheckpoints first drops the checkpoints for which hasLostWriteQuorum holds.
+func (t *checkpointTable) encodeCheckpoints(tokens tokenMap, files *placement.Files) (checkpoints []*SyncCheckpoint) {
 	sets := map[*coverageView]*groupSet{}
 	for group, view := range t {
 		if view == nil || hasLostWriteQuorum(view, tokens, files, ids.FileGroup(group)) {
@@ -135,17 +133,17 @@ func (t *certificateTable) encodeCertificates(tokens tokenMap, files *placement.
 		}
 		if sets[view] == nil {
 			sets[view] = new(groupSet)
-			certificates = append(certificates, &Certificate{Tokens: view.tokens, Groups: sets[view][:]})
+			checkpoints = append(checkpoints, &SyncCheckpoint{Tokens: view.tokens, Groups: sets[view][:]})
 		}
 		sets[view].addGroup(ids.FileGroup(group))
 	}
-	return certificates
+	return checkpoints
 }
 
 // serveReport also learns that the sender has started or lost a copy.
-func (c *Coverage) serveReport(ctx context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
+func (c *Coverage) serveReport(_ context.Context, from ids.NodeID, payload []byte) ([]byte, error) {
 	if c.service.isPeer(from) {
-		return c.serveFileTokens(ctx)
+		return encodeReportForPeerSite()
 	}
 	var request CoverageReport
 	if err := request.UnmarshalVT(payload); err != nil {
@@ -172,22 +170,15 @@ func decodeReports(replies map[ids.NodeID][]byte) map[ids.NodeID]*CoverageReport
 	return reports
 }
 
-// runRefreshes keeps the view current, and signals each of subscribers after a refresh. It polls only while a comparison can change the view.
-func (c *Coverage) runRefreshes(ctx context.Context, subscribers ...chan struct{}) {
+// runRefreshes keeps the view current, and signals viewRefreshed after a refresh. It polls only while a comparison can change the view.
+func (c *Coverage) runRefreshes(ctx context.Context, viewRefreshed chan struct{}) {
 	s := c.service
 	for reports := map[ids.NodeID]*CoverageReport(nil); ctx.Err() == nil; {
 		reports = c.refreshView(ctx, reports)
-		for _, subscriber := range subscribers {
-			syncutil.Notify(subscriber)
-		}
-		isPolling := c.recordMisplacedGroups(ctx) != nil || reports[s.self].GetToken() == 0 || c.lacksCertificates() && !s.options.IsPeerSiteGone()
+		syncutil.Notify(viewRefreshed)
+		isPolling := c.recordMisplacedGroups(ctx) != nil || reports[s.self].GetToken() == 0 || !c.IsCovered() && !s.options.IsPeerSiteGone()
 		c.waitForWork(ctx, isPolling, c.changed, routineInterval)
 	}
-}
-
-func (c *Coverage) lacksCertificates() bool {
-	view := c.view.Load()
-	return view.uncoveredCount > 0 || !view.isExhaustive()
 }
 
 // waitForWork pauses, and then unless hasWork waits for a signal or for timeout.
@@ -219,7 +210,9 @@ func (c *Coverage) refreshView(ctx context.Context, previous map[ids.NodeID]*Cov
 		}
 	}
 	view := computeCoverage(reports, c.service.options.GetPlacement())
-	view.requestTime = requestTime
+	if view.uncoveredCount > 0 {
+		c.uncoveredTime.Store(new(time.Now()))
+	}
 	c.markReturnedNodes(view.tokens)
 	c.view.Store(view)
 	c.gate.setReports(reports, requestTime, func(node ids.NodeID) bool { return reports[node] != previous[node] })

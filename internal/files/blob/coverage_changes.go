@@ -16,12 +16,12 @@ import (
 const (
 	// changedToken replaces that of an outdated report.
 	changedToken = math.MaxUint64
-	// returnedToken replaces 0 in a certificate once the node has answered again.
+	// returnedToken replaces 0 in a checkpoint once the node has answered again.
 	returnedToken = math.MaxUint64 - 1
 )
 
 // gateCoverage is the coverage that steps rely on. A refresh takes seconds in a large site, so a failed
-// node or a changed token voids certificates here as soon as this node learns of it, without any call.
+// node or a changed token voids checkpoints here as soon as this node learns of it, without any call.
 type gateCoverage struct {
 	service *Service
 	view    atomic.Pointer[coverageView]
@@ -93,15 +93,14 @@ func (c *Coverage) runAnnouncements(ctx context.Context) {
 func (c *Coverage) markReturnedNodes(tokens tokenMap) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.certificates.markReturnedNodes(tokens)
-	c.exhaustiveCertificates.markReturnedNodes(tokens)
+	c.checkpoints.markReturnedNodes(tokens)
 }
 
-func (t *certificateTable) markReturnedNodes(tokens tokenMap) {
+func (t *checkpointTable) markReturnedNodes(tokens tokenMap) {
 	replacements := map[*coverageView]*coverageView{nil: nil}
 	for group, view := range t {
 		if _, isFound := replacements[view]; !isFound {
-			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens), requestTime: view.requestTime, files: view.files}
+			replacements[view] = &coverageView{tokens: maps.Clone(view.tokens), files: view.files}
 			for node, token := range tokens {
 				if token != 0 && view.tokens[node] == 0 {
 					replacements[view].tokens[node] = returnedToken

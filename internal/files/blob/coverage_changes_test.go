@@ -15,7 +15,7 @@ func newCoveredSite(t *testing.T) (c *testCluster, observer *testNode) {
 	t.Parallel()
 	c = newTestCluster(t, 3)
 	stop := c.startComparisons(&testRecords{}, time.Hour)
-	c.waitForCertificates()
+	c.waitForCheckpoints()
 	stop()
 	observer = c.getNode(ids.SiteB, 3)
 	c.waitUntil(func(t *assert.CollectT) {
@@ -53,7 +53,7 @@ func TestNodeThatReturnsAndFailsAgainCountsAsChanged(t *testing.T) {
 	first, second := c.siteNodes[ids.SiteB][0], c.siteNodes[ids.SiteB][1]
 	c.downNodes.Store(first, true)
 	observer.Coverage.refreshView(c.ctx, nil)
-	observer.Coverage.setCertificate(0, observer.Coverage.view.Load())
+	observer.Coverage.recordCheckpoint(0, observer.Coverage.view.Load(), false)
 	c.downNodes.Delete(first)
 	observer.Coverage.refreshView(c.ctx, nil)
 	c.downNodes.Store(first, true)

@@ -51,20 +51,20 @@ func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
 	}
 }
 
-// settleDifference lists the peer site's files in the differing buckets. It certifies the group only if
+// settleDifference lists the peer site's files in the differing buckets. It records a checkpoint only if
 // this node lacks none that is needed.
 func (c *comparer) settleDifference(ctx context.Context, comparison *groupComparison, isRoutine bool) error {
 	group, isComplete := comparison.group, true
 	for keys, hasMore := getGroupRange(group), true; hasMore; {
 		query := c.buildQuery(comparison, true)
 		// Returning disks may have brought files that were out of reach when the peer site compared.
-		query.ListStart, query.RevokesCertificates = keys.start[:], !c.view.covered.hasGroup(group) && !c.hasRevoked[group]
+		query.ListStart, query.RevokesCheckpoints = keys.start[:], !c.view.covered.hasGroup(group) && !c.hasRevoked[group]
 		differences, err := c.callPeerSite(ctx, &ComparisonRequest{Queries: []*GroupQuery{query}, IsRoutine: isRoutine})
 		if err != nil {
 			return err
 		}
-		c.hasRevoked[group] = c.hasRevoked[group] || query.RevokesCertificates
-		comparison.recordGap(differences[0])
+		c.hasRevoked[group] = c.hasRevoked[group] || query.RevokesCheckpoints
+		comparison.recordAbsence(differences[0])
 		files := differences[0].Files
 		hasMore = len(files) == comparisonPageSize && keys.skipThrough(ids.FileKey(files[len(files)-1].Key))
 		files = slices.DeleteFunc(files, func(file *ListedFile) bool {
@@ -77,7 +77,7 @@ func (c *comparer) settleDifference(ctx context.Context, comparison *groupCompar
 		isComplete = isComplete && neededCount == 0
 	}
 	if isComplete {
-		c.certifyGroup(comparison, isRoutine)
+		c.completeComparison(comparison, isRoutine)
 	}
 	return nil
 }

@@ -32,8 +32,6 @@ type groupState struct {
 	// isUnverifiable is set if authority was revoked during a move. The other holder of a lost copy may
 	// be outside the list, so comparisons within it prove nothing until the move is complete.
 	isUnverifiable bool
-	// hasLostCopy is set once this process has found a damaged or missing copy of a file of the group.
-	hasLostCopy bool
 	// wasMember is set once this process has seen its node among the members from which a move copies.
 	wasMember bool
 	// copiedFrom holds the members from which this target replica has copied in the current phase of a move.
@@ -149,19 +147,6 @@ func (t *groupTable) revokeAuthority(group ids.FileGroup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.revokeLocked(t.refreshLocked(group))
-	t.states[group].hasLostCopy = true
-}
-
-func (t *groupTable) markLostCopy(group ids.FileGroup) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.states[group].hasLostCopy = true
-}
-
-func (t *groupTable) hasLostCopy(group ids.FileGroup) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.states[group].hasLostCopy
 }
 
 func (t *groupTable) markStale(group ids.FileGroup) {

@@ -292,7 +292,7 @@ func TestComparisonDoesNotFetchARevivedFile(t *testing.T) {
 	file, records := c.newFile(smallSize), &testRecords{}
 	c.reviveDeletedFile(file, c.siteNodes[ids.SiteA][0])
 	c.startComparisons(records, oldUploadAge)
-	c.waitForCertificates()
+	c.waitForCheckpoints()
 	require.Empty(t, c.getHolders(ids.SiteB, file))
 	c.requireDeleted(file, true)
 }

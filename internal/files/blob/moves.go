@@ -151,9 +151,6 @@ func (r *Repairer) GetProgress(isComplete bool) (progress []placement.FileProgre
 		}
 		// A second move that is announced before the last pass has ended leaves the outcome of that pass unknown.
 		isIncomplete := state.placement.IsSwitched && len(state.placement.Next) > 0
-		if r.coverage.isRenewalPending(group, &state) {
-			state.copiedFrom = nil // This delays the switch.
-		}
 		progress = append(progress, placement.FileProgress{
 			Group: group, Version: state.placement.Version, CopiedFrom: state.copiedFrom,
 			IsCurrent: r.groups.isCurrent(&state) && !isIncomplete, MayHaveLostCopies: !state.hasAuthority(),

@@ -227,10 +227,10 @@ func TestLostCopyIsNeverReportedAbsent(t *testing.T) {
 	}
 }
 
-func TestMoveWithoutTwoFailedNodesVoidsACertificate(t *testing.T) {
+func TestMoveWithoutTwoFailedNodesVoidsACheckpoint(t *testing.T) {
 	before := &placement.Files{Groups: []placement.FileGroup{{Version: 1, Nodes: []ids.NodeID{1, 2, 3}}}}
 	after := &placement.Files{Groups: []placement.FileGroup{{Version: 2, Nodes: []ids.NodeID{1, 4, 5}}}}
-	certificate := &coverageView{tokens: tokenMap{1: 1, 2: 2, 3: 3}, files: before}
-	require.False(t, hasLostWriteQuorum(certificate, tokenMap{1: 1, 2: 2}, after, 0))
-	require.True(t, hasLostWriteQuorum(certificate, tokenMap{1: 1}, after, 0))
+	checkpoint := &coverageView{tokens: tokenMap{1: 1, 2: 2, 3: 3}, files: before}
+	require.False(t, hasLostWriteQuorum(checkpoint, tokenMap{1: 1, 2: 2}, after, 0))
+	require.True(t, hasLostWriteQuorum(checkpoint, tokenMap{1: 1}, after, 0))
 }

@@ -60,7 +60,6 @@ func (r *Repairer) startScrub() error {
 		if errors.Is(err, pack.ErrStillCorrupt) {
 			// A restart may have interrupted the repair.
 			r.cleanup.lostFiles.addKey(key)
-			r.groups.markLostCopy(key.GetGroup())
 		}
 		return err
 	}

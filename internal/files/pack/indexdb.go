@@ -63,12 +63,6 @@ type indexDB struct {
 	db    *pebble.DB
 }
 
-// hasIndexDB is false if openIndexDB may create an index, as it does in a directory whose files were deleted.
-func hasIndexDB(d *disk) bool {
-	description, err := pebble.Peek(d.getPath(indexDirectory), d.fs)
-	return err == nil && description.Exists
-}
-
 // openIndexDB opens or creates the index. onCorruption is called when Pebble reads a damaged table.
 func openIndexDB(d *disk, onCorruption func(error)) (*indexDB, error) {
 	options := &pebble.Options{

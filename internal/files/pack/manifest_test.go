@@ -1,8 +1,6 @@
 package pack
 
 import (
-	"errors"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,19 +35,4 @@ func TestDamagedManifestLosesNoLaterChange(t *testing.T) {
 		requireFiles(t, s, kept, added)
 		require.NoError(t, s.Close())
 	}
-}
-
-func TestIndexIsUnchangedIfBeforeNewIndexFails(t *testing.T) {
-	errCallback := errors.New("BeforeNewIndex failed")
-	options := Options{Directory: t.TempDir(), BeforeNewIndex: func() error { return errCallback }}
-	_, err := Open(options)
-	require.ErrorIs(t, err, errCallback)
-	require.NoDirExists(t, filepath.Join(options.Directory, indexDirectory))
-
-	s := openTestStore(t, vfs.Default, options.Directory, defaultLimits)
-	require.NoError(t, s.Close())
-	require.NoError(t, s.disk.createEmptyFile(s.disk.getPath(rebuildFile)))
-	_, err = Open(options)
-	require.ErrorIs(t, err, errCallback)
-	require.True(t, hasIndexDB(s.disk))
 }

@@ -16,13 +16,8 @@ import (
 var errIndexDamaged = errors.New("the pack index is damaged")
 
 // recoverIndex brings the index up to date with the log, and rebuilds it if it is damaged.
-func (s *Store) recoverIndex(beforeNewIndex func() error) (*checkpointer, error) {
+func (s *Store) recoverIndex() (*checkpointer, error) {
 	if _, err := s.disk.fs.Stat(s.disk.getPath(rebuildFile)); err != nil {
-		if !hasIndexDB(s.disk) {
-			if err := beforeNewIndex(); err != nil {
-				return nil, err
-			}
-		}
 		checkpointer, err := s.loadIndex()
 		if !errors.Is(err, errIndexDamaged) {
 			return checkpointer, err
@@ -30,9 +25,6 @@ func (s *Store) recoverIndex(beforeNewIndex func() error) (*checkpointer, error)
 		slog.Error("cannot use the pack index", "directory", s.disk.directory, "error", err)
 	}
 	slog.Warn("rebuilding the pack index from the packs", "directory", s.disk.directory)
-	if err := beforeNewIndex(); err != nil {
-		return nil, err
-	}
 	if err := s.removeIndex(); err != nil {
 		return nil, err
 	}

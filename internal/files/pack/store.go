@@ -55,9 +55,6 @@ type Options struct {
 	// OnFatal is called at most once, after a failed sync or when the index is found damaged. No write
 	// succeeds afterwards. It must not block or call the Store.
 	OnFatal func(error)
-	// BeforeNewIndex, if set, is called by Open before it creates an index or removes one for a rebuild, possibly twice.
-	// A new index has no entries for the files of lost packs. An error makes Open fail.
-	BeforeNewIndex func() error
 }
 
 // Info describes a stored file.
@@ -136,9 +133,6 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	if options.BeforeNewIndex == nil {
-		options.BeforeNewIndex = func() error { return nil }
-	}
 	d := &disk{fs: options.FS, directory: options.Directory, onFatal: options.OnFatal}
 	s := &Store{
 		limits:         limits,
@@ -169,7 +163,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}
-	checkpointer, err := s.recoverIndex(options.BeforeNewIndex)
+	checkpointer, err := s.recoverIndex()
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

@@ -29,9 +29,7 @@ func GetReferenceIndexRange() (start, end []byte) { return getPrefixRange(prefix
 
 // GetReferenceRange returns the key range that is empty unless an envelope lists file.
 func GetReferenceRange(file ids.FileKey) (start, end []byte) {
-	start = new(writeBuffers).makeReferenceKey(file[:], ids.NewEnvelopeKey(file.GetTenant(), ids.EnvelopeID{}))
-	start = start[:1+referenceHashLength+len(ids.Tenant{})]
-	return start, slices.Concat(start, slices.Repeat([]byte{0xff}, ids.EnvelopeKeyLength))
+	return GetReferenceRowRange(ShortenFileKey(file), ShortenFileKey(file))
 }
 
 func (m *machine) isReferenced(file ids.FileKey) (isFound bool) {

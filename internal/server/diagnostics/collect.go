@@ -54,6 +54,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 			}
 			if sample := own.findNode(member.ID); sample != nil {
 				node, conditions = sample.NodeReport, append(conditions, sample.Conditions...)
+				report.Audit = cmp.Or(report.Audit, sample.Audit)
 				isWitnessRecovering = isWitnessRecovering || sample.Witness == WitnessRecovering
 			}
 		}

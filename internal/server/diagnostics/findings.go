@@ -160,7 +160,10 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	} else if site.Owed != (Backlog{}) {
 		l.addFinding(SeverityWarning, "catching_up", "Keep the other site running: it has the only copy of what is owed.", "Site %s has not caught up with the other site.", site.Site)
 	}
-	if site.UncoveredFileGroups > 0 {
+	if site.Audit != nil && site.Audit.MissingFileCount > 0 {
+		l.addFinding(SeverityCritical, "files_unavailable", actionUncoveredFiles,
+			"Site %s lacks %d files that envelopes list, and could not fetch them. Nodes that are down may have the only copies.", site.Site, site.Audit.MissingFileCount)
+	} else if site.UncoveredFileGroups > 0 {
 		l.addFinding(SeverityWarning, "files_uncovered", actionUncoveredFiles,
 			"Site %s may lack files of %d file groups, in which two nodes have restarted or lost copies.", site.Site, site.UncoveredFileGroups)
 	}

@@ -7,6 +7,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/store/audit"
 )
 
 // Report is the body of GET /v1/admin/status.
@@ -57,6 +58,8 @@ type SiteReport struct {
 	SingleHostGroups int `json:"single_host_groups"`
 	// SingleRackGroups counts the Raft groups that have no majority without one of three or more racks.
 	SingleRackGroups int `json:"single_rack_groups"`
+	// Audit is nil while the site map has no leader.
+	Audit *audit.Status `json:"audit,omitempty"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.
 	UnderReplicated   int    `json:"under_replicated"`
 	MovingShards      int    `json:"moving_shards"`

@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/merge"
+	"serafin.example/store/internal/store/audit"
 	"serafin.example/store/internal/store/coordinator"
 )
 
@@ -29,6 +30,8 @@ type NodeSample struct {
 	LostFiles            []ids.FileKey
 	IsLostFileReferenced bool
 	KeyChangeDigest      uint64
+	// Audit is nil unless the node leads the site map.
+	Audit *audit.Status
 
 	// The remaining fields are this node's view of its site.
 	Mode                           storeapi.SiteMode
@@ -86,6 +89,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	sample.ProgramReport, sample.AwaitedDisks = s.sampleProgram(), options.SiteMap.ListAwaitedDisks()
 	sample.ExpiredCertificates = listExpiredCertificates(options.Certificates, options.GetAgreedTime())
 	s.sampleHealth(sample)
+	sample.Audit = options.GetAuditStatus()
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {
 		if options.Liveness.IsUp(node) {

@@ -28,6 +28,7 @@ import (
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/server/api"
+	"serafin.example/store/internal/store/audit"
 	"serafin.example/store/internal/store/shardhost"
 )
 
@@ -74,6 +75,7 @@ type Options struct {
 	GetKeyChangeCount     func() int
 	GetKeyChangeDigest    func() uint64
 	CountDivergedReplicas func() int64
+	GetAuditStatus        func() *audit.Status
 	GetAgreedTime         func() time.Time
 }
 

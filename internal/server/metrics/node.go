@@ -1,12 +1,14 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/internal/store/audit"
 )
 
 // nodeCollector derives its metrics from one sample per scrape. It is an unchecked collector, so each
@@ -68,6 +70,9 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("uncovered_file_groups", "File groups of which the site may lack files. Each node reports the site's count.", float64(c.options.CountUncoveredFileGroups(context.Background())))
 	emitGauge("stored_files", "This node's share of the site's distinct files.", float64(sample.FilesStored))
 	emitGauge("lost_files", "Files that this node has found at neither site. Several nodes may count one.", float64(len(sample.LostFiles)))
+	audited := cmp.Or(sample.Audit, &audit.Status{})
+	emitGauge("audit_unavailable_files", "Referenced files that no live node of the site holds. 0 unless this node leads the site map.", float64(audited.MissingFileCount))
+	emitGauge("audit_end_timestamp_seconds", "End of the last audit of references. 0 unless this node leads the site map.", float64(max(audited.EndTime.Unix(), 0)))
 	merges := diagnostics.SumMergeReports(sample)
 	emitGauge("quarantined_replicas", "Unmerged or damaged replicas in this node's quarantine.", float64(merges.Quarantine.UnmergedCount+merges.Quarantine.DamagedCount))
 	emitGauge("forked_envelopes", "Envelopes of led shards that await the operator's choice of a branch.", float64(merges.ForkedEnvelopes))

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -24,18 +23,6 @@ func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondi
 
 func (s cleanupStore) ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error) {
 	return s.files.Local.ListCandidates(queuedBefore, limit)
-}
-
-// watchForOldDisk tells the comparison of files whenever the disk is found to be an old copy.
-func (n *node) watchForOldDisk() {
-	var wasOldCopy atomic.Bool
-	checkDisk := func() {
-		if isOldCopy := n.evidence.IsOldCopy(); !wasOldCopy.Swap(isOldCopy) && isOldCopy {
-			n.files.Coverage.RecordOldDisk()
-		}
-	}
-	n.evidence.Subscribe(checkDisk)
-	checkDisk()
 }
 
 // startFileCleanup starts the rounds that delete unreferenced files, and the compaction that frees their space.

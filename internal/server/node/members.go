@@ -5,7 +5,6 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/internal/server/api"
@@ -19,14 +18,6 @@ func (n *node) getMembershipRoutes() []api.Route {
 // HasUnmergedData is true until the node is up, because r.files may not exist before.
 func (r diskRecovery) HasUnmergedData() bool {
 	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedMisplacedFiles()
-}
-
-// collectFileEvidence has no evidence until the node serves.
-func (n *node) collectFileEvidence() placement.FileEvidence {
-	if store := n.coordinator.Load(); store != nil {
-		return store.CollectFileEvidence()
-	}
-	return placement.FileEvidence{}
 }
 
 // memberStore adapts the answers about a node to its decommission.

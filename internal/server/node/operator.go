@@ -44,6 +44,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
 		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
+		GetAuditStatus:        n.auditor.Load().GetStatus,
 		GetAgreedTime:         n.clock.GuessTime,
 		Certificates:          n.process.GetCertificates(),
 	})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/disk/monitor"
 	"serafin.example/store/internal/files/pack"
@@ -17,9 +16,6 @@ import (
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/recovery/datadir"
 )
-
-// storeLossMarkerName is the file of blob.Options.StoreLossPath.
-const storeLossMarkerName = "file-store-lost"
 
 // errFileLost makes the process exit with a failure, so that its supervisor starts it again.
 var errFileLost = errors.New("the node has stopped to save a file that was lost while in use; start it again")
@@ -53,26 +49,8 @@ func (n *node) openStorage() error {
 
 func (n *node) openFileStore() (*pack.Store, error) {
 	return pack.Open(pack.Options{
-		FS: n.environment.FS, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: n.stopProcess, BeforeNewIndex: n.recordStoreLoss,
+		FS: n.environment.FS, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: n.stopProcess,
 	})
-}
-
-// recordStoreLoss writes the marker, except in a new cluster.
-// A bootstrap marker beside a stored site map was installed again.
-func (n *node) recordStoreLoss() error {
-	if (diskRecovery{n}).HasBootstrapMarker() && !sitemap.HasStoredMap(n.records) {
-		return nil
-	}
-	return n.writeStoreLossMarker()
-}
-
-// writeStoreLossMarker must not be called after startServices, which reads the marker.
-func (n *node) writeStoreLossMarker() error {
-	path := filepath.Join(n.dataDirectory, storeLossMarkerName)
-	if _, err := n.environment.FS.Stat(path); err == nil {
-		return nil
-	}
-	return atomicfile.WriteTo(n.environment.FS, path, nil, atomicfile.Sync)
 }
 
 // stopIfDamaged returns err unless it shows damaged records, which the next start then moves to the quarantine.

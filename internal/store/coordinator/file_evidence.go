@@ -1,51 +1,36 @@
 package coordinator
 
-import (
-	"context"
-	"sync"
+import "sync"
 
-	"serafin.example/store/internal/domain/placement"
-	"serafin.example/store/internal/records/crosssite"
-)
-
-// CollectFileEvidence queries both sites for sitemap.Options.
-func (c *StatusAggregator) CollectFileEvidence() placement.FileEvidence {
-	// Only a token that is equal before and after the summaries describes the state that they show.
-	earlierTokens, err := c.options.Files.Coverage.FetchPeerTokens(context.Background())
-	if err != nil {
-		return placement.FileEvidence{}
-	}
-	evidence := c.collectSummaryEvidence()
-	laterTokens, err := c.options.Files.Coverage.FetchPeerTokens(context.Background())
-	if evidence.PeerTokens = earlierTokens.CombineTokens(laterTokens); err != nil || evidence.PeerTokens.MayHaveLostFiles() {
-		return placement.FileEvidence{}
-	}
-	return evidence
+// IsPeerComplete queries both sites, and reports whether the peer site has every step of this one and is known to lack no file.
+func (c *StatusAggregator) IsPeerComplete() bool {
+	local, peer := c.collectBothSummaries()
+	return isSiteCopied(local, peer, c.options.ShardCount)
 }
 
-func (c *StatusAggregator) collectSummaryEvidence() placement.FileEvidence {
-	var local, peer *Summary
-	// A comparison puts files on an owed list before it certifies their group, so the lists are read second.
-	uncomparedCount := c.options.Files.Coverage.CountUncompared(context.Background())
+// AreSitesComplete is IsPeerComplete in both directions.
+func (c *StatusAggregator) AreSitesComplete() bool {
+	local, peer := c.collectBothSummaries()
+	return isSiteCopied(local, peer, c.options.ShardCount) && isSiteCopied(peer, local, c.options.ShardCount)
+}
+
+func (c *StatusAggregator) collectBothSummaries() (local, peer *Summary) {
 	var queries sync.WaitGroup
-	queries.Go(func() { local = c.collectSiteSummary(false) })
+	queries.Go(func() { local = c.collectStatusSummary(false) })
 	queries.Go(func() { peer = c.fetchPeerSummary() })
 	queries.Wait()
-	local.UncoveredFileGroups = int32(uncomparedCount)
-	return computeFileEvidence(local, peer, c.options.ShardCount)
+	return local, peer
 }
 
-// computeFileEvidence takes a nil peer if that site cannot be reached.
-func computeFileEvidence(local, peer *Summary, shardCount int) placement.FileEvidence {
+// isSiteCopied takes a nil target if that site cannot be reached.
+func isSiteCopied(source, target *Summary, shardCount int) bool {
 	// A failed node may have the only copy of a lost file, or of a file that a quarantined step lists.
-	isPeerComplete := peer.lacksNoFile(shardCount) && len(local.LostFileKeys) == 0 && !local.HasUnmergedReplicas
-	localShards, peerShards := local.indexShards(), peer.indexShards()
-	var peerGeneration uint64
+	isCopied := target.lacksNoFile(shardCount) && len(source.LostFileKeys) == 0 && !source.HasUnmergedReplicas
+	sourceShards, targetShards := source.indexShards(), target.indexShards()
 	for index := range uint32(shardCount) {
-		peerGeneration += crosssite.GetGroupNumber(localShards[index].GetHeader().GetProtocol().GetMirrorPosition())
-		isPeerComplete = isPeerComplete && isMirroredLive(localShards[index].GetHeader(), peerShards[index].GetHeader())
+		isCopied = isCopied && isMirroredLive(sourceShards[index].GetHeader(), targetShards[index].GetHeader())
 	}
-	return placement.FileEvidence{IsPeerComplete: isPeerComplete, IsSiteComplete: local.lacksNoFile(shardCount), PeerGeneration: peerGeneration}
+	return isCopied
 }
 
 // lacksNoFile reports whether a site holds every file that its shards and its comparisons know of. s may be nil.

@@ -86,6 +86,11 @@ func (r *hostedReplica) Close() {
 
 func (r *hostedReplica) NewSnapshot() shard.Snapshot {
 	r.group.PrepareRead(r.prefix, append(r.prefix, 0xff))
+	return r.openSnapshot()
+}
+
+// openSnapshot shows the rows for which PrepareRead was called.
+func (r *hostedReplica) openSnapshot() shard.Snapshot {
 	return prefixedSnapshot{prefixedReader{r.host.options.DB.NewSnapshot(), r.prefix, func(_, _ []byte) {}}}
 }
 

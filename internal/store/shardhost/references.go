@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,7 +47,7 @@ func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey) (isRefere
 	var prefixes [][]byte
 	for _, index := range indexes {
 		// A replica with another token may have been deleted or reseeded before the iterator was created.
-		if index.token != 0 && index.hosted.references.token.Load() == index.token {
+		if index.hosted.references.token.Load() == index.token {
 			prefixes, shards = append(prefixes, index.hosted.prefix), append(shards, uint32(index.hosted.shard))
 		}
 	}
@@ -55,36 +56,22 @@ func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey) (isRefere
 }
 
 // collectReferenceIndexes confirms the leadership of each leader, and omits those that outlast ctx.
-func (h *Host) collectReferenceIndexes(ctx context.Context) (indexes []referenceIndex) {
-	replicas, pendingCount := h.listReplicas(), 0
-	prepared := make(chan referenceIndex, len(replicas))
-	for _, hosted := range replicas {
-		if hosted.group.GetLeader() == h.router.self && hosted.group.Do(func() { hosted.prepareReferenceIndex(prepared) }) {
-			pendingCount++
+func (h *Host) collectReferenceIndexes(ctx context.Context) []referenceIndex {
+	var mutex sync.Mutex
+	var indexes []referenceIndex
+	h.visitLeaders(ctx, func(hosted *hostedReplica) {
+		if !hosted.replica.HasAllReferences() {
+			return
 		}
-	}
-	for range pendingCount {
-		select {
-		case index := <-prepared:
-			indexes = append(indexes, index)
-		case <-ctx.Done():
-			return indexes
-		}
-	}
-	return indexes
-}
-
-// prepareReferenceIndex sends token 0 if the replica cannot answer.
-func (r *hostedReplica) prepareReferenceIndex(prepared chan<- referenceIndex) {
-	r.group.ConfirmLeadership(func(isConfirmed bool) {
-		index := referenceIndex{hosted: r}
-		if isConfirmed && r.replica.HasAllReferences() {
-			start, end := shard.GetReferenceIndexRange()
-			r.prepareRead(slices.Concat(r.prefix, start), slices.Concat(r.prefix, end))
-			index.token = r.references.issueToken()
-		}
-		prepared <- index
+		start, end := shard.GetReferenceIndexRange()
+		hosted.prepareRead(slices.Concat(hosted.prefix, start), slices.Concat(hosted.prefix, end))
+		mutex.Lock()
+		defer mutex.Unlock()
+		indexes = append(indexes, referenceIndex{hosted, hosted.references.issueToken()})
 	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Clone(indexes)
 }
 
 // seekReferences seeks in ascending order, which lets Pebble continue from its position. It sorts prefixes.

@@ -1,0 +1,66 @@
+package pacing
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"serafin.example/store/internal/base/clock"
+)
+
+// WorkWeight is the budget time that one unit of working time costs. Work that has the budget to itself runs
+// 1/weight of the time, summed over its goroutines.
+type WorkWeight float64
+
+// The weights of the kinds of background work.
+const (
+	// WeightRepair is for work that restores or moves copies.
+	WeightRepair WorkWeight = 0.5
+	// WeightFetch is for work that fetches lost copies from the peer site, on the connections of live traffic.
+	WeightFetch WorkWeight = 2
+	// WeightAudit is for the audit of references, whose pages occupy all nodes of a site at once.
+	WeightAudit WorkWeight = 16
+)
+
+const (
+	// backgroundBurst is the budget time that an idle node saves up.
+	backgroundBurst = 250 * time.Millisecond
+	// maxWorkCost bounds the pause after work that has mostly waited for a timeout.
+	maxWorkCost = 2 * time.Second
+)
+
+// BackgroundBudget is the token bucket that a node's background work shares. It gains one second of budget time per
+// second, and work is charged for its elapsed time, so whatever slows requests down also lowers the rate of that work.
+// It is safe for concurrent use. A nil BackgroundBudget delays nothing.
+type BackgroundBudget struct{ limiter *rate.Limiter }
+
+// NewBackgroundBudget returns a full bucket. One token is a microsecond.
+func NewBackgroundBudget() *BackgroundBudget {
+	return &BackgroundBudget{rate.NewLimiter(rate.Every(time.Microsecond), int(backgroundBurst.Microseconds()))}
+}
+
+// RunWork calls work, and if that succeeds, ChargeWork.
+func (b *BackgroundBudget) RunWork(ctx context.Context, weight WorkWeight, work func() error) error {
+	startTime := time.Now()
+	if err := work(); err != nil {
+		return err
+	}
+	return b.ChargeWork(ctx, weight, time.Since(startTime))
+}
+
+// ChargeWork returns once the bucket has paid for workDuration, or with the error of ctx. It pays in parts of at most
+// backgroundBurst, between which other callers are served.
+func (b *BackgroundBudget) ChargeWork(ctx context.Context, weight WorkWeight, workDuration time.Duration) error {
+	if b == nil {
+		return ctx.Err()
+	}
+	cost := min(time.Duration(float64(workDuration)*float64(weight)), maxWorkCost)
+	for ; cost > 0; cost -= backgroundBurst {
+		reservation := b.limiter.ReserveN(time.Now(), int(min(cost, backgroundBurst).Microseconds()))
+		if err := clock.Sleep(ctx, reservation.Delay()); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

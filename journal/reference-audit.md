@@ -1,0 +1,42 @@
+# The audit of references, and when a node that is down may be removed
+
+## Problem
+
+`04f48ff` removed a stopped node if the other site "had all files". It never looked at a reference: it inferred that from signs of loss. Three rounds of fixes had added a marker file for a lost store,
+exhaustive certificates with their renewal, and the peer's tokens in the site map ([TE1, TF1](bugs/sites-vouch-for-each-other.md), [TN2](bugs/in-sync-despite-known-losses.md), [TG1](bugs/planned-changes-end-the-proof.md)).
+A loss without a sign still passed ([EA1](bugs/store-loss-without-a-sign.md)): with a4 stopped and `files/` put back on the other nodes, a4 was removed with 21 of 21 files while the status said "Healthy".
+A sign without a loss stalled a decommission for good ([TX1](bugs/new-node-killed-at-registration.md)).
+
+## Decision
+
+Check the property itself. A site needs a file if an envelope lists it, or if it was uploaded within the grace period. The audit proves the first by a merge of two sorted indexes. Waiting proves the second.
+The markers, exhaustive certificates, renewals and peer tokens are deleted.
+
+| Question | Chosen | Rejected, on paper |
+| --- | --- | --- |
+| How to compare | A merge. The reference index holds 16 bytes of the hash and the tenant, in the order of the pack index | One lookup per reference: 10 billion random reads on each of two nodes |
+| Who merges | Each node takes a share of the hashes, and asks every node for a page. A page of a small site spans many file groups, and misplaced copies count without a special case | One pass per file group: 1,024 x 40 calls however few files there are. The leader alone: 1.3 TB of keys through one machine |
+| Where progress lives | In the memory of the site map's leader. It tells the other nodes of each finished pass | In the site map: a commit per page, and a restored map would bring back an old proof |
+| The whole hash of a missing file | Read from the envelope's steps, which also shows that the reference outlived the listing of the copies | A longer index key: a migration of every reference |
+| `in_sync` after a cold start | Waits for the pass only if a node is down, and for at most 30 s | Always waiting: hours at full size. Never waiting: TE1's test sees `in_sync` before the first page |
+| The grace period | Skipped if the moves proved that other members had every file, and the leader has run since the failure | Always waiting: each dead machine would take 24 h, which teaches operators to pass `--confirm-data-loss` |
+| A group whose absent member may have a last copy | Stays moving until the grace period has passed and an audit is clean. Unknown files of it answer 503 | Completing on the peer's word, as before: without the markers it would answer 404 for an upload that only the absent node has |
+
+A cold start now cancels unfinished decommissions ([DM2](bugs/restore-revives-decommission.md)), since no rule tells it from a restore.
+
+**Cost.** One dead machine plus one restart in its file groups, as after a power loss that a machine does not survive, used to end within minutes. It now takes the grace period, or the flag.
+Signing continues, and the groups have three copies meanwhile. A dead node is no longer removed without the flag while the other site is down.
+
+## Beside `04f48ff`
+
+The audit's calls only read, and an old node refuses them. So they need no cluster version, and a dead member that holds the version back can still be removed.
+An old leader must get no false evidence: below version 5 a new node always counts as one that may have lost copies, and gives the other site no tokens.
+
+Reading the old code showed a trap: its `safe-to-stop` refuses while the node holds a group's last exhaustive certificate, which the last old replica of each group would do for good.
+New nodes therefore report the checkpoints of comparisons without an absent node as exhaustive (`blob/previous_release.go`). With a dead node at the other site the refusal remains, from old nodes only.
+
+## What went wrong
+
+- A decommission that was requested 170 ms before the first map after a cold start was accepted and then canceled by that map. The leader now refuses such a proposal, and the command repeats it.
+- The tests of TE1 destroyed every copy of about a quarter of their files, and then expected `in_sync`. The release gave it, because nothing had asked for those files. They now upload them again.
+- `TestRemovalOfADeadMergingNodeReportsLoss` removed a node with unmerged steps without a flag. It now needs one.
