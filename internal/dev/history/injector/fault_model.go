@@ -15,6 +15,8 @@ import (
 const (
 	// The episodes of one round start within maxEpisodeOffset.
 	maxEpisodeOffset = 3 * time.Second
+	// One in roundsPerRebuild rounds wipes a whole site, and has no other fault.
+	roundsPerRebuild = 10
 	// The delays keep every round trip below the second of silence after which a process counts as down.
 	maxLinkDelayMilliseconds, maxSlowdownMilliseconds = 100, 100
 )
@@ -26,7 +28,7 @@ func (i *Injector) InjectToleratedFaults(ctx context.Context, seed uint64, round
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range roundCount {
 		var group errgroup.Group
-		for _, phases := range pickUniform(random, i.drawRoutineRound, i.drawSiteOutageRound, i.drawLinkOutageRound)(random) {
+		for _, phases := range i.drawRound(random) {
 			delays := drawPhaseDelays(random, len(phases))
 			group.Go(func() error { return i.applyPhases(ctx, phases, delays) })
 		}
@@ -55,6 +57,13 @@ func (i *Injector) applyPhases(ctx context.Context, phases episode, delays []tim
 		}
 	}
 	return nil
+}
+
+func (i *Injector) drawRound(random *rand.Rand) []episode {
+	if random.IntN(roundsPerRebuild) == 0 {
+		return []episode{newWipeEpisode(pickUniform(random, history.Sites...))}
+	}
+	return pickUniform(random, i.drawRoutineRound, i.drawSiteOutageRound, i.drawLinkOutageRound)(random)
 }
 
 // drawRoutineRound fails one machine per site, and may fail the witness or delay the link.
