@@ -65,20 +65,25 @@ func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
 
 // The paused witness would delay the confirmation of a cold start.
 func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
-	restartBesideStalledNode(t, 5)
+	restartBesideStalledNode(t, 5, func(f *fixture) []*history.Operation {
+		return f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) })
+	})
 }
 
 func TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer(t *testing.T) {
 	knownbug.AllowFailure(t, "U4", "the restart counts as a cold start")
-	restartBesideStalledNode(t, 3)
+	// A create is not repeated, because the cold start can also give 503 until the pauses end.
+	restartBesideStalledNode(t, 3, func(f *fixture) []*history.Operation {
+		return []*history.Operation{f.SendOnce("b", f.NewCreate(history.NewFile(scenario.SmallFileSize)))}
+	})
 }
 
-func restartBesideStalledNode(t *testing.T, nodeCount int) {
+func restartBesideStalledNode(t *testing.T, nodeCount int, sendCreates func(*fixture) []*history.Operation) {
 	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = nodeCount })
 	// Node a2 keeps running, because it receives the heartbeats of a1, and so observes its exit.
 	f.InjectFaults("pause witness", "kill a1", "pause a3", "start a1")
 	for deadline := time.Now().Add(witnessSettleTime); time.Now().Before(deadline); {
-		for _, create := range f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) }) {
+		for _, create := range sendCreates(f) {
 			require.Equal(t, client.TwoSite, create.Durability, "the restart counts as a cold start")
 		}
 	}
