@@ -113,6 +113,9 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 	switch words[0] {
 	case "heal":
 		endFaults(history.Cut, history.Partition, history.HoldBulk, history.Delay)
+		if i.applyVirtualFault == nil {
+			endFaults(history.Slow)
+		}
 	case "start":
 		endFaults(append([]history.FaultKind{history.Crash}, history.StoppingKinds...)...)
 	case "resume":
@@ -130,9 +133,9 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 			fault.Peer = words[2]
 			fault = classifyCut(fault)
 		case fault.Kind == history.Delay:
-			fault.Peer, fault.Detail = words[2], " "+words[3]
+			fault.Peer, fault.Detail = strings.Join(words[2:], " "), " "+words[3]
 		case fault.Kind == history.Slow:
-			fault.Detail = words[2]
+			fault.Detail = strings.Join(words[2:], " ")
 		case slices.Contains(history.StoppingKinds, fault.Kind):
 			endFaults(history.Pause, history.Slow, history.Terminate)
 		}
