@@ -67,7 +67,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 to 12, by the seed)")
 	set.BoolVar(&flags.sweepsStorage, "storage", false, "run one case of storage faults per seed instead of random faults")
 	set.BoolVar(&flags.trial.DegradesNodes, "degrade-nodes", true, "include random faults that cut single nodes from the other site or the witness")
-	set.BoolVar(&flags.trial.PartitionsSites, "partition-sites", true, "include random partitions inside a site; with --server, only if given")
+	set.BoolVar(&flags.trial.PartitionsSites, "partition-sites", true, "include random partitions inside a site")
 	set.BoolVar(&flags.trial.LosesPower, "power-loss", true, "include random power losses of a node, the witness, a site or the cluster")
 	set.BoolVar(&flags.trial.DestroysSites, "destroy-sites", true, "include the random destruction and rebuild of a site that is ahead of the other")
 	set.BoolVar(&flags.trial.Workload.ReusesBulkKeys, "reuse-bulk-keys", true, "include bulk sends that reuse a key for other rows")
@@ -118,9 +118,6 @@ func runCheck(command *cobra.Command, flags checkFlags) error {
 	}
 	if flags.sweepsStorage || flags.clusterPath != "" {
 		flags.trial.OptionalFaults, flags.trial.Workload.ReusesBulkKeys = injector.OptionalFaults{}, false
-	}
-	if flags.trial.Executable != "" && !command.Flags().Changed("partition-sites") {
-		flags.trial.PartitionsSites = false // An earlier release cannot route its own site's traffic through the proxy.
 	}
 	if !command.Flags().Changed("seed") {
 		flags.trial.Workload.Seed = uint64(rand.Uint32())

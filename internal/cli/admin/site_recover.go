@@ -27,9 +27,6 @@ func (o SiteOperator) RecoverSite(ctx context.Context, site string, isLossConfir
 	progress, changeTime, printTime := recoveryProgress{seenWaits: map[string]bool{}}, time.Now(), time.Now()
 	for settledCount := 0; settledCount < settledPollCount; {
 		list, err := o.requestRecovery(ctx, site, isLossConfirmed)
-		if client.HasCode(err, client.CodeNotFound) {
-			return fmt.Errorf("recover site %s: %w\nRelease 05315de lacks this command. Upgrade all nodes of site %[1]s, and repeat it", site, err)
-		}
 		if err != nil {
 			return fmt.Errorf("recover site %s: %w", site, err)
 		}

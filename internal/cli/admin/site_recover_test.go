@@ -48,17 +48,6 @@ func runRecovery(t *testing.T, report *diagnostics.Report, listWaits func(pollCo
 	return err
 }
 
-func TestRecoveryAtANodeWithoutTheRouteNamesTheUpgrade(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(http.StatusNotFound)
-		fmt.Fprint(writer, `{"status": 404, "code": "not_found"}`)
-	}))
-	defer server.Close()
-	operatorClient, err := client.New(client.Options{Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}, Token: "operator"})
-	require.NoError(t, err)
-	require.ErrorContains(t, SiteOperator{Client: operatorClient, Output: io.Discard}.RecoverSite(t.Context(), "a", false), "Upgrade all nodes of site a")
-}
-
 func TestRecoveryEndsIfItsWaitsOnlyAlternate(t *testing.T) {
 	for name, listWaits := range map[string]func(int) []string{
 		"two waits": func(n int) []string { return []string{fmt.Sprintf("a1: shard %d has no leader that serves", n%2)} },

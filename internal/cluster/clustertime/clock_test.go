@@ -29,7 +29,7 @@ func TestLateRepliesDisputeTheTimeOfASiteAndTheWitness(t *testing.T) {
 			time.Sleep(replyDelay)
 			now, offset := clock.ReadClocks(), time.Duration(peerOffset.Load())
 			report := clockReport{processID: 1, wall: newExactSample(now.Wall + offset), uptime: newExactSample(now.Monotonic + offset)}
-			request.Reply(report.encodeReply(true))
+			request.Reply(report.encodeReply())
 		})
 	}
 	for _, node := range append(listNodes(ids.SiteA)[1:], ids.Witness) {

@@ -20,21 +20,18 @@ const (
 
 const fieldSize = 8
 
-// allFieldsRequest is the payload that asks for fieldCount fields.
+// allFieldsRequest is the payload without which release 0.2 omits fields.
 var allFieldsRequest = []byte{1}
 
-func (r *clockReport) encodeReply(hasAllFields bool) (reply []byte) {
-	fields, count := [fieldCount]uint64{fieldWall: uint64(r.wall.latest), fieldUptime: uint64(r.uptime.latest), fieldProcessID: r.processID}, fieldWall+1
+func (r *clockReport) encodeReply() (reply []byte) {
+	fields := [fieldCount]uint64{fieldWall: uint64(r.wall.latest), fieldUptime: uint64(r.uptime.latest), fieldProcessID: r.processID}
 	if r.agreed != nil {
-		fields[fieldAgreed], count = uint64(r.agreed.latest), fieldAgreed+1
+		fields[fieldAgreed] = uint64(r.agreed.latest)
 	}
 	if r.isAfterSuspension {
 		fields[fieldIsAfterSuspension] = 1
 	}
-	if hasAllFields {
-		count = fieldCount
-	}
-	for _, field := range fields[:count] {
+	for _, field := range fields {
 		reply = binary.BigEndian.AppendUint64(reply, field)
 	}
 	return reply

@@ -44,7 +44,7 @@ func (f *detectorFixture) requireRounds(names string, expectedOffset, expectedDi
 			node, err := ids.ParseNodeID(name)
 			require.NoError(f.t, err)
 			sent := clockReport{processID: 1, wall: newExactSample(f.now + f.wallOffsets[name]), uptime: newExactSample(f.now + f.steadyOffsets[name])}
-			reports = append(reports, *decodeReply(node, sent.encodeReply(true), 0))
+			reports = append(reports, *decodeReply(node, sent.encodeReply(), 0))
 		}
 		reports[0].agreed = new(newExactSample(f.now + f.agreedOffset))
 		chosen, _ := newRound(reports).chooseTime()

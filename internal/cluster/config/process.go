@@ -39,7 +39,7 @@ type Settings struct {
 	// DisablesLeaderLease has no effect, since leaders hold no lease. Released configurations may contain it.
 	DisablesLeaderLease bool `json:"disable_leader_lease,omitempty"`
 	// DisablesPeerLease makes each create ask the peer before it is appended. It is off because that costs a second
-	// round trip. It matters only before cluster version 3, or after a cold start of the peer (journal/bugs/create-after-suspension.md).
+	// round trip. It matters only after a cold start of the peer (journal/bugs/create-after-suspension.md).
 	DisablesPeerLease bool `json:"disable_peer_lease,omitempty"`
 }
 

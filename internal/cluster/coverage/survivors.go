@@ -3,7 +3,6 @@ package coverage
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -51,7 +50,7 @@ func FindRebuildLevels(ctx context.Context, endpoint *transport.Transport, siteN
 	return compareWithPeer(ctx, endpoint, peerNodes, shards, detachNumbers)
 }
 
-// collectDetachNumbers returns the highest number of each shard on nodes. A node of an older release has none.
+// collectDetachNumbers returns the highest number of each shard on nodes.
 func collectDetachNumbers(ctx context.Context, endpoint *transport.Transport, nodes []ids.NodeID, shards []ids.Shard) (map[ids.Shard]uint64, error) {
 	query, err := json.Marshal(shards)
 	if err != nil {
@@ -69,7 +68,7 @@ func collectDetachNumbers(ctx context.Context, endpoint *transport.Transport, no
 			if err == nil {
 				err = json.Unmarshal(reply, &numbers)
 			}
-			if err != nil && !errors.Is(err, transport.ErrNoHandler) {
+			if err != nil {
 				return fmt.Errorf("list the detach numbers of node %s: %w", node, err)
 			}
 			mutex.Lock()

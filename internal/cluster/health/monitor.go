@@ -15,7 +15,6 @@ import (
 	"serafin.example/store/internal/net/transport"
 )
 
-// A program of cluster version 1 has none of these methods. It drops the messages, and is never judged.
 const (
 	// methodBallot carries a ballot in JSON, and has no reply. The receiver of methodForwardBallot broadcasts it.
 	methodBallot        = transport.MethodHealthBallot

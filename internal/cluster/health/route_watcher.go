@@ -2,7 +2,6 @@ package health
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -139,10 +138,8 @@ func (e *environment) pingProcess(ctx context.Context, target ids.NodeID) error 
 	if !slices.Contains(e.listProcesses(target.GetSite()), target) {
 		return fmt.Errorf("node id %#x is no member of the cluster", uint32(target))
 	}
-	if _, err := e.Transport.QuerySupportedVersion(ctx, target); !errors.Is(err, transport.ErrNoHandler) {
-		return err
-	}
-	return nil
+	_, err := e.Transport.QuerySupportedVersion(ctx, target)
+	return err
 }
 
 // sampleTargets prefers the processes that are up, since one reply settles the check. But a node needs

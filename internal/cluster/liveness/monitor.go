@@ -46,7 +46,7 @@ const (
 
 var errNotReady = errors.New("node is not ready")
 
-// heartbeatPadding is read-only. An earlier release decodes it as table entries of node 0, which it ignores.
+// heartbeatPadding is read-only. It decodes as table entries of node 0, which the receiver ignores.
 var heartbeatPadding = make([]byte, siteHeartbeatSize)
 
 // Options configures a Monitor.

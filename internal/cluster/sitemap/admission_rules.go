@@ -151,10 +151,10 @@ func (s survey) getHighestBootstrapRank() (rank uint64) {
 	return rank
 }
 
-// listBallotCandidates orders the nodes by id. In an empty site whose nodes all report a rank, that takes precedence.
+// listBallotCandidates orders the nodes by id. In an empty site, the rank takes precedence.
 func (s survey) listBallotCandidates() []ids.NodeID {
 	nodes := slices.Sorted(maps.Keys(s.states))
-	if !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node].MapVersion != 0 || s.states[node].BootstrapRank == 0 }) {
+	if !slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return s.states[node].MapVersion != 0 }) {
 		slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(s.states[a].BootstrapRank, s.states[b].BootstrapRank) })
 	}
 	return nodes

@@ -31,11 +31,9 @@ func TestEmptySiteIsBootstrappedByTheOnlyNodeWithRoutes(t *testing.T) {
 	site.waitUntilHealthy()
 }
 
-func TestBootstrapRankAppliesOnlyToEmptySiteOfCurrentRelease(t *testing.T) {
+func TestBootstrapRankAppliesOnlyToEmptySite(t *testing.T) {
 	replies := survey{nodeCount: 3, states: map[ids.NodeID]*NodeState{1: {BootstrapRank: 2}, 2: {BootstrapRank: 1}, 3: {BootstrapRank: 1}}}
 	require.EqualValues(t, 2, replies.findBallotLeader())
-	replies.states[3] = &NodeState{}
-	require.EqualValues(t, 1, replies.findBallotLeader())
 	replies.states[3] = &NodeState{BootstrapRank: 1, MapVersion: 1}
 	require.EqualValues(t, 1, replies.findBallotLeader())
 }

@@ -15,7 +15,7 @@ import (
 // none. So if both were fenced, each consent would precede the proposal of the site that gave it. But
 // each proposal precedes the consent that it asks for, which makes a cycle.
 //
-// From cluster version 2, the value that FenceProposal already has serves as the proposal, so that a proposal
+// The value that FenceProposal already has serves as the proposal, so that a proposal
 // that commits late does not end a pendingFence. A deleted proposal therefore leaves a new random value.
 //
 // A pendingFence outlasts a consent that had begun before it. The peer's proposal precedes that consent, so the consent

@@ -83,7 +83,7 @@ func (m *Manager) handleGetNodeState(ctx context.Context, request *transport.Req
 		}
 	}
 	// The map is read last, so that it is at least as new as the ballot that its installation has set.
-	ballot, storeID, seen := m.cache.getPromisedBallot(), m.host.GetDiskState().StoreID, m.host.GetSeenDiskState(request.From)
+	ballot, storeID := m.cache.getPromisedBallot(), m.host.GetDiskState().StoreID
 	record := m.cache.getRecord()
 	return encodeMessage(&NodeState{
 		StoreId:        storeID,
@@ -91,8 +91,6 @@ func (m *Manager) handleGetNodeState(ctx context.Context, request *transport.Req
 		BootstrapId:    record.GetBootstrapId(),
 		MapVersion:     record.GetVersion(),
 		IsRegistered:   record.isRegistered(m.self, storeID),
-		SeenStoreId:    seen.StoreID,
-		SeenCounter:    seen.Counter,
 		MembersVersion: m.getRoster().Version,
 
 		PlacementVersion:      record.GetFiles().GetVersion(),

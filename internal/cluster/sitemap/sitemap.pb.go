@@ -882,22 +882,19 @@ type NodeState struct {
 	MapVersion  uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The node's map lists store_id.
 	IsRegistered bool `protobuf:"varint,5,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
-	// The newest state of the sender's disk that the node has seen on a Raft message.
-	SeenStoreId uint64 `protobuf:"fixed64,6,opt,name=seen_store_id,json=seenStoreId,proto3" json:"seen_store_id,omitempty"`
-	SeenCounter uint64 `protobuf:"varint,7,opt,name=seen_counter,json=seenCounter,proto3" json:"seen_counter,omitempty"`
 	// The version of the node's roster of its own site.
 	MembersVersion uint64 `protobuf:"varint,8,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	// The node has never been admitted, so it has no other disk.
 	HasBootstrapMarker bool `protobuf:"varint,30,opt,name=has_bootstrap_marker,json=hasBootstrapMarker,proto3" json:"has_bootstrap_marker,omitempty"`
 	// The node's quarantine holds records, so its disk is not just unmounted.
 	HasQuarantinedRecords bool `protobuf:"varint,31,opt,name=has_quarantined_records,json=hasQuarantinedRecords,proto3" json:"has_quarantined_records,omitempty"`
-	// The version of the file placement in the node's map. It is 0 without a map, and from release 05315de.
+	// The version of the file placement in the node's map. It is 0 without a map.
 	PlacementVersion uint64 `protobuf:"varint,40,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// The node has neither a disk nor an anchor file.
 	IsPastUnknown bool `protobuf:"varint,50,opt,name=is_past_unknown,json=isPastUnknown,proto3" json:"is_past_unknown,omitempty"`
-	// The node is not admitted yet. Earlier releases never set this.
+	// The node is not admitted yet.
 	IsStarting bool `protobuf:"varint,51,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
-	// Of the nodes of an empty site, the one with the lowest rank bootstraps it. It is 0 only from earlier releases.
+	// Of the nodes of an empty site, the one with the lowest rank bootstraps it.
 	BootstrapRank uint64 `protobuf:"varint,60,opt,name=bootstrap_rank,json=bootstrapRank,proto3" json:"bootstrap_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -966,20 +963,6 @@ func (x *NodeState) GetIsRegistered() bool {
 		return x.IsRegistered
 	}
 	return false
-}
-
-func (x *NodeState) GetSeenStoreId() uint64 {
-	if x != nil {
-		return x.SeenStoreId
-	}
-	return 0
-}
-
-func (x *NodeState) GetSeenCounter() uint64 {
-	if x != nil {
-		return x.SeenCounter
-	}
-	return 0
 }
 
 func (x *NodeState) GetMembersVersion() uint64 {
@@ -1648,16 +1631,14 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xaf\x04\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xf4\x03\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
 	"\fbootstrap_id\x18\x03 \x01(\x06R\vbootstrapId\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
-	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12\"\n" +
-	"\rseen_store_id\x18\x06 \x01(\x06R\vseenStoreId\x12!\n" +
-	"\fseen_counter\x18\a \x01(\x04R\vseenCounter\x12'\n" +
+	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12'\n" +
 	"\x0fmembers_version\x18\b \x01(\x04R\x0emembersVersion\x120\n" +
 	"\x14has_bootstrap_marker\x18\x1e \x01(\bR\x12hasBootstrapMarker\x126\n" +
 	"\x17has_quarantined_records\x18\x1f \x01(\bR\x15hasQuarantinedRecords\x12+\n" +
@@ -1665,7 +1646,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x0fis_past_unknown\x182 \x01(\bR\risPastUnknown\x12\x1f\n" +
 	"\vis_starting\x183 \x01(\bR\n" +
 	"isStarting\x12%\n" +
-	"\x0ebootstrap_rank\x18< \x01(\x04R\rbootstrapRank\"\x81\x01\n" +
+	"\x0ebootstrap_rank\x18< \x01(\x04R\rbootstrapRankJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x81\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +

@@ -892,17 +892,6 @@ func (m *NodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.SeenCounter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenCounter))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.SeenStoreId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SeenStoreId))
-		i--
-		dAtA[i] = 0x31
-	}
 	if m.IsRegistered {
 		i--
 		if m.IsRegistered {
@@ -1868,12 +1857,6 @@ func (m *NodeState) SizeVT() (n int) {
 	}
 	if m.IsRegistered {
 		n += 2
-	}
-	if m.SeenStoreId != 0 {
-		n += 9
-	}
-	if m.SeenCounter != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenCounter))
 	}
 	if m.MembersVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersVersion))
@@ -4232,35 +4215,6 @@ func (m *NodeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRegistered = bool(v != 0)
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenStoreId", wireType)
-			}
-			m.SeenStoreId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SeenStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenCounter", wireType)
-			}
-			m.SeenCounter = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeenCounter |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembersVersion", wireType)

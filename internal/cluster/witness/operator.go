@@ -34,8 +34,7 @@ func (c *Client) ProbeWitness(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := c.options.Transport.Call(ctx, ids.Witness, transport.ChannelControl, methodQueryPresence, encodePresenceQuery(FenceUnchanged))
-	// ErrNoHandler is the answer of release 05315de, or of a starting witness, which is not reachable.
-	return (err == nil || errors.Is(err, transport.ErrNoHandler)) && c.IsReachable()
+	return err == nil && c.IsReachable()
 }
 
 // reportFence replaces the heartbeat of a fenced node, which must not count as up.
@@ -75,7 +74,7 @@ func callForOperator(ctx context.Context, network *transport.Transport, method t
 	}
 	switch {
 	case errors.Is(err, transport.ErrNoHandler):
-		return problem.Unavailablef(problem.ReasonPeerUnreachable, "the witness is starting, or runs an older release and must be upgraded first")
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "the witness is starting")
 	case err != nil:
 		return problem.Unavailablef(problem.ReasonPeerUnreachable, "node %s cannot reach the witness, which this command needs", network.GetSelf())
 	}

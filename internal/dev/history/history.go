@@ -31,8 +31,6 @@ type History struct {
 	DiskLosses []DiskLoss
 	// CaseName is the type of a case of the storage sweep.
 	CaseName string `json:",omitzero"`
-	// StartsAtInitialVersion is true if the cluster started at version 1, which does not withdraw a duplicate create.
-	StartsAtInitialVersion bool `json:",omitzero"`
 	// HasUnrecordedFaults is true if Faults may be incomplete.
 	HasUnrecordedFaults bool
 	FileGracePeriod     time.Duration

@@ -13,9 +13,6 @@ import (
 // EncryptChange returns signed as a compact JWE that only the node of summary can read, because TLS may end at a proxy
 // before the node. roots holds the certificate authority.
 func EncryptChange(signed string, summary *Summary, roots *x509.CertPool) (string, error) {
-	if len(summary.Certificate) == 0 {
-		return "", fmt.Errorf("node %s cannot receive an encrypted key; upgrade it first", summary.Node)
-	}
 	certificate, err := x509.ParseCertificate(summary.Certificate)
 	if err == nil {
 		_, err = certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: summary.Node.GetCertificateName()})

@@ -43,7 +43,7 @@ func (e *environment) startProbe(crossesLink bool, done func(admission.ProbeResu
 	}
 }
 
-// queryOverload ignores failures, such as the answer of release 05315de, which lacks the method.
+// queryOverload ignores failures.
 func (e *environment) queryOverload(node ids.NodeID, crossesLink bool) {
 	limiters := e.listLimiters(crossesLink)
 	if !slices.ContainsFunc(limiters, (*admission.Limiter).IsOverloadSuspected) {

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,8 +15,8 @@ import (
 	"serafin.example/store/internal/net/transport"
 )
 
-// methodRelayPush takes an ids.FileInfo, and succeeds once the file is durable at the peer site.
-// With relayPollFlag after it, only an empty reply means that. If the transfer still runs after
+// methodRelayPush takes an ids.FileInfo and relayPollFlag.
+// An empty reply means that the file is durable at the peer site. If the transfer still runs after
 // relayPollInterval, the reply is the chunkCount of its flight as a varint, and the caller repeats the call.
 const methodRelayPush = transport.MethodBlobRelayPush
 
@@ -70,13 +69,11 @@ func (r pushRelay) pushThroughNeighbor(ctx context.Context, neighbor ids.NodeID,
 
 func (r pushRelay) servePush(ctx context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {
 	var file ids.FileInfo
-	switch length, err := binary.Decode(payload, binary.BigEndian, &file); {
+	switch _, err := binary.Decode(payload, binary.BigEndian, &file); {
 	case err != nil || file.Size < 0:
 		return nil, fmt.Errorf("relayed push of %d bytes describes no file", len(payload))
 	case r.isCutFromPeerSite():
 		return nil, errCutFromPeerSite
-	case !bytes.Equal(payload[length:], []byte{relayPollFlag}):
-		return nil, r.Push(ctx, []ids.FileInfo{file})
 	}
 	pollContext, cancel := context.WithTimeout(ctx, relayPollInterval)
 	defer cancel()

@@ -127,9 +127,9 @@ const (
 // lookup asks one node about files.
 type lookup struct {
 	mode lookupMode
-	// checksBytes makes modePin confirm only an intact copy. It needs cluster version 2.
+	// checksBytes makes modePin confirm only an intact copy.
 	checksBytes bool
-	// renewsUpload makes modePin restart the grace period of a held copy. It needs cluster version 3.
+	// renewsUpload makes modePin restart the grace period of a held copy.
 	renewsUpload bool
 	stamp
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.

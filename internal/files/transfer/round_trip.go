@@ -9,7 +9,7 @@ import (
 	"serafin.example/store/internal/net/transport"
 )
 
-// probeReplySize is the length of a reading of the replier's monotonic clock. Release 05315de sends none.
+// probeReplySize is the length of a reading of the replier's monotonic clock.
 const probeReplySize = 8
 
 func answerProbe(request *transport.Request) {

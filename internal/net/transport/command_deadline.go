@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -31,22 +30,16 @@ func (t *Transport) serveCommandDeadlines() {
 	})
 }
 
-// fetchCommandDeadline returns nil for a node of a release that has no deadlines.
 func (t *Transport) fetchCommandDeadline(ctx context.Context, node ids.NodeID, channel Channel) ([]byte, error) {
-	deadline, err := t.Call(ctx, node, channel, methodGetCommandDeadline)
-	if errors.Is(err, ErrNoHandler) {
-		return nil, nil
-	}
-	return deadline, err
+	return t.Call(ctx, node, channel, methodGetCommandDeadline)
 }
 
-// enforceCommandDeadline accepts the empty payload of a release that has no deadlines.
 func (t *Transport) enforceCommandDeadline(handler Handler) Handler {
 	return func(request *Request) {
 		payload := request.Payload
 		isInTime := len(payload) >= commandDeadlineSize && binary.BigEndian.Uint64(payload) == t.commandDeadlineID &&
 			uint64(clock.ReadClock()) < binary.BigEndian.Uint64(payload[commandDeadlineSize/2:])
-		if len(payload) > 0 && !isInTime {
+		if !isInTime {
 			request.Fail(fmt.Errorf("the operator's command took over %s to reach node %s", commandTimeout, t.options.Self))
 			return
 		}

@@ -25,5 +25,5 @@ func TestOperatorMethodRefusesAnExpiredOrForeignDeadline(t *testing.T) {
 		require.ErrorContains(t, err, "the operator's command took over")
 	}
 	_, err = client.Call(t.Context(), a2, transport.ChannelRequest, method)
-	require.NoError(t, err, "the call of an earlier release")
+	require.Error(t, err, "a call without a deadline")
 }

@@ -19,7 +19,7 @@ const (
 	relayHedgeDelay = 200 * time.Millisecond
 )
 
-// Relay calls the nodes of this site to which only other nodes have a route. It needs cluster version 3.
+// Relay calls the nodes of this site to which only other nodes have a route.
 type Relay struct {
 	Transport *Transport
 	// Method carries the relayed calls.

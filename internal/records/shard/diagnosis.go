@@ -26,6 +26,8 @@ func (r *Replica) DescribeRecoveryWait() string {
 		return r.leader.confirmer.describeWait()
 	case r.seeder != nil:
 		return r.seeder.describeWait()
+	case !r.machine.isHalted():
+		return "is committing the cluster version"
 	default:
 		return "has halted: " + r.machine.header.HaltReason
 	}

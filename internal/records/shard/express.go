@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -89,7 +88,7 @@ func (x *expressReplicator) buildPiece(key ids.EnvelopeKey, steps []historyStep,
 			return index == len(steps) || needsCopy(steps[index-1]) && steps[index-1].location.Position != steps[index].location.Position
 		}
 		request.Copy = &ExpressCopy{EnvelopeKey: key[:], TakeoverDoubt: x.protocol.TakeoverDoubt}
-		if x.protocol.VoidsPeerCreates() && x.machine.isVersionActive(clusterversion.RevisedRules) {
+		if x.protocol.VoidsPeerCreates() {
 			request.Copy.VoidsCreatesAfter = new(x.protocol.MirrorPosition)
 		}
 		for end = start + slices.IndexFunc(steps[start:], needsCopy); len(request.Copy.Steps) == 0 || !canEndAt(end); {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -12,8 +11,6 @@ func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
 		reply(&Reply{IsRefused: true})
 	case !request.IsDifference:
 		l.proposer.runAsLeader(func() { reply(findReferences(l, request.Files)) })
-	case !l.machine.isVersionActive(clusterversion.Recovery):
-		reply(&Reply{IsRefused: true})
 	default:
 		differences := newFileReferences(getDistinctFiles(request.Files), true)
 		l.proposer.proposeCommand(&Command{FileDifferences: differences}, func(*outcome) { reply(&Reply{FileReply: &FileReply{}}) })

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 )
@@ -90,30 +89,4 @@ func TestAbortedActionIsAmbiguousOnlyIfItWasProposed(t *testing.T) {
 		require.True(t, results[0].NeedsRetry)
 		require.Equal(t, isAmbiguous, results[0].IsAmbiguous, "expected_version %d", expectedVersion)
 	}
-}
-
-// Version 1 has no denials, so each site appends one of the two requests.
-func TestCreateThatThePeerAppliesAtTheInitialVersionIsNotRejected(t *testing.T) {
-	pair := newSitePairAtVersion(t, clusterversion.Initial)
-	pair.storesAllRows = true
-	forwarded, _ := newCreateCall(ids.SiteB)
-	local, key := newCreateCall(ids.SiteA)
-	local.Operations.Operations[0].Request.Fingerprint = local.Operations.Operations[0].Request.RequestId
-	group := pair.groups[ids.SiteA]
-	var result *Result
-	group.postEvent(func() {
-		group.replicas[0].HandleCall(forwarded, false, func(reply *Reply) { result = reply.Results[0] })
-	})
-	for len(pair.groups[ids.SiteB].replicas[0].machine.histories.listCreated(key)) == 0 {
-		event := pair.events[0]
-		pair.events = pair.events[1:]
-		event()
-	}
-	delayedEvents := pair.events
-	pair.events = nil
-	pair.submitCall(ids.SiteA, mustEncode(local))
-	pair.events = delayedEvents
-	pair.runEvents()
-	require.Len(t, group.replicas[0].machine.histories.listCreated(key), 2)
-	require.NotEqual(t, string(problem.IdempotencyKeyReused), result.Problem.GetCode())
 }

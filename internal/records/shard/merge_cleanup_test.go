@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -34,7 +33,7 @@ func newPinningPair(t *testing.T) (*sitePair, *pinningGroup, *Call) {
 	pair.storesAllRows = true
 	home := &pinningGroup{instantGroup: pair.groups[ids.SiteA], epoch: 1}
 	home.replicas[0].leader.environment = home
-	call := newCreateMergeCall(t, clusterversion.Current, ids.SiteA)
+	call := newCreateMergeCall(t, ids.SiteA)
 	merge := call.Operations.Operations[0]
 	merge.StagedFiles = newFileReferences(mustDecodeStep(merge.MergeRequest.Steps[0]).Request.GetFileInfos(ids.EnvelopeKey(merge.EnvelopeKey).GetTenant()), false)
 	return pair, home, call

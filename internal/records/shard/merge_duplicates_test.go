@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -16,15 +15,14 @@ const maxEventOffset = 64
 
 // mergeRace describes an unacknowledged create of origin, whose request the client repeats at repeatSite.
 type mergeRace struct {
-	version            clusterversion.Version
 	origin, repeatSite ids.Site
 	// reportsAttempt means that the repeat names the attempt at origin.
 	reportsAttempt bool
 }
 
 // newCreateMergeCall returns the merge of an unacknowledged create that newCreateCall(origin) has made.
-func newCreateMergeCall(t *testing.T, version clusterversion.Version, origin ids.Site) *Call {
-	source := newSitePairAtVersion(t, version)
+func newCreateMergeCall(t *testing.T, origin ids.Site) *Call {
+	source := newSitePair(t)
 	source.storesAllRows = true
 	call, key := newCreateCall(origin)
 	source.submitCall(origin, mustEncode(call))
@@ -41,8 +39,8 @@ func newCreateMergeCall(t *testing.T, version clusterversion.Version, origin ids
 // eventOffset events after the repeat, or before it if eventOffset is negative. It returns each site's count of envelopes for the key.
 func raceMergeWithRepeat(t *testing.T, race mergeRace, eventOffset int) (envelopeCounts [2]int) {
 	original, key := newCreateCall(race.origin)
-	merge := newCreateMergeCall(t, race.version, race.origin)
-	pair := newSitePairAtVersion(t, race.version)
+	merge := newCreateMergeCall(t, race.origin)
+	pair := newSitePair(t)
 	pair.storesAllRows = true
 	for _, group := range pair.groups {
 		group.frozenTime = time.Now()
@@ -108,15 +106,14 @@ func findDuplicateOffsets(t *testing.T, race mergeRace) (eventOffsets []int) {
 }
 
 func TestMergeThatRacesARepeatAtTheHomeMakesOneEnvelope(t *testing.T) {
-	require.Empty(t, findDuplicateOffsets(t, mergeRace{version: clusterversion.FinalRules}))
-	require.NotEmpty(t, findDuplicateOffsets(t, mergeRace{version: clusterversion.RevisedRules}), "replicas of the earlier release restore the create")
+	require.Empty(t, findDuplicateOffsets(t, mergeRace{}))
 }
 
 func TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope(t *testing.T) {
 	for origin, repeatSite := range map[ids.Site]ids.Site{ids.SiteA: ids.SiteB, ids.SiteB: ids.SiteA} {
 		for _, reportsAttempt := range []bool{false, true} {
 			t.Run(fmt.Sprintf("origin=%s,reportsAttempt=%t", origin, reportsAttempt), func(t *testing.T) {
-				require.Empty(t, findDuplicateOffsets(t, mergeRace{clusterversion.Current, origin, repeatSite, reportsAttempt}))
+				require.Empty(t, findDuplicateOffsets(t, mergeRace{origin, repeatSite, reportsAttempt}))
 			})
 		}
 	}

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"slices"
-
-	"serafin.example/store/internal/base/clusterversion"
 )
 
 // This file orders the restoration of an unacknowledged create against a repeat of its request at the peer.
@@ -14,7 +12,7 @@ import (
 func (e mergeOperation) ensureKeyIsDeniedAtPeer(target *history) bool {
 	evaluator, o, m := e.evaluator, e.operation, e.evaluator.machine
 	switch key := o.key.GetCreateKey(); {
-	case !o.MergeRequest.IsCreateUnacknowledged || len(o.MergeRequest.Steps) == 0 || target.exists() || !m.isVersionActive(clusterversion.FinalRules):
+	case !o.MergeRequest.IsCreateUnacknowledged || len(o.MergeRequest.Steps) == 0 || target.exists():
 		return true
 	case evaluator.peer.isDestroyed():
 		return true

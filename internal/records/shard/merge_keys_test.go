@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
@@ -95,7 +94,7 @@ func (p *backlogPair) countEnvelopes(site ids.Site, key ids.CreateKey) int {
 }
 
 func TestMergeWaitsForARepeatThatIsBehindABacklog(t *testing.T) {
-	merge := newCreateMergeCall(t, clusterversion.Current, ids.SiteB)
+	merge := newCreateMergeCall(t, ids.SiteB)
 	for _, isHeld := range []bool{false, true} {
 		for _, test := range []struct{ isPeerGone, isDenied, hasExpressCopy bool }{
 			{false, false, false}, {false, true, true}, {true, true, false}, {true, false, true},
@@ -130,7 +129,7 @@ func TestMergeWaitsForARepeatThatIsBehindABacklog(t *testing.T) {
 }
 
 func TestMergeRestoresACreateThatWasNotRepeated(t *testing.T) {
-	merge := newCreateMergeCall(t, clusterversion.Current, ids.SiteB)
+	merge := newCreateMergeCall(t, ids.SiteB)
 	_, key := newCreateCall(ids.SiteB)
 	for _, isHeld := range []bool{false, true} {
 		for _, isPeerGone := range []bool{false, true} {

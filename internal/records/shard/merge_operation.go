@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/records/crosssite"
 )
@@ -49,13 +48,10 @@ func (e mergeOperation) evaluateRequest() {
 		e.answerNow(&MergeResult{ForkedKeys: m.listForks(nil, append(o.key[:], 0), MaxPageLength)})
 	case request.Action == MergeAction_MERGE_ACTION_READ_STEPS:
 		e.answerNow(&MergeResult{Steps: m.readForkSteps(e.readTarget())})
-	case request.Action == MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS && !m.isVersionActive(clusterversion.Recovery),
-		request.Action == MergeAction_MERGE_ACTION_RECORD_VOIDED_CREATE && VoidedCreate{o.key, request.CreateTimeUnixMicro}.isRecorded(m.storage):
+	case request.Action == MergeAction_MERGE_ACTION_RECORD_VOIDED_CREATE && VoidedCreate{o.key, request.CreateTimeUnixMicro}.isRecorded(m.storage):
 		if evaluator.ensureLeadership(o) {
 			e.answerNow(&MergeResult{})
 		}
-	case !m.isVersionActive(clusterversion.Recovery):
-		evaluator.operations.failOperation(o, problem.Unavailablef(problem.ReasonStarting, "a merge needs cluster version %d; finish the upgrade", clusterversion.Recovery))
 	case request.OmittedStepCount > 0:
 		e.addOmittedSteps()
 	case request.Action.isPerformedByHome():

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -22,7 +21,7 @@ func (m *machine) omitCommonSteps(key ids.EnvelopeKey, request *MergeRequest) *M
 	}
 	hashes := getStepHashes(request.Steps)
 	count := m.histories.getHistory(key).countCommonSteps(hashes)
-	if count == 0 || !m.isVersionActive(clusterversion.FinalRules) {
+	if count == 0 {
 		return request
 	}
 	shortened := cloneMessage(request)

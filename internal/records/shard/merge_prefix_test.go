@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/test/knownbug"
@@ -88,14 +87,6 @@ func TestForwardedMergeSendsAllStepsIfTheHomeLacksTheOmittedOnes(t *testing.T) {
 		require.Equal(t, []int{2, 3}, f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND), name)
 		require.Equal(t, f.source.getLastHash(), f.getHistory(ids.SiteA).getLastHash(), name)
 	}
-}
-
-func TestForwardedMergeOmitsNoStepBeforeClusterVersion4(t *testing.T) {
-	site, _ := newMemoryPair()
-	site.header.ClusterVersion = uint32(clusterversion.RevisedRules)
-	target := site.getFirstEnvelope()
-	request := &MergeRequest{Action: MergeAction_MERGE_ACTION_EXTEND, Steps: getEncodedSteps(target.steps)}
-	require.Same(t, request, site.omitCommonSteps(target.key, request))
 }
 
 // addLargeSteps adds 40 steps of 50 KB to the source.

@@ -5,27 +5,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/crosssite"
 )
 
 func TestTakeoverFreesNoKeyInDoubtAfterThePeerHasReturned(t *testing.T) {
 	for name, test := range map[string]struct {
-		version                                    clusterversion.Version
 		hasReturned, changesLeader, takesOverAgain bool
 		expectsCreate                              bool
 	}{
-		"no return":                         {version: clusterversion.FinalRules, expectsCreate: true},
-		"no return, new leader":             {version: clusterversion.FinalRules, changesLeader: true, expectsCreate: true},
-		"return":                            {version: clusterversion.FinalRules, hasReturned: true},
-		"return at cluster version 3":       {version: clusterversion.RevisedRules, hasReturned: true},
-		"return, new leader":                {version: clusterversion.FinalRules, hasReturned: true, changesLeader: true},
-		"return before the latest Takeover": {version: clusterversion.FinalRules, hasReturned: true, takesOverAgain: true, expectsCreate: true},
+		"no return":                         {expectsCreate: true},
+		"no return, new leader":             {changesLeader: true, expectsCreate: true},
+		"return":                            {hasReturned: true},
+		"return, new leader":                {hasReturned: true, changesLeader: true},
+		"return before the latest Takeover": {hasReturned: true, takesOverAgain: true, expectsCreate: true},
 	} {
 		for site := range ids.Site(2) {
 			t.Run(name+" at site "+site.String(), func(t *testing.T) {
-				pair := newSitePairAtVersion(t, test.version)
+				pair := newSitePair(t)
 				group, peerReport := pair.groups[site], pair.groups[site.GetPeer()].replicas[0].leader.peer.newReport()
 				replica := group.replicas[0]
 				runEvent := func(event func()) {
@@ -54,7 +51,7 @@ func TestTakeoverFreesNoKeyInDoubtAfterThePeerHasReturned(t *testing.T) {
 					runEvent(func() { replica.SetLeader(true) })
 				}
 				require.True(t, replica.leader.protocol.VoidsPeerCreates())
-				require.Equal(t, test.hasReturned && test.version == clusterversion.FinalRules, replica.machine.header.PeerReturnTakeoverPosition != 0)
+				require.Equal(t, test.hasReturned, replica.machine.header.PeerReturnTakeoverPosition != 0)
 
 				logPosition := replica.leader.protocol.LogPosition
 				call, key := newCreateCall(site.GetPeer())

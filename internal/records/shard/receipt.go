@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/records/crosssite"
@@ -36,11 +35,10 @@ func (e *operationEvaluator) answerFromStep(o *operation, target *history, versi
 	})
 }
 
-// newKeyReusedError is not permanent for a row of a bulk send, or at the initial cluster version for any create,
-// which an earlier attempt may append at the other site.
+// newKeyReusedError is not permanent for a row of a bulk send, which an earlier attempt may append at the other site.
 func (e *operationEvaluator) newKeyReusedError(o *operation) *problem.Error {
 	err := problem.Errorf(problem.IdempotencyKeyReused, "Idempotency-Key %q was already used for a different request", o.Request.IdempotencyKey)
-	err.IsPermanent = !o.Request.IsBulk && (!isCreate(o.Request) || e.machine.isVersionActive(clusterversion.Recovery))
+	err.IsPermanent = !o.Request.IsBulk
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -78,7 +79,7 @@ func (r *Replica) CanServe() bool {
 
 // endHalt acts on an operator's order.
 func (r *Replica) endHalt() {
-	if len(r.proposer.inFlight) == 0 {
+	if r.machine.isHalted() && len(r.proposer.inFlight) == 0 {
 		r.proposer.proposeCommand(&Command{EndsHalt: true})
 	}
 }
@@ -102,6 +103,8 @@ func (r *Replica) updateRoles() {
 		r.proposer.applied = nil
 	case r.machine.isEmpty() && r.seeder == nil:
 		r.seeder = &seeder{environment: r.environment, machine: r.machine, proposer: r.proposer}
+	case !r.machine.isVersionActive(clusterversion.Minimum):
+		// A migrated group commits the node's version before it serves.
 	case !r.machine.isEmpty() && r.leader == nil:
 		r.stopRoles()
 		r.leader = newLeader(r.environment, r.machine, r.proposer)
@@ -139,7 +142,7 @@ func (r *Replica) HandleCall(call *Call, isFromPeer bool, reply func(*Reply)) {
 		if call.IsRecoveryRequested || call.SeedRequest.GetIsRecoveryRequested() {
 			r.endHalt()
 		}
-		reply(&Reply{IsRefused: true, IsHalted: true})
+		reply(&Reply{IsRefused: true, IsHalted: r.machine.isHalted()})
 	}
 }
 

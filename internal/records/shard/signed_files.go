@@ -4,7 +4,6 @@ package shard
 // because an index entry does not show that a copy has rotted.
 
 import (
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 )
@@ -29,7 +28,7 @@ func (c *fileChecks) findFilesToVerify(e *operationEvaluator, o *operation, key 
 }
 
 func needsPeerCheck(e *operationEvaluator, o *operation) bool {
-	return o.isSignature() && !e.peer.isAbsent && e.machine.isVersionActive(clusterversion.Recovery)
+	return o.isSignature() && !e.peer.isAbsent
 }
 
 // startPeerCheck does not suspend the operation, so the call shares the round trip of the step.

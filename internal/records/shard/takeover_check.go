@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/domain/failover"
 )
 
@@ -25,7 +24,7 @@ func (c *failoverController) getTakeoverCheck() *takeoverCheck {
 
 // awaitsTakeoverCheck is false with an open mirror, because the witness may then report a Takeover that this site has ingested.
 func (c *failoverController) awaitsTakeoverCheck() bool {
-	if !c.peer.isGone() || c.protocol.IsDetached || c.protocol.IsMirrorOpen || !c.machine.isVersionActive(clusterversion.Recovery) {
+	if !c.peer.isGone() || c.protocol.IsDetached || c.protocol.IsMirrorOpen {
 		return false
 	}
 	check, isWitnessResponsive := c.getTakeoverCheck(), c.machine.options.IsWitnessResponsive

@@ -15,9 +15,9 @@ const minFreeDiskDivisor = 10
 // The actions that the findings on the cluster and on an envelope share.
 const (
 	actionRestoreQuorum = "Start all nodes of the site, each on its newest disk, and until then send requests to the other site. If disks are lost for good, run 'serafin site recover %s'."
-	actionHaltedShard   = "Nothing was overwritten. Keep the logs of both sites, finish the upgrade if the cluster version is 1, and run 'serafin site recover' for either."
+	actionHaltedShard   = "Nothing was overwritten. Keep the logs of both sites, and run 'serafin site recover' for either."
 	actionShardInDoubt  = "If this lasts, follow \"Restored site\" in the runbook."
-	actionEmptyShard    = "Wait for the rebuild. If it does not start, finish the upgrade if the cluster version is 1. Otherwise the other site still lacks files of the lost disks: follow \"Destroyed site\" in the runbook."
+	actionEmptyShard    = "Wait for the rebuild. If it does not start, the other site still lacks files of the lost disks: follow \"Destroyed site\" in the runbook."
 	actionConfirmDisk   = "None, if both sites run and reach the witness. Otherwise, only if the witness has the disk on which it last ran, run 'serafin witness confirm-disk'."
 	actionMissingDisks  = "If this lasts, follow \"Missing disks\" in the runbook: start each node on its disk, or run 'serafin site recover %s' if disks are lost for good."
 	actionAskSite       = "This report cannot tell whether site %s runs. Ask one of its nodes, and start it if it is down."

@@ -66,7 +66,7 @@ func New(options Options) *Coordinator {
 	c := &Coordinator{
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{
-			ClusterID: options.ClusterID, Site: view.site, ShardCount: options.ShardCount, ClusterVersion: options.Transport.GetClusterVersion(),
+			ClusterID: options.ClusterID, Site: view.site, ShardCount: options.ShardCount,
 			Shards: options.Shards, SubmitOperation: shards.submitOperation, CheckServing: view.checkNotFencedOrIsolated,
 		}),
 		BulkSender:       &BulkSender{shards, envelopes, scheduler},

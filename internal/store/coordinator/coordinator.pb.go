@@ -26,7 +26,7 @@ type SummaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for the figures that only this site's own status shows.
 	IncludesRepair bool `protobuf:"varint,1,opt,name=includes_repair,json=includesRepair,proto3" json:"includes_repair,omitempty"`
-	// A node counts as reaching the witness only if that answers a new call. Older programs ignore this.
+	// A node counts as reaching the witness only if that answers a new call.
 	ProbesWitness bool `protobuf:"varint,2,opt,name=probes_witness,json=probesWitness,proto3" json:"probes_witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -98,14 +98,13 @@ type Summary struct {
 	UnresponsiveNodeCount int32 `protobuf:"varint,61,opt,name=unresponsive_node_count,json=unresponsiveNodeCount,proto3" json:"unresponsive_node_count,omitempty"`
 	// The nodes that answer heartbeats, or a relayed call. Only in the summary of a whole site.
 	LiveNodes []uint32 `protobuf:"varint,62,rep,packed,name=live_nodes,json=liveNodes,proto3" json:"live_nodes,omitempty"`
-	// The full nodes whose shard replicas store nothing. Older programs omit this and the following fields.
+	// The full nodes whose shard replicas store nothing.
 	ExhaustedNodes []uint32 `protobuf:"varint,63,rep,packed,name=exhausted_nodes,json=exhaustedNodes,proto3" json:"exhausted_nodes,omitempty"`
 	// The nodes that have twice their reserve free.
 	SpaceMarginCount int32 `protobuf:"varint,64,opt,name=space_margin_count,json=spaceMarginCount,proto3" json:"space_margin_count,omitempty"`
 	DrainingCount    int32 `protobuf:"varint,65,opt,name=draining_count,json=drainingCount,proto3" json:"draining_count,omitempty"`
 	// The nodes that are draining or cannot serve.
-	UnreadyCount int32 `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
-	// Older programs omit this.
+	UnreadyCount      int32      `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
 	NonvotingReplicas []*Replica `protobuf:"bytes,80,rep,name=nonvoting_replicas,json=nonvotingReplicas,proto3" json:"nonvoting_replicas,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

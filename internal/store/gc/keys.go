@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxRequestKeys bounds the tombstones in one group commit, and any Request under cluster version 1.
+	// maxRequestKeys bounds the tombstones in one group commit.
 	maxRequestKeys = 512
 	// keysPerNode is a node's page of candidates, and its share of a batch of deletes.
 	keysPerNode = 2 * maxRequestKeys

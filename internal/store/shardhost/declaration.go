@@ -3,7 +3,6 @@ package shardhost
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -108,8 +107,6 @@ func (d *PeerDeclaration) validateDeclaration(ctx context.Context, siteNodes []i
 	d.callNodes(ctx, siteNodes, methodGetPeerSilence, func(reply []byte, err error) {
 		var silence time.Duration
 		switch {
-		case errors.Is(err, transport.ErrNoHandler): // An earlier release.
-			agreeingCount.Add(1)
 		case err != nil || json.Unmarshal(reply, &silence) != nil:
 		case silence < startTime-record.recordTime:
 			d.record.CompareAndSwap(record, nil)

@@ -9,7 +9,7 @@ import (
 	"serafin.example/store/internal/net/transport"
 )
 
-// Both methods are one-way, and start with the shard (4 bytes). An older program ignores them.
+// Both methods are one-way, and start with the shard (4 bytes).
 const (
 	// methodAnnounceFile continues with a file key.
 	methodAnnounceFile = transport.MethodShardAnnounceFile

@@ -153,9 +153,6 @@ func (x *index) checkCreateKey(creates []*operation, envelopeIDs []string, repor
 	for _, o := range creates {
 		if o.MayHaveApplied() && o.Start <= replicationTime && !o.IsAudit {
 			acceptingSites[o.Site] = true
-			if o.ReportsOtherSite && x.StartsAtInitialVersion {
-				acceptingSites[history.GetPeerSite(o.Site)] = true // Its site may forward it for the other to append.
-			}
 		}
 		if o.MayHaveApplied() && !o.IsAudit && x.hasLostDisks(o.Site, history.Interval{Start: creates[0].Start, End: o.End}) {
 			acceptingSites["restored "+o.Site] = true

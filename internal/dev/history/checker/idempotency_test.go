@@ -40,17 +40,15 @@ func TestTakeoverOfTheReportingSiteExcusesADuplicateOnlyAfterAPossibleDenial(t *
 	}
 }
 
-func TestDuplicateOfAForwardedCreateCountsAsOneOfBothSites(t *testing.T) {
-	for _, test := range []struct{ reportsOtherSite, startsAtInitialVersion, isViolation bool }{
-		{true, true, false}, {true, false, true}, {false, true, true},
-	} {
+func TestDuplicateOfAForwardedCreateIsAViolation(t *testing.T) {
+	for _, reportsOtherSite := range []bool{false, true} {
 		build := func(b *builder, _ *operation) {
 			request := b.newRequest(client.StepCreate, "")
 			first := b.applyWrite("a", "second", request)
-			first.ReportsOtherSite, b.StartsAtInitialVersion = test.reportsOtherSite, test.startsAtInitialVersion
+			first.ReportsOtherSite = reportsOtherSite
 			b.applyWrite("a", "third", request).Start = first.Start
 		}
-		require.Equal(t, test.isViolation, hasViolation(t, "idempotency", build), "%+v", test)
+		require.True(t, hasViolation(t, "idempotency", build))
 		require.True(t, hasViolation(t, "one_envelope_per_key", build))
 	}
 }
