@@ -151,7 +151,7 @@ func reportPercentiles(b *testing.B, latencies []time.Duration) {
 	}
 }
 
-// BenchmarkFailover measures from the crash of a leader that has just renewed its lease, which liveness
+// BenchmarkFailover measures from the crash of a leader that has just confirmed a read, which liveness
 // reports after 100 ms, to the first command that its successor applies. Use -benchtime 30x.
 func BenchmarkFailover(b *testing.B) {
 	c := newCluster(b, 0, threeNodes...)
@@ -159,7 +159,7 @@ func BenchmarkFailover(b *testing.B) {
 	var latencies []time.Duration
 	for b.Loop() {
 		leader := c.waitForLeader(threeNodes...)
-		c.renewLease(leader)
+		c.waitForConfirmation(leader)
 		start := time.Now()
 		c.stopNode(leader)
 		time.Sleep(time.Until(start.Add(100 * time.Millisecond)))

@@ -343,10 +343,6 @@ func (c *cluster) isLeader(node ids.NodeID, id GroupID) bool {
 	return inspectMachine(c, node, id, func(m *listMachine) bool { return m.isLeader })
 }
 
-func (c *cluster) hasLease(node ids.NodeID, id GroupID) bool {
-	return inspectMachine(c, node, id, (*listMachine).checkLease)
-}
-
 // waitForLeader returns one of nodes that leads group 0.
 func (c *cluster) waitForLeader(nodes ...ids.NodeID) ids.NodeID {
 	c.tb.Helper()

@@ -50,7 +50,7 @@ func newCrashCluster(t *testing.T) *cluster {
 	return c
 }
 
-// startLoad proposes to, and checks the lease of, every replica until stop is called.
+// startLoad proposes to, and confirms the leadership of, every replica until stop is called.
 func (c *cluster) startLoad() (stop func()) {
 	var isStopping atomic.Bool
 	var clients sync.WaitGroup
@@ -59,7 +59,7 @@ func (c *cluster) startLoad() (stop func()) {
 			clients.Go(func() {
 				for ; !isStopping.Load(); time.Sleep(10 * time.Millisecond) {
 					c.startProposal(node, id, c.newCommand(1500))
-					c.hasLease(node, id)
+					c.startConfirmation(node, id)
 				}
 			})
 		}

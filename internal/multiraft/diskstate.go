@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 )
 
@@ -22,23 +21,21 @@ type DiskState struct {
 	Counter uint64
 }
 
-// diskStates holds the DiskState of this node and the last one seen from each other node.
+// diskStates holds the DiskState of this node and the number of its last commit.
 type diskStates struct {
 	db *pebble.DB
-	// recordNumber counts the commits, with or without data. It belongs to the log writer.
+	// recordNumber counts the commits, including those without data of earlier releases. It belongs to the log writer.
 	recordNumber uint64
 	// changes has capacity 1, and is notified when own changes.
 	changes chan struct{}
 
-	mutex   sync.Mutex
-	own     DiskState
-	seen    map[ids.NodeID]DiskState
-	unsaved map[ids.NodeID]struct{}
+	mutex sync.Mutex
+	own   DiskState
 }
 
 // loadDiskStates checks the format version, or initializes a new disk.
 func loadDiskStates(db *pebble.DB) (*diskStates, error) {
-	d := &diskStates{db: db, changes: make(chan struct{}, 1), seen: map[ids.NodeID]DiskState{}, unsaved: map[ids.NodeID]struct{}{}}
+	d := &diskStates{db: db, changes: make(chan struct{}, 1)}
 	var format StoredFormat
 	err := getRecord(db, []byte(formatKey), &format)
 	switch {
@@ -70,13 +67,7 @@ func (d *diskStates) readStates() error {
 	}
 	d.recordNumber = position.Counter
 	d.own = DiskState{stored.StoreId, stored.Counter}
-	return scanRange(d.db, getPrefixRange([]byte(seenDiskStatePrefix)), func(key, value []byte) (bool, error) {
-		var seen StoredDiskState
-		node, err := decodeIDKey(seenDiskStatePrefix, key)
-		err = errors.Join(err, seen.UnmarshalVT(value))
-		d.seen[ids.NodeID(node)] = DiskState{seen.StoreId, seen.Counter}
-		return true, err
-	})
+	return nil
 }
 
 // resetDisk atomically deletes all keys of this package and assigns a new StoreID.
@@ -97,8 +88,6 @@ func (d *diskStates) resetDisk() error {
 	defer d.mutex.Unlock()
 	d.own, d.recordNumber = state, 0
 	syncutil.Notify(d.changes)
-	clear(d.seen)
-	clear(d.unsaved)
 	return nil
 }
 
@@ -112,44 +101,13 @@ func (d *diskStates) getOwn() DiskState {
 	return d.own
 }
 
-func (d *diskStates) getSeen(node ids.NodeID) DiskState {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.seen[node]
-}
-
-func (d *diskStates) recordSeen(node ids.NodeID, state DiskState) (hasChanged bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if previous := d.seen[node]; state.StoreID != previous.StoreID || state.Counter > previous.Counter {
-		d.seen[node], d.unsaved[node] = state, struct{}{}
-		return true
-	}
-	return false
-}
-
-func (d *diskStates) hasUnsaved() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return len(d.unsaved) > 0
-}
-
-// prepareCommit adds the next record number, the states seen since the previous call and, if hasData, the
-// next counter value. Raising the counter without data would make idle nodes make each other write forever.
-func (d *diskStates) prepareCommit(batch *pebble.Batch, hasData bool) (recordID DiskState, err error) {
+// prepareCommit adds the next record number and the next counter value.
+func (d *diskStates) prepareCommit(batch *pebble.Batch) (recordID DiskState, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.recordNumber++
 	recordID = DiskState{d.own.StoreID, d.recordNumber}
-	err = putDiskState(batch, []byte(recordNumberKey), recordID)
-	if hasData {
-		err = errors.Join(err, putDiskState(batch, []byte(diskStateKey), DiskState{d.own.StoreID, d.own.Counter + 1}))
-	}
-	for node := range d.unsaved {
-		err = errors.Join(err, putDiskState(batch, encodeIDKey(seenDiskStatePrefix, node), d.seen[node]))
-	}
-	clear(d.unsaved)
-	return recordID, err
+	return recordID, errors.Join(putDiskState(batch, []byte(recordNumberKey), recordID), putDiskState(batch, []byte(diskStateKey), DiskState{d.own.StoreID, d.own.Counter + 1}))
 }
 
 // raiseCounter follows each durable commit with data.

@@ -13,7 +13,7 @@ import (
 )
 
 // A fast election runs when there is evidence that the group has no leader. The voters send pre-votes
-// as soon as their promises allow, staggered by rank, and repeat them, since the others may get the
+// at once, staggered by rank, and repeat them, since the others may get the
 // evidence later. Pre-votes change no state, so wrong evidence at a minority is harmless. Real votes
 // wait for an fsync and are never repeated faster than Raft's own timeout.
 const (
@@ -90,9 +90,8 @@ func (g *Group) startFastElection() {
 	if g.leader != raft.None || g.isSuspended() || !g.isVoter(self) || g.term == bootstrapTerm && voters[0] != self {
 		return
 	}
-	now := clock.ReadClock()
-	g.election.fastDeadline = now + fastElectionDuration
-	delay := max(g.lease.promiseExpiry-now, 0)
+	g.election.fastDeadline = clock.ReadClock() + fastElectionDuration
+	var delay time.Duration
 	for _, voter := range voters[:slices.Index(voters, self)] {
 		if g.isUp(voter) {
 			delay += campaignStagger
@@ -125,7 +124,7 @@ func (g *Group) campaignIfDue() {
 
 // canCampaign is false while the term is not durable, so a replica with a stalled disk wastes only one election.
 func (g *Group) canCampaign() bool {
-	return g.IsVerified() && !g.hasPromise() && !g.hasLostEntries() && g.term <= g.election.durableTerm
+	return g.IsVerified() && !g.hasLostEntries() && g.term <= g.election.durableTerm
 }
 
 // deferVote reports whether a MsgVoteResp must wait for this replica's own vote to become durable. Raft
@@ -165,7 +164,7 @@ func (g *Group) admitVoteRequest(from uint64, request *WireMessage) bool {
 	case isTransfer:
 		return true
 	default:
-		return !g.hasPromise() && !g.winsPreVoteTie(from, request)
+		return !g.winsPreVoteTie(from, request)
 	}
 }
 
@@ -196,7 +195,7 @@ func (g *Group) TransferLeadership(node ids.NodeID) {
 func (g *Group) startTransfer(target uint64) {
 	g.submitProposals()
 	g.election.isTransferring, g.hasProbe = true, true
-	g.revokeLease()
+	g.cancelReadIndex()
 	g.node.TransferLeader(target)
 }
 

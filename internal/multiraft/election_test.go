@@ -29,13 +29,13 @@ func TestFirstMemberLeadsFreshGroup(t *testing.T) {
 	require.False(t, <-c.startProposal(node1, 0, c.newCommand(0)), "a follower accepted a proposal")
 }
 
-func TestSingleVoterCommitsAndHoldsLease(t *testing.T) {
+func TestSingleVoterCommitsAndConfirmsLeadership(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, node1)
 	c.createGroup(0, node1)
 	c.commitCommands(0, 3)
 	c.restartNode(node1)
-	waitUntil(t, "node1 has a lease", func() bool { return c.hasLease(node1, 0) })
+	c.waitForConfirmation(node1)
 	c.waitForReplicas(0, node1)
 	c.waitForQuiescence()
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/disk/wal"
 	"serafin.example/store/internal/net/transport"
 )
@@ -90,7 +89,6 @@ func (h *Host) loadGroups() error {
 		if err != nil {
 			return false, err
 		}
-		group.promiseLease() // The previous process may have made a promise just before it ended.
 		groups[group.id] = group
 		return true, nil
 	})
@@ -266,11 +264,7 @@ func (h *Host) NotifyLivenessChanged() {
 // GetDiskState returns the state of this node's disk, which every Raft message carries.
 func (h *Host) GetDiskState() DiskState { return h.disk.getOwn() }
 
-// GetSeenDiskState returns the highest state seen of the disk that node used last, or the zero value.
-// It becomes durable with this node's next group commit, or after tickInterval.
-func (h *Host) GetSeenDiskState(node ids.NodeID) DiskState { return h.disk.getSeen(node) }
-
-// ResetDisk atomically removes all replicas and seen disk states, and assigns a new StoreID. It must be
+// ResetDisk atomically removes all replicas, and assigns a new StoreID. It must be
 // called before Start.
 func (h *Host) ResetDisk() error {
 	h.mutex.Lock()

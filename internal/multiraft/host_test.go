@@ -19,42 +19,22 @@ import (
 func TestDiskCounterRevealsRollback(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	oldDisk := c.getProcess(node3).memory.CrashClone(vfs.CrashCloneCfg{})
-	for range 2 { // The second commit stores what node1 saw during the first.
-		c.commitCommands(0, 3)
-		c.waitForReplicas(0, threeNodes...)
-	}
-	seen := c.openNode(node1, c.stopNode(node1)).host.GetSeenDiskState(node3)
+	c.commitCommands(0, 3)
+	c.waitForReplicas(0, threeNodes...)
 	current := c.openNode(node3, c.stopNode(node3)).host.GetDiskState()
-	require.Equal(t, current.StoreID, seen.StoreID)
-	require.GreaterOrEqual(t, current.Counter, seen.Counter)
 
 	c.stopNode(node3)
 	host := c.openNode(node3, oldDisk).host
-	require.Less(t, host.GetDiskState().Counter, seen.Counter)
+	require.Less(t, host.GetDiskState().Counter, current.Counter)
 	require.Equal(t, []GroupID{0}, host.ListGroups())
 	require.NoError(t, host.ResetDisk())
 	reset := host.GetDiskState()
-	require.NotEqual(t, seen.StoreID, reset.StoreID)
+	require.NotEqual(t, current.StoreID, reset.StoreID)
 	c.restartNode(node3)
 	host = c.getProcess(node3).host
 	require.Equal(t, reset, host.GetDiskState())
 	require.Empty(t, host.ListGroups())
 	require.Error(t, host.ResetDisk())
-}
-
-func TestDiskCounterOfLastCommitSurvivesCrash(t *testing.T) {
-	c := newRunningCluster(t, 0)
-	c.commitCommands(0, 1)
-	c.waitForReplicas(0, threeNodes...)
-	leader, expected := c.getProcess(node1), c.getProcess(node3).host.GetDiskState()
-	waitUntil(t, "node1 has stored the last counter of node3", func() bool {
-		var stored StoredDiskState
-		return getRecord(leader.db, encodeIDKey(seenDiskStatePrefix, node3), &stored) == nil && stored.Counter >= expected.Counter
-	})
-	// A write is readable before it is durable.
-	require.NoError(t, leader.host.writer.waitForWrites())
-	seen := c.openNode(node1, c.stopNode(node1)).host.GetSeenDiskState(node3)
-	require.GreaterOrEqual(t, seen.Counter, expected.Counter)
 }
 
 func TestCreateReplicaValidatesArguments(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 //	n f              StoredFormat
 //	n l              the number of the last record of the write-ahead log that the DB includes
 //	n r GROUP        StoredReplica
-//	n s NODE         StoredDiskState last seen from NODE
+//	n s NODE         unused; written by releases 0.1 and 0.2
 //	r GROUP a        AppliedState
 //	r GROUP d        the reason for which the state machine's keys are damaged, if they are
 //	r GROUP h        StoredHardState

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,8 +46,6 @@ type logWriter struct {
 	outbox            outbox
 	keyBuffer, record []byte
 
-	isSeenSaveScheduled, isSeenSaveDue, isClosed atomic.Bool
-
 	// Every MsgApp of the node passes through appends, so that none overtakes another.
 	appendMutex sync.Mutex
 	appends     outbox
@@ -70,18 +66,6 @@ func (w *logWriter) submit(write *logWrite) {
 	w.queue = append(w.queue, write)
 	w.mutex.Unlock()
 	w.job.Schedule()
-}
-
-// scheduleSeenSave stores the seen disk states even if no group commit follows. They are the only evidence
-// of a rollback of the last commit before an idle period.
-func (w *logWriter) scheduleSeenSave() {
-	if !w.isSeenSaveScheduled.Swap(true) {
-		time.AfterFunc(tickInterval, func() {
-			w.isSeenSaveScheduled.Store(false)
-			w.isSeenSaveDue.Store(true)
-			w.job.Schedule()
-		})
-	}
 }
 
 // queueAppend holds a MsgApp until sendAppends, which precedes every group commit.
@@ -109,13 +93,8 @@ func (w *logWriter) waitForWrites() error {
 	}
 }
 
-// close commits the queued writes and the seen disk states. It ignores an error, which was reported as fatal.
-func (w *logWriter) close() {
-	w.isSeenSaveDue.Store(true)
-	_ = w.waitForWrites()
-	w.isClosed.Store(true)
-	_ = w.waitForWrites()
-}
+// close commits the queued writes. It ignores an error, which was reported as fatal.
+func (w *logWriter) close() { _ = w.waitForWrites() }
 
 // startCommit is the writer's job.
 func (w *logWriter) startCommit() {
@@ -128,13 +107,13 @@ func (w *logWriter) startCommit() {
 	w.mutex.Unlock()
 	w.sendAppends()
 	w.hasData = slices.ContainsFunc(w.committing, (*logWrite).hasData)
-	if isSaveDue := w.isSeenSaveDue.Swap(false); !w.hasData && (!isSaveDue || w.isClosed.Load() || !w.host.disk.hasUnsaved()) {
+	if !w.hasData {
 		w.finishCommit(nil)
 		return
 	}
 	batch := w.host.options.DB.NewBatch()
 	defer batch.Close()
-	recordID, err := w.host.disk.prepareCommit(batch, w.hasData)
+	recordID, err := w.host.disk.prepareCommit(batch)
 	for _, write := range w.committing {
 		err = errors.Join(err, w.putWrite(batch, write))
 	}
@@ -167,7 +146,7 @@ func (w *logWriter) finishCommit(err error) {
 	w.deliverResponses(w.committing)
 	w.mutex.Lock()
 	w.isCommitting = false
-	hasWork := len(w.queue) > 0 || w.isSeenSaveDue.Load() || w.hasAppends()
+	hasWork := len(w.queue) > 0 || w.hasAppends()
 	w.mutex.Unlock()
 	if hasWork {
 		w.job.Schedule()

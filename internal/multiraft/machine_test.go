@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"serafin.example/store/internal/base/clock"
 )
 
 // history is what all replicas of a group have observed, across restarts.
@@ -46,9 +44,6 @@ type proposal struct {
 // listMachine stores its commands under consecutive keys. It checks the contracts of StateMachine and
 // Group against the history on every call, so every test checks them.
 type listMachine struct {
-	leaseExpiry time.Duration
-	leaseNumber uint64
-
 	group   *Group
 	process *process
 	history *history
@@ -158,12 +153,9 @@ func (m *listMachine) propose(command []byte, done func(isApplied bool)) {
 
 // confirmLeadership records a violation if it succeeds although a later leader existed before the call.
 func (m *listMachine) confirmLeadership(done func(ok bool)) {
-	callTime, lastLeaderTerm := clock.ReadClock(), uint64(0)
+	var lastLeaderTerm uint64
 	m.updateHistory(func(h *history) { lastLeaderTerm = h.lastLeaderTerm })
 	m.group.ConfirmLeadership(func(ok bool) {
-		if ok {
-			m.leaseExpiry, m.leaseNumber = callTime+leaseDuration, m.group.lease.confirmedNumber
-		}
 		if ok && lastLeaderTerm > m.group.term {
 			m.updateHistory(func(h *history) {
 				h.addViolationLocked("%s is confirmed in term %d, but term %d had a leader", m.group.self, m.group.term, lastLeaderTerm)
@@ -171,19 +163,4 @@ func (m *listMachine) confirmLeadership(done func(ok bool)) {
 		}
 		done(ok)
 	})
-}
-
-// checkLease reports whether a leader of cluster version 2 would hold a lease, and renews it as that one would.
-// It records a violation if a later leader existed before the call.
-func (m *listMachine) checkLease() (hasLease bool) {
-	isRevoked := !m.group.canLead() || m.leaseNumber != m.group.lease.confirmedNumber
-	if isRevoked || m.leaseExpiry-clock.ReadClock() < leaseDuration/2 {
-		m.confirmLeadership(func(bool) {})
-	}
-	m.updateHistory(func(h *history) {
-		if hasLease = !isRevoked && clock.ReadClock() < m.leaseExpiry; hasLease && h.lastLeaderTerm != m.group.term {
-			h.addViolationLocked("%s has a lease in term %d, but term %d has a leader", m.group.self, m.group.term, h.lastLeaderTerm)
-		}
-	})
-	return hasLease
 }

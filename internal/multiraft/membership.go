@@ -150,7 +150,7 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 			g.replaceLeader()
 		}
 	}
-	g.revokeLease()
+	g.cancelReadIndex()
 	g.finishMembershipChange()
 	g.refreshRole()
 	return nil

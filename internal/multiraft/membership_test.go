@@ -82,7 +82,7 @@ func TestLastVoterCannotBeRemoved(t *testing.T) {
 	require.ErrorContains(t, leader.RemoveMember(t.Context(), Member{node1, 1}), "last voter")
 	require.ErrorContains(t, leader.AddLearner(t.Context(), Member{}), "not on a node")
 	c.commitCommands(0, 1)
-	require.True(t, <-c.confirmLeadership(node1))
+	require.True(t, <-c.startConfirmation(node1, 0))
 }
 
 func TestOtherGenerationIsIgnored(t *testing.T) {

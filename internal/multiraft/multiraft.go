@@ -4,7 +4,7 @@
 // and its StateMachine. All groups of a Host share one log writer, which makes their appends durable with one fsync, and one ticker, which
 // serves only the groups that are not quiescent.
 //
-// lease.go argues why reads are safe, quiescence.go why an idle group can stop its timers, and
+// read_index.go argues why reads are safe, quiescence.go why an idle group can stop its timers, and
 // election.go how a failed leader is replaced before Raft's election timeout. verification_rules.go says
 // when a replica may take part again after a restart.
 package multiraft

@@ -78,11 +78,8 @@ func (ReplicaCondition) EnumDescriptor() ([]byte, []int) {
 
 // WireFrame carries the messages of any number of groups from one node to another.
 type WireFrame struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's DiskState.
-	StoreId       uint64         `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	DiskCounter   uint64         `protobuf:"varint,2,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
-	Messages      []*WireMessage `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Messages      []*WireMessage         `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,20 +112,6 @@ func (x *WireFrame) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WireFrame.ProtoReflect.Descriptor instead.
 func (*WireFrame) Descriptor() ([]byte, []int) {
 	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *WireFrame) GetStoreId() uint64 {
-	if x != nil {
-		return x.StoreId
-	}
-	return 0
-}
-
-func (x *WireFrame) GetDiskCounter() uint64 {
-	if x != nil {
-		return x.DiskCounter
-	}
-	return 0
 }
 
 func (x *WireFrame) GetMessages() []*WireMessage {
@@ -1002,11 +985,9 @@ var File_internal_multiraft_multiraft_proto protoreflect.FileDescriptor
 
 const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/multiraft/multiraft.proto\x12\x14serafin.multiraft.v1\"\x88\x01\n" +
-	"\tWireFrame\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12!\n" +
-	"\fdisk_counter\x18\x02 \x01(\x04R\vdiskCounter\x12=\n" +
-	"\bmessages\x18\x03 \x03(\v2!.serafin.multiraft.v1.WireMessageR\bmessages\"\xd4\x05\n" +
+	"\"internal/multiraft/multiraft.proto\x12\x14serafin.multiraft.v1\"V\n" +
+	"\tWireFrame\x12=\n" +
+	"\bmessages\x18\x03 \x03(\v2!.serafin.multiraft.v1.WireMessageR\bmessagesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd4\x05\n" +
 	"\vWireMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +

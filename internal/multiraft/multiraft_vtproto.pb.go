@@ -61,17 +61,6 @@ func (m *WireFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.DiskCounter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskCounter))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.StoreId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreId))
-		i--
-		dAtA[i] = 0x9
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -857,12 +846,6 @@ func (m *WireFrame) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.StoreId != 0 {
-		n += 9
-	}
-	if m.DiskCounter != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskCounter))
-	}
 	if len(m.Messages) > 0 {
 		for _, e := range m.Messages {
 			l = e.SizeVT()
@@ -1215,35 +1198,6 @@ func (m *WireFrame) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: WireFrame: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
-			}
-			m.StoreId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskCounter", wireType)
-			}
-			m.DiskCounter = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DiskCounter |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Messages", wireType)

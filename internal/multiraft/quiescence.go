@@ -118,7 +118,7 @@ func (g *Group) needsTicks() bool {
 	case !g.IsVerified():
 		return g.GetQuarantineReason() == ""
 	case g.role == raft.StateLeader:
-		return g.lease.isRequesting || !g.isIdleLeader() || !g.areFollowersQuiescent()
+		return g.readIndex.isRequesting || !g.isIdleLeader() || !g.areFollowersQuiescent()
 	case g.leader == raft.None:
 		return g.isVoter(g.self.getRaftID())
 	default:

@@ -38,7 +38,7 @@ func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
 		g.refreshRole()
 	}
 	for _, state := range ready.ReadStates {
-		g.extendLease(state)
+		g.completeReadIndex(state)
 	}
 	hasPendingWrite, hasAppend := g.pendingWriteCount > 0, false
 	for _, message := range ready.Messages {

@@ -68,12 +68,7 @@ func (g *Group) stepRemoteMessage(message *raftpb.Message, wire *WireMessage) {
 		return
 	}
 	switch wire.getRaftType() {
-	case raftpb.MsgHeartbeat:
-		if len(wire.Context) > 0 {
-			g.promiseLease()
-		}
-		g.recordLeaderMessage(wire)
-	case raftpb.MsgApp, raftpb.MsgSnap:
+	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		g.recordLeaderMessage(wire)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if g.role == raft.StateLeader && g.isMember(from) {

@@ -4,77 +4,62 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
-// leaseDuration is the lease of a leader of cluster version 1 or 2, which the promises must cover.
-const leaseDuration = 230 * time.Millisecond
-
-// renewLease returns just after a renewal, when the lease has most of its duration left.
-func (c *cluster) renewLease(node ids.NodeID) {
-	c.tb.Helper()
-	waitUntil(c.tb, "the lease is renewed", func() bool {
-		return inspectMachine(c, node, 0, func(m *listMachine) bool {
-			return m.checkLease() && m.leaseExpiry-clock.ReadClock() > leaseDuration*3/4
-		})
-	})
-}
-
-// pollLeaseUntilReplaced lets listMachine check node1's lease until a successor has started.
-func (c *cluster) pollLeaseUntilReplaced() {
-	c.tb.Helper()
-	waitUntil(c.tb, "another replica leads", func() bool {
-		isReplaced := c.isLeader(node2, 0) || c.isLeader(node3, 0)
-		return !c.hasLease(node1, 0) && isReplaced
-	})
-}
-
-func (c *cluster) confirmLeadership(node ids.NodeID) <-chan bool {
-	result, group := make(chan bool, 1), c.getGroup(node, 0)
-	require.True(c.tb, group.Do(func() { group.ConfirmLeadership(func(ok bool) { result <- ok }) }))
+// startConfirmation lets listMachine check that a confirmed leader has no successor. A stopped replica gives false.
+func (c *cluster) startConfirmation(node ids.NodeID, id GroupID) <-chan bool {
+	result := make(chan bool, 1)
+	if !inspectMachine(c, node, id, func(m *listMachine) bool {
+		m.confirmLeadership(func(ok bool) { result <- ok })
+		return true
+	}) {
+		result <- false
+	}
 	return result
 }
 
-func TestLeaseEndsBeforeSuccessorStarts(t *testing.T) {
-	c := newRunningCluster(t, 0)
-	c.renewLease(node1)
-	c.isolateNode(node1)
-	c.setDown(node1, true)
-	c.pollLeaseUntilReplaced()
-	require.False(t, <-c.confirmLeadership(node1))
+func (c *cluster) waitForConfirmation(node ids.NodeID) {
+	c.tb.Helper()
+	waitUntil(c.tb, "the leadership is confirmed", func() bool { return <-c.startConfirmation(node, 0) })
 }
 
-// node3 has made no promise, and campaigns at once. Only node2's refusal to vote protects the lease.
-func TestPromiseBlocksVotes(t *testing.T) {
-	c := newRunningCluster(t, 0)
-	c.waitForQuiescence()
-	c.isolateNode(node3)
-	c.renewLease(node1)
-	c.isolateNode(node1)
-	c.setDown(node1, true)
-	c.pollLeaseUntilReplaced()
+// requireNoConfirmationAfterReplacement requests confirmations from node1 until a successor has started.
+func (c *cluster) requireNoConfirmationAfterReplacement() {
+	c.tb.Helper()
+	waitUntil(c.tb, "another replica leads", func() bool {
+		c.startConfirmation(node1, 0)
+		return c.isLeader(node2, 0) || c.isLeader(node3, 0)
+	})
+	require.False(c.tb, <-c.startConfirmation(node1, 0))
 }
 
-func TestPromiseSurvivesRestart(t *testing.T) {
+func TestReplacedLeaderIsNotConfirmed(t *testing.T) {
 	c := newRunningCluster(t, 0)
-	c.renewLease(node1)
+	c.waitForConfirmation(node1)
+	c.isolateNode(node1)
+	c.setDown(node1, true)
+	c.requireNoConfirmationAfterReplacement()
+}
+
+func TestRestartedFollowersConfirmNoReplacedLeader(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForConfirmation(node1)
 	c.stopNode(node2)
 	c.stopNode(node3)
 	c.isolateNode(node1)
 	c.restartNode(node2)
 	c.restartNode(node3)
 	c.waiveMissingVoters(node2, node3)
-	c.pollLeaseUntilReplaced()
+	c.requireNoConfirmationAfterReplacement()
 }
 
-// The stalled leader's mailbox holds the responses to a renewal, which must not revive the lease.
-func TestStalledLeaderHasNoLeaseAfterResuming(t *testing.T) {
+// The stalled leader's mailbox holds the responses to an earlier ReadIndex, which must not confirm a later call.
+func TestStalledLeaderIsNotConfirmedAfterResuming(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
 	c.setFilter(func(_, to ids.NodeID, message *WireMessage) bool {
@@ -92,22 +77,23 @@ func TestStalledLeaderHasNoLeaseAfterResuming(t *testing.T) {
 	<-isStalled
 	c.setDown(node1, true)
 	require.True(t, <-c.startProposal(c.waitForLeader(node2, node3), 0, c.newCommand(0)))
-	confirmation := c.confirmLeadership(node1)
+	confirmation := make(chan bool, 1)
+	require.True(t, group.Do(func() { group.ConfirmLeadership(func(ok bool) { confirmation <- ok }) }))
 	resumeLeader()
-	require.False(t, c.hasLease(node1, 0))
+	require.False(t, <-c.startConfirmation(node1, 0))
 	require.False(t, <-confirmation)
 }
 
-func TestTransferRevokesLease(t *testing.T) {
+func TestTransferEndsConfirmations(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
-	c.renewLease(node1)
+	c.waitForConfirmation(node1)
 	c.setFilter(func(_, to ids.NodeID, _ *WireMessage) bool { return to != node1 })
 	c.getGroup(node1, 0).TransferLeadership(node2)
-	c.pollLeaseUntilReplaced()
+	c.requireNoConfirmationAfterReplacement()
 }
 
-func TestDelayedTimeoutNowCannotBreakLease(t *testing.T) {
+func TestDelayedTimeoutNowCausesNoStaleConfirmation(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
 	var delayed atomic.Pointer[WireMessage]
@@ -120,44 +106,44 @@ func TestDelayedTimeoutNowCannotBreakLease(t *testing.T) {
 	})
 	c.getGroup(node1, 0).TransferLeadership(node2)
 	require.False(t, <-c.startProposal(node1, 0, c.newCommand(0)))
-	c.renewLease(node1) // After the transfer has failed.
+	c.waitForConfirmation(node1) // After the transfer has failed.
 	c.isolateNode(node1)
 	require.NotNil(t, delayed.Load())
 	c.getGroup(node2, 0).mailbox.postMessage(routedMessage{node1, delayed.Load()})
 	c.setDown(node1, true)
-	c.pollLeaseUntilReplaced()
+	c.requireNoConfirmationAfterReplacement()
 }
 
-func TestMembershipChangeRevokesLease(t *testing.T) {
+func TestMembershipChangeEndsConfirmations(t *testing.T) {
 	c := newRunningCluster(t, 0)
-	c.renewLease(node1)
+	c.waitForConfirmation(node1)
 	require.NoError(t, c.getGroup(node1, 0).RemoveMember(t.Context(), Member{node3, 1}))
 	c.isolateNode(node1)
-	require.False(t, c.hasLease(node1, 0))
+	require.False(t, <-c.startConfirmation(node1, 0))
 }
 
 func TestConfirmationNeedsAFollowerAfterEachCall(t *testing.T) {
 	c := newRunningCluster(t, 0)
-	c.renewLease(node1)
+	c.waitForConfirmation(node1)
 	c.isolateNode(node1)
-	require.False(t, <-c.confirmLeadership(node1))
+	require.False(t, <-c.startConfirmation(node1, 0))
 }
 
 func TestConcurrentCallsShareAConfirmation(t *testing.T) {
 	const callCount = 100
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
-	require.False(t, <-c.confirmLeadership(node2))
+	require.False(t, <-c.startConfirmation(node2, 0))
 	results := make(chan bool, callCount)
 	earlierCount := inspectMachine(c, node1, 0, func(m *listMachine) uint64 {
 		for range callCount {
 			m.confirmLeadership(func(ok bool) { results <- ok })
 		}
-		return m.group.lease.requestCount
+		return m.group.readIndex.requestCount
 	})
 	for range callCount {
 		require.True(t, <-results)
 	}
 	c.waitForQuiescence()
-	require.Equal(t, earlierCount+1, inspectMachine(c, node1, 0, func(m *listMachine) uint64 { return m.group.lease.requestCount }))
+	require.Equal(t, earlierCount+1, inspectMachine(c, node1, 0, func(m *listMachine) uint64 { return m.group.readIndex.requestCount }))
 }
