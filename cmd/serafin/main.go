@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newForkCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),
+		newMigrateCommand(),
 	)
 	addApplicationCommands(root)
 	refuseRepeatedFlags(root)

@@ -5,14 +5,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/clusterversion"
 )
 
-// The previous release halts a restored site, and also the other site if the two logs have diverged.
+// Release 0.1 halts a restored site, and also the other site if the two logs have diverged.
 func TestRecoveryEndsHaltsOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	for _, recoveredSite := range []string{"a", "b"} {
 		t.Run(recoveredSite, func(t *testing.T) {
-			f := startPreviousRelease(t)
+			f := startRelease(t, clusterversion.Initial)
 			envelopeIDs := f.createEnvelopes("a", 4*restoredEnvelopeCount)
 			f.InjectFaults("snapshot a")
 			f.signEnvelopes("a", envelopeIDs, signerIDs[0])
@@ -21,8 +23,8 @@ func TestRecoveryEndsHaltsOfThePreviousRelease(t *testing.T) {
 			f.InjectFaults("start b")
 			f.waitForStatusText("halted at site a")
 
-			f.launcher.SetExecutable(f.current, "default")
-			f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
+			f.InjectFaults("stop a", "stop b", "stop witness")
+			f.migrateAndStart(allProcessNames...)
 			f.waitForCurrentVersion()
 			f.waitForStatusText("halted at site a")
 			response, err := http.Get(f.GetNode("a1").URL + "/readyz")

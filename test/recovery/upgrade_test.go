@@ -14,14 +14,12 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cluster/membership"
-	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/trial"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
-// releaseCommits has the last released commit of each earlier cluster version.
+// releaseCommits has releases 0.1 and 0.2, by the highest cluster version that they support.
 var releaseCommits = map[clusterversion.Version]string{
 	clusterversion.Initial:    "05315de",
 	clusterversion.FinalRules: "04f48ff",
@@ -34,10 +32,6 @@ type upgradeFixture struct {
 	*fixture
 	launcher          *testcluster.Launcher
 	previous, current string
-}
-
-func startPreviousRelease(t *testing.T) *upgradeFixture {
-	return startRelease(t, clusterversion.Initial)
 }
 
 // startRelease applies Options.NodesPerSite only to site a. Node n of that site is in rack n modulo 3.
@@ -128,16 +122,12 @@ func (f *upgradeFixture) requireCompleteUpgrade() {
 
 func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 	t.Parallel()
-	orders := map[string]struct {
-		version                       clusterversion.Version
-		beforeFailover, afterFailover []string
-	}{
-		"mixed sites": {clusterversion.FinalRules, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
-		"old witness": {clusterversion.FinalRules, []string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
-	}
-	for name, order := range orders {
+	for name, order := range map[string]struct{ beforeFailover, afterFailover []string }{
+		"mixed sites": {[]string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"old witness": {[]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
+	} {
 		t.Run(name, func(t *testing.T) {
-			f := startRelease(t, order.version)
+			f := startRelease(t, clusterversion.Minimum)
 			f.StartLoad()
 			f.WaitForActions(client.TwoSite, "a", "b")
 			f.upgradeInTurn(order.beforeFailover...)
@@ -149,7 +139,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 				f.InjectFaults("start " + lostSite)
 				f.WaitForRecovery()
 			}
-			f.waitForStatusText(fmt.Sprintf("Cluster version %d; the next awaits", order.version))
+			f.waitForStatusText(fmt.Sprintf("Cluster version %d; the next awaits", clusterversion.Minimum))
 			f.upgradeInTurn(order.afterFailover...)
 			f.requireCompleteUpgrade()
 			creates := f.sendSimultaneously(f.newSends(24, 24), "a", "b")
@@ -159,81 +149,6 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 			require.Empty(t, trial.CheckHistory(f.getHistory(), scenario.EnforcesTiming).Violations)
 		})
 	}
-}
-
-func TestUpgradeAfterFullStopKeepsAllData(t *testing.T) {
-	t.Parallel()
-	for _, upgrade := range []struct {
-		version    clusterversion.Version
-		stopAction string
-	}{{clusterversion.Initial, "stop"}, {clusterversion.Initial, "kill"}, {clusterversion.FinalRules, "kill"}} {
-		t.Run(fmt.Sprintf("%s version %d", upgrade.stopAction, upgrade.version), func(t *testing.T) {
-			f := startRelease(t, upgrade.version)
-			envelopeIDs := f.createEnvelopes("b", 24)
-			f.InjectFaults("kill b")
-			// Only the disks of site a have these steps and this file.
-			f.signEnvelopes("a", envelopeIDs[:12], signerIDs...)
-			f.WaitForSuccess("a", f.NewCreate(history.NewFile(scenario.LargeFileSize)))
-			f.InjectFaults(upgrade.stopAction+" a", upgrade.stopAction+" witness")
-			f.launcher.SetExecutable(f.current, "default")
-			f.InjectFaults("start witness", "start a", "start b")
-			f.signEnvelopes("b", envelopeIDs[12:], signerIDs...)
-			f.requireCompleteUpgrade()
-			require.Empty(t, f.findDiskFiles("a", "quarantine/*/*"), "intact data was quarantined")
-		})
-	}
-}
-
-func TestUpgradedClusterBarsPreviousRelease(t *testing.T) {
-	f := startPreviousRelease(t)
-	envelopeIDs := f.createEnvelopes("a", 12)
-	f.launcher.SetExecutable(f.current, "default")
-	f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
-	f.requireCompleteUpgrade()
-
-	f.launcher.SetExecutable(f.previous, "a1", "witness")
-	for _, name := range []string{"a1", "witness"} {
-		f.InjectFaults("wipe "+name, "start "+name)
-		f.waitForProcessLog(name, "requires_a_program_with_cluster_version")
-	}
-
-	// With a read-only configuration directory, only the other processes know the version.
-	for _, name := range []string{"a1", "witness"} {
-		require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", name, membership.FileName)))
-		require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", name, clusterversion.FileName)))
-	}
-	f.launcher.SetExecutable(f.current, "witness")
-	f.InjectFaults("wipe a1", "start a1", "start witness")
-	f.waitForStatusText("outdated_program")
-	f.signEnvelopes("a", envelopeIDs, signerIDs...)
-
-	f.launcher.SetExecutable(f.current, "a1")
-	f.InjectFaults("kill a1", "start a1")
-	f.requireCompleteUpgrade()
-}
-
-func TestNextVersionBarsThisProgram(t *testing.T) {
-	var launcher *testcluster.Launcher
-	var next string
-	f := startFixture(t, func(options *testcluster.Options) {
-		next = nextVersionProgram.GetExecutable(t)
-		launcher = testcluster.NewLauncher(t, testcluster.GetExecutable(t))
-		options.Executable = launcher.Path
-	})
-	envelopeIDs := f.createEnvelopes("a", 12)
-	launcher.SetExecutable(next, "default")
-	f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
-	f.waitForStatusText(fmt.Sprintf("Cluster version %d\n", clusterversion.Current+1))
-	f.WaitUntilHealthy()
-
-	launcher.SetExecutable(testcluster.GetExecutable(t), "a1", "b1")
-	f.InjectFaults("kill a1", "wipe b1")
-	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "b1", clusterversion.FileName)))
-	f.InjectFaults("start a1", "start b1")
-	f.waitForProcessLog("a1", "install a newer release")
-	f.waitForProcessLog("b1", "install a newer release")
-	f.signEnvelopes("b", envelopeIDs, signerIDs...)
-	f.requireRightAnswers()
 }
 
 func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
@@ -246,4 +161,22 @@ func TestMixedClusterReplacesDisksWithEitherProgram(t *testing.T) {
 	f.WaitForRecovery()
 	f.upgradeInTurn("a1", "a3", "b2", "b3")
 	f.requireCompleteUpgrade()
+}
+
+func TestUpgradeAfterFullStopKeepsAllDataAndBarsThePreviousRelease(t *testing.T) {
+	f := startRelease(t, clusterversion.Minimum)
+	openIDs := f.killClusterWithBacklog()
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("start witness", "start a", "start b")
+	f.requireCompleteUpgrade()
+
+	// Only the other processes know the version of b1.
+	f.launcher.SetExecutable(f.previous, "a1", "b1")
+	f.InjectFaults("kill a1", "wipe b1")
+	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "b1", clusterversion.FileName)))
+	f.InjectFaults("start a1", "start b1")
+	f.waitForProcessLog("a1", "install a newer release")
+	f.waitForProcessLog("b1", "install a newer release")
+	f.signEnvelopes("b", openIDs, signerIDs...)
+	f.requireRightAnswers()
 }

@@ -17,6 +17,8 @@ import (
 // FileName is the file that holds the cluster version, in a configuration directory and in a data directory.
 const FileName = "cluster-version.json"
 
+var errForeign = errors.New("it belongs to another cluster")
+
 type document struct {
 	ClusterID string  `json:"cluster_id"`
 	Version   Version `json:"cluster_version"`
@@ -41,13 +43,25 @@ func decodeFile(content []byte, clusterID string) (Version, error) {
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return Initial, err
 	}
-	if stored != newDocument(clusterID, stored.Version) {
-		return Initial, fmt.Errorf("the checksum is wrong, or cluster_id is not %q", clusterID)
+	if stored != newDocument(stored.ClusterID, stored.Version) {
+		return Initial, errors.New("the checksum is wrong")
+	}
+	if stored.ClusterID != clusterID {
+		return Initial, fmt.Errorf("%w: cluster_id is %q, expected %q", errForeign, stored.ClusterID, clusterID)
 	}
 	return stored.Version, nil
 }
 
-// readFile returns Initial for a missing, damaged or foreign file. The first connection then supplies the version.
+// CheckOwner fails if directory has the intact file of another cluster.
+func CheckOwner(fileSystem vfs.FS, directory, clusterID string) error {
+	content, _ := atomicfile.ReadFile(fileSystem, filepath.Join(directory, FileName)) // An unreadable file names no cluster.
+	if _, err := decodeFile(content, clusterID); errors.Is(err, errForeign) {
+		return err
+	}
+	return nil
+}
+
+// readFile returns Initial for a missing, damaged or foreign file.
 func readFile(fileSystem vfs.FS, directory, clusterID string) Version {
 	path, version := filepath.Join(directory, FileName), Initial
 	content, err := atomicfile.ReadFile(fileSystem, path)

@@ -38,16 +38,28 @@ type Tracker struct {
 	subscribers syncutil.Subscribers
 }
 
-// Open starts at the highest version that is stored in any directory. It fails if that exceeds Current.
-func Open(options Options) (*Tracker, error) {
-	options.FS = cmp.Or(options.FS, vfs.Default)
-	version := Minimum
+// ReadVersion returns the highest version that is stored in any directory of options.FS. It fails if that exceeds Current.
+func ReadVersion(options Options) (Version, error) {
+	version := Initial
 	for _, directory := range options.Directories {
 		version = max(version, readFile(options.FS, directory, options.ClusterID))
 	}
 	if version > Current {
-		return nil, newUnsupportedError(version)
+		return 0, newUnsupportedError(version)
 	}
+	return version, nil
+}
+
+// Open starts at the result of ReadVersion. It fails if that is below Minimum.
+func Open(options Options) (*Tracker, error) {
+	options.FS = cmp.Or(options.FS, vfs.Default)
+version, err := ReadVersion(options)
+if err != nil {
+return nil, err
+}
+if version < Minimum {
+return nil, fmt.Errorf("the stored cluster version is %d, but this program needs at least %d", version, Minimum)
+}
 	t := &Tracker{options: options}
 	t.storeVersion(version)
 	t.active.Store(uint32(version))

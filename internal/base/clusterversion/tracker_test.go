@@ -23,6 +23,7 @@ func openTracker(t *testing.T, directories ...string) *Tracker {
 
 func TestVersionOutlivesEitherDirectory(t *testing.T) {
 	configDirectory, dataDirectory, wipedDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	require.NoError(t, WriteFile(vfs.Default, dataDirectory, testClusterID, Minimum))
 	tracker := openTracker(t, configDirectory, dataDirectory)
 	require.Equal(t, Minimum, tracker.GetActive())
 	require.NoError(t, errors.Join(tracker.RaiseVersion(Current), tracker.RaiseVersion(Initial)))
@@ -35,9 +36,10 @@ func TestVersionOutlivesEitherDirectory(t *testing.T) {
 func TestOnlyAnIntactFileOfThisClusterBarsTheProgram(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, WriteFile(vfs.Default, directory, "other", Current+1))
-	require.Equal(t, Minimum, openTracker(t, directory).GetActive())
-	require.NoError(t, WriteFile(vfs.Default, directory, testClusterID, Current+1))
 	_, err := Open(Options{ClusterID: testClusterID, Directories: []string{directory}})
+	require.ErrorContains(t, err, "the stored cluster version is 1")
+	require.NoError(t, WriteFile(vfs.Default, directory, testClusterID, Current+1))
+	_, err = Open(Options{ClusterID: testClusterID, Directories: []string{directory}})
 	require.ErrorContains(t, err, "install a newer release")
 
 	content, err := os.ReadFile(filepath.Join(directory, FileName))

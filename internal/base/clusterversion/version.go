@@ -2,6 +2,7 @@
 //
 // The cluster version rises once every member runs a program that supports it, and never falls. Package
 // transport passes it on ahead of every message that may depend on it, and refuses older programs.
+// Package migration raises the data of a stopped cluster to Minimum.
 //
 // To add a version, add a constant, make it Current, and guard each new rule, limit or format with
 // Tracker.IsActive, or inside a shard with machine.isVersionActive.

@@ -230,13 +230,18 @@ func (p *Process) StartTransport(network tcpsocket.Network, findNode NodeFinder)
 	if err != nil {
 		return nil, fmt.Errorf("open the peer port of %s: %w", p.Self, err)
 	}
-	return transport.New(transport.Options{
-		Self:           p.Self,
-		Listener:       listener,
-		Network:        network,
-		Certificate:    p.Certificate,
-		Roots:          p.Roots,
-		ClusterVersion: p.ClusterVersion,
-		GetAddress:     func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
-	}), nil
+	options := p.NewDialOptions(network, findNode)
+	options.Listener, options.ClusterVersion = listener, p.ClusterVersion
+	return transport.New(options), nil
+}
+
+// NewDialOptions returns the options with which this process connects to the others.
+func (p *Process) NewDialOptions(network tcpsocket.Network, findNode NodeFinder) transport.Options {
+	return transport.Options{
+		Self:        p.Self,
+		Network:     network,
+		Certificate: p.Certificate,
+		Roots:       p.Roots,
+		GetAddress:  func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
+	}
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/config"
@@ -77,8 +76,6 @@ type Directory struct {
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
 	subscribers syncutil.Subscribers
-	// requiredVersion is 0 until barInitialPrograms.
-	requiredVersion clusterversion.Version
 }
 
 // Open starts from the nodes of cluster, and applies the newest rosters stored in any of directories.

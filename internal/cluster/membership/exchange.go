@@ -32,7 +32,7 @@ const (
 // Serve answers the exchanges of other processes, and makes network refuse decommissioned nodes. Those
 // can only read the rosters, from which they learn of their removal.
 func (d *Directory) Serve(network *transport.Transport) {
-	d.barInitialPrograms()
+	d.BarInitialPrograms()
 	d.Subscribe(func() {
 		network.SetRemovedNodes(slices.Concat(d.GetRoster(ids.SiteA).Removed, d.GetRoster(ids.SiteB).Removed))
 	})

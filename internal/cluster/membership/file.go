@@ -47,10 +47,8 @@ func readFile(fileSystem vfs.FS, path, clusterID string) (stored storedDocument)
 
 // storeRosters only logs a failure, because the other processes repeat a roster to one that has restarted.
 func (d *Directory) storeRosters() {
-	stored := storedDocument{RequiredVersion: d.requiredVersion, document: *d.newDocument(versions{})}
-	if stored.RequiredVersion != 0 {
-		stored.Checksum = stored.computeChecksum()
-	}
+	stored := storedDocument{RequiredVersion: clusterversion.Recovery, document: *d.newDocument(versions{})}
+	stored.Checksum = stored.computeChecksum()
 	for _, path := range d.paths {
 		if existing := readFile(d.fileSystem, path, d.cluster.ID); existing.RequiredVersion != 0 && existing.Checksum == stored.Checksum {
 			continue
@@ -61,10 +59,9 @@ func (d *Directory) storeRosters() {
 	}
 }
 
-// barInitialPrograms makes the programs of clusterversion.Initial refuse this process's directories.
-func (d *Directory) barInitialPrograms() {
+// BarInitialPrograms makes the programs of clusterversion.Initial refuse this process's directories.
+func (d *Directory) BarInitialPrograms() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.requiredVersion = clusterversion.Recovery
 	d.storeRosters()
 }

@@ -24,6 +24,9 @@ const (
 	storeHeaderSize    = checksumSize + 4
 )
 
+// LockPath is the file in its data directory that a running witness of any release locks.
+const LockPath = "LOCK"
+
 var errCorrupt = errors.New("file is corrupt")
 
 func encodeStoreFile(file *StoreFile) ([]byte, error) {
@@ -68,7 +71,7 @@ func openStore(fileSystem vfs.FS, directory, clusterID string) (*store, error) {
 		return nil, fmt.Errorf("sync parent of witness directory %q: %w", directory, err)
 	}
 	s := &store{fileSystem: fileSystem, path: fileSystem.PathJoin(directory, storeFileName), clusterID: clusterID}
-	if s.lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK")); err != nil {
+	if s.lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, LockPath)); err != nil {
 		return nil, fmt.Errorf("lock witness directory %q: %w", directory, err)
 	}
 	if s.directory, err = fileSystem.OpenDir(directory); err != nil {

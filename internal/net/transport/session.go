@@ -23,12 +23,12 @@ const (
 	redialDelay       = 50 * time.Millisecond
 )
 
-func (t *Transport) newTLSConfig() *tls.Config {
+func (o *Options) newTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{t.options.Certificate},
-		RootCAs:                     t.options.Roots,
-		ClientCAs:                   t.options.Roots,
+		Certificates:                []tls.Certificate{o.Certificate},
+		RootCAs:                     o.Roots,
+		ClientCAs:                   o.Roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -55,26 +55,34 @@ func (t *Transport) runOutbound(key route, outbound *connection) {
 	t.mutex.Unlock()
 }
 
-func (t *Transport) serveOutbound(key route, outbound *connection) error {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+// dialSession returns the connection fields of a session on key, after the handshake.
+func (o *Options) dialSession(ctx context.Context, key route) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcp, err := cmp.Or(t.options.Network, tcpsocket.System).Dial(ctx, t.options.GetAddress(key.node))
+	tcp, err := cmp.Or(o.Network, tcpsocket.System).Dial(ctx, o.GetAddress(key.node))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	config := t.newTLSConfig()
+	config := o.newTLSConfig()
 	config.ServerName, config.NextProtos = key.node.GetCertificateName(), listProtocolNames(key.channel)
 	raw := &socket{Conn: tcpsocket.Wrap(tcp)}
 	secure := tls.Client(raw, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
-		return errors.Join(err, tcp.Close())
+		return nil, errors.Join(err, tcp.Close())
+	}
+	return &session{tcp: tcp, socket: raw, secure: secure, isOutbound: true}, nil
+}
+
+func (t *Transport) serveOutbound(key route, outbound *connection) error {
+	s, err := t.options.dialSession(context.Background(), key)
+	if err != nil {
+		return err
 	}
 	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
-	raw.onRead = t.trackReadTime(key, outbound, monitor.recordResponse)
-	return t.runVersionedSession(&session{
-		connection: outbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.expectResponse, isOutbound: true,
-		handleFrame: func(received frame) { t.deliverReply(outbound, received) },
-	})
+	s.socket.onRead = t.trackReadTime(key, outbound, monitor.recordResponse)
+	s.connection, s.onWrite = outbound, monitor.expectResponse
+	s.handleFrame = func(received frame) { t.deliverReply(outbound, received) }
+	return t.runVersionedSession(s)
 }
 
 func (t *Transport) deliverReply(outbound *connection, received frame) {
@@ -98,7 +106,7 @@ func (t *Transport) deliverReply(outbound *connection, received frame) {
 }
 
 func (t *Transport) acceptConnections() {
-	config := t.newTLSConfig()
+	config := t.options.newTLSConfig()
 	config.NextProtos = protocolNames
 	// Only members complete the handshake, so established connections need no limit.
 	handshakes := tcpsocket.NewConnectionLimiter("peer", func() int { return min(tcpsocket.ReadDescriptorLimit()/8, maxHandshakeCount) })

@@ -36,6 +36,9 @@ const (
 	maxReasonLength = 1000
 )
 
+// LockPath is the file in the directory that Pebble locks in a running node of any release.
+const LockPath = dbName + "/LOCK"
+
 // Options configures a Directory.
 type Options struct {
 	FS        vfs.FS
