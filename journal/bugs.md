@@ -53,16 +53,16 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | EE7 | fixed | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, `TestRetirementCoversEarlierKeysInAnyOrder` | [retired-key-returns](bugs/retired-key-returns.md) |
 | EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bugs/invited-name-reissued.md) |
 | HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bugs/merge-sends-whole-chain.md) |
-| OU3 | open | `TestDiskWithoutHistoryIsBehindUnlessItsSiteMapIsNewer`, `TestSuccessorDiskIsNotBehindAnAnchorOfAnEarlierRelease` | [upgrade-after-going-back](bugs/upgrade-after-going-back.md) |
+| OU3 | fixed | `TestMigrationKeepsAllDataOfTheFirstRelease` | [upgrade-after-going-back](bugs/upgrade-after-going-back.md) |
 | AV3 | assumption | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
 | TM2 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss`, `TestLossReportRestoresNoUncommittedPurgeOfAnIntactGroup` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
 | TR2 | assumption | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
-| TS3 | open | `TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks` | [safe-to-stop-blocks-the-upgrade](bugs/safe-to-stop-blocks-the-upgrade.md) |
+| TS3 | fixed | `TestMigrationOfAnUnfinishedUpgradeKeepsAllData` | [safe-to-stop-blocks-the-upgrade](bugs/safe-to-stop-blocks-the-upgrade.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TX1 | fixed | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bugs/new-node-killed-at-registration.md), [reference-audit](reference-audit.md) |
-| U3 | fixed | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestCopyFromBeforeTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
+| U3 | fixed | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
 | FN1 | assumption | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
 | K43 | assumption | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
 | EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
@@ -230,7 +230,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | HI2 | fixed | `TestCursorBeyondTheMirrorMayHaveAnOldTime` | [valid-cursor-refused](bugs/valid-cursor-refused.md) |
 | HI3 | fixed | `TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt` | [doubtful-takeover-duplicates](bugs/doubtful-takeover-duplicates.md) |
 | RE1 | fixed | `TestReturnedDiskRestoresAStepWhoseFileArrivesLater` | [merge-drops-step-without-file](bugs/merge-drops-step-without-file.md) |
-| RE2 | fixed | `TestMachinesRestoredFromBeforeTheUpgradeSealNothingTwice` | [restore-from-before-upgrade](bugs/restore-from-before-upgrade.md) |
+| RE2 | fixed | None: its code is [deleted](minimum-version.md) | [restore-from-before-upgrade](bugs/restore-from-before-upgrade.md) |
 | RE3 | fixed | `TestStartingNodeKeepsAFileThatTheOthersHaveCollected` | [missed-delete-destroyed-merged-files](bugs/missed-delete-destroyed-merged-files.md) |
 | RE4 | fixed | `TestDiskIsDescribedAgainAfterReadErrors`, `TestReadThatFailedCannotReleaseARepairedReplica` | [read-error-hides-records](bugs/read-error-hides-records.md) |
 | RE5 | fixed | `TestSiteMapCommitsAfterMostOfItsReplicasHaveStopped` | [site-map-cannot-replace-itself](bugs/site-map-cannot-replace-itself.md) |
@@ -259,7 +259,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | RB1 | fixed | `TestRosterOfARestoredMapUndoesNoChange`, `TestRestoredSiteKeepsLaterMemberChanges`, `TestRestoredSiteMergesTheDisksOfNodesAddedLater` | [restore-reverts-members](bugs/restore-reverts-members.md) |
 | MB1 | fixed | `TestRosterOfARestoredMapUndoesNoChange`, `TestRestoredSiteKeepsLaterMemberChanges`, `TestRestoredSiteMergesTheDisksOfNodesAddedLater` | [restore-reverts-members](bugs/restore-reverts-members.md) |
 | RB3 | fixed | `TestDestroyedSiteIsRebuiltWithThreeOfFiveMachines` | [rebuild-with-a-majority](bugs/rebuild-with-a-majority.md) |
-| RB4 | fixed | `TestUpgradeFinishesWithADeadNodeAtEachSite` | [upgrade-with-a-dead-node](bugs/upgrade-with-a-dead-node.md) |
+| RB4 | fixed | `TestUpgradeFinishesOnceADeadNodeIsDecommissioned` | [upgrade-with-a-dead-node](bugs/upgrade-with-a-dead-node.md) |
 | RB6 | fixed | `TestQuarantineNeedsNoSpaceForASecondCopy` | [quarantine-fills-the-disk](bugs/quarantine-fills-the-disk.md) |
 | MB2 | fixed | `TestQuarantineNeedsNoSpaceForASecondCopy` | [quarantine-fills-the-disk](bugs/quarantine-fills-the-disk.md) |
 | RB8 | fixed | `TestRecoveryOfAFencedSiteAsksForAResume`, `TestRecoverySucceedsWithOneExhaustedDisk` | [recover-reports-wrong-waits](bugs/recover-reports-wrong-waits.md) |
@@ -280,7 +280,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | CU1 | fixed | `TestPurgeOfEnvelopeWithOwedFileBlocksNoSigning` | [purge-blocks-gate](bugs/purge-blocks-gate.md) |
 | CU3 | fixed | `TestRecordBeyondItsReservationIsSpacedByItsSize` | [large-records-paced-as-small](bugs/large-records-paced-as-small.md) |
 | RB7 | fixed | `TestRetirementCoversKeysThatNoReachableNodeKnows` | [retired-key-returns](bugs/retired-key-returns.md) |
-| CI15 | fixed | `TestDuplicateOfAForwardedCreateCountsAsOneOfBothSites` | [forwarded-create-miscounted](bugs/forwarded-create-miscounted.md) |
+| CI15 | fixed | `TestDuplicateOfAForwardedCreateIsAViolation` | [forwarded-create-miscounted](bugs/forwarded-create-miscounted.md) |
 | CC2 | fixed | `TestOnlyAnUnavailableFileLetsPurgeSkipItsRead` | [purge-with-lost-file](bugs/purge-with-lost-file.md) |
 | CC1 | fixed | `TestRefusalAfterTheDeadlineRequestIsDefinite` | [refused-command-unknown-outcome](bugs/refused-command-unknown-outcome.md) |
 | GR5 | fixed | None | [power-loss-without-witness](bugs/power-loss-without-witness.md) |
@@ -302,7 +302,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | CI18 | fixed | `TestDecommissionReportsGivenUpFilesHoweverSoonTheNodeIsRemoved` | [given-up-files-not-reported](bugs/given-up-files-not-reported.md) |
 | CI19 | fixed | `TestEmptyEntryOfADeposedLeaderIsNotQuarantined` | [empty-entry-is-quarantined](bugs/empty-entry-is-quarantined.md) |
 | CI20 | fixed | `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` | [test-hides-the-exit-it-needs](bugs/test-hides-the-exit-it-needs.md) |
-| CI21 | fixed | `TestCreateThatThePeerAppliesAtTheInitialVersionIsNotRejected` | [forwarded-create-refused-but-applied](bugs/forwarded-create-refused-but-applied.md) |
+| CI21 | fixed | None: its code is [deleted](minimum-version.md) | [forwarded-create-refused-but-applied](bugs/forwarded-create-refused-but-applied.md) |
 | AT1 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bugs/csv-signer-with-wrong-address.md) |
 | AT2 | fixed | `TestReaderJoinsNoWatchThatBeganAtALaterCursor` | [long-poll-joins-later-watch](bugs/long-poll-joins-later-watch.md) |
 | AT3 | fixed | `TestRequestBehindAnotherUploadOfItsHTTP2ConnectionIsNotAbandoned` | [http2-uploads-cancel-each-other](bugs/http2-uploads-cancel-each-other.md) |
@@ -345,7 +345,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TD3 | fixed | `TestOldDiskLeavesARunUnprovenBeforeAnyDecision`, `TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven` | [committed-tail-is-dropped](bugs/committed-tail-is-dropped.md) |
 | TD4 | fixed | `TestAddressThatMayBeAPartysIsNotSilentlyMetadata` | [csv-signer-with-wrong-address](bugs/csv-signer-with-wrong-address.md) |
 | TF2 | fixed | `TestNodeThatIsDownIsRemovedOnlyAfterACleanAuditOrAConfirmation` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
-| TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestStoreLossEndsOnlyWithACompleteSource` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
+| TE1 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
 | TF4 | fixed | `TestAttemptRequestsALostRowBeforeTheRowsOfThePreviousAttempt` | [resumed-bulk-send-omits-first-row](bugs/resumed-bulk-send-omits-first-row.md) |
 | CI22 | fixed | `TestRemovedNodeCommitsNoRegistration` | [removed-node-registers-again](bugs/removed-node-registers-again.md) |
 | EE2 | fixed | `TestRestoredDiskThatIsMountedLateSealsNothingTwice`, `TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk` | [restored-disk-mounted-late](bugs/restored-disk-mounted-late.md) |
@@ -368,13 +368,13 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | EE1 | fixed | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bugs/replaced-node-restores-duplicate.md) |
 | HU4 | fixed | `TestMergeThatRacesARepeatAtTheOtherSiteMakesOneEnvelope` | [replaced-node-restores-duplicate](bugs/replaced-node-restores-duplicate.md) |
 | EK1 | fixed | `TestOracleIgnoresACreateThatALostGroupApplies` | [simulated-lost-group-applies](bugs/simulated-lost-group-applies.md) |
-| TH1 | fixed | `TestSiteRestoredDuringTheUpgradeSealsNothingTwice`, `TestLateBehindVerdictDuringUpgradeRestartsAndQuarantinesOneNode` | [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
+| TH1 | fixed | None: its code is [deleted](minimum-version.md) | [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
 | AV1 | fixed | `TestBulkSendRepeatsASingleSiteUploadAfterAFailover` | [bulk-send-uploads-once](bugs/bulk-send-uploads-once.md) |
 | AV2 | fixed | `TestRemarkHidesNoFieldOfANamedPartyOrTheEnvelope` | [remark-hides-field](bugs/remark-hides-field.md) |
 | AV4 | fixed | `TestSlowCallbackIsNoStallOfTheNode` | [callback-counts-as-stall](bugs/callback-counts-as-stall.md) |
 | AV5 | fixed | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | [summary-denies-duplicates](bugs/summary-denies-duplicates.md) |
 | OU4 | fixed | `TestRecoveryEndsIfItsWaitsOnlyAlternate`, `TestStalledRecoveryNamesTheRecoveryOfTheOtherSite` | [recover-waits-without-end](bugs/recover-waits-without-end.md) |
-| TH2 | fixed | `TestRecoveryAtTheInitialVersionNamesTheUpgrade` | [recover-hides-unfinished-upgrade](bugs/recover-hides-unfinished-upgrade.md) |
+| TH2 | fixed | None: its code is [deleted](minimum-version.md) | [recover-hides-unfinished-upgrade](bugs/recover-hides-unfinished-upgrade.md) |
 | TI1 | fixed | `TestTakeoverFreesNoKeyInDoubtAfterThePeerHasReturned`, `TestKeyOfReturnedSiteMakesOneEnvelopeInCutDuringCatchUp` | [takeover-outlives-return](bugs/takeover-outlives-return.md) |
 | AV6 | fixed | `TestCallbackErrorOfAnotherRequestKeepsTheSingleSiteReceipts` | [callback-error-drops-receipts](bugs/callback-error-drops-receipts.md) |
 | HV1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog`, `TestMergeRestoresACreateThatWasNotRepeated` | [merge-ignores-repeat-behind-backlog](bugs/merge-ignores-repeat-behind-backlog.md) |
@@ -388,9 +388,9 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | EA2 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` | [removal-under-overload](bugs/removal-under-overload.md) |
 | HW1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog` | [merge-ignores-repeat-behind-backlog](bugs/merge-ignores-repeat-behind-backlog.md) |
 | ER1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
-| TK2 | fixed | `TestRecoveryAtTheInitialVersionKeepsTheOnlyCurrentReplica`, `TestQuarantinedReplicaKeepsAGroupEmptyAtTheInitialVersion`, `TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfTheyCanBeMerged` | [recover-replaces-replica-at-version-1](bugs/recover-replaces-replica-at-version-1.md) |
-| TK3 | fixed | `TestDeclarationAtTheInitialVersionNamesTheUpgrade`, `TestRecoveryAtTheInitialVersionKeepsTheOnlyCurrentReplica` | [restore-starts-empty-at-version-1](bugs/restore-starts-empty-at-version-1.md) |
-| ET1 | fixed | `TestEmptyDiskIsNotRestartedAsBehindDuringUpgrade` | [empty-disk-restarts-at-version-1](bugs/empty-disk-restarts-at-version-1.md) |
+| TK2 | fixed | `TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfAllArePresent` | [recover-replaces-replica-at-version-1](bugs/recover-replaces-replica-at-version-1.md) |
+| TK3 | fixed | None: its code is [deleted](minimum-version.md) | [restore-starts-empty-at-version-1](bugs/restore-starts-empty-at-version-1.md) |
+| ET1 | fixed | None: its code is [deleted](minimum-version.md) | [empty-disk-restarts-at-version-1](bugs/empty-disk-restarts-at-version-1.md) |
 | TK4 | fixed | `TestPartyWithoutCountersDoesNotReplaceASilentOne` | [old-peer-marks-disk-checked](bugs/old-peer-marks-disk-checked.md) |
 | TK5 | fixed | `TestVerdictAfterARestartLoop` | [failed-starts-mark-disk-behind](bugs/failed-starts-mark-disk-behind.md) |
 | TM1 | fixed | `TestLongCreateOfADisconnectedClientIsNotAppliedAtAnyAge` | [large-create-hides-its-age](bugs/large-create-hides-its-age.md) |
@@ -402,21 +402,21 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TN1 | fixed | `TestDecommissionWaitsIfIndexesAreRebuiltWithoutTheirPacks` | [new-index-hides-a-loss](bugs/new-index-hides-a-loss.md), [reference-audit](reference-audit.md) |
 | TN2 | fixed | `TestDecommissionWaitsIfIndexesOutliveTheirPacks` | [in-sync-despite-known-losses](bugs/in-sync-despite-known-losses.md), [reference-audit](reference-audit.md) |
 | TQ1 | fixed | `TestLossIsLimitedToDeclaredPeerForSourcesBetweenDeclarations` | [second-declaration-restores-own-tail](bugs/second-declaration-restores-own-tail.md) |
-| TP1 | fixed | `TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply`, `TestNodeKeepsClusterVersion1UntilTheWitnessHasReplied` | [upgraded-peer-marks-disk-checked](bugs/upgraded-peer-marks-disk-checked.md) |
-| TP2 | fixed | `TestDiskAdmittedDuringUpgradeIsNotCheckedBeforeAllFollowersReply`, `TestOneSilentFollowerOfAnyPartyIsReported` | [silent-site-node-ignored-at-version-1](bugs/silent-site-node-ignored-at-version-1.md) |
+| TP1 | fixed | None: its code is [deleted](minimum-version.md) | [upgraded-peer-marks-disk-checked](bugs/upgraded-peer-marks-disk-checked.md) |
+| TP2 | fixed | None: its code is [deleted](minimum-version.md) | [silent-site-node-ignored-at-version-1](bugs/silent-site-node-ignored-at-version-1.md) |
 | TR1 | fixed | `TestCreateOfADisconnectedTLSClientIsNotAppliedAtAnyAge` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
-| HX1 | fixed | `TestQuarantinedOldCopyLeavesItsShardUncoveredAtTheInitialVersion` | [old-copies-close-the-grant-at-version-1](bugs/old-copies-close-the-grant-at-version-1.md) |
+| HX1 | fixed | None: its code is [deleted](minimum-version.md) | [old-copies-close-the-grant-at-version-1](bugs/old-copies-close-the-grant-at-version-1.md) |
 | AW1 | fixed | `TestReceiptsOfASiteInDoubtDoNotBlockTheOtherSite` | [resumed-bulk-send-blocks-both-sites](bugs/resumed-bulk-send-blocks-both-sites.md) |
 | AW2 | fixed | `TestBulkSendSaysIfItCannotRuleOutAnEarlierRun` | [bulk-summary-ignores-other-order](bugs/bulk-summary-ignores-other-order.md) |
-| HX2 | fixed | `TestTwoMachinesRestoredDuringTheUpgradeSealNothingTwice`, `TestSilentSiteFollowersAreAwaitedOnlyIfTheAnchorMayBeRestored` | [restored-majority-serves-at-version-1](bugs/restored-majority-serves-at-version-1.md) |
+| HX2 | fixed | None: its code is [deleted](minimum-version.md) | [restored-majority-serves-at-version-1](bugs/restored-majority-serves-at-version-1.md) |
 | AW3 | fixed | `TestSingleSiteReceiptsAfterACallbackErrorAreRemembered` | [callback-error-drops-receipts](bugs/callback-error-drops-receipts.md) |
-| TS4 | fixed | `TestRecoveryAtANodeWithoutTheRouteNamesTheUpgrade` | [recover-at-an-old-node](bugs/recover-at-an-old-node.md) |
-| TS1 | fixed | `TestSiteRestoredDuringTheUpgradeWaitsForTheWitness`, `TestSiteWithADeadNodeReturnsUnaidedDuringTheUpgrade` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md) |
-| TS2 | fixed | `TestMachineRestoredDuringTheUpgradeFormsNoMajorityWithALaggingNode` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md) |
+| TS4 | fixed | None: its code is [deleted](minimum-version.md) | [recover-at-an-old-node](bugs/recover-at-an-old-node.md) |
+| TS1 | fixed | None: its code is [deleted](minimum-version.md) | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md) |
+| TS2 | fixed | None: its code is [deleted](minimum-version.md) | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md) |
 | HY1 | fixed | `TestDeclarationRemovesNoStepThatTheSurvivorAcknowledges` | [declaration-removes-new-steps](bugs/declaration-removes-new-steps.md) |
 | EX1 | fixed | `TestNodeThatIsDownIsRemovedOnlyAfterACleanAuditOrAConfirmation` | [new-node-counts-as-a-lost-store](bugs/new-node-counts-as-a-lost-store.md), [reference-audit](reference-audit.md) |
-| TU1 | fixed | `TestNodesWithoutCountersFormNoMajorityBesideASilentNode` | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
+| TU1 | fixed | None: its code is [deleted](minimum-version.md) | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
 | CI24 | fixed | `TestLegalHistoriesHaveNoViolation`, `TestEachCheckFindsItsPlantedBugs` | [checker-ignores-lost-expiry](bugs/checker-ignores-lost-expiry.md) |
 | TW1 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TY2 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
-| TY1 | fixed | `TestNodesWithoutCountersFormNoMajorityBesideASilentNode` | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
+| TY1 | fixed | None: its code is [deleted](minimum-version.md) | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |

@@ -7,6 +7,8 @@ Restarting a3 on the new program anyway restored everything. `d6e5482` recovers 
 
 **Cause.** Since the fix of [HX1](old-copies-close-the-grant-at-version-1.md), such shards wait for the end of the upgrade. `safe-to-stop` refuses every node of a shard without a quorum.
 
-**State.** Open, and no change of the code was tried. The [upgrade procedure](../../docs/deployment.md#upgrade) says to skip the check in this case. The fix of HX1 stays, because a second seal is worse.
+**State.** Open, and no change of the code was tried. The [upgrade procedure](../../docs/upgrade.md) says to skip the check in this case. The fix of HX1 stays, because a second seal is worse.
 
 **Test.** `TestLastNodeOfAnUpgradeIsSafeToStopBesideTwoOldDisks`, marked as expected to fail.
+
+**End.** With the [minimum version](../minimum-version.md) no shard waits for an upgrade. The test is deleted with the state that it set up.

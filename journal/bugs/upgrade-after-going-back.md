@@ -23,3 +23,6 @@ the recorded version, the anchor no longer convicts them. That program has accep
 | Ignore the anchor for every disk without a history | A replaced disk from before the upgrade has none either. |
 | Compare the times of files | A restore renews them. |
 | Ask which disk the other nodes last saw on a Raft message | Only nodes that share a group know, and only until they restart. |
+
+**End.** With the [minimum version](../minimum-version.md) no node can go back to `05315de`, so the map record and its tests are deleted. An anchor that remains from
+an earlier return still convicts the disk, which costs a 503 until `site recover` and no wrong answer. The changelog says to delete it before the migration.

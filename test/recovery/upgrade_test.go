@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,12 +9,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history/trial"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -24,8 +29,6 @@ var releaseCommits = map[clusterversion.Version]string{
 	clusterversion.Initial:    "05315de",
 	clusterversion.FinalRules: "04f48ff",
 }
-
-var nextVersionProgram = testcluster.DeclarePatchedProgram("next-version", testcluster.Patch{Path: "internal/base/clusterversion/version.go", Old: "\tCurrent = ", New: "\tCurrent = 1 + "})
 
 // upgradeFixture is a cluster that an earlier release has initialized and started.
 type upgradeFixture struct {
@@ -179,4 +182,25 @@ func TestUpgradeAfterFullStopKeepsAllDataAndBarsThePreviousRelease(t *testing.T)
 	f.waitForProcessLog("b1", "install a newer release")
 	f.signEnvelopes("b", openIDs, signerIDs...)
 	f.requireRightAnswers()
+}
+
+func TestUpgradeFinishesOnceADeadNodeIsDecommissioned(t *testing.T) {
+	f := startRelease(t, clusterversion.Minimum, func(options *testcluster.Options) { options.ReplaceAfter = 3 * time.Second })
+	f.createEnvelopesAtBothSites()
+	f.WaitForRecovery()
+	f.launcher.SetExecutable(f.current, "default")
+	f.InjectFaults("kill b3", "stop a", "stop b", "stop witness", "start witness", "start a", "start b1", "start b2")
+	f.CreateEnvelope("b")
+	_, err := devcluster.AddNode(t.Context(), f.Directory, "b")
+	require.NoError(t, err)
+	f.waitForStatusText(fmt.Sprintf("Cluster version %d; the next awaits b3", clusterversion.Minimum))
+	nodeClient, err := admin.NewNodeClient(f.File)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	deadNode := ids.NewNodeID(ids.SiteB, 3)
+	require.NoError(t, nodeClient.DecommissionNode(ctx, deadNode, true, func(admin.DecommissionProgress) {}))
+	require.NoError(t, devcluster.RemoveNode(ctx, f.Directory, deadNode))
+	f.reloadClusterFile()
+	f.requireCompleteUpgrade()
 }
