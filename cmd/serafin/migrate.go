@@ -8,7 +8,7 @@ import (
 
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/net/tcpsocket"
-	"serafin.example/store/internal/recovery/migration"
+	"serafin.example/store/internal/server/migration"
 )
 
 func newMigrateCommand() *cobra.Command {

@@ -53,13 +53,13 @@ func ReadVersion(options Options) (Version, error) {
 // Open starts at the result of ReadVersion. It fails if that is below Minimum.
 func Open(options Options) (*Tracker, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
-version, err := ReadVersion(options)
-if err != nil {
-return nil, err
-}
-if version < Minimum {
-return nil, fmt.Errorf("the stored cluster version is %d, but this program needs at least %d", version, Minimum)
-}
+	version, err := ReadVersion(options)
+	if err != nil {
+		return nil, err
+	}
+	if version < Minimum {
+		return nil, fmt.Errorf("the stored cluster version is %d, but this program needs at least %d", version, Minimum)
+	}
 	t := &Tracker{options: options}
 	t.storeVersion(version)
 	t.active.Store(uint32(version))

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"serafin.example/store/internal/cluster/config"
-	"serafin.example/store/internal/recovery/migration"
+	"serafin.example/store/internal/server/migration"
 )
 
 // waitForMinimumVersion reports whether the process may start. The end of ctx is no error.
