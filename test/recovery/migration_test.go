@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -185,4 +186,29 @@ func TestMigrationOfAnUnfinishedUpgradeKeepsAllData(t *testing.T) {
 			f.requireCompleteUpgrade()
 		})
 	}
+}
+
+func TestMachinesRestoredFromBeforeTheMigrationSealNothingTwice(t *testing.T) {
+	f := startRelease(t, clusterversion.Initial)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	f.InjectFaults("snapshot a", "kill witness", "kill a")
+	f.migrateAndStart(allProcessNames...)
+	f.requireCompleteUpgrade()
+	f.InjectFaults("kill b")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+
+	f.InjectFaults("cut a witness", "kill a", "rollback a")
+	for _, node := range siteANodes {
+		for _, name := range []string{membership.FileName, clusterversion.FileName, config.AnchorFileName} {
+			require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", node, name)))
+		}
+	}
+	f.migrateAndStart(siteANodes...)
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
+	f.InjectFaults("heal")
+	f.waitForStatusText("shard_in_doubt")
+	f.InjectFaults("start b")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
 }

@@ -12,7 +12,7 @@ import (
 // A node's anchor has the store id, run and counter of its last write at diskRecordIndex. Each shard's record has
 // the number of the last detachment in which the disk took entries, and the highest such number of a lost disk.
 // The stamp follows the last shard's record, and the record of diskAnchor.restoredRun follows the stamp.
-// The last record has a store id and its MapPosition.
+// Release 0.2 may have written one further record.
 const diskRecordIndex = 0
 
 func getShardRecordIndex(shard ids.Shard) int { return diskRecordIndex + 1 + int(shard) }

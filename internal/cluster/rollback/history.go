@@ -53,6 +53,16 @@ func (h *History) isDroppedRun(seen *Observation) bool {
 
 func (h *History) isChecked() bool { return len(h.Ancestors) == 0 }
 
+// isOfFirstRelease reports whether only release 0.1, which published no final counter, has written to the disk. Its last run is
+// assumed to be complete. A later run was confirmed only after an observer had its counter, and that convicts a copy from before it.
+func (h *History) isOfFirstRelease() bool {
+	if h.isChecked() {
+		return false
+	}
+	first := h.Ancestors[0]
+	return first.Run == 0 && first.Counter > 0 && first.Counter == h.Ancestors[len(h.Ancestors)-1].Counter
+}
+
 func (h *History) markChecked() { h.Ancestors, h.IsBehind = nil, false }
 
 func (h *History) getCheckedRun() uint64 {

@@ -288,7 +288,7 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	if _, counter := t.disk.GetDiskCounter(); counter == 0 && t.anchor.isDiskAbsent {
 		verdict = Behind
 	}
-	mayLackLastWrites := t.mayBeRestoredLocked() && !hasFinalCounters(t.history, t.links.iterateObserverReports)
+	mayLackLastWrites := t.mayBeRestoredLocked() && !t.history.isOfFirstRelease() && !hasFinalCounters(t.history, t.links.iterateObserverReports)
 	awaitsWitness := t.mayBeRestoredLocked() && !t.hasWitnessAnsweredLocked()
 	if verdict == t.verdict && awaitsWitness == t.awaitsWitness && isProvenBySite == t.isProvenBySite && mayLackLastWrites == t.mayLackLastWrites {
 		return false

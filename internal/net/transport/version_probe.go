@@ -2,28 +2,59 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"sync"
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
-// ProbeClusterVersion returns the cluster version of the running process node. It sends no frame, so it cannot raise that
-// version. It uses neither options.Listener nor options.ClusterVersion.
-func ProbeClusterVersion(ctx context.Context, options Options, node ids.NodeID) (clusterversion.Version, error) {
-	// The start or end of a connection on ChannelControl or ChannelRaft would be an event at node.
-	s, err := options.dialSession(ctx, route{node, ChannelRequest})
-	if err != nil {
-		return 0, err
+// A probe reads the cluster version of running processes. It sends no frame, so it cannot raise that version.
+
+// VersionHandler receives the results of a probe, also concurrently.
+type VersionHandler func(ids.NodeID, clusterversion.Version)
+
+// ProbeVersionsByDialing returns once each of nodes has answered or failed.
+func ProbeVersionsByDialing(ctx context.Context, options Options, nodes []ids.NodeID, handleVersion VersionHandler) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for _, node := range nodes {
+		probes.Go(func() {
+			// The start or end of a connection on ChannelControl or ChannelRaft would be an event at node.
+			if s, err := options.dialSession(ctx, route{node, ChannelRequest}); err == nil {
+				readPeerVersion(ctx, s.secure, handleVersion)
+			}
+		})
 	}
+}
+
+// ProbeVersionsByListening is for the witness, which dials no process. It closes options.Listener and returns when ctx ends.
+func ProbeVersionsByListening(ctx context.Context, options Options, handleVersion VersionHandler) {
+	context.AfterFunc(ctx, func() { _ = options.Listener.Close() })
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for {
+		tcp, err := options.Listener.Accept()
+		if err != nil {
+			return
+		}
+		probes.Go(func() { readPeerVersion(ctx, tls.Server(tcp, options.newTLSConfig()), handleVersion) })
+	}
+}
+
+func readPeerVersion(ctx context.Context, secure *tls.Conn, handleVersion VersionHandler) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = s.tcp.Close() })
-	first, err := (&frameReader{source: s.secure, channel: ChannelRequest}).readFrame()
+	context.AfterFunc(ctx, func() { _ = secure.NetConn().Close() })
+	first, err := (&frameReader{source: secure, channel: ChannelRequest}).readFrame()
+	version := clusterversion.Initial // That version is not announced, so the first frame is a keep-alive or a request.
+	if err == nil && first.kind == frameVersion {
+		version, err = decodeVersion(first.payload)
+	}
 	if err != nil {
-		return 0, err
+		return
 	}
-	if first.kind != frameVersion {
-		return clusterversion.Initial, nil // That version is not announced, so the first frame is a keep-alive.
+	if peer, err := identifyPeer(secure.ConnectionState()); err == nil {
+		handleVersion(peer, version)
 	}
-	return decodeVersion(first.payload)
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,7 @@ import (
 )
 
 const (
+	probeTimeout  = 3 * time.Second
 	probeInterval = 250 * time.Millisecond
 	logInterval   = 10 * time.Second
 )
@@ -143,30 +145,35 @@ func (m Member) openMembers() (*membership.Directory, error) {
 // probeMembers returns the version of a member that runs at Minimum or above, or 0 if none answers. It fails if only members
 // below Minimum answer.
 func (m Member) probeMembers(ctx context.Context, members *membership.Directory) (clusterversion.Version, error) {
-	type reply struct {
-		member  ids.NodeID
-		version clusterversion.Version
-	}
-	ctx, cancel := context.WithCancel(ctx)
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	targets, options := append(members.GetAllNodeIDs(), ids.Witness), m.Process.NewDialOptions(m.Network, members.FindNode)
-	replies := make(chan reply, len(targets))
-	for _, target := range targets {
-		go func() {
-			version, _ := transport.ProbeClusterVersion(ctx, options, target) // 0 after an error
-			replies <- reply{target, version}
-		}()
-	}
-	var outdated reply
-	for range targets {
-		if next := <-replies; next.version >= clusterversion.Minimum {
-			return next.version, nil
-		} else if next.version != 0 {
-			outdated = next
+	var mutex sync.Mutex
+	var highest clusterversion.Version
+	var source ids.NodeID
+	recordVersion := func(member ids.NodeID, version clusterversion.Version) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if version > highest && (member == ids.Witness || !members.IsRemoved(member)) {
+			highest, source = version, member
+		}
+		if highest >= clusterversion.Minimum {
+			cancel()
 		}
 	}
-	if outdated.version != 0 {
-		return 0, fmt.Errorf("%s runs at cluster version %d, but this program needs %d: %s", outdated.member, outdated.version, clusterversion.Minimum, m.describeMigration())
+	options := m.Process.NewDialOptions(m.Network, members.FindNode)
+	if m.Process.Self == ids.Witness {
+		listener, err := m.Network.Listen(m.Process.PeerListenAddress)
+		if err != nil {
+			return 0, fmt.Errorf("open the peer port of the witness: %w", err)
+		}
+		defer listener.Close()
+		options.Listener = listener
+		transport.ProbeVersionsByListening(probeContext, options, recordVersion)
+	} else {
+		transport.ProbeVersionsByDialing(probeContext, options, append(members.GetAllNodeIDs(), ids.Witness), recordVersion)
 	}
-	return 0, ctx.Err()
+	if highest != 0 && highest < clusterversion.Minimum {
+		return 0, fmt.Errorf("%s runs at cluster version %d, but this program needs %d: %s", source, highest, clusterversion.Minimum, m.describeMigration())
+	}
+	return highest, ctx.Err()
 }
