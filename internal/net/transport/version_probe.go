@@ -33,12 +33,14 @@ func ProbeVersionsByListening(ctx context.Context, options Options, handleVersio
 	context.AfterFunc(ctx, func() { _ = options.Listener.Close() })
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	config := options.newTLSConfig()
+	config.NextProtos = protocolNames
 	for {
 		tcp, err := options.Listener.Accept()
 		if err != nil {
 			return
 		}
-		probes.Go(func() { readPeerVersion(ctx, tls.Server(tcp, options.newTLSConfig()), handleVersion) })
+		probes.Go(func() { readPeerVersion(ctx, tls.Server(tcp, config), handleVersion) })
 	}
 }
 
