@@ -14,7 +14,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | RV1 | open | | [forgotten-reseed-voids-step](bugs/forgotten-reseed-voids-step.md) |
 | Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
 | Z6 | fixed | `TestRevocationChecksTheToken` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
-| Z7 | open | | The rebuild of a wiped site stops the healthy one |
+| Z7 | fixed | `TestRebuildOwesEachFileOnceAndComparesNoFiles`, `TestSeedingResumesAfterTheRebuiltSiteRestarts`, `TestCanceledSearchAsksNoFurtherNode` | [site-rebuild](site-rebuild.md) |
 | Z8 | fixed | `TestSigningContinuesWithoutTwoOfSevenMachines`, `TestUpgradedLargeSiteSignsWithoutOneRack`, `TestVoterResumesWithoutTheFifthOnlyByItsDiskOrAColdStart` | [five-replicas](five-replicas.md) |
 | Z9 | open | | One tenant's reads stop another's signing |
 | Z10 | open | | A site whose machines boot 40 s apart stays fenced |
@@ -45,7 +45,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | DR2 | assumption | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
 | DM2 | fixed | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md), [reference-audit](reference-audit.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
-| DF1 | open | `TestDifferenceThatIsAlreadyOwedCountsOnce` | [owed-file-counts-twice](bugs/owed-file-counts-twice.md) |
+| DF1 | fixed | `TestRebuildOwesEachFileOnceAndComparesNoFiles`, `TestComparisonFetchesButOwesNoFileDuringAStalledCatchUp` | [owed-file-counts-twice](bugs/owed-file-counts-twice.md), [site-rebuild](site-rebuild.md) |
 | TE2 | fixed | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain` | [move-drops-tombstones](bugs/move-drops-tombstones.md), [copy-origins](copy-origins.md) |
 | EA1 | fixed | `TestAuditKeepsTheStoppedNodeWithTheLastCopies`, `TestAuditReportsLostFilesThatNoRequestHasNeeded` | [store-loss-without-a-sign](bugs/store-loss-without-a-sign.md), [reference-audit](reference-audit.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |

@@ -1,4 +1,4 @@
-# DF1: `files_owed` can count a file twice (open)
+# DF1: `files_owed` can count a file twice
 
 **Found by** an independent tester, a model, as a lead.
 
@@ -17,4 +17,4 @@ And the scan sees only one shard, whereas the catch-up usually owes the file in 
 | Wait without a limit | One stalled file would keep every other missing file from being fetched |
 | Ask the shards whether they owe the file | An owed list has no index by file. One would add a replicated row per owed file to every catch-up |
 
-**Test.** `TestDifferenceThatIsAlreadyOwedCountsOnce` is expected to fail.
+**Fix.** During a stalled catch-up the comparison [fetches files without owing them](../site-rebuild.md). The test of the shard's owed list, which was expected to fail, gave way to tests of the comparison and the status.

@@ -36,6 +36,7 @@ type Options struct {
 	Machines                    []Machine
 	ShardCount                  int
 	FileGracePeriod, GCInterval time.Duration
+	AuditInterval               time.Duration
 	ReplaceAfter                time.Duration
 	// TenantNames lists the tenants that get a token.
 	TenantNames   []string
@@ -54,7 +55,7 @@ func CreateCluster(outputDirectory string, options Options) (*Layout, error) {
 		return nil, fmt.Errorf("output directory %s already exists, and overwriting it would destroy a cluster's keys", outputDirectory)
 	}
 	layout, err := NewLayout(config.Cluster{
-		ID: rand.Text(), ShardCount: options.ShardCount, FileGracePeriod: options.FileGracePeriod, GCInterval: options.GCInterval,
+		ID: rand.Text(), ShardCount: options.ShardCount, FileGracePeriod: options.FileGracePeriod, GCInterval: options.GCInterval, AuditInterval: options.AuditInterval,
 		ReplaceAfter: cmp.Or(options.ReplaceAfter, config.DefaultReplaceAfter),
 	}, options.Machines)
 	if err != nil {

@@ -24,6 +24,8 @@ const (
 	DefaultFileGracePeriod = 24 * time.Hour
 	// DefaultGCInterval is the default of Cluster.GCInterval.
 	DefaultGCInterval = time.Hour
+	// DefaultAuditInterval is the default of Cluster.AuditInterval.
+	DefaultAuditInterval = 24 * time.Hour
 	// DefaultReplaceAfter is the default of Cluster.ReplaceAfter. It is long enough for a machine to reboot.
 	DefaultReplaceAfter = 5 * time.Minute
 )
@@ -58,6 +60,8 @@ type Cluster struct {
 	FileGracePeriod time.Duration `json:"-"`
 	// GCInterval is the time between rounds of file garbage collection.
 	GCInterval time.Duration `json:"-"`
+	// AuditInterval is the pause between two routine audits of references. 0 selects the default.
+	AuditInterval time.Duration `json:"-"`
 	// ReplaceAfter is the time for which a node is down before its replicas are re-created on others. 0 selects the default.
 	ReplaceAfter time.Duration `json:"-"`
 }
@@ -67,14 +71,17 @@ type clusterDocument struct {
 	*Cluster
 	FileGracePeriod *duration `json:"file_grace_period"`
 	GCInterval      *duration `json:"gc_interval"`
+	AuditInterval   *duration `json:"audit_interval,omitzero"`
 	ReplaceAfter    *duration `json:"replace_after"`
 }
 
 func (c *Cluster) newDocument() *clusterDocument {
-	return &clusterDocument{c, (*duration)(&c.FileGracePeriod), (*duration)(&c.GCInterval), (*duration)(&c.ReplaceAfter)}
+	return &clusterDocument{c, (*duration)(&c.FileGracePeriod), (*duration)(&c.GCInterval), (*duration)(&c.AuditInterval), (*duration)(&c.ReplaceAfter)}
 }
 
 type duration time.Duration
+
+func (d *duration) IsZero() bool { return *d == 0 }
 
 func (d *duration) MarshalJSON() ([]byte, error) { return json.Marshal(time.Duration(*d).String()) }
 
@@ -119,6 +126,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("file grace period %s is negative", c.FileGracePeriod)
 	case c.GCInterval <= 0:
 		return fmt.Errorf("GC interval %s is not positive", c.GCInterval)
+	case c.AuditInterval < 0:
+		return fmt.Errorf("audit_interval %s is negative", c.AuditInterval)
 	case c.ReplaceAfter < 0:
 		return fmt.Errorf("replace_after %s is negative", c.ReplaceAfter)
 	}

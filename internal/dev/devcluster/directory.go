@@ -73,6 +73,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 	if existing != nil {
 		options.isResumed = true
 		existing.FileGracePeriod, existing.GCInterval, existing.ReplaceAfter = options.FileGracePeriod, options.GCInterval, options.ReplaceAfter
+		existing.AuditInterval = options.AuditInterval
 		return provision.NewLayout(*existing, machines)
 	}
 	return provision.CreateCluster(options.getConfigDirectory(""), provision.Options{
@@ -80,6 +81,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		ShardCount:      options.ShardCount,
 		FileGracePeriod: options.FileGracePeriod,
 		GCInterval:      options.GCInterval,
+		AuditInterval:   options.AuditInterval,
 		ReplaceAfter:    options.ReplaceAfter,
 		TenantNames:     tenantNames,
 		TokenLifetime:   tokenLifetime,

@@ -18,11 +18,12 @@ import (
 
 // testRecords has envelopes that list the referenced files, and an owed list that nothing drains.
 type testRecords struct {
+	catchUp    CatchUpState
 	referenced []ids.FileKey
 	owed       sync.Map
 }
 
-func (*testRecords) IsCatchingUp(context.Context) bool { return false }
+func (r *testRecords) GetCatchUpState() CatchUpState { return r.catchUp }
 
 func (r *testRecords) FindReferenced(_ context.Context, keys []ids.FileKey) (isReferenced []bool, _ error) {
 	for _, key := range keys {
@@ -89,6 +90,17 @@ func TestCoverageSurvivesOneRestartButNotTwo(t *testing.T) {
 		c.wipeNode(c.siteNodes[ids.SiteB][index])
 		require.Equal(t, expectedCount, observer.Coverage.CountUncovered(c.ctx))
 	}
+}
+
+func TestComparisonFetchesButOwesNoFileDuringAStalledCatchUp(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	file := c.newFile(smallSize)
+	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
+	records := &testRecords{catchUp: CatchUpStalled, referenced: []ids.FileKey{file.Key}}
+	c.startComparisons(records, time.Hour)
+	c.waitUntil(func(t *assert.CollectT) { require.NotEmpty(t, c.getHolders(ids.SiteB, file)) })
+	require.Empty(t, records.listOwed())
 }
 
 func TestComparisonOwesOnlyNeededFiles(t *testing.T) {

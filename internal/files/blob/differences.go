@@ -56,6 +56,9 @@ func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
 func (c *comparer) settleDifference(ctx context.Context, comparison *groupComparison, isRoutine bool) error {
 	group, isComplete := comparison.group, true
 	for keys, hasMore := getGroupRange(group), true; hasMore; {
+		if c.catchUp == CatchUpStalled && time.Since(c.listingStartTime) > stalledPassDuration {
+			return nil
+		}
 		query := c.buildQuery(comparison, true)
 		// Returning disks may have brought files that were out of reach when the peer site compared.
 		query.ListStart, query.RevokesCheckpoints = keys.start[:], !c.view.covered.hasGroup(group) && !c.hasRevoked[group]
@@ -115,7 +118,9 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 	for _, file := range byRemedy[remedyCollect] {
 		c.cleanup.collected.addKey(file.Key)
 	}
-	if owed := byRemedy[remedyOwe]; len(owed) > 0 {
+	if owed := byRemedy[remedyOwe]; c.catchUp == CatchUpStalled {
+		byRemedy[remedyFetch] = append(owed, byRemedy[remedyFetch]...)
+	} else if len(owed) > 0 {
 		slog.Warn("this site lacks files that the peer site holds; fetching them", "group", group, "file_count", len(owed))
 		err = c.records.OweFiles(ctx, owed)
 	}

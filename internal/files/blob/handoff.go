@@ -112,7 +112,7 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	}
 	for _, batch := range splitBatches(selected) {
 		// The next round finds the files that failed.
-		err = runThrottled(ctx, func() error {
+		err = r.runThrottled(ctx, func() error {
 			r.backlog.copyBatchToSite(ctx, batch, r.pullFromSelf)
 			return nil
 		})

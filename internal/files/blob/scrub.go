@@ -80,7 +80,7 @@ func (r *Repairer) restoreLostFiles(ctx context.Context) {
 		}
 		r.SuspectFiles.announceLosses(ctx)
 		for keys := range slices.Chunk(lost.takeKeys(), maxFlightsPerCall) {
-			_ = runThrottled(ctx, func() error { // fails only if ctx ends
+			_ = r.runThrottled(ctx, func() error { // fails only if ctx ends
 				for _, key := range r.restoreFiles(ctx, keys) {
 					lost.addKey(key)
 				}

@@ -23,11 +23,6 @@ const (
 	// A batch of copies occupies the committer for about as long as one batch of live writes.
 	compactionBatchBytes       = 1 << 20
 	compactionBatchRecordCount = 256
-	// idleFactor is the ratio of pause to work in background loops. A disk that live traffic slows down
-	// therefore also slows them.
-	idleFactor = 3
-	// backlogIdleFactor applies to compaction while further packs are due.
-	backlogIdleFactor = 1
 )
 
 // RunCompaction compacts packs as they become due, until ctx ends. It also saves the store's clock and

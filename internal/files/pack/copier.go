@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/flow/pacing"
 )
 
 // visitOverheadBytes is what the header and the index entry of a record cost, in copied bytes.
@@ -85,11 +85,11 @@ func (c *packCopier) flushBatch() error {
 	}
 	c.store.disk.compactionBytes.Add(-int64(c.payloads.Size))
 	c.payloads.Release()
-	pause := idleFactor * time.Since(c.startTime)
+	weight := pacing.WeightMaintenance
 	if c.store.index.packs.getDueCount() > 1 {
-		pause = backlogIdleFactor * time.Since(c.startTime)
+		weight = pacing.WeightCompactionBacklog
 	}
-	err := clock.Sleep(c.ctx, pause)
+	err := c.store.background.ChargeWork(c.ctx, weight, time.Since(c.startTime))
 	c.batch, c.visitCount, c.startTime = nil, 0, time.Now()
 	return err
 }

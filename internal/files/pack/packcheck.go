@@ -9,8 +9,8 @@ import (
 	"math/bits"
 	"time"
 
-	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/flow/pacing"
 )
 
 // ArePacksChecked is false while the summaries may count the files of a missing or short log pack that
@@ -98,7 +98,7 @@ func (s *scrubber) scrubFilesInPacks(ctx context.Context, packs map[packID]int64
 			return err
 		}
 		cursor = getNextKey(files[len(files)-1].key)
-		if err := clock.Sleep(ctx, idleFactor*time.Since(startTime)); err != nil {
+		if err := s.background.ChargeWork(ctx, pacing.WeightMaintenance, time.Since(startTime)); err != nil {
 			return err
 		}
 	}

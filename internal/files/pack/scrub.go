@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/flow/pacing"
 )
 
 // See journal/scrub.md.
@@ -119,7 +120,7 @@ func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 		byteCount, cursor = byteCount+files[0].size+scrubBytesPerFile, getNextKey(files[0].key)
 	}
 	workDuration := time.Since(startTime)
-	delay = max(time.Duration(float64(byteCount)/s.bytesPerSecond*float64(time.Second))-workDuration, idleFactor*workDuration)
+	delay = max(time.Duration(float64(byteCount)/s.bytesPerSecond*float64(time.Second))-workDuration, s.background.ReserveWork(pacing.WeightMaintenance, workDuration))
 	if isLastPage && len(files) == 0 {
 		cursor, delay = ids.FileKey{}, max(delay, minScrubPassDuration-time.Since(s.passStartTime))
 	}

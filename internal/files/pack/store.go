@@ -24,6 +24,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/disk/wal"
 	"serafin.example/store/internal/flow/admission"
+	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/tcpsocket"
 )
 
@@ -55,6 +56,8 @@ type Options struct {
 	// OnFatal is called at most once, after a failed sync or when the index is found damaged. No write
 	// succeeds afterwards. It must not block or call the Store.
 	OnFatal func(error)
+	// Background paces the scrub and compaction. If it is nil, the Store has its own.
+	Background *pacing.BackgroundBudget
 }
 
 // Info describes a stored file.
@@ -88,6 +91,7 @@ var defaultLimits = limits{
 
 // Store is one node's file store. Its methods are safe for concurrent use.
 type Store struct {
+	background     *pacing.BackgroundBudget
 	limits         limits
 	disk           *disk
 	index          *index
@@ -136,6 +140,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	d := &disk{fs: options.FS, directory: options.Directory, onFatal: options.OnFatal}
 	s := &Store{
 		limits:         limits,
+		background:     cmp.Or(options.Background, pacing.NewBackgroundBudget()),
 		disk:           d,
 		queue:          &writeQueue{maxBytes: limits.queueBytes},
 		writerSlots:    admission.NewBudget(limits.writerCount, admission.CauseRequestCount, "streamed files"),

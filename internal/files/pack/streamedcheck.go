@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/flow/pacing"
 )
 
 // streamedCheckCount index entries are searched for missing streamed packs every packCheckInterval.
@@ -25,7 +25,7 @@ func (s *scrubber) checkStreamedPacks(ctx context.Context) error {
 		if _, err = s.checkStreamedPage(); s.streamedCursor == (ids.FileKey{}) {
 			break
 		}
-		err = errors.Join(err, clock.Sleep(ctx, idleFactor*time.Since(startTime)))
+		err = errors.Join(err, s.background.ChargeWork(ctx, pacing.WeightMaintenance, time.Since(startTime)))
 	}
 	return err
 }

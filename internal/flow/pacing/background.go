@@ -19,6 +19,9 @@ const (
 	WeightRepair WorkWeight = 0.5
 	// WeightFetch is for work that fetches lost copies from the peer site, on the connections of live traffic.
 	WeightFetch WorkWeight = 2
+	// WeightMaintenance is for the scrub and for compaction, and WeightCompactionBacklog for compaction while further packs are due.
+	WeightMaintenance       WorkWeight = 4
+	WeightCompactionBacklog WorkWeight = 2
 	// WeightAudit is for the audit of references, whose pages occupy all nodes of a site at once.
 	WeightAudit WorkWeight = 16
 )
@@ -55,12 +58,27 @@ func (b *BackgroundBudget) ChargeWork(ctx context.Context, weight WorkWeight, wo
 	if b == nil {
 		return ctx.Err()
 	}
-	cost := min(time.Duration(float64(workDuration)*float64(weight)), maxWorkCost)
-	for ; cost > 0; cost -= backgroundBurst {
-		reservation := b.limiter.ReserveN(time.Now(), int(min(cost, backgroundBurst).Microseconds()))
-		if err := clock.Sleep(ctx, reservation.Delay()); err != nil {
+	for cost := getCost(weight, workDuration); cost > 0; cost -= backgroundBurst {
+		if err := clock.Sleep(ctx, b.reserveCost(cost)); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// ReserveWork is ChargeWork for a caller that cannot block. It returns the pause before that caller's next work. b must not be nil.
+func (b *BackgroundBudget) ReserveWork(weight WorkWeight, workDuration time.Duration) (pause time.Duration) {
+	for cost := getCost(weight, workDuration); cost > 0; cost -= backgroundBurst {
+		pause = b.reserveCost(cost)
+	}
+	return pause
+}
+
+func getCost(weight WorkWeight, workDuration time.Duration) time.Duration {
+	return min(time.Duration(float64(workDuration)*float64(weight)), maxWorkCost)
+}
+
+// reserveCost takes at most backgroundBurst of cost, and returns the time until the bucket has it.
+func (b *BackgroundBudget) reserveCost(cost time.Duration) time.Duration {
+	return b.limiter.ReserveN(time.Now(), int(min(cost, backgroundBurst).Microseconds())).Delay()
 }

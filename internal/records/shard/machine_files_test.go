@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestUnverifiedRequestNeverSeals(t *testing.T) {
@@ -33,16 +32,4 @@ func TestDifferenceIsOwedOnceAtATime(t *testing.T) {
 		p.applyCommand(&Command{SettledOwedSequences: []uint64{sequence}})
 		require.False(t, p.machine.owesFiles())
 	}
-}
-
-func TestDifferenceThatIsAlreadyOwedCountsOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "DF1", "int64(2)")
-	p := newKeyedMachine(t, newSealKey("key"))
-	files := []*FileReference{NewFileReference(ids.FileInfo{Size: 7}, true)}
-	p.batch = p.db.NewBatch()
-	p.machine.batch = p
-	p.machine.addOwedRecord(&OwedRecord{Files: files})
-	require.NoError(t, p.batch.Commit(nil))
-	p.applyCommand(&Command{FileDifferences: files})
-	require.EqualValues(t, 1, p.machine.header.Owed.FileCount)
 }

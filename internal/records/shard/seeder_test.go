@@ -64,7 +64,7 @@ func TestSeedingWaitsForTheNodeThatMayHaveALostTakeover(t *testing.T) {
 	}{{[]ids.NodeID{1}, 0, false}, {nil, 0, false}, {[]ids.NodeID{1}, 2, false}, {[]ids.NodeID{1}, 0, true}} {
 		group := &emptyGroup{isRecoveryRequested: test.isRecoveryRequested}
 		s := &seeder{
-			environment: group, proposer: &proposer{consensus: group}, attempt: &seedAttempt{id: 1},
+			environment: group, machine: &machine{header: &Header{}}, proposer: &proposer{consensus: group}, attempt: &seedAttempt{id: 1},
 			sources: &crosssite.Sources{TakeoverPosition: test.takeoverPosition}, downNodes: test.downNodes, hasLostTakeover: true,
 		}
 		s.startSeeding(&Report{})

@@ -1,18 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
+	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/store/audit"
 )
-
-// auditInterval is the pause between two routine audits of references.
-const auditInterval = 24 * time.Hour
 
 func (n *node) startAudit() {
 	auditor := audit.New(audit.Options{
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Packs: n.packs, Budget: n.background,
-		GetPeerNodes: n.getPeerNodes, ShardCount: n.process.ShardCount, Interval: auditInterval,
+		GetPeerNodes: n.getPeerNodes, ShardCount: n.process.ShardCount, Interval: cmp.Or(n.process.AuditInterval, config.DefaultAuditInterval),
 	})
 	n.auditor.Store(auditor)
 	n.cleanups = append(n.cleanups, auditor.Close)

@@ -1,6 +1,10 @@
 package coordinator
 
-import "time"
+import (
+	"time"
+
+	"serafin.example/store/internal/files/blob"
+)
 
 const (
 	// stalledCatchUpTimeout exceeds the time that a slow link needs for one batch of small owed files, or one chunk of a large one.
@@ -9,15 +13,15 @@ const (
 	blockedCatchUpTimeout = 5 * time.Second
 )
 
-// catchUpProgress decides whether a comparison of files waits for a catch-up. It would otherwise list and
-// owe the whole backlog a second time. The decision affects only that cost.
+// catchUpProgress decides whether a comparison of files waits for a catch-up. It would otherwise list
+// the whole backlog a second time. The decision affects only that cost.
 type catchUpProgress struct {
 	remainder  catchUpRemainder
 	changeTime time.Time
 }
 
 // catchUpRemainder sums over both sites.
-type catchUpRemainder struct{ unavailableShards, openMirrors, owedRecords, backlogSteps, pulledChunks int64 }
+type catchUpRemainder struct{ emptyShards, unavailableShards, openMirrors, owedRecords, backlogSteps, pulledChunks int64 }
 
 func (r *catchUpRemainder) addSite(receiver, sender *Summary, shardCount int) {
 	receivers, senders := receiver.indexShards(), sender.indexShards()
@@ -27,16 +31,20 @@ func (r *catchUpRemainder) addSite(receiver, sender *Summary, shardCount int) {
 		if own.GetOwed().GetRecordCount() > 0 {
 			r.pulledChunks += receivers[index].PulledChunkCount
 		}
-		if own == nil || other == nil {
+		switch {
+		case own == nil && receivers[index] != nil && other != nil:
+			r.emptyShards++
+		case own == nil || other == nil:
 			r.unavailableShards++
-		} else if !isMirroredLive(other, own) {
+		case !isMirroredLive(other, own):
 			r.openMirrors++
 			r.backlogSteps += other.LogTotals.GetStepCount() - own.MirrorTotals.GetStepCount()
 		}
 	}
 }
 
-func (p *catchUpProgress) isAdvancing(local, peer *Summary, shardCount int, now time.Time) bool {
+// updateState counts a seeding as progress however long it takes, because it lists the files itself.
+func (p *catchUpProgress) updateState(local, peer *Summary, shardCount int, now time.Time) blob.CatchUpState {
 	var remainder catchUpRemainder
 	remainder.addSite(local, peer, shardCount)
 	remainder.addSite(peer, local, shardCount)
@@ -52,5 +60,12 @@ func (p *catchUpProgress) isAdvancing(local, peer *Summary, shardCount int, now 
 	if hasLostFiles || remainder.owedRecords == 0 {
 		timeout = blockedCatchUpTimeout
 	}
-	return remainder != catchUpRemainder{} && now.Sub(p.changeTime) < timeout
+	switch {
+	case remainder == catchUpRemainder{}:
+		return blob.CatchUpNone
+	case remainder.emptyShards > 0 || now.Sub(p.changeTime) < timeout:
+		return blob.CatchUpRunning
+	default:
+		return blob.CatchUpStalled
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -16,8 +17,18 @@ func TestComparisonWaitsWhileLargeOwedFileAdvances(t *testing.T) {
 	now := time.Now()
 	for range 3 {
 		owing.PulledChunkCount++
-		require.True(t, catchUp.isAdvancing(local, peer, 1, now))
+		require.Equal(t, blob.CatchUpRunning, catchUp.updateState(local, peer, 1, now))
 		now = now.Add(stalledCatchUpTimeout)
 	}
-	require.False(t, catchUp.isAdvancing(local, peer, 1, now))
+	require.Equal(t, blob.CatchUpStalled, catchUp.updateState(local, peer, 1, now))
+}
+
+func TestComparisonsOfBothSitesWaitForASeeding(t *testing.T) {
+	empty, source := &Summary{Shards: []*shard.Summary{{}}}, &Summary{Shards: []*shard.Summary{{Header: &shard.Header{}}}}
+	for local, peer := range map[*Summary]*Summary{empty: source, source: empty} {
+		var catchUp catchUpProgress
+		for _, elapsed := range []time.Duration{0, time.Hour} {
+			require.Equal(t, blob.CatchUpRunning, catchUp.updateState(local, peer, 1, time.Now().Add(elapsed)))
+		}
+	}
 }

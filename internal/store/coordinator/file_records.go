@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 )
@@ -32,26 +34,32 @@ const (
 	fileAttemptTimeout = time.Second
 	// ledShardTimeout is the wait after which a node answers without one of its shards.
 	ledShardTimeout = 250 * time.Millisecond
+	// maxBackgroundSearches bounds a node's calls of FindReferenced, each of which occupies every shard.
+	maxBackgroundSearches = 2
 )
 
 // fileRecords implements blob.Records with the shards of both sites.
 type fileRecords struct {
 	*shardClient
 	status *StatusAggregator
-	// catchUp belongs to the single caller of IsCatchingUp.
-	catchUp catchUpProgress
+	// catchUp belongs to the single caller of GetCatchUpState.
+	catchUp     catchUpProgress
+	searchSlots *semaphore.Weighted
 }
 
 func newFileRecords(shards *shardClient, status *StatusAggregator) *fileRecords {
-	r := &fileRecords{shardClient: shards, status: status}
+	r := &fileRecords{shardClient: shards, status: status, searchSlots: semaphore.NewWeighted(maxBackgroundSearches)}
 	r.handleInBackground(methodFindReferences, transport.ScopeCluster, r.serveReferences)
 	r.handleInBackground(methodFindNodeReferences, transport.ScopeSite, r.serveNodeReferences)
 	return r
 }
 
-func (r *fileRecords) IsCatchingUp(context.Context) bool {
+func (r *fileRecords) GetCatchUpState() blob.CatchUpState {
 	peer := r.status.fetchPeerSummary()
-	return peer == nil || r.catchUp.isAdvancing(r.status.collectSiteSummary(false), peer, r.options.ShardCount, time.Now())
+	if peer == nil {
+		return blob.CatchUpRunning
+	}
+	return r.catchUp.updateState(r.status.collectSiteSummary(false), peer, r.options.ShardCount, time.Now())
 }
 
 func (r *fileRecords) OweFiles(ctx context.Context, files []ids.FileInfo) error {
@@ -67,10 +75,18 @@ func (r *fileRecords) OweFiles(ctx context.Context, files []ids.FileInfo) error 
 	return nil
 }
 
-// FindReferenced asks the peer site too, because this site may lack its latest steps.
+// FindReferenced asks the peer site only if a file has no reference here, since this site may lack its latest steps.
 func (r *fileRecords) FindReferenced(ctx context.Context, keys []ids.FileKey) (isReferenced []bool, err error) {
+	if err := r.searchSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.searchSlots.Release(1)
 	for page := range slices.Chunk(keys, shard.MaxCleanupKeys) {
-		found, err := r.findClusterReferences(ctx, page)
+		request := newFileRequest(page)
+		found, err := r.findSiteReferences(ctx, request)
+		if err == nil && slices.Contains(found.IsReferenced, false) {
+			err = r.addPeerReferences(ctx, request, found)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -79,13 +95,18 @@ func (r *fileRecords) FindReferenced(ctx context.Context, keys []ids.FileKey) (i
 	return isReferenced, nil
 }
 
-// findClusterReferences asks both sites at once. It waits for the peer site only if this one lacks a reference.
-// With an error it returns the references that it has found.
-func (r *fileRecords) findClusterReferences(ctx context.Context, keys []ids.FileKey) (*shard.FileReply, error) {
+func newFileRequest(keys []ids.FileKey) *shard.FileRequest {
 	request := &shard.FileRequest{}
 	for _, key := range keys {
 		request.Files = append(request.Files, shard.NewFileReference(ids.FileInfo{Key: key}, false))
 	}
+	return request
+}
+
+// findClusterReferences asks both sites at once. It waits for the peer site only if this one lacks a reference.
+// With an error it returns the references that it has found.
+func (r *fileRecords) findClusterReferences(ctx context.Context, keys []ids.FileKey) (*shard.FileReply, error) {
+	request := newFileRequest(keys)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	foundAtPeer, peerErrors := newEmptyFileReply(request), make(chan error, 1)
@@ -193,7 +214,7 @@ func (r *fileRecords) addPeerReferences(ctx context.Context, request *shard.File
 	ctx, cancel := context.WithTimeout(ctx, fileRequestTimeout)
 	defer cancel()
 	payload, _ := request.MarshalVT()
-	reply := awaitFirstReply(r.selectLiveNodes(r.options.GetPeerNodes()), func(node ids.NodeID) *shard.FileReply {
+	reply := awaitFirstReply(ctx, r.selectLiveNodes(r.options.GetPeerNodes()), func(node ids.NodeID) *shard.FileReply {
 		encoded, err := r.options.Transport.Call(ctx, node, transport.ChannelRequest, methodFindReferences, payload)
 		if reply := new(shard.FileReply); err == nil && reply.UnmarshalVT(encoded) == nil {
 			return reply
@@ -208,9 +229,9 @@ func (r *fileRecords) addPeerReferences(ctx context.Context, request *shard.File
 
 // awaitFirstReply asks a further one of nodes after a nil reply or fileAttemptTimeout. Earlier calls continue,
 // because a search that waits for a shard takes as long on every node.
-func awaitFirstReply(nodes []ids.NodeID, callNode func(ids.NodeID) *shard.FileReply) *shard.FileReply {
+func awaitFirstReply(ctx context.Context, nodes []ids.NodeID, callNode func(ids.NodeID) *shard.FileReply) *shard.FileReply {
 	replies := make(chan *shard.FileReply, len(nodes))
-	for order, pendingCount := rand.Perm(len(nodes)), 0; len(order)+pendingCount > 0; {
+	for order, pendingCount := rand.Perm(len(nodes)), 0; len(order)+pendingCount > 0 && ctx.Err() == nil; {
 		if len(order) > 0 {
 			node := nodes[order[0]]
 			order, pendingCount = order[1:], pendingCount+1

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,7 +19,7 @@ func TestPeerSearchMayOutlastAnAttemptTimeout(t *testing.T) {
 		nodes, expected := []ids.NodeID{1, 2, 3}, &shard.FileReply{}
 		for successNumber := range int32(len(nodes) + 1) {
 			var callCount atomic.Int32
-			reply := awaitFirstReply(nodes, func(ids.NodeID) *shard.FileReply {
+			reply := awaitFirstReply(t.Context(), nodes, func(ids.NodeID) *shard.FileReply {
 				defer time.Sleep(searchDuration)
 				if callCount.Add(1) == successNumber {
 					return expected
@@ -29,4 +30,15 @@ func TestPeerSearchMayOutlastAnAttemptTimeout(t *testing.T) {
 			time.Sleep(searchDuration) // The remaining calls end.
 		}
 	})
+}
+
+func TestCanceledSearchAsksNoFurtherNode(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var callCount atomic.Int32
+	require.Nil(t, awaitFirstReply(ctx, []ids.NodeID{1, 2, 3}, func(ids.NodeID) *shard.FileReply {
+		callCount.Add(1)
+		cancel()
+		return nil
+	}))
+	require.EqualValues(t, 1, callCount.Load())
 }
