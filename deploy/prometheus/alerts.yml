@@ -33,7 +33,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has lost a route or has a full disk, and other nodes do its work."
+          summary: "{{ $labels.node }} is slow, has lost a route or has a full disk, and other nodes do its work."
           runbook: runbook.md#degraded-node
 
       - alert: SerafinNodeNotScraped

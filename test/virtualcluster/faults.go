@@ -32,6 +32,9 @@ var machineFaults = map[string]func(*machine) error{
 	"resume":    func(m *machine) error { return m.setSlowdown(0) },
 }
 
+// slowdowns holds the commands of the form "NAME TARGET DELAY".
+var slowdowns = map[string]func(*machine, time.Duration) error{"slow": (*machine).setSlowdown, "slow-disk": (*machine).setSyncDelay}
+
 // ApplyFault applies a command of docs/testing.md, and returns once the fault is in force.
 func (c *Cluster) ApplyFault(arguments ...string) error {
 	command := strings.Join(arguments, " ")
@@ -53,12 +56,12 @@ func (c *Cluster) ApplyFault(arguments ...string) error {
 			return err
 		}
 		return c.changeRoutes(words[1], words[2], isOneWay, func(route memnet.Route) { c.network.DelayRoute(route, delay) })
-	case len(arguments) == 3 && arguments[0] == "slow":
+	case len(arguments) == 3 && slowdowns[arguments[0]] != nil:
 		delay, err := time.ParseDuration(arguments[2])
 		if err != nil {
 			return err
 		}
-		return c.changeMachines(arguments[1], func(m *machine) error { return m.setSlowdown(delay) })
+		return c.changeMachines(arguments[1], func(m *machine) error { return slowdowns[arguments[0]](m, delay) })
 	case len(arguments) == 2 && arguments[0] == "stop":
 		return c.stopProcesses(arguments[1])
 	case len(arguments) == 2 && machineFaults[arguments[0]] != nil:
@@ -134,10 +137,17 @@ func (m *machine) cutPower() error {
 }
 
 func (m *machine) setSlowdown(delay time.Duration) error {
+	err := m.setSyncDelay(delay)
+	if err == nil {
+		m.process.host.SetSendDelay(delay)
+	}
+	return err
+}
+
+func (m *machine) setSyncDelay(delay time.Duration) error {
 	if delay < 0 {
 		return fmt.Errorf("delay %s is negative", delay)
 	}
-	m.process.host.SetSendDelay(delay)
 	m.disk.extraSyncDuration.Store(int64(delay))
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package health finds the nodes that run, but have a full or hanging disk or have lost a route that other nodes still have.
+// Package health finds the nodes that run, but are slow, have a full or hanging disk or have lost a route that other nodes still have.
 //
 // Such a node votes against itself. Votes reach both sites and expire unless they are repeated, so a healthy
 // cluster sends nothing. Every verdict is only a routing hint. journal/degraded-nodes.md gives the reasons.
@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/nodehealth"
@@ -21,6 +22,13 @@ const (
 	methodForwardBallot = transport.MethodHealthForwardBallot
 	// methodPingIndirectly carries the id of a process, and fails unless that answers the receiver.
 	methodPingIndirectly = transport.MethodHealthPingIndirectly
+
+	// The next three need cluster version 5. methodObserve carries the sender's current reason, and returns an observation of it in JSON.
+	methodObserve = transport.MethodHealthObserve
+	// methodEcho returns its payload.
+	methodEcho = transport.MethodHealthEcho
+	// methodProbeDisk returns the duration of a synced write, in microseconds.
+	methodProbeDisk = transport.MethodHealthProbeDisk
 )
 
 // Liveness is the part of liveness.Monitor that a Monitor uses.
@@ -113,7 +121,10 @@ func (m *Monitor) HasSlowDisk(node ids.NodeID) bool {
 }
 
 // RecordHeartbeat takes the reply to a heartbeat, from a node of either site.
-func (m *Monitor) RecordHeartbeat(node ids.NodeID) { m.routes[node.GetSite()].recordReply() }
+func (m *Monitor) RecordHeartbeat(node ids.NodeID, latency time.Duration) {
+	m.routes[node.GetSite()].recordReply()
+	m.shared.Nodes.RecordCall(node, latency)
+}
 
 // SetWitnessSilent takes the result of each heartbeat to the witness.
 func (m *Monitor) SetWitnessSilent(isSilent bool) {

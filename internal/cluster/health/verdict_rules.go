@@ -17,6 +17,7 @@ const (
 	priorityLostRoute priority = iota
 	// A full node delays nothing until it has used half of its reserve.
 	priorityFullDisk
+	prioritySlow
 	// A node without the witness delays nothing until the peer site fails.
 	priorityLostWitness
 )
@@ -24,6 +25,7 @@ const (
 var priorities = map[nodehealth.Reason]priority{
 	nodehealth.ReasonSiteUnreachable: priorityLostRoute, nodehealth.ReasonPeerUnreachable: priorityLostRoute, nodehealth.ReasonDiskSlow: priorityLostRoute,
 	nodehealth.ReasonWitnessUnreachable: priorityLostWitness, nodehealth.ReasonDiskFull: priorityFullDisk,
+	nodehealth.ReasonSlowResponse: prioritySlow, nodehealth.ReasonSlowTransfer: prioritySlow, nodehealth.ReasonSlowSync: prioritySlow,
 }
 
 type vote struct {
@@ -44,7 +46,8 @@ type ballot struct {
 	Sequence int64 `json:"sequence"`
 }
 
-// computeVerdicts returns the degraded ones among the members of one site. They are at most half of it.
+// computeVerdicts returns the degraded ones among the members of one site. They are at most half of it, and the slow ones
+// at most a third, rounded up, because the others take their load.
 // The result does not depend on the order of ballots, so all nodes agree.
 func computeVerdicts(members []ids.NodeID, ballots []ballot) map[ids.NodeID]nodehealth.Reason {
 	ballots = slices.DeleteFunc(slices.Clone(ballots), func(each ballot) bool {
@@ -52,10 +55,16 @@ func computeVerdicts(members []ids.NodeID, ballots []ballot) map[ids.NodeID]node
 		return !isKnown || !slices.Contains(members, each.Voter)
 	})
 	slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Or(compareVotes(a.Vote, b.Vote), cmp.Compare(a.Voter, b.Voter)) })
-	verdicts := map[ids.NodeID]nodehealth.Reason{}
-	// If more than half have lost the peer site, it is gone.
-	for _, each := range ballots[:min(len(ballots), len(members)/2)] {
-		verdicts[each.Voter] = each.Vote.Reason
+	verdicts, slowCount := map[ids.NodeID]nodehealth.Reason{}, 0
+	for _, each := range ballots {
+		isSlow := priorities[each.Vote.Reason] == prioritySlow
+		// If more than half have lost the peer site, it is gone.
+		if len(verdicts) == len(members)/2 || isSlow && 3*slowCount >= len(members) {
+			continue
+		}
+		if verdicts[each.Voter] = each.Vote.Reason; isSlow {
+			slowCount++
+		}
 	}
 	return verdicts
 }

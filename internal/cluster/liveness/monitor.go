@@ -263,7 +263,7 @@ func (m *Monitor) handleTable(request *transport.Request) {
 
 func (m *Monitor) handleProbeResult(sent probe, delay time.Duration, payload []byte, err error) {
 	if observer := m.observer.Load(); observer != nil && err == nil {
-		(*observer).RecordHeartbeat(sent.node)
+		(*observer).RecordHeartbeat(sent.node, delay)
 	}
 	var received table
 	if err == nil && m.isInSite(sent.node) {

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -11,7 +12,7 @@ const MinPartialLossCount = 3
 
 // Observer receives what the heartbeats show before any node is down. Its methods must not block.
 type Observer interface {
-	RecordHeartbeat(node ids.NodeID)
+	RecordHeartbeat(node ids.NodeID, latency time.Duration)
 	// SuspectRoute is called at each tick while a node of site is late to answer, or all are unreachable.
 	// In this node's own site, MinPartialLossCount unreachable nodes suffice.
 	SuspectRoute(site ids.Site)

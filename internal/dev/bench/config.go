@@ -28,8 +28,10 @@ type Options struct {
 	// Tenants send the requests. Empty means all.
 	Tenants []string `json:"tenants,omitempty"`
 	// Retries enables the client's retries and failover. Without it, each failed attempt is an error.
-	Retries  bool  `json:"retries"`
-	FileSize int64 `json:"file_size"`
+	Retries bool `json:"retries"`
+	// ReadinessInterval is client.Options.ReadinessInterval.
+	ReadinessInterval time.Duration `json:"readiness_interval_ns,omitzero"`
+	FileSize          int64         `json:"file_size"`
 	// Concurrency limits requests in flight. In a closed loop it is the number of workers.
 	Concurrency int `json:"concurrency"`
 	// SeriesInterval is the width of an entry of Result.Series. 0 means one second.

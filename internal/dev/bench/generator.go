@@ -104,6 +104,7 @@ func (g *generator) createClients(cluster *clusterfile.File) error {
 		return err
 	}
 	options.Transport = &directTransport{tlsConfig: tlsConfig}
+	options.ReadinessInterval = g.options.ReadinessInterval
 	options.VersionCacheSize = -1 // min_version would hide a stale read from the checks.
 	retryingClient, err := client.New(options)
 	if err != nil {

@@ -12,10 +12,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/disk/monitor"
 )
@@ -67,6 +69,10 @@ type pendingRecord struct {
 
 // Log is safe for concurrent use.
 type Log struct {
+	// writeStartTime is the clock.ReadClock of the start of the last write.
+	writeStartTime atomic.Int64
+	writeLatencies clock.DurationMean
+
 	options Options
 	salt    uint64
 	job     *eventloop.Job
@@ -206,6 +212,7 @@ func (l *Log) startWrite() {
 		length = segmentSize
 	}
 	clear(buffer[len(buffer):length])
+	l.writeStartTime.Store(int64(clock.ReadClock()))
 	l.device.startWrite(buffer[:length], offset, isExtension)
 }
 
@@ -218,7 +225,11 @@ func (l *Log) recordWrite() error {
 	return l.options.Progress.SetProgress(l.progress)
 }
 
+// TakeWriteLatency returns the mean duration of the writes since its last call.
+func (l *Log) TakeWriteLatency() time.Duration { return l.writeLatencies.TakeMean() }
+
 func (l *Log) finishWrite(err error) {
+	l.writeLatencies.AddDuration(clock.ReadClock() - time.Duration(l.writeStartTime.Load()))
 	if err == nil {
 		err = l.recordWrite()
 	}

@@ -19,6 +19,10 @@ const (
 	ReasonDiskFull           Reason = "disk_full"
 	// ReasonDiskSlow is ignored by a program of cluster version 2.
 	ReasonDiskSlow Reason = "disk_slow"
+	// A ping, a transfer or a synced write takes several times as long as on the site's median node. These need cluster version 5.
+	ReasonSlowResponse Reason = "slow_response"
+	ReasonSlowTransfer Reason = "slow_transfer"
+	ReasonSlowSync     Reason = "slow_sync"
 )
 
 // SetDegradedNodes replaces the degraded nodes of both sites, and keeps reasons. Calls must not overlap.

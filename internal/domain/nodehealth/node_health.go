@@ -7,7 +7,9 @@ package nodehealth
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 )
@@ -46,10 +48,11 @@ type NodeHealth struct {
 	prober            atomic.Pointer[Prober]
 	isCutFromPeerSite atomic.Bool
 	// reasons is replaced, never modified.
-	reasons     atomic.Pointer[map[ids.NodeID]Reason]
-	subscribers syncutil.Subscribers
-	lateWrites  lateWriteTable
-	readLoads   sync.Map // ids.NodeID to *atomic.Int64
+	reasons       atomic.Pointer[map[ids.NodeID]Reason]
+	subscribers   syncutil.Subscribers
+	lateWrites    lateWriteTable
+	callLatencies clock.DurationMean
+	readLoads     sync.Map // ids.NodeID to *atomic.Int64
 }
 
 // New returns the view of the node self.
@@ -95,3 +98,13 @@ func (h *NodeHealth) GetReadLoad(node ids.NodeID) *atomic.Int64 {
 	}
 	return found.(*atomic.Int64)
 }
+
+// RecordCall takes the latency of a call to a node of either site.
+func (h *NodeHealth) RecordCall(node ids.NodeID, latency time.Duration) {
+	if node != h.self && node.GetSite() == h.self.GetSite() && !h.IsDegraded(node) {
+		h.callLatencies.AddDuration(latency)
+	}
+}
+
+// TakeCallLatency returns the mean latency of the calls to the healthy nodes of this site since its last call.
+func (h *NodeHealth) TakeCallLatency() time.Duration { return h.callLatencies.TakeMean() }

@@ -162,7 +162,9 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 			l.options.Health.RecordSiteWrite(now, message.Node, now.Sub(startTime))
 		}
 		if l.options.RecordCall != nil && message.Channel != transport.ChannelBulkBacklog && (err == nil || errors.Is(err, transport.ErrTimeout)) {
-			l.options.RecordCall(message.Node, clock.ReadClock()-sendTime)
+			latency := clock.ReadClock() - sendTime
+			l.options.RecordCall(message.Node, latency)
+			l.options.Health.RecordCall(message.Node, latency)
 		}
 		done(reply, err)
 	}, parts, message.Body)

@@ -30,7 +30,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	emitMetric(prometheus.GaugeValue, "build_info", "Always 1. The label has the version.", 1, prometheus.Labels{"version": sample.Version})
 	emitGauge("ready", "1 if /readyz answers 200.", toFloat(sample.State == diagnostics.NodeReady))
-	emitGauge("degraded", "1 while this node has lost a route.", toFloat(sample.DegradedReason != ""))
+	emitGauge("degraded", "1 while this node is slow, has lost a route or has a full disk.", toFloat(sample.DegradedReason != ""))
 	emitGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(sample.DiskFreeBytes))
 	emitGauge("disk_size_bytes", "Size of the data directory's file system, without its reserved blocks.", float64(sample.DiskTotalBytes))
 	emitGauge("key_changes", "Key changes and revocations that this node has applied.", float64(sample.KeyChangeCount))

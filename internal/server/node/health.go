@@ -19,6 +19,13 @@ func (n *node) startHealthMonitor() {
 	n.cleanups = append(n.cleanups, n.healthMonitor.Close)
 }
 
+// watchSpeed follows the start, during which a node is slow for good reasons.
+func (n *node) watchSpeed() {
+	n.healthMonitor.WatchSpeed(health.SpeedOptions{
+		TakeSyncLatency: n.log.TakeWriteLatency, ProbeDisk: n.environment.NewDiskProbe(n.dataDirectory), ReadCPUTimes: n.environment.ReadCPUTimes,
+	})
+}
+
 func (n *node) setWitnessSilent(isSilent bool) {
 	n.isWitnessSilent.Store(isSilent)
 	n.evidence.SetWitnessSilent(isSilent)

@@ -1,0 +1,56 @@
+# Slow nodes
+
+## Problem
+
+An action touches about eight machines. On `04f48ff`, one node of five that was stopped for 400 ms of every 500 raised the p99 from 94 ms to 1.55 s, and stayed a ready leader.
+One VM at 200 Mbit/s gave 1.6 s. The target is a p99 within 1.2 times the healthy one from 2 s after the onset, and no wait over 1 s.
+
+`423ab7f` had two verdicts. The one [by probes](degraded-nodes.md) was right in every run. The one [by real calls](moderately-slow-nodes.md), for a machine that is only twice as slow, flapped.
+
+## Options
+
+Only the last was built this time.
+
+| Option | Verdict |
+| --- | --- |
+| Restore `423ab7f` | Callers reported to four observers, and each voted by itself. That took a scorer per callee, reports, ballots about other nodes and a quorum in every node's verdict. Observers also had to tell a dead or paused node from a slow one. |
+| Shift leaders and partners by weight | It suits a machine that is twice as slow. With these faults, any share of the traffic above 1% still sets the p99. |
+| A verdict by real calls | A node that is avoided gets no calls, returns, and is slow again. |
+| The node asks for its own examination, and votes against itself | Chosen. |
+
+Every call of a slow node is slow, but only one in N of a healthy node's. So the node itself has the best trigger, at any size of site and with no message. It cannot judge, because it has no control,
+so four observers do, with the thresholds that `423ab7f` had proven. The result is an ordinary vote against itself, so ballots and verdicts are unchanged. A dead node never asks.
+The price is that a stalling node learns the result up to one stall later, but it must run to hand over its leaderships anyway.
+
+The trigger is relative to the node's usual latency, since healthy VMs need 10 to 20 ms for a file. A gradual slowdown would escape that, so latencies above 5 ms also cause one examination a minute.
+A false alarm ends after one round of 240 ms, in which each observer exchanges six blocks of 192 KiB. Each node asks at most once in 3 s on average.
+
+There is no load test before a return, unlike in `423ab7f`. A link or disk that is fast only while idle therefore returns and relapses, after 10, 20, 40 s and so on.
+
+## Measurements
+
+`scripts/measure-slow-nodes` with 2 x 5 nodes and 200 actions/s of 400 KB, on an idle machine of 32 cores. Three alternating runs, in ms. The p99 is the mean over single seconds
+from 2 s on; the healthy one was 72 to 90. Clients use the slow node until it fails `/readyz`.
+
+| Fault | p99 without | With the verdict | Longest wait without | With | Verdict after |
+| --- | --- | --- | --- | --- | --- |
+| Stopped for 400 ms of 500 | 631, 439, 433 | 298, 194, 229 | 1,178, 621, 587 | 553, 452, 494 | 1,477, 1,474, 1,456 |
+| 25 ms each way | 355, 334, 348 | 101, 99, 86 | 475, 543, 536 | 434, 344, 486 | 860, 1,092, 1,052 |
+| 200 Mbit/s | 2,638, 2,580, 3,375 | 76, 74, 135 | 4,089, 4,214, 4,397 | 1,468, 1,494, 2,193 | 1,303, 1,307, 1,484 |
+
+No action failed or was `single_site`, and no other node was degraded.
+
+## False verdicts
+
+A busy machine starves nodes in turn. Besides the earlier rules, an observer now finds no node slow while its machine is 90% busy; such a site could not take over work anyway.
+
+| Load, 2 x 3 nodes | Examinations | Observers that found a node slow | Verdicts |
+| --- | --- | --- | --- |
+| 150 actions/s for 2 min, on 32 cores at a load average of 160 to 460; p99 5.7 s | 247 | 0 | 0 |
+| 600 actions/s for 2 min, on two of those cores; waits of 3 min | 501 | 0 | 0 |
+
+## Mistakes
+
+- Concurrent requests shared one probe of the disk, and each reported its own wait. With all disks slow, the neighbors joined probes that were about to end, and every node found itself 60 times slower than the median. `TestNoNodeIsDegradedIfItsWholeSiteIsSlow` showed it.
+- I expected three slow machines of seven to be as harmless as one. All three were degraded within 1.1 s, but creates still took up to 316 to 545 ms, and the longest wait was 0.7 to 1.6 s (three replicas, five runs). I take the cause to be shards with a slow majority, which no choice of leader helps.
+  With five replicas, two slow machines at one site cost nothing.
