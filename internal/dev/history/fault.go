@@ -49,8 +49,8 @@ const (
 	Terminate FaultKind = "terminate"
 	// Cut stops the traffic from Target to Peer, and unless IsOneWay, that in the other direction.
 	Cut FaultKind = "cut"
-	// Delay adds the duration in Detail to the routes that a Cut would stop. Slow adds it to all that Target sends or
-	// commits. Only a virtual cluster has Delay.
+	// Delay adds the duration in Detail to the routes that a Cut would stop. Only a virtual cluster has it.
+	// Slow limits the network, CPU or disk of Target as Detail says.
 	Delay FaultKind = "delay"
 	Slow  FaultKind = "slow"
 	// Overload is a time in which the tenant in Detail offers more files than the link takes. It has no Target.

@@ -26,6 +26,8 @@ type OptionalFaults struct {
 	PartitionsSites bool
 	// LosesPower cuts the power of a node, the witness, a site or the cluster. DestroysSites destroys a site that is ahead.
 	LosesPower, DestroysSites bool
+	// SlowsNodes slows the network or the CPU of a node. FailsNodePairs fails two nodes of a large site at once.
+	SlowsNodes, FailsNodePairs bool
 }
 
 // Injector is safe for concurrent use.
@@ -110,16 +112,20 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 			return slices.Contains(kinds, fault.Kind) && (len(words) == 1 || includesTarget(words[1], fault.Target))
 		})
 	}
+	// In a virtual cluster a slowdown ends like a pause. In a local one it outlasts its process, and ends like a cut.
+	cutKinds, pauseKinds := []history.FaultKind{history.Cut, history.Partition, history.HoldBulk, history.Delay}, []history.FaultKind{history.Pause}
+	if i.applyVirtualFault != nil {
+		pauseKinds = append(pauseKinds, history.Slow)
+	} else {
+		cutKinds = append(cutKinds, history.Slow)
+	}
 	switch words[0] {
 	case "heal":
-		endFaults(history.Cut, history.Partition, history.HoldBulk, history.Delay)
-		if i.applyVirtualFault == nil {
-			endFaults(history.Slow)
-		}
+		endFaults(cutKinds...)
 	case "start":
 		endFaults(append([]history.FaultKind{history.Crash}, history.StoppingKinds...)...)
 	case "resume":
-		endFaults(history.Pause, history.Slow)
+		endFaults(pauseKinds...)
 	case "snapshot": // That of a virtual cluster needs no pause.
 	case "restore":
 		i.recordCommand([]string{string(history.Rollback), words[1]}, startTime)
@@ -137,7 +143,7 @@ func (i *Injector) recordCommand(words []string, startTime time.Duration) {
 		case fault.Kind == history.Slow:
 			fault.Detail = strings.Join(words[2:], " ")
 		case slices.Contains(history.StoppingKinds, fault.Kind):
-			endFaults(history.Pause, history.Slow, history.Terminate)
+			endFaults(append(pauseKinds, history.Terminate)...)
 		}
 		i.recorder.AddFault(fault)
 	}

@@ -94,6 +94,14 @@ func (s *schedule) listTracks(meanGap time.Duration) []track {
 	if s.PartitionsSites {
 		tracks = append(tracks, track{s.partitionSite, meanGap})
 	}
+	if s.SlowsNodes {
+		tracks = append(tracks, track{s.slowNode, minMeanGap})
+	}
+	for _, site := range history.Sites {
+		if s.FailsNodePairs && s.isLargeSite(site) {
+			tracks = append(tracks, track{func(random *rand.Rand) error { return s.failNodePair(random, site) }, procedureGapFactor * meanGap})
+		}
+	}
 	return tracks
 }
 
