@@ -18,6 +18,7 @@ import (
 const (
 	// seedsVariable holds an inclusive range such as defaultSeeds.
 	seedsVariable, defaultSeeds = "SERAFIN_TEST_SEEDS", "1-4"
+	largeSitesVariable          = "SERAFIN_TEST_LARGE_SITES"
 	roundCount                  = 3
 	tasksPerSecond              = 15
 	costDivisor                 = 8
@@ -40,6 +41,9 @@ func TestRandomFaultSchedules(t *testing.T) {
 				s.CheckHistory()
 			}, func(options *testcluster.Options) {
 				options.NodesPerSite, options.ShardCount = []int{3, 3, 3, 4, 3, 5}[seed%6], 4
+				if os.Getenv(largeSitesVariable) != "" {
+					options.NodesPerSite = 7
+				}
 			})
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/domain/placement"
 )
 
 const (
@@ -66,14 +67,20 @@ func (i *Injector) drawRound(random *rand.Rand) []episode {
 	return pickUniform(random, i.drawRoutineRound, i.drawSiteOutageRound, i.drawLinkOutageRound)(random)
 }
 
-// drawRoutineRound fails one machine per site, and may fail the witness or delay the link.
+// drawRoutineRound fails one machine per site, or two of a large site, and may fail the witness or delay the link.
 func (i *Injector) drawRoutineRound(random *rand.Rand) []episode {
 	round := []episode{
 		pickUniform(random, nil, drawWitnessEpisode(random), newPowerLossEpisode(history.Witness)).replacePause(random),
 		pickUniform(random, nil, episode{{fmt.Sprintf("delay a b %dms", 1+random.IntN(maxLinkDelayMilliseconds))}, {"heal"}}),
 	}
 	for _, site := range history.Sites {
-		round = append(round, i.drawMachineEpisode(random, site))
+		if placement.GetGroupSize(len(i.recorder.ListNodes(site))) < placement.LargeGroupSize {
+			round = append(round, i.drawMachineEpisode(random, site))
+			continue
+		}
+		for _, node := range i.shuffleNodes(random, site)[:2] {
+			round = append(round, pickUniform(random, drawNodeEpisode(random, node), newPowerLossEpisode(node)).replacePause(random))
+		}
 	}
 	return round
 }
