@@ -58,4 +58,36 @@ In virtual time, each of the 21 pairs of seven nodes was killed, powered off, wi
 `TestUpgradedLargeSiteSignsWithoutOneRack` starts a cluster of `04f48ff` with seven nodes at one site and three at the other, grows it under load, and kills a rack of three.
 In ten runs on a busy machine the longest wait was 299 to 639 ms.
 
-With two nodes of a file group down, an *unknown* file of that group still answers 503 instead of 404.
+60 random fault schedules with seven nodes per site (`SERAFIN_TEST_LARGE_SITES=1`) had no violation. With 40 nodes per site and 256 shards, in one virtual run each,
+the longest wait was 472 ms for two nodes without power, and 698 ms for 13 adjacent ones, which is what a rack holds.
+
+On one idle machine of 32 cores: `serafin dev --nodes-per-site 9` and `serafin bench --duration 8s`, three alternating runs before and after the change.
+A fault lasted 4 s. No action failed, and none was `single_site`.
+
+| Load | Figure, in ms | Three replicas | Five |
+| --- | --- | --- | --- |
+| 3,000/s of 4 KiB | p50 | 43.7, 38.6, 37.9 | 45.6, 40.2, 40.4 |
+| | p99 | 157.2, 77.0, 75.5 | 92.7, 80.3, 80.8 |
+| | CPU per action | 5.55, 5.34, 5.10 | 5.91, 5.93, 5.85 |
+| 200/s of 400 KB | p99 | 81.9, 75.8, 73.7 | 77.8, 74.7, 74.9 |
+| | CPU per action | 28.7, 22.8, 20.8 | 28.3, 24.8, 23.6 |
+| 1,000/s of 4 KiB, a2 and a5 paused | Longest wait | 4,399, 4,478, 4,223 | 586, 666, 715 |
+| The same, a7 to a9 paused | Longest wait | 643, 519, 703 | 513, 498, 826 |
+| 200/s of 400 KB, b2 and b5 killed | Longest wait | 5,804, 4,893, 4,981 | 551, 578, 475 |
+
+The host was busy during the first pair of runs. With small files, five replicas cost about 11% of the CPU, 2 ms at the median and 4 ms at the p99. With real files
+the ranges overlap. Records take two thirds more disk. With three replicas the wait ended only because the nodes returned.
+
+## What two dead machines can still stop
+
+An *unknown* file of a group with two nodes down answers 503 instead of 404.
+
+A step can commit while its file is on only two nodes and has not crossed. If exactly those two die then, the other site's gate waits for the file, and that shard
+confirms no later step of this site until one of them returns (FR1). One of the two must be the node that sends the file, and the window is the lag of the third copy.
+None of the runs above hit it. To reproduce it in virtual time, cut a2 one-way from site b and from all of its site but a4, send it 200 creates, and power off both after 60 ms.
+A create at a1 then failed for the full 2 minutes of the test. In a second run a4 returned, all creates succeeded, and the history had no violation.
+
+| Option | Why not |
+| --- | --- |
+| Pass the gate if no live node has the file, as for a lost file | During a site's power cut some nodes die first. The step would pass, and its envelope's `two_site` steps would be unreadable at the survivor, which today drops the step. |
+| Append only after the third copy | Every action would wait for the slowest of three disks. |
