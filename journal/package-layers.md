@@ -25,6 +25,9 @@ renamed metaphors and made depguard enforce the order. Moving one layer at a tim
 | `datadir` to `pack` | The disk reserve moved to `disk/space`. |
 | Five between the operator's commands and the server | The handlers moved to `server/adminapi`, and the shared types to `membership/nodeapi` and `domain/keychange`. |
 
+The version tracker moved from `base/clusterversion` to `net/versiontracker`, because its file made every user of a version constant link Pebble's `vfs`.
+The plan was `cluster`, but the transport needs it.
+
 ## One mechanism per job
 
 | Job | Before | Now |

@@ -17,6 +17,7 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/net/versiontracker"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -161,14 +162,14 @@ func TestMigrationOfAnUnfinishedUpgradeKeepsAllData(t *testing.T) {
 			configDirectory, dataDirectory := f.getDirectories("witness")
 			cluster, err := config.ReadCluster(configDirectory)
 			require.NoError(t, err)
-			require.NoError(t, clusterversion.WriteFile(vfs.Default, dataDirectory, cluster.ID, version))
+			require.NoError(t, versiontracker.WriteFile(vfs.Default, dataDirectory, cluster.ID, version))
 			f.InjectFaults("start witness")
 			f.waitForStatusText("Cluster " + name)
 
 			// Neither with its data nor on an empty disk does an upgraded witness raise the running cluster.
 			f.InjectFaults("stop witness")
 			f.requireRefusal(f.current, "witness", "witness", "serafin migrate --config")
-			require.NoError(t, os.RemoveAll(filepath.Join(configDirectory, clusterversion.FileName)))
+			require.NoError(t, os.RemoveAll(filepath.Join(configDirectory, versiontracker.FileName)))
 			require.NoError(t, os.Rename(dataDirectory, dataDirectory+".unmounted"))
 			f.launcher.SetExecutable(f.current, "witness")
 			f.InjectFaults("start witness")
@@ -203,7 +204,7 @@ func TestMachinesRestoredFromBeforeTheMigrationSealNothingTwice(t *testing.T) {
 
 	f.InjectFaults("cut a witness", "kill a", "rollback a")
 	for _, node := range siteANodes {
-		for _, name := range []string{membership.FileName, clusterversion.FileName, config.AnchorFileName} {
+		for _, name := range []string{membership.FileName, versiontracker.FileName, config.AnchorFileName} {
 			require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", node, name)))
 		}
 	}

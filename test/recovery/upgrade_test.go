@@ -20,6 +20,7 @@ import (
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history/trial"
+	"serafin.example/store/internal/net/versiontracker"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -176,7 +177,7 @@ func TestUpgradeAfterFullStopKeepsAllDataAndBarsThePreviousRelease(t *testing.T)
 	// Only the other processes know the version of b1.
 	f.launcher.SetExecutable(f.previous, "a1", "b1")
 	f.InjectFaults("kill a1", "wipe b1")
-	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "b1", clusterversion.FileName)))
+	require.NoError(t, os.Remove(filepath.Join(f.Directory, "config", "b1", versiontracker.FileName)))
 	f.InjectFaults("start a1", "start b1")
 	f.waitForProcessLog("a1", "install a newer release")
 	f.waitForProcessLog("b1", "install a newer release")

@@ -5,7 +5,7 @@
 // Package migration raises the data of a stopped cluster to Minimum.
 //
 // To add a version, add a constant, make it Current, and guard each new rule, limit or format with
-// Tracker.IsActive, or inside a shard with machine.isVersionActive.
+// versiontracker.Tracker.IsActive, or inside a shard with machine.isVersionActive.
 package clusterversion
 
 // Version identifies a set of replicated rules, formats and messages.

@@ -19,6 +19,7 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/net/pki"
+	"serafin.example/store/internal/net/versiontracker"
 )
 
 // secrets holds the keys of a cluster, and determines which directory gets which.
@@ -76,7 +77,7 @@ func (s *secrets) writeProcessDirectory(directory string, cluster *config.Cluste
 		return err
 	}
 	err := errors.Join(s.writeIdentity(directory, cluster, settings), writePEM(directory, config.AuthorityFileName, encodeChain(s.authority.Certificate)),
-		clusterversion.WriteFile(vfs.Default, directory, cluster.ID, clusterversion.Current))
+		versiontracker.WriteFile(vfs.Default, directory, cluster.ID, clusterversion.Current))
 	if _, isNode := cluster.FindNode(settings.Self); err != nil || !isNode {
 		return err
 	}

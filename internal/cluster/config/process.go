@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-jose/go-jose/v4"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/tcpsocket"
 	"serafin.example/store/internal/net/transport"
+	"serafin.example/store/internal/net/versiontracker"
 )
 
 // Settings is the part of the configuration that differs between processes.
@@ -70,7 +70,7 @@ type Process struct {
 	// SealKey is the private key for new seals.
 	SealKey jose.JSONWebKey
 	// ClusterVersion is nil until OpenClusterVersion.
-	ClusterVersion *clusterversion.Tracker
+	ClusterVersion *versiontracker.Tracker
 }
 
 // LoadProcess reads and validates the configuration directory of one process.
@@ -214,7 +214,7 @@ func (p *Process) GetDialAddress(id ids.NodeID, findNode NodeFinder) string {
 // OpenClusterVersion sets ClusterVersion. It must precede any other use of dataDirectory. It fails, or later ends
 // the process, if the cluster requires a newer program.
 func (p *Process) OpenClusterVersion(fileSystem vfs.FS, dataDirectory string, exitProcess func()) (err error) {
-	p.ClusterVersion, err = clusterversion.Open(clusterversion.Options{
+	p.ClusterVersion, err = versiontracker.Open(versiontracker.Options{
 		ClusterID: p.ID, FS: fileSystem, Directories: []string{p.Directory, dataDirectory},
 		OnUnsupported: func(err error) {
 			slog.Error("stopping", "error", err)

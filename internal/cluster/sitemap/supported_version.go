@@ -13,7 +13,7 @@ import (
 // methodListVersionExemptNodes returns the JSON array of listVersionExemptNodes.
 const methodListVersionExemptNodes = transport.MethodSiteMapListVersionExemptNodes
 
-// QuerySupportedVersion implements clusterversion.QueryFunc. A node does not hold the version if most of its site finds it
+// QuerySupportedVersion implements versiontracker.QueryFunc. A node does not hold the version if most of its site finds it
 // expired and decommissioning, because its removal may need the rules of that version. If it returns with an older program, it is refused.
 func (m *Manager) QuerySupportedVersion(ctx context.Context, node ids.NodeID) (clusterversion.Version, error) {
 	if node != ids.Witness && m.hasExpired(node) && m.isVersionExempt(ctx, node) {

@@ -16,6 +16,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/net/tcpsocket"
+	"serafin.example/store/internal/net/versiontracker"
 )
 
 // Options configures a Transport.
@@ -31,7 +32,7 @@ type Options struct {
 	// GetAddress returns the address at which Self dials a node.
 	GetAddress func(ids.NodeID) string
 	// ClusterVersion follows the other processes. The default starts at clusterversion.Minimum and stores nothing.
-	ClusterVersion *clusterversion.Tracker
+	ClusterVersion *versiontracker.Tracker
 }
 
 // Handler processes a message or call. It runs in the arrival order of its connection, usually on the event

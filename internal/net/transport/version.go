@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/net/versiontracker"
 )
 
 // methodGetSupportedVersion returns clusterversion.Current.
@@ -59,9 +60,9 @@ func decodeVersion(payload []byte) (clusterversion.Version, error) {
 }
 
 // GetClusterVersion returns the tracker of this process.
-func (t *Transport) GetClusterVersion() *clusterversion.Tracker { return t.options.ClusterVersion }
+func (t *Transport) GetClusterVersion() *versiontracker.Tracker { return t.options.ClusterVersion }
 
-// QuerySupportedVersion implements clusterversion.QueryFunc.
+// QuerySupportedVersion implements versiontracker.QueryFunc.
 func (t *Transport) QuerySupportedVersion(ctx context.Context, node ids.NodeID) (clusterversion.Version, error) {
 	reply, err := t.Call(ctx, node, ChannelControl, methodGetSupportedVersion)
 	if err != nil {
@@ -72,7 +73,7 @@ func (t *Transport) QuerySupportedVersion(ctx context.Context, node ids.NodeID) 
 
 func (t *Transport) startVersionExchange() {
 	if t.options.ClusterVersion == nil {
-		t.options.ClusterVersion = &clusterversion.Tracker{}
+		t.options.ClusterVersion = &versiontracker.Tracker{}
 	}
 	t.options.ClusterVersion.SetAnnouncer(t.announceVersion)
 	t.Handle(methodGetSupportedVersion, ScopeCluster, func(request *Request) { request.Reply(encodeVersion(clusterversion.Current)) })

@@ -26,6 +26,7 @@ import (
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/net/tcpsocket"
 	"serafin.example/store/internal/net/transport"
+	"serafin.example/store/internal/net/versiontracker"
 	"serafin.example/store/internal/recovery/datadir"
 )
 
@@ -53,7 +54,7 @@ func (m Member) WaitForMinimumVersion(ctx context.Context) error {
 			return err
 		}
 		if stored > clusterversion.Initial || len(m.listLockFiles()) > 0 {
-			return fmt.Errorf("%s has no readable %s with cluster version %d or higher: %s", m.Process.Self, clusterversion.FileName, clusterversion.Minimum, m.describeMigration())
+			return fmt.Errorf("%s has no readable %s with cluster version %d or higher: %s", m.Process.Self, versiontracker.FileName, clusterversion.Minimum, m.describeMigration())
 		}
 		members, err := m.openMembers()
 		if err != nil {
@@ -114,14 +115,14 @@ func (m Member) describeMigration() string {
 }
 
 func (m Member) readVersion() (clusterversion.Version, error) {
-	return clusterversion.ReadVersion(clusterversion.Options{ClusterID: m.Process.ID, FS: m.FS, Directories: []string{m.Process.Directory, m.DataDirectory}})
+	return versiontracker.ReadVersion(versiontracker.Options{ClusterID: m.Process.ID, FS: m.FS, Directories: []string{m.Process.Directory, m.DataDirectory}})
 }
 
-// storeVersion leaves the configuration directory, which may be read-only, to clusterversion.Open.
+// storeVersion leaves the configuration directory, which may be read-only, to versiontracker.Open.
 func (m Member) storeVersion(version clusterversion.Version) error {
-	err := clusterversion.CheckOwner(m.FS, m.DataDirectory, m.Process.ID)
+	err := versiontracker.CheckOwner(m.FS, m.DataDirectory, m.Process.ID)
 	if err == nil {
-		err = clusterversion.WriteFile(m.FS, m.DataDirectory, m.Process.ID, version)
+		err = versiontracker.WriteFile(m.FS, m.DataDirectory, m.Process.ID, version)
 	}
 	if err != nil {
 		return fmt.Errorf("store cluster version %d in %s: %w", version, m.DataDirectory, err)

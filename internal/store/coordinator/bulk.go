@@ -41,21 +41,21 @@ type rowBatch struct {
 
 func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRowCost }
 
-// SendBulk implements service.Store. Row 0 goes first and alone: it shares the key space of single
+// SendBulk implements storeapi.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 // If its origin may be the peer, the other rows may exist there too.
-func (c *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
-	if err := c.envelopes.checkPeerAttempt(bulk.PeerAttempt); err != nil {
+func (s *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
+	if err := s.envelopes.checkPeerAttempt(bulk.PeerAttempt); err != nil {
 		return err
 	}
-	pins, err := c.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil)
+	pins, err := s.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil)
 	if err != nil {
 		return problem.MarkNotApplied(err)
 	}
 	// A site that loses its peer may have lost the client too, which then repeats the rows at the peer.
 	// A client that selects rows can resume, so it must show that it still reaches this site.
-	stopsWithoutPeer := bulk.SelectedRows != nil && !c.options.Liveness.IsPeerSiteGone()
-	origin, err := c.sendFirstRow(ctx, tenant, bulk, pins, emit)
+	stopsWithoutPeer := bulk.SelectedRows != nil && !s.options.Liveness.IsPeerSiteGone()
+	origin, err := s.sendFirstRow(ctx, tenant, bulk, pins, emit)
 	if err != nil {
 		return err
 	}
@@ -63,13 +63,13 @@ func (c *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 	defer cancel()
 	isStopped := false
 	batches := func(yield func(*rowBatch) bool) {
-		for batch := range c.batchRows(tenant, bulk, origin, pins) {
-			if isStopped = stopsWithoutPeer && c.options.Liveness.IsPeerSiteGone(); isStopped || !yield(batch) {
+		for batch := range s.batchRows(tenant, bulk, origin, pins) {
+			if isStopped = stopsWithoutPeer && s.options.Liveness.IsPeerSiteGone(); isStopped || !yield(batch) {
 				return
 			}
 		}
 	}
-	for results := range c.submitBatches(ctx, tenant, batches) {
+	for results := range s.submitBatches(ctx, tenant, batches) {
 		watchdog.ReportProgress(ctx)
 		if err == nil {
 			if err = emit(results); err != nil {
@@ -81,43 +81,43 @@ func (c *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 		return err
 	}
 	if isStopped {
-		return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s lost site %s during the bulk send; repeat the request for this row", c.site, c.site.GetPeer()).WithNotApplied()
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s lost site %s during the bulk send; repeat the request for this row", s.site, s.site.GetPeer()).WithNotApplied()
 	}
 	return ctx.Err()
 }
 
 // sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
-func (c *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
+func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
-	key := c.envelopes.newCreateKey(tenant, request, 0).WithOrigin(c.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt))
-	batch := &rowBatch{shard: c.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins, bulk.PeerAttempt)}, size: request.SizeVT()}
+	key := s.envelopes.newCreateKey(tenant, request, 0).WithOrigin(s.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt))
+	batch := &rowBatch{shard: s.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins, bulk.PeerAttempt)}, size: request.SizeVT()}
 	if !isSelected {
 		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
 	}
 	admissionContext, cancel := context.WithTimeoutCause(ctx, maxBulkAdmissionWait, errBulkQueueFull)
-	permit, err := c.bulkScheduler.waitForPermit(admissionContext, tenant, batch.getCost())
+	permit, err := s.bulkScheduler.waitForPermit(admissionContext, tenant, batch.getCost())
 	if cancel(); err != nil {
-		return c.site, err
+		return s.site, err
 	}
-	first := c.submitBatch(ctx, permit, batch)[0]
+	first := s.submitBatch(ctx, permit, batch)[0]
 	switch {
 	case !isSelected && errors.Is(first.Err, errNoReceipt):
-		return c.site.GetPeer(), nil
+		return s.site.GetPeer(), nil
 	case first.Err == nil || problem.HasCode(first.Err, problem.Purged):
 	case isSelected:
-		return c.site, first.Err
+		return s.site, first.Err
 	default:
-		return c.site, problem.MarkNotApplied(first.Err)
+		return s.site, problem.MarkNotApplied(first.Err)
 	}
 	if isSelected {
 		err = emit([]storeapi.RowResult{first})
 	}
 	// The answer for a purged row 0 names no origin.
-	return c.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt || first.Err != nil || first.Receipt.EnvelopeID.Origin != c.site), err
+	return s.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt || first.Err != nil || first.Receipt.EnvelopeID.Origin != s.site), err
 }
 
 // batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
-func (c *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
+func (s *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
 	return func(yield func(*rowBatch) bool) {
 		batches := map[ids.Shard]*rowBatch{}
 		for rowIndex := 1; rowIndex < bulk.RowCount; rowIndex++ {
@@ -125,8 +125,8 @@ func (c *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin
 				continue
 			}
 			request := bulk.GetRow(rowIndex)
-			key := c.envelopes.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
-			id := c.getShard(key)
+			key := s.envelopes.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
+			id := s.getShard(key)
 			if batches[id] == nil {
 				batches[id] = &rowBatch{shard: id}
 			}
@@ -148,7 +148,7 @@ func (c *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin
 }
 
 // submitBatches closes the returned channel after the last result. The caller must drain it.
-func (c *BulkSender) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []storeapi.RowResult {
+func (s *BulkSender) submitBatches(ctx context.Context, tenant ids.Tenant, batches iter.Seq[*rowBatch]) <-chan []storeapi.RowResult {
 	results := make(chan []storeapi.RowResult)
 	go func() {
 		defer close(results)
@@ -158,12 +158,12 @@ func (c *BulkSender) submitBatches(ctx context.Context, tenant ids.Tenant, batch
 		unreadSlots := make(chan struct{}, maxUnreadBatchCount)
 		for batch := range batches {
 			unreadSlots <- struct{}{}
-			permit, err := c.bulkScheduler.waitForPermit(ctx, tenant, batch.getCost())
+			permit, err := s.bulkScheduler.waitForPermit(ctx, tenant, batch.getCost())
 			if err != nil {
 				return
 			}
 			running.Go(func() {
-				results <- c.submitBatch(ctx, permit, batch)
+				results <- s.submitBatch(ctx, permit, batch)
 				<-unreadSlots
 			})
 		}
@@ -171,8 +171,8 @@ func (c *BulkSender) submitBatches(ctx context.Context, tenant ids.Tenant, batch
 	return results
 }
 
-func (c *BulkSender) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []storeapi.RowResult {
-	results, err := permit.runBatch(ctx, func() ([]*shard.Result, error) { return c.submitOperations(ctx, batch.shard, batch.operations) })
+func (s *BulkSender) submitBatch(ctx context.Context, permit batchPermit, batch *rowBatch) []storeapi.RowResult {
+	results, err := permit.runBatch(ctx, func() ([]*shard.Result, error) { return s.submitOperations(ctx, batch.shard, batch.operations) })
 	rows := make([]storeapi.RowResult, len(batch.rowIndexes))
 	for index, rowIndex := range batch.rowIndexes {
 		rows[index] = storeapi.RowResult{RowIndex: rowIndex, Err: err}

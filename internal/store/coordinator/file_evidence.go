@@ -3,21 +3,21 @@ package coordinator
 import "sync"
 
 // IsPeerComplete queries both sites, and reports whether the peer site has every step of this one and is known to lack no file.
-func (c *StatusAggregator) IsPeerComplete() bool {
-	local, peer := c.collectBothSummaries()
-	return isSiteCopied(local, peer, c.options.ShardCount)
+func (a *StatusAggregator) IsPeerComplete() bool {
+	local, peer := a.collectBothSummaries()
+	return isSiteCopied(local, peer, a.options.ShardCount)
 }
 
 // AreSitesComplete is IsPeerComplete in both directions.
-func (c *StatusAggregator) AreSitesComplete() bool {
-	local, peer := c.collectBothSummaries()
-	return isSiteCopied(local, peer, c.options.ShardCount) && isSiteCopied(peer, local, c.options.ShardCount)
+func (a *StatusAggregator) AreSitesComplete() bool {
+	local, peer := a.collectBothSummaries()
+	return isSiteCopied(local, peer, a.options.ShardCount) && isSiteCopied(peer, local, a.options.ShardCount)
 }
 
-func (c *StatusAggregator) collectBothSummaries() (local, peer *Summary) {
+func (a *StatusAggregator) collectBothSummaries() (local, peer *Summary) {
 	var queries sync.WaitGroup
-	queries.Go(func() { local = c.collectStatusSummary(false) })
-	queries.Go(func() { peer = c.fetchPeerSummary() })
+	queries.Go(func() { local = a.collectStatusSummary(false) })
+	queries.Go(func() { peer = a.fetchPeerSummary() })
 	queries.Wait()
 	return local, peer
 }

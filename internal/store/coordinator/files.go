@@ -18,35 +18,35 @@ import (
 )
 
 // uploadFile takes the zero target for a file that arrives without a step.
-func (c *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
-	if err := c.checkNotFencedOrIsolated(); err != nil {
+func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
+	if err := s.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
 	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil}
 	if target.Request != nil {
-		request.OnSent = func(file ids.FileInfo) { c.announceFile(target, file) }
+		request.OnSent = func(file ids.FileInfo) { s.announceFile(target, file) }
 	}
-	return c.options.Files.Uploader.Upload(ctx, request)
+	return s.options.Files.Uploader.Upload(ctx, request)
 }
 
 // minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
 const minAnnouncedSize = 16 << 10
 
-func (c *EnvelopeService) announceFile(target storeapi.StageTarget, file ids.FileInfo) {
+func (s *EnvelopeService) announceFile(target storeapi.StageTarget, file ids.FileInfo) {
 	if file.Size < minAnnouncedSize {
 		return
 	}
 	if target.Key == (ids.EnvelopeKey{}) {
-		target.Key = c.newCreateKey(file.Key.GetTenant(), target.Request, 0)
+		target.Key = s.newCreateKey(file.Key.GetTenant(), target.Request, 0)
 	}
-	c.options.Shards.Announcer.AnnounceFile(c.getShard(target.Key), file.Key)
+	s.options.Shards.Announcer.AnnounceFile(s.getShard(target.Key), file.Key)
 }
 
-// PutFile implements service.Store. While the peer site is gone, the upload becomes an entry of a
+// PutFile implements storeapi.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
-func (c *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
-	upload, err := c.uploadFile(ctx, tenant, storeapi.StageTarget{}, content)
+func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
+	upload, err := s.uploadFile(ctx, tenant, storeapi.StageTarget{}, content)
 	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
@@ -56,7 +56,7 @@ func (c *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, conten
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return receipt, convertLateRefusal(err)
 		}
-		err := c.recordUpload(ctx, upload.FileInfo, upload.IsNew)
+		err := s.recordUpload(ctx, upload.FileInfo, upload.IsNew)
 		// The shard's leader may learn of the verdict, or of its withdrawal, at another time than this node.
 		if refusal, ok := errors.AsType[*problem.Error](err); !ok || refusal.Reason != problem.ReasonPeerUnreachable {
 			receipt.Durability = storeapi.SingleSite
@@ -77,15 +77,15 @@ func convertLateRefusal(err error) error {
 }
 
 // recordUpload puts a file that no step lists on the owed list of a peer site that is gone.
-func (c *EnvelopeService) recordUpload(ctx context.Context, file ids.FileInfo, isNew bool) error {
-	_, err := c.submitOperation(ctx, c.getFileShard(file.Key), &shard.Operation{
+func (s *EnvelopeService) recordUpload(ctx context.Context, file ids.FileInfo, isNew bool) error {
+	_, err := s.submitOperation(ctx, s.getFileShard(file.Key), &shard.Operation{
 		Kind:        shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD,
 		StagedFiles: []*shard.FileReference{shard.NewFileReference(file, isNew)},
 	})
 	return err
 }
 
-// stagedTransfer is the Transfer of a service.StagedFile.
+// stagedTransfer is the Transfer of a storeapi.StagedFile.
 type stagedTransfer struct {
 	envelopes *EnvelopeService
 	upload    *blob.Upload
@@ -108,11 +108,11 @@ func (t stagedTransfer) Abandon() {
 	}()
 }
 
-// StageFile implements service.Store.
-func (c *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
-	epoch := c.options.SiteMap.GetMap().GetEpoch()
-	c.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
-	upload, err := c.uploadFile(ctx, tenant, target, content)
+// StageFile implements storeapi.Store.
+func (s *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
+	epoch := s.options.SiteMap.GetMap().GetEpoch()
+	s.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
+	upload, err := s.uploadFile(ctx, tenant, target, content)
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
@@ -120,14 +120,14 @@ func (c *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, targ
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
-	return storeapi.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{c, upload, isUnsent}}, nil
+	return storeapi.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{s, upload, isUnsent}}, nil
 }
 
 // maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.
 const maxPrefetchedFileCount = 4
 
 // prefetchPins pins the other files of a request while the bytes of stagedHash arrive.
-func (c *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File, stagedHash ids.Hash) {
+func (s *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File, stagedHash ids.Hash) {
 	if len(files) < 2 || len(files) > maxPrefetchedFileCount {
 		return
 	}
@@ -137,27 +137,27 @@ func (c *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File
 			others = append(others, ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: blob.UnknownSize})
 		}
 	}
-	c.options.Files.Resolver.PrefetchPins(others)
+	s.options.Files.Resolver.PrefetchPins(others)
 }
 
-// OpenFile implements service.Store.
-func (c *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
+// OpenFile implements storeapi.Store.
+func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
-	if err := c.checkNotFencedOrIsolated(); err != nil {
+	if err := s.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
-	ctx, lookups := c.prepareReferenceLookups(ctx)
-	if index, err := c.findDeletedFile(ctx, lookups, []ids.FileKey{key}); index >= 0 {
+	ctx, lookups := s.prepareReferenceLookups(ctx)
+	if index, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key}); index >= 0 {
 		return nil, 0, cmp.Or(err, blob.NewNotFoundError(key))
 	}
-	reader, size, err := c.options.Files.Downloader.Open(ctx, key)
+	reader, size, err := s.options.Files.Downloader.Open(ctx, key)
 	if !problem.HasCode(err, problem.NotFound) {
 		return reader, size, err
 	}
-	if isReferenced, checkErr := c.checkAbsentFile(ctx, lookups, key); checkErr != nil || !isReferenced {
+	if isReferenced, checkErr := s.checkAbsentFile(ctx, lookups, key); checkErr != nil || !isReferenced {
 		return nil, 0, cmp.Or(checkErr, err)
 	}
-	if reader, size, err = c.options.Files.Downloader.Open(ctx, key); problem.HasCode(err, problem.NotFound) {
+	if reader, size, err = s.options.Files.Downloader.Open(ctx, key); problem.HasCode(err, problem.NotFound) {
 		err = &storeapi.LostFilesError{Files: []ids.FileInfo{{Key: key}}}
 	}
 	return reader, size, err
@@ -165,8 +165,8 @@ func (c *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storea
 
 // findDeletedFile returns the index of a file that cleanup has deleted, even if a node has brought a copy back, or -1.
 // With an error, the deletion of that file cannot be confirmed.
-func (c *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
-	files, err := c.options.Files.Downloader.FindUnprovenFiles(ctx, keys)
+func (s *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
+	files, err := s.options.Files.Downloader.FindUnprovenFiles(ctx, keys)
 	if err != nil {
 		return 0, err
 	}
@@ -182,8 +182,8 @@ func (c *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenc
 }
 
 // prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
-func (c *EnvelopeService) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
-	lookups := &referenceLookups{batcher: c.references}
+func (s *EnvelopeService) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
+	lookups := &referenceLookups{batcher: s.references}
 	return blob.WithSiteMissObserver(ctx, func(key ids.FileKey) {
 		lookups.startLookup(key)
 	}), lookups
@@ -191,29 +191,29 @@ func (c *EnvelopeService) prepareReferenceLookups(ctx context.Context) (context.
 
 // checkAbsentFile takes a file that neither site had. If an envelope lists it, the file is lost and not
 // unknown: then the error is nil only if it has been uploaded since.
-func (c *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
+func (s *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenceLookups, key ids.FileKey) (isReferenced bool, err error) {
 	if isReferenced, err = lookups.startLookup(key).waitForResult(ctx); !isReferenced {
 		return false, err
 	}
-	return true, c.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
+	return true, s.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
 }
 
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
-func (c *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
+func (s *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
-	ctx, lookups := c.prepareReferenceLookups(ctx)
-	if index, err := c.findDeletedFile(ctx, lookups, keys); index >= 0 {
+	ctx, lookups := s.prepareReferenceLookups(ctx)
+	if index, err := s.findDeletedFile(ctx, lookups, keys); index >= 0 {
 		sizes := make([]int64, len(keys))
 		sizes[index] = blob.UnknownSize
 		return sizes, err
 	}
 	for {
-		sizes, err := c.options.Files.Resolver.Resolve(ctx, keys)
+		sizes, err := s.options.Files.Resolver.Resolve(ctx, keys)
 		index := slices.Index(sizes, blob.UnknownSize)
 		if index < 0 {
 			return sizes, err
 		}
-		if isReferenced, err := c.checkAbsentFile(ctx, lookups, keys[index]); err != nil || !isReferenced {
+		if isReferenced, err := s.checkAbsentFile(ctx, lookups, keys[index]); err != nil || !isReferenced {
 			return sizes, err
 		}
 	}

@@ -15,7 +15,7 @@ func (s *Summary) SetLostFiles(keys []ids.FileKey, isReferenced bool) {
 	s.LostFileKeys, s.IsLostFileReferenced = ids.JoinFileKeys(keys), isReferenced
 }
 
-// AcceptLostFiles implements service.Store.
+// AcceptLostFiles implements storeapi.Store.
 func (c *SiteController) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {
 	summary := c.status.sumNodeSummaries(false)
 	if len(summary.LostFileKeys) > 0 {

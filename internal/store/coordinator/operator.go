@@ -39,7 +39,7 @@ func newSiteController(view *siteView, status *StatusAggregator) *SiteController
 	return c
 }
 
-// SetSiteMode implements service.Store.
+// SetSiteMode implements storeapi.Store.
 func (c *SiteController) SetSiteMode(ctx context.Context, mode storeapi.SiteMode) error {
 	if mode == storeapi.ModeFenced {
 		return c.fenceAllNodes(ctx)
@@ -76,7 +76,7 @@ func (c *SiteController) serveDeclaration([]byte) ([]byte, error) {
 	return json.Marshal(declaration{shards, refused, lostSteps, refusal})
 }
 
-// DeclarePeerDestroyed implements service.Store.
+// DeclarePeerDestroyed implements storeapi.Store.
 func (c *SiteController) DeclarePeerDestroyed(ctx context.Context) (storeapi.DeclarationReport, error) {
 	// The site's own verdict on the peer would not do, because it needs a majority of admitted nodes.
 	isPeerSilent, err := c.checkPeerStopped(ctx)

@@ -46,13 +46,13 @@ func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) (
 }
 
 // sendUnsentFiles sends the files that were staged during an outage. hasUnsentFiles means that the peer site is still gone.
-func (c *EnvelopeService) sendUnsentFiles(ctx context.Context, staged []storeapi.StagedFile) (hasUnsentFiles bool, err error) {
+func (s *EnvelopeService) sendUnsentFiles(ctx context.Context, staged []storeapi.StagedFile) (hasUnsentFiles bool, err error) {
 	for _, file := range staged {
 		transfer, _ := file.Transfer.(stagedTransfer)
 		if !transfer.isUnsent {
 			continue
 		}
-		if c.options.Liveness.IsPeerSiteGone() {
+		if s.options.Liveness.IsPeerSiteGone() {
 			return true, nil
 		}
 		admission.ReleaseTicket(ctx)

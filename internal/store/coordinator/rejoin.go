@@ -37,12 +37,12 @@ func (g *rejoinGuard) isComplete(hasRejoined func() bool) bool {
 }
 
 // hasRejoined is true if the peer site is gone, since clients then have no better choice.
-func (c *StatusAggregator) hasRejoined() bool {
-	peer := c.fetchPeerSummary()
+func (a *StatusAggregator) hasRejoined() bool {
+	peer := a.fetchPeerSummary()
 	if peer == nil {
-		return c.options.Liveness.IsPeerSiteGone()
+		return a.options.Liveness.IsPeerSiteGone()
 	}
-	return !isTakeoverPending(c.collectSiteSummary(false), peer)
+	return !isTakeoverPending(a.collectSiteSummary(false), peer)
 }
 
 // isTakeoverPending also counts a shard that the peer has taken over and that has no local leader yet.

@@ -18,50 +18,50 @@ type siteView struct {
 	site    ids.Site
 }
 
-func (c *siteView) handleInBackground(method transport.Method, scope transport.Scope, serve func(payload []byte) ([]byte, error)) {
-	c.options.Transport.Handle(method, scope, func(request *transport.Request) {
+func (v *siteView) handleInBackground(method transport.Method, scope transport.Scope, serve func(payload []byte) ([]byte, error)) {
+	v.options.Transport.Handle(method, scope, func(request *transport.Request) {
 		go func() { request.Answer(serve(request.Payload)) }()
 	})
 }
 
 // checkNotFencedOrIsolated keeps a fenced site, and a node that cannot reach a majority of its site,
 // from accepting work that it could not replicate.
-func (c *siteView) checkNotFencedOrIsolated() error {
-	if c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced {
-		return shard.NewFencedError(c.site, false)
+func (v *siteView) checkNotFencedOrIsolated() error {
+	if v.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced {
+		return shard.NewFencedError(v.site, false)
 	}
-	if c.options.Liveness.IsIsolated() {
-		return problem.Unavailablef(problem.ReasonNoQuorum, "node %s cannot reach most of site %s", c.options.Transport.GetSelf(), c.site)
+	if v.options.Liveness.IsIsolated() {
+		return problem.Unavailablef(problem.ReasonNoQuorum, "node %s cannot reach most of site %s", v.options.Transport.GetSelf(), v.site)
 	}
 	return nil
 }
 
-func (c *siteView) isFenced() bool {
-	return c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced
+func (v *siteView) isFenced() bool {
+	return v.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced
 }
 
-func (c *siteView) isDraining() bool {
-	return c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeDraining
+func (v *siteView) isDraining() bool {
+	return v.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeDraining
 }
 
-func (c *siteView) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !c.options.Liveness.IsUp(node) })
+func (v *siteView) selectLiveNodes(nodes []ids.NodeID) []ids.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return !v.options.Liveness.IsUp(node) })
 }
 
 // callSiteNodes calls every live node of this site, and returns the replies of those that answered.
-func (c *siteView) callSiteNodes(ctx context.Context, method transport.Method, payload []byte) [][]byte {
-	return slices.Collect(maps.Values(c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), c.options.Liveness.IsUp, method, payload)))
+func (v *siteView) callSiteNodes(ctx context.Context, method transport.Method, payload []byte) [][]byte {
+	return slices.Collect(maps.Values(v.options.Transport.CallEach(ctx, v.options.SiteMap.GetMap().GetNodes(), v.options.Liveness.IsUp, method, payload)))
 }
 
-func (c *siteView) getRelay() transport.Relay {
-	return transport.Relay{Transport: c.options.Transport, Method: methodRelayNodeCall, IsUp: c.options.Liveness.IsUp}
+func (v *siteView) getRelay() transport.Relay {
+	return transport.Relay{Transport: v.options.Transport, Method: methodRelayNodeCall, IsUp: v.options.Liveness.IsUp}
 }
 
 // callReachableNodes is callSiteNodes, and also calls the nodes that only another live node reaches.
-func (c *siteView) callReachableNodes(ctx context.Context, method transport.Method, payload []byte) map[ids.NodeID][]byte {
-	nodes := c.options.SiteMap.GetMap().GetNodes()
-	waitForRelayed := c.getRelay().CallDownNodes(ctx, nodes, method, payload)
-	replies := c.options.Transport.CallEach(ctx, nodes, c.options.Liveness.IsUp, method, payload)
+func (v *siteView) callReachableNodes(ctx context.Context, method transport.Method, payload []byte) map[ids.NodeID][]byte {
+	nodes := v.options.SiteMap.GetMap().GetNodes()
+	waitForRelayed := v.getRelay().CallDownNodes(ctx, nodes, method, payload)
+	replies := v.options.Transport.CallEach(ctx, nodes, v.options.Liveness.IsUp, method, payload)
 	maps.Copy(replies, waitForRelayed())
 	return replies
 }

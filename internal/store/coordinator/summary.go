@@ -38,37 +38,37 @@ type StatusAggregator struct {
 }
 
 func newStatusAggregator(view *siteView) *StatusAggregator {
-	c := &StatusAggregator{siteView: view}
-	c.handleInBackground(methodNodeSummary, transport.ScopeSite, c.serveNodeSummary)
-	c.handleInBackground(methodSiteSummary, transport.ScopeCluster, c.serveSiteSummary)
-	c.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, c.relaySiteSummary)
-	return c
+	a := &StatusAggregator{siteView: view}
+	a.handleInBackground(methodNodeSummary, transport.ScopeSite, a.serveNodeSummary)
+	a.handleInBackground(methodSiteSummary, transport.ScopeCluster, a.serveSiteSummary)
+	a.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, a.relaySiteSummary)
+	return a
 }
 
-// GetStatus implements service.Store. Concurrent calls share one query of the cluster.
-func (c *StatusAggregator) GetStatus(context.Context) (storeapi.Status, error) {
-	shared, _, _ := c.statusCalls.Do("", func() (any, error) {
+// GetStatus implements storeapi.Store. Concurrent calls share one query of the cluster.
+func (a *StatusAggregator) GetStatus(context.Context) (storeapi.Status, error) {
+	shared, _, _ := a.statusCalls.Do("", func() (any, error) {
 		var local, peer *Summary
 		var queries sync.WaitGroup
-		probesWitness := c.isDraining()
+		probesWitness := a.isDraining()
 		queries.Go(func() {
-			c.waitForStalledNodes()
-			local = c.collectStatusSummary(true)
+			a.waitForStalledNodes()
+			local = a.collectStatusSummary(true)
 		})
-		queries.Go(func() { peer = c.requestPeerSummary(&SummaryRequest{ProbesWitness: probesWitness}) })
+		queries.Go(func() { peer = a.requestPeerSummary(&SummaryRequest{ProbesWitness: probesWitness}) })
 		queries.Wait()
-		siteMap := c.options.SiteMap.GetMap()
-		status := computeStatus(local, peer, c.options.ShardCount)
-		status.Site, status.Node = c.site.String(), c.options.Transport.GetSelf().String()
+		siteMap := a.options.SiteMap.GetMap()
+		status := computeStatus(local, peer, a.options.ShardCount)
+		status.Site, status.Node = a.site.String(), a.options.Transport.GetSelf().String()
 		status.Mode, status.NodesTotal = siteMap.GetSiteMode(), len(siteMap.GetNodes())
 		status.GCRoundsCompleted = int64(siteMap.GetCleanupRoundCount())
 		for _, node := range siteMap.GetNodes() {
-			if !c.options.Liveness.IsUp(node) {
+			if !a.options.Liveness.IsUp(node) {
 				status.DownNodes = append(status.DownNodes, node)
 			}
 		}
 		if status.Mode == storeapi.ModeDraining {
-			status.TakeoverObstacle = findTakeoverObstacle(peer, len(c.options.GetPeerNodes()))
+			status.TakeoverObstacle = findTakeoverObstacle(peer, len(a.options.GetPeerNodes()))
 			if peer.isDraining() {
 				status.TakeoverObstacle = "the other site is draining too; run 'serafin site resume' for one of them"
 			}
@@ -82,11 +82,11 @@ func (c *StatusAggregator) GetStatus(context.Context) (storeapi.Status, error) {
 }
 
 // waitForStalledNodes returns once each node that has just missed a heartbeat is up again or has failed a call, or after stalledNodeTimeout.
-func (c *StatusAggregator) waitForStalledNodes() {
+func (a *StatusAggregator) waitForStalledNodes() {
 	ctx, cancel := context.WithTimeout(context.Background(), stalledNodeTimeout)
 	defer cancel()
-	isStalled := func(node ids.NodeID) bool { return c.options.Liveness.HasFailedWithin(node, maxStallDuration) }
-	for node := range c.options.Transport.CallEach(ctx, c.options.SiteMap.GetMap().GetNodes(), isStalled, methodNodeSummary, nil) {
+	isStalled := func(node ids.NodeID) bool { return a.options.Liveness.HasFailedWithin(node, maxStallDuration) }
+	for node := range a.options.Transport.CallEach(ctx, a.options.SiteMap.GetMap().GetNodes(), isStalled, methodNodeSummary, nil) {
 		for isStalled(node) {
 			if clock.Sleep(ctx, livenessPollInterval) != nil {
 				return
@@ -95,38 +95,38 @@ func (c *StatusAggregator) waitForStalledNodes() {
 	}
 }
 
-// CheckReadiness implements service.Store.
-func (c *StatusAggregator) CheckReadiness() error {
-	if c.isDraining() && !c.isDrainOverridden.Load() {
-		return problem.Unavailablef(problem.ReasonDraining, "site %s is draining", c.site)
+// CheckReadiness implements storeapi.Store.
+func (a *StatusAggregator) CheckReadiness() error {
+	if a.isDraining() && !a.isDrainOverridden.Load() {
+		return problem.Unavailablef(problem.ReasonDraining, "site %s is draining", a.site)
 	}
-	if count := c.options.SiteMap.CountUnverifiedReplicas(); count > 0 {
-		return problem.Unavailablef(problem.ReasonStarting, "%d restarted replicas on node %s wait for the other nodes of their shards", count, c.options.Transport.GetSelf())
+	if count := a.options.SiteMap.CountUnverifiedReplicas(); count > 0 {
+		return problem.Unavailablef(problem.ReasonStarting, "%d restarted replicas on node %s wait for the other nodes of their shards", count, a.options.Transport.GetSelf())
 	}
-	if !c.options.Shards.AreReplicasSeeded() {
-		return problem.Unavailablef(problem.ReasonStarting, "a shard on node %s is being rebuilt or has halted", c.options.Transport.GetSelf())
+	if !a.options.Shards.AreReplicasSeeded() {
+		return problem.Unavailablef(problem.ReasonStarting, "a shard on node %s is being rebuilt or has halted", a.options.Transport.GetSelf())
 	}
-	if err := c.checkNotFencedOrIsolated(); err != nil {
-		if c.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced {
-			c.rejoin.reset()
+	if err := a.checkNotFencedOrIsolated(); err != nil {
+		if a.options.SiteMap.GetMap().GetSiteMode() == storeapi.ModeFenced {
+			a.rejoin.reset()
 		}
 		return err
 	}
-	if c.isMostOfSiteDown() {
-		return problem.Unavailablef(problem.ReasonNoQuorum, "most nodes of site %s are down or not admitted", c.site)
+	if a.isMostOfSiteDown() {
+		return problem.Unavailablef(problem.ReasonNoQuorum, "most nodes of site %s are down or not admitted", a.site)
 	}
-	if !c.rejoin.isComplete(c.hasRejoined) {
-		return problem.Unavailablef(problem.ReasonStarting, "site %s is learning which envelopes site %s has taken over", c.site, c.site.GetPeer())
+	if !a.rejoin.isComplete(a.hasRejoined) {
+		return problem.Unavailablef(problem.ReasonStarting, "site %s is learning which envelopes site %s has taken over", a.site, a.site.GetPeer())
 	}
 	return nil
 }
 
 // isMostOfSiteDown differs from liveness.Monitor.IsIsolated in counting the nodes that answer but are not admitted.
-func (c *StatusAggregator) isMostOfSiteDown() bool {
+func (a *StatusAggregator) isMostOfSiteDown() bool {
 	const minDownTime = 2 * time.Second
-	nodes, downCount := c.options.SiteMap.GetMap().GetNodes(), 0
+	nodes, downCount := a.options.SiteMap.GetMap().GetNodes(), 0
 	for _, node := range nodes {
-		if !c.options.Liveness.IsUp(node) && !c.options.Liveness.HasFailedWithin(node, minDownTime) {
+		if !a.options.Liveness.IsUp(node) && !a.options.Liveness.HasFailedWithin(node, minDownTime) {
 			downCount++
 		}
 	}
@@ -134,41 +134,41 @@ func (c *StatusAggregator) isMostOfSiteDown() bool {
 }
 
 // collectStatusSummary is collectSiteSummary with the coverage of the file groups.
-func (c *StatusAggregator) collectStatusSummary(includesRepair bool) *Summary {
+func (a *StatusAggregator) collectStatusSummary(includesRepair bool) *Summary {
 	counts := make(chan int, 1)
-	go func() { counts <- c.options.Files.Coverage.CountUncovered(context.Background()) }()
-	summary := c.collectSiteSummary(includesRepair)
+	go func() { counts <- a.options.Files.Coverage.CountUncovered(context.Background()) }()
+	summary := a.collectSiteSummary(includesRepair)
 	summary.UncoveredFileGroups = int32(<-counts)
 	return summary
 }
 
 // collectSiteSummary waits out an election, so that one does not make the owed figures incomplete.
-func (c *StatusAggregator) collectSiteSummary(includesRepair bool) *Summary {
+func (a *StatusAggregator) collectSiteSummary(includesRepair bool) *Summary {
 	for deadline := time.Now().Add(electionTimeout); ; time.Sleep(electionTimeout / 8) {
-		summary := c.sumNodeSummaries(includesRepair)
-		if len(summary.indexShards()) == c.options.ShardCount || time.Now().After(deadline) {
+		summary := a.sumNodeSummaries(includesRepair)
+		if len(summary.indexShards()) == a.options.ShardCount || time.Now().After(deadline) {
 			return summary
 		}
 	}
 }
 
-func (c *StatusAggregator) sumNodeSummaries(includesRepair bool) *Summary {
-	return c.requestNodeSummaries(&SummaryRequest{IncludesRepair: includesRepair})
+func (a *StatusAggregator) sumNodeSummaries(includesRepair bool) *Summary {
+	return a.requestNodeSummaries(&SummaryRequest{IncludesRepair: includesRepair})
 }
 
-func (c *StatusAggregator) requestNodeSummaries(request *SummaryRequest) *Summary {
+func (a *StatusAggregator) requestNodeSummaries(request *SummaryRequest) *Summary {
 	deadline := time.Now().Add(nodeSummaryTimeout)
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	payload, _ := request.MarshalVT()
 	total := &Summary{}
-	replies := c.callReachableNodes(ctx, methodNodeSummary, payload)
-	for _, id := range c.options.SiteMap.GetMap().GetNodes() {
+	replies := a.callReachableNodes(ctx, methodNodeSummary, payload)
+	for _, id := range a.options.SiteMap.GetMap().GetNodes() {
 		reply, hasAnswered := replies[id]
 		if node := new(Summary); hasAnswered && node.UnmarshalVT(reply) == nil {
 			total.addSummary(node)
 		}
-		if hasAnswered || c.options.Liveness.IsUp(id) {
+		if hasAnswered || a.options.Liveness.IsUp(id) {
 			total.LiveNodes = append(total.LiveNodes, uint32(id))
 		}
 	}
@@ -179,95 +179,95 @@ func (c *StatusAggregator) requestNodeSummaries(request *SummaryRequest) *Summar
 	return total
 }
 
-func (c *StatusAggregator) serveNodeSummary(payload []byte) ([]byte, error) {
+func (a *StatusAggregator) serveNodeSummary(payload []byte) ([]byte, error) {
 	var request SummaryRequest
 	ctx, cancel := context.WithTimeout(context.Background(), nodeSummaryTimeout)
 	defer cancel()
-	shards, err := c.options.Shards.GetSummaries(ctx)
+	shards, err := a.options.Shards.GetSummaries(ctx)
 	if err = errors.Join(err, request.UnmarshalVT(payload)); err != nil {
 		return nil, err
 	}
-	summary := &Summary{Shards: shards, NodeCount: 1, IsWitnessRecovering: c.options.Witness.IsRecovering()}
-	summary.HasUnmergedReplicas = c.options.HasUnmergedReplicas()
-	if c.options.Witness.IsReachable() && (!request.ProbesWitness || c.options.Witness.ProbeWitness(ctx)) {
+	summary := &Summary{Shards: shards, NodeCount: 1, IsWitnessRecovering: a.options.Witness.IsRecovering()}
+	summary.HasUnmergedReplicas = a.options.HasUnmergedReplicas()
+	if a.options.Witness.IsReachable() && (!request.ProbesWitness || a.options.Witness.ProbeWitness(ctx)) {
 		summary.WitnessReachableCount = 1
 	}
-	if c.options.IsDiskFull() {
-		summary.FullNodes = []uint32{uint32(c.options.Transport.GetSelf())}
+	if a.options.IsDiskFull() {
+		summary.FullNodes = []uint32{uint32(a.options.Transport.GetSelf())}
 	}
-	if c.options.Files.IsSpaceExhausted() {
+	if a.options.Files.IsSpaceExhausted() {
 		summary.ExhaustedNodes = summary.FullNodes
 	}
-	for _, id := range c.options.SiteMap.ListNonvotingShards(ctx) {
-		summary.NonvotingReplicas = append(summary.NonvotingReplicas, &Replica{Shard: uint32(id), Node: uint32(c.options.Transport.GetSelf())})
+	for _, id := range a.options.SiteMap.ListNonvotingShards(ctx) {
+		summary.NonvotingReplicas = append(summary.NonvotingReplicas, &Replica{Shard: uint32(id), Node: uint32(a.options.Transport.GetSelf())})
 	}
-	if c.options.Files.HasSpaceMargin() {
+	if a.options.Files.HasSpaceMargin() {
 		summary.SpaceMarginCount = 1
 	}
-	if c.isDraining() {
+	if a.isDraining() {
 		summary.DrainingCount, summary.UnreadyCount = 1, 1
-	} else if c.CheckReadiness() != nil {
+	} else if a.CheckReadiness() != nil {
 		summary.UnreadyCount = 1
 	}
-	summary.SetLostFiles(c.options.Files.Losses.ListLostFiles())
+	summary.SetLostFiles(a.options.Files.Losses.ListLostFiles())
 	if request.IncludesRepair {
-		stats := c.options.Files.GetStats()
+		stats := a.options.Files.GetStats()
 		summary.FilesStored = stats.FilesStored
-		summary.UnderReplicated = int32(stats.UnderReplicatedGroups + c.options.SiteMap.CountUnderReplicated(ctx))
+		summary.UnderReplicated = int32(stats.UnderReplicatedGroups + a.options.SiteMap.CountUnderReplicated(ctx))
 	}
 	return summary.MarshalVT()
 }
 
-func (c *StatusAggregator) serveSiteSummary(payload []byte) ([]byte, error) {
+func (a *StatusAggregator) serveSiteSummary(payload []byte) ([]byte, error) {
 	var request SummaryRequest
 	if err := request.UnmarshalVT(payload); err != nil {
 		return nil, err
 	}
 	if !request.ProbesWitness {
-		return c.collectStatusSummary(false).MarshalVT()
+		return a.collectStatusSummary(false).MarshalVT()
 	}
 	probed := make(chan *Summary, 1)
-	go func() { probed <- c.requestNodeSummaries(&request) }()
-	summary := c.collectStatusSummary(false)
+	go func() { probed <- a.requestNodeSummaries(&request) }()
+	summary := a.collectStatusSummary(false)
 	summary.WitnessReachableCount = min(summary.WitnessReachableCount, (<-probed).WitnessReachableCount)
 	return summary.MarshalVT()
 }
 
-func (c *StatusAggregator) relaySiteSummary(payload []byte) ([]byte, error) {
-	if summary := c.queryPeerSite(nil, payload); summary != nil {
+func (a *StatusAggregator) relaySiteSummary(payload []byte) ([]byte, error) {
+	if summary := a.queryPeerSite(nil, payload); summary != nil {
 		return summary.MarshalVT()
 	}
 	return nil, errors.New("the peer site does not answer")
 }
 
 // fetchPeerSummary returns nil if the peer site answers neither this node nor its neighbors.
-func (c *StatusAggregator) fetchPeerSummary() *Summary {
-	return c.requestPeerSummary(&SummaryRequest{})
+func (a *StatusAggregator) fetchPeerSummary() *Summary {
+	return a.requestPeerSummary(&SummaryRequest{})
 }
 
-func (c *StatusAggregator) requestPeerSummary(request *SummaryRequest) *Summary {
+func (a *StatusAggregator) requestPeerSummary(request *SummaryRequest) *Summary {
 	payload, _ := request.MarshalVT()
-	neighbors := c.selectLiveNodes(c.options.SiteMap.GetMap().GetNodes())
-	return c.queryPeerSite(slices.DeleteFunc(neighbors, func(node ids.NodeID) bool { return node == c.options.Transport.GetSelf() }), payload)
+	neighbors := a.selectLiveNodes(a.options.SiteMap.GetMap().GetNodes())
+	return a.queryPeerSite(slices.DeleteFunc(neighbors, func(node ids.NodeID) bool { return node == a.options.Transport.GetSelf() }), payload)
 }
 
 // queryPeerSite also asks relays after the first hedge delay, in case only this node has lost its route.
-func (c *StatusAggregator) queryPeerSite(relays []ids.NodeID, payload []byte) *Summary {
-	candidates := c.selectLiveNodes(c.options.GetPeerNodes())
+func (a *StatusAggregator) queryPeerSite(relays []ids.NodeID, payload []byte) *Summary {
+	candidates := a.selectLiveNodes(a.options.GetPeerNodes())
 	deadline := time.Now().Add(peerSummaryTimeout)
 	summaries := make(chan *Summary, len(candidates)+len(relays))
 	askNode := func(nodes []ids.NodeID, index int, method transport.Method) {
 		if index < 0 || index >= len(nodes) {
 			return
 		}
-		node := nodes[(index+int(c.options.Transport.GetSelf().GetNumber()))%len(nodes)]
-		c.options.Transport.StartCall(node, transport.ChannelRequest, method, peerSummaryTimeout, func(reply []byte, err error) {
+		node := nodes[(index+int(a.options.Transport.GetSelf().GetNumber()))%len(nodes)]
+		a.options.Transport.StartCall(node, transport.ChannelRequest, method, peerSummaryTimeout, func(reply []byte, err error) {
 			if summary := new(Summary); err == nil && summary.UnmarshalVT(reply) == nil {
 				summaries <- summary
 			}
 		}, payload)
 	}
-	for index := 0; time.Now().Before(deadline) && !c.options.Liveness.IsPeerSiteGone(); index++ {
+	for index := 0; time.Now().Before(deadline) && !a.options.Liveness.IsPeerSiteGone(); index++ {
 		askNode(candidates, index, methodSiteSummary)
 		askNode(relays, index-min(len(candidates), 1), methodRelaySiteSummary)
 		select {

@@ -1,4 +1,5 @@
-package clusterversion
+// Package versiontracker stores the cluster version that a process knows, and raises it once all members support a higher one.
+package versiontracker
 
 import (
 	"cmp"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/syncutil"
 )
 
@@ -34,17 +36,17 @@ type Tracker struct {
 
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
-	announce    func(Version)
+	announce    func(clusterversion.Version)
 	subscribers syncutil.Subscribers
 }
 
 // ReadVersion returns the highest version that is stored in any directory of options.FS. It fails if that exceeds Current.
-func ReadVersion(options Options) (Version, error) {
-	version := Initial
+func ReadVersion(options Options) (clusterversion.Version, error) {
+	version := clusterversion.Initial
 	for _, directory := range options.Directories {
 		version = max(version, readFile(options.FS, directory, options.ClusterID))
 	}
-	if version > Current {
+	if version > clusterversion.Current {
 		return 0, newUnsupportedError(version)
 	}
 	return version, nil
@@ -57,8 +59,8 @@ func Open(options Options) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	if version < Minimum {
-		return nil, fmt.Errorf("the stored cluster version is %d, but this program needs at least %d", version, Minimum)
+	if version < clusterversion.Minimum {
+		return nil, fmt.Errorf("the stored cluster version is %d, but this program needs at least %d", version, clusterversion.Minimum)
 	}
 	t := &Tracker{options: options}
 	t.storeVersion(version)
@@ -66,16 +68,18 @@ func Open(options Options) (*Tracker, error) {
 	return t, nil
 }
 
-func newUnsupportedError(version Version) error {
-	return fmt.Errorf("the cluster version is %d, but this program supports at most %d: install a newer release", version, Current)
+func newUnsupportedError(version clusterversion.Version) error {
+	return fmt.Errorf("the cluster version is %d, but this program supports at most %d: install a newer release", version, clusterversion.Current)
 }
 
 // GetActive returns the cluster version, without a lock. It is at least the version under which any
 // message that this process has received was sent.
-func (t *Tracker) GetActive() Version { return max(Version(t.active.Load()), Minimum) }
+func (t *Tracker) GetActive() clusterversion.Version {
+	return max(clusterversion.Version(t.active.Load()), clusterversion.Minimum)
+}
 
 // IsActive reports whether the rules of version apply. If so, no older program can receive a message of this process.
-func (t *Tracker) IsActive(version Version) bool { return t.GetActive() >= version }
+func (t *Tracker) IsActive(version clusterversion.Version) bool { return t.GetActive() >= version }
 
 // Subscribe calls onChange now, and after every rise. Calls never overlap. onChange must not call RaiseVersion.
 func (t *Tracker) Subscribe(onChange func()) {
@@ -86,7 +90,7 @@ func (t *Tracker) Subscribe(onChange func()) {
 }
 
 // SetAnnouncer calls announce now, and with each higher version before GetActive returns it.
-func (t *Tracker) SetAnnouncer(announce func(Version)) {
+func (t *Tracker) SetAnnouncer(announce func(clusterversion.Version)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.announce = announce
@@ -94,11 +98,11 @@ func (t *Tracker) SetAnnouncer(announce func(Version)) {
 }
 
 // RaiseVersion stores and activates version, unless it is active. Every member must have supported it.
-func (t *Tracker) RaiseVersion(version Version) error {
+func (t *Tracker) RaiseVersion(version clusterversion.Version) error {
 	if t.IsActive(version) {
 		return nil
 	}
-	if version > Current {
+	if version > clusterversion.Current {
 		err := newUnsupportedError(version)
 		if t.options.OnUnsupported != nil {
 			t.options.OnUnsupported(err)
@@ -121,7 +125,7 @@ func (t *Tracker) RaiseVersion(version Version) error {
 }
 
 // storeVersion only logs a failure, because every connection repeats the version after a restart.
-func (t *Tracker) storeVersion(version Version) {
+func (t *Tracker) storeVersion(version clusterversion.Version) {
 	for _, directory := range t.options.Directories {
 		if readFile(t.options.FS, directory, t.options.ClusterID) >= version {
 			continue
