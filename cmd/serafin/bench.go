@@ -73,7 +73,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&mix.ReadsPerAction, "reads-per-action", mix.ReadsPerAction, "mean number of reads and downloads after an action, 0 to 2")
 	flags.BoolVar(&mix.Audit, "audit", false, "afterwards, read every acknowledged envelope and its files at every site")
 	flags.StringSliceVar(&mix.AuditSites, "audit-sites", nil, "audit at these sites only (implies --audit)")
-	command.AddCommand(newBenchBulkCommand(), newBenchFillCommand(), newBenchBacklogCommand(), newBenchFilesCommand(), newBenchMergeCommand())
+	command.AddCommand(newBenchBulkCommand(), newBenchFillCommand(), newBenchBacklogCommand(), newBenchFilesCommand(), newBenchFloodCommand(), newBenchMergeCommand())
 	return command
 }
 
@@ -115,6 +115,16 @@ func newBenchFilesCommand() *cobra.Command {
 	fileCount := command.Flags().Int("count", 2000, "number of files")
 	configureBenchMode(command, 400<<10, 256, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
 		return bench.RunFiles(ctx, options, *fileCount)
+	})
+	return command
+}
+
+func newBenchFloodCommand() *cobra.Command {
+	command := &cobra.Command{Use: "flood --cluster FILE", Short: "Repeat one tenant's feed reads, lists, downloads or uploads in a closed loop"}
+	class := command.Flags().String("operation", "feed", "feed, list, download or upload")
+	duration := command.Flags().Duration("duration", 10*time.Second, "length of the measurement")
+	configureBenchMode(command, 400<<10, 64, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
+		return bench.RunFlood(ctx, options, *class, *duration)
 	})
 	return command
 }

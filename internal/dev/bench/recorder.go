@@ -23,13 +23,15 @@ const (
 	classHotRead          = "hot_read"
 	classDownload         = "download"
 	classUpload           = "upload"
+	classFeed             = "feed"
+	classList             = "list"
 	classBulkRow          = "bulk_row"
 )
 
 // classOrder is the order of a report's rows. The actions precede classUpload.
 var classOrder = []string{
 	classCreate, classView, classSign, classHotView, classUploadThenAction, classBulkRow,
-	classUpload, classRead, classHotRead, classDownload,
+	classUpload, classRead, classHotRead, classDownload, classFeed, classList,
 }
 
 func isActionClass(class string) bool {
