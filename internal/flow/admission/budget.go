@@ -1,5 +1,5 @@
 // Package admission decides which work a node accepts. A Budget bounds what requests hold, such as memory.
-// A Limiter bounds the work in progress, and a Controller derives its limit from measured delays.
+// A Limiter bounds the work in progress, and a Controller derives its limit from measured delays. A Throttle bounds a tenant's rate.
 // journal/admission.md has the measurements.
 package admission
 
@@ -16,6 +16,7 @@ const (
 	CauseMemory       problem.Reason = "memory"
 	CauseRequestCount problem.Reason = "request_count"
 	CauseLink         problem.Reason = "link"
+	CauseTenantRate   problem.Reason = "tenant_rate"
 	CauseProcessing   problem.Reason = "processing"
 )
 

@@ -55,6 +55,9 @@ type Controller struct {
 	Processing *Limiter
 	// records counts the JSON of large writes in progress, and pushes the unacknowledged bytes of pushed files.
 	records, pushes *Limiter
+	// Pages counts the cost of the lists and feed reads in progress, PageCalls their calls to shards, and BulkRows the rows of bulk sends.
+	Pages, PageCalls, BulkRows *Limiter
+	Throttle                   Throttle
 
 	startProbe atomic.Pointer[StartProbe]
 	isRunning  atomic.Bool
@@ -83,7 +86,9 @@ func NewController(memoryBudget int64) *Controller {
 	}
 	c.records, c.pushes = newLimiter(CauseLink, c.Link.resourceName), newLimiter(CauseLink, c.Link.resourceName)
 	c.records.limit, c.pushes.limit = minRecordWindow, minPushWindow
-	for _, limiter := range []*Limiter{c.Link, c.Processing, c.records, c.pushes} {
+	c.Pages, c.PageCalls, c.BulkRows = newFixedLimiter(maxPageCost), newFixedLimiter(maxPageCallCount), newFixedLimiter(1)
+	c.Throttle.rule = newThrottleRule()
+	for _, limiter := range append(c.listFixedLimiters(), c.Link, c.Processing, c.records, c.pushes) {
 		limiter.onUse = c.startUpdates
 	}
 	c.Processing.minRefusalDemand = minProcessingLimit
@@ -166,9 +171,11 @@ func (c *Controller) updateLimits(now time.Time) (isActive bool) {
 	defer c.mutex.Unlock()
 	isLinkActive := c.Link.endInterval(func(usage intervalUsage) int64 { return c.computeLinkLimitLocked(now, usage) })
 	isLinkActive = c.updateWindowsLocked(now) || isLinkActive
+	hasFixedWork := c.endFixedIntervals()
+	c.Throttle.removeIdleTenants(now)
 	defer c.Processing.refuseBacklog(now.Add(-maxBacklogAge))
 	defer c.Link.refuseBacklog(now.Add(-maxLinkBacklogAge))
-	return c.Processing.endInterval(c.computeProcessingLimitLocked) || isLinkActive
+	return c.Processing.endInterval(c.computeProcessingLimitLocked) || isLinkActive || hasFixedWork
 }
 
 func (c *Controller) computeLinkLimitLocked(now time.Time, usage intervalUsage) int64 {

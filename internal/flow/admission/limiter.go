@@ -43,6 +43,7 @@ type Limiter struct {
 	resourceName string
 	// minRefusalDemand is the cost in progress and in the queue below which nothing is refused.
 	minRefusalDemand int64
+	isFixed          bool
 	// onUse precedes each request.
 	onUse func()
 	neighborExchange
@@ -165,10 +166,16 @@ func (l *Limiter) mustRefuseLocked(w *waiter, class Class) bool {
 
 // maySkipQueueLocked keeps light tenants and small work from waiting for large files in progress.
 func (l *Limiter) maySkipQueueLocked(lane int, isLight bool) bool {
+	if l.isFixed {
+		return false
+	}
 	return isLight && l.used < lightLimitFactor*max(l.limit, MaxPermitBytes) || lane != laneUploads && l.usedByLane[lane] < max(l.limit/4, minLinkLimit)
 }
 
 func (l *Limiter) hasRoomLocked(lane int, cost int64) bool {
+	if l.isFixed {
+		return l.used == 0 || l.used+cost <= l.limit
+	}
 	return l.limit == noLimit || l.limit != pausedLimit && l.usedByLane[lane] == 0 || l.used+cost/2 <= l.limit
 }
 

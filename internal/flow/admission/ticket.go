@@ -158,6 +158,11 @@ func (t *Ticket) FinishBody(ctx context.Context) {
 // RecordWrite reports the latency of a write that has succeeded.
 func (t *Ticket) RecordWrite() { t.controller.RecordWriteLatency(time.Since(t.startTime)) }
 
+// RecordStep follows RecordWrite for a create or an action.
+func (t *Ticket) RecordStep() {
+	t.controller.Throttle.recordStep(t.demand.Tenant, time.Since(t.startTime))
+}
+
 // RetainRecordPermit follows a write with an unknown outcome, whose record still crosses the link if it was appended.
 func (t *Ticket) RetainRecordPermit() {
 	t.mutex.Lock()

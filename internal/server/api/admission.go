@@ -21,13 +21,19 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 		return err
 	}
 	span := timing.StartSpan(c.ctx)
-	err := c.ticket.AdmitRequest(c.ctx, c.Admission, demand)
+	err := c.admitTransfer()
+	if err == nil {
+		err = c.ticket.AdmitRequest(c.ctx, c.Admission, demand)
+	}
 	if span.EndSpan(timing.StageAdmission, 0); err != nil {
 		return err
 	}
 	watchdog.AddQueueTime(c.ctx, time.Since(c.startTime))
 	if err = handle(c); c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {
 		c.ticket.RecordWrite()
+		if c.isEnvelopeWrite() {
+			c.ticket.RecordStep()
+		}
 	}
 	if err != nil && c.hasSubmittedWrite && (c.ctx.Err() != nil || problem.HasCode(err, problem.Unavailable)) {
 		c.ticket.RetainRecordPermit()

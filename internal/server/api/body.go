@@ -36,6 +36,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	length, err := c.exchange.ReadBody(buffer)
 	pause.EndPause()
 	span.EndSpan(timing.StageBody, 0)
+	c.meter.chargeBytes(c.ctx, length)
 	if r.readLength += int64(length); length > 0 {
 		// A small body may have arrived long before the store reads it, so only the wait for it extends the timeout.
 		watchdog.ReportFile(c.ctx, max(r.readLength, c.request.ContentLength))

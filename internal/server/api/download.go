@@ -90,6 +90,7 @@ func (c *call) sendRange(file storeapi.FileReader, selected byteRange, writeHead
 			}
 			panic(http.ErrAbortHandler)
 		}
+		c.meter.chargeBytes(c.ctx, len(data))
 		if sent == 0 {
 			writeHeader()
 		}

@@ -16,7 +16,7 @@ type refusalCounters struct{ vector *prometheus.CounterVec }
 
 func newRefusalCounters() refusalCounters {
 	vector := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "serafin_refused_requests_total", Help: "Requests answered with 429."}, []string{"cause"})
-	for _, cause := range []problem.Reason{admission.CauseLink, admission.CauseProcessing, admission.CauseMemory, admission.CauseRequestCount, causeOther} {
+	for _, cause := range []problem.Reason{admission.CauseLink, admission.CauseProcessing, admission.CauseMemory, admission.CauseRequestCount, admission.CauseTenantRate, causeOther} {
 		vector.WithLabelValues(string(cause))
 	}
 	return refusalCounters{vector}

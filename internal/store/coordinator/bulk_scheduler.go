@@ -8,18 +8,18 @@ import (
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/flow/fairqueue"
+	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/records/shard"
 )
 
 // maxBatchHoldTime is how long a batch counts against the window.
 const maxBatchHoldTime = 500 * time.Millisecond
 
-// bulkScheduler shares one bulkWindow among a node's bulk sends, by tenant. The zero value is ready for use.
+// bulkScheduler shares one bulkWindow among a node's bulk sends, by tenant.
 type bulkScheduler struct {
-	queue  fairqueue.Queue
-	mutex  sync.Mutex
-	window bulkWindow
+	limiter *admission.Limiter
+	mutex   sync.Mutex
+	window  bulkWindow
 }
 
 // batchPermit allows one call of runBatch.
@@ -33,7 +33,7 @@ func (s *bulkScheduler) updateWindow(update func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update(time.Now())
-	s.queue.SetCapacity(s.window.getSize())
+	s.limiter.SetLimit(int64(s.window.getSize()))
 }
 
 func (s *bulkScheduler) recordSigners() {
@@ -42,10 +42,11 @@ func (s *bulkScheduler) recordSigners() {
 
 // waitForPermit fails with the cause of ctx.
 func (s *bulkScheduler) waitForPermit(ctx context.Context, tenant ids.Tenant, cost int) (batchPermit, error) {
-	releaseCost, err := s.queue.AcquireCost(ctx, tenant, cost, maxBatchHoldTime)
+	permit, err := s.limiter.WaitForPermit(ctx, admission.Account{Tenant: tenant, Class: admission.ClassBulk}, int64(cost))
 	if err != nil {
-		return batchPermit{}, err
+		return batchPermit{}, context.Cause(ctx)
 	}
+	releaseCost := permit.ReleaseWithin(maxBatchHoldTime)
 	var delay time.Duration
 	s.updateWindow(func(now time.Time) { delay = s.window.reserveStart(now, cost) })
 	if clock.Sleep(ctx, delay) != nil {

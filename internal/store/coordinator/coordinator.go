@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
+	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/store/query"
 	"serafin.example/store/internal/store/shardhost"
@@ -38,6 +39,7 @@ type Options struct {
 	SiteMap      *sitemap.Manager
 	Shards       *shardhost.Host
 	Files        *blob.Service
+	Admission    *admission.Controller
 	// HasUnmergedReplicas reports whether this node's quarantine may hold steps that the live shards lack.
 	HasUnmergedReplicas func() bool
 	// IsDiskFull reports whether this node's free space is within its reserve. It is called for every write.
@@ -59,14 +61,14 @@ var _ storeapi.Store = (*Coordinator)(nil)
 
 // New requires a site map manager that has started.
 func New(options Options) *Coordinator {
-	view, scheduler := &siteView{options, options.Transport.GetSelf().GetSite()}, new(bulkScheduler)
+	view, scheduler := &siteView{options, options.Transport.GetSelf().GetSite()}, &bulkScheduler{limiter: options.Admission.BulkRows}
 	shards, status := &shardClient{view, scheduler.recordSigners}, newStatusAggregator(view)
 	records := newFileRecords(shards, status)
 	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences)}
 	c := &Coordinator{
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{
-			ClusterID: options.ClusterID, Site: view.site, ShardCount: options.ShardCount,
+			ClusterID: options.ClusterID, Site: view.site, ShardCount: options.ShardCount, Admission: options.Admission,
 			Shards: options.Shards, SubmitOperation: shards.submitOperation, CheckServing: view.checkNotFencedOrIsolated,
 		}),
 		BulkSender:       &BulkSender{shards, envelopes, scheduler},

@@ -5,32 +5,41 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/flow/admission"
 )
 
 // A page of a list or of the feed calls every shard. Those calls queue with the signers' on the leaders.
 const (
-	// maxFanOutCallCount bounds the calls that the pages of one node have in flight.
-	maxFanOutCallCount = 24
-	// maxCallHoldTime is how long a call counts. It takes longer if it waits for the peer site or an election, or is a watch.
+	callCost = 2 * admission.RowCost
+	// maxPageHoldTime is how long a page counts as in progress. It takes longer if it waits for an election or a failover.
+	maxPageHoldTime = 250 * time.Millisecond
+	// maxCallHoldTime spreads the calls of the admitted pages. A call takes longer if it waits for the peer site, or is a watch.
 	maxCallHoldTime = 2 * time.Millisecond
-	// maxQueuedCallCount bounds the calls of the pages that have started, unless there is only one.
-	maxQueuedCallCount = 128
-	// pageHoldTimePerShard ends the turn of a page, at the earliest when all its calls have had theirs.
-	pageHoldTimePerShard = 4 * maxCallHoldTime / maxFanOutCallCount
-	maxFanOutWait        = 2 * time.Second
 )
 
-var errFanOutQueueFull = problem.Errorf(problem.Overloaded, "the lists and feed reads in progress on this node leave no capacity for another")
-
-// startFanOut waits for the tenant's turn to call every shard.
-func (s *Service) startFanOut(ctx context.Context, tenant ids.Tenant) (endFanOut func(), err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, maxFanOutWait, errFanOutQueueFull)
-	defer cancel()
-	return s.fanOuts.AcquireCost(ctx, tenant, s.options.ShardCount, time.Duration(max(s.options.ShardCount, maxQueuedCallCount))*pageHoldTimePerShard)
+// startFanOut waits for the tenant's turn to read up to rowLimit rows from all shards. endFanOut takes the number that was read.
+func (s *Service) startFanOut(ctx context.Context, tenant ids.Tenant, rowLimit int) (endFanOut func(rowCount int), err error) {
+	controller, account := s.options.Admission, admission.Account{Tenant: tenant, Class: admission.ClassBulk}
+	cost := int64(rowLimit*admission.RowCost + s.options.ShardCount*callCost)
+	if err := controller.Throttle.AdmitCost(ctx, account, cost); err != nil {
+		return nil, err
+	}
+	permit, err := controller.Pages.AcquirePermit(ctx, account, cost)
+	if err != nil {
+		return nil, err
+	}
+	releasePermit := permit.ReleaseWithin(maxPageHoldTime)
+	return func(rowCount int) {
+		releasePermit()
+		controller.Throttle.RefundCost(account, int64(max(rowLimit-rowCount, 0)*admission.RowCost))
+	}, nil
 }
 
 // startFanOutCall waits for the tenant's turn to call one shard.
 func (s *Service) startFanOutCall(ctx context.Context, tenant ids.Tenant) (endCall func(), err error) {
-	return s.fanOutCalls.AcquireCost(ctx, tenant, 1, maxCallHoldTime)
+	permit, err := s.options.Admission.PageCalls.WaitForPermit(ctx, admission.Account{Tenant: tenant, Class: admission.ClassBulk}, 1)
+	if err != nil {
+		return nil, err
+	}
+	return permit.ReleaseWithin(maxCallHoldTime), nil
 }

@@ -79,7 +79,7 @@ func (s *Service) runFeedRead(ctx context.Context, shared *sharedFeedRead) (stor
 	if err := s.options.CheckServing(); err != nil {
 		return storeapi.FeedPage{}, err
 	}
-	endFanOut, err := s.startFanOut(ctx, key.tenant)
+	endFanOut, err := s.startFanOut(ctx, key.tenant, key.limit)
 	if err != nil {
 		return storeapi.FeedPage{}, err
 	}
@@ -91,7 +91,7 @@ func (s *Service) runFeedRead(ctx context.Context, shared *sharedFeedRead) (stor
 	if err == nil && !hasEvents && !key.isLongPoll && slices.ContainsFunc(read.pages, (*shard.FeedPage).GetIsBlocked) {
 		err = problem.Unavailablef(problem.ReasonPeerUnreachable, "the next events follow a step that site %s has not confirmed", s.options.Site.GetPeer())
 	}
-	if endFanOut(); err == nil && !hasEvents && key.isLongPoll {
+	if endFanOut(read.countEvents()); err == nil && !hasEvents && key.isLongPoll {
 		shared.emptyPage = read.buildPage(key.limit)
 		shared.hasMore.Store(shared.emptyPage.HasMore)
 		close(shared.waiting)
@@ -102,6 +102,13 @@ func (s *Service) runFeedRead(ctx context.Context, shared *sharedFeedRead) (stor
 	}
 	shared.eventReadTime = read.eventReadTime
 	return read.buildPage(key.limit), nil
+}
+
+func (r *feedRead) countEvents() (count int) {
+	for _, page := range r.pages {
+		count += len(page.GetEvents())
+	}
+	return count
 }
 
 func (r *feedRead) getScope() cursorScope {
