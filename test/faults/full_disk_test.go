@@ -3,6 +3,11 @@ package faults
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +15,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
@@ -106,6 +112,24 @@ func TestTwoFullNodesFailNoWriteAtTheOtherSite(t *testing.T) {
 	c.RemoveFiller("a1")
 	c.RemoveFiller("a2")
 	c.waitForMode(client.ModeActive)
+}
+
+func TestDiskWithoutFreeInodesCountsAsFull(t *testing.T) {
+	c := startSmallDiskCluster(t, "a1", "a2")
+	c.FillInodes("a1", 100)
+	c.WaitForStatus("a", "a1 is degraded", func(status client.SiteStatus) bool { return slices.Contains(status.DegradedNodes, "a1") })
+	c.WaitUntil("the status names the disk", func() error {
+		output, _ := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "status", "--cluster", filepath.Join(c.Directory, clusterfile.Name)).CombinedOutput()
+		if !regexp.MustCompile("disk_nearly_full.*a1").Match(output) {
+			return fmt.Errorf("it is %s", output)
+		}
+		return nil
+	})
+	c.FillInodes("a1", 0)
+	c.FillInodes("a2", 0)
+	c.waitForMode(client.ModeFenced)
+	_, err := c.NewSiteClient("b").UploadFile(t.Context(), client.NewFile("large.pdf", make([]byte, 2<<20)))
+	require.NoError(t, err)
 }
 
 func (c *smallDiskCluster) waitForMode(expected client.SiteMode) {

@@ -1,6 +1,8 @@
 package testcluster
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,7 +22,7 @@ const (
 
 	// smallDiskScript takes the size and the program. It is called as `script node --config DIRECTORY --data-dir DIRECTORY`.
 	smallDiskScript = `#!/bin/sh
-exec unshare --map-root-user --mount sh -c 'mkdir -p "$5" && mount -t tmpfs -o size=%d,mode=700 tmpfs "$5" && exec "$0" "$@"' '%s' "$@"
+exec unshare --map-root-user --mount sh -c 'mkdir -p "$5" && mount -t tmpfs -o size=%d,nr_inodes=8192,mode=700 tmpfs "$5" && exec "$0" "$@"' '%s' "$@"
 `
 	// copiedDiskScript takes the size, the free bytes and the program. Its working directory stays on the covered data directory.
 	copiedDiskScript = `#!/bin/sh
@@ -73,6 +75,22 @@ func (c *Cluster) GetFreeBytes(nodeName string) int {
 func (c *Cluster) FillDisk(nodeName string, freeBytes int) {
 	c.t.Helper()
 	requireOutput(c.t, c.getSmallDiskPath(nodeName), "fallocate", "--length", fmt.Sprint(c.GetFreeBytes(nodeName)-freeBytes), "filler")
+}
+
+// FillInodes creates empty files until a node of WithSmallDisks has at most freeCount free inodes.
+func (c *Cluster) FillInodes(nodeName string, freeCount uint64) {
+	c.t.Helper()
+	path := c.getSmallDiskPath(nodeName)
+	for {
+		var usage unix.Statfs_t
+		require.NoError(c.t, unix.Statfs(path, &usage), "node %s has exited", nodeName)
+		if usage.Ffree <= freeCount {
+			return
+		}
+		if err := os.WriteFile(filepath.Join(path, "filler-"+rand.Text()), nil, 0o600); !errors.Is(err, unix.ENOSPC) {
+			require.NoError(c.t, err)
+		}
+	}
 }
 
 // RemoveFiller undoes FillDisk.

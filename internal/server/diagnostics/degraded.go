@@ -31,7 +31,7 @@ func (l *findingList) addDegradedFinding(site *SiteReport) {
 		}
 	}
 	if len(descriptions) > 0 {
-		l.addFinding(SeverityWarning, "node_degraded", "Check the machine's routes and firewall rules, for disk_full its free space, for disk_slow or slow_sync its disk, and for slow_response or slow_transfer its CPU load and network link. The node returns by itself once it has recovered.",
+		l.addFinding(SeverityWarning, "node_degraded", "Check the machine's routes and firewall rules, for disk_full its free space and inodes, for disk_slow or slow_sync its disk, and for slow_response or slow_transfer its CPU load and network link. The node returns by itself once it has recovered.",
 			"Degraded at site %s: %s. Other nodes have taken over the work.", site.Site, strings.Join(descriptions, ", "))
 	}
 }

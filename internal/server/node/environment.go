@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/base/logqueue"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/disk/monitor"
+	"serafin.example/store/internal/disk/space"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/tcpsocket"
 )
@@ -32,7 +33,7 @@ type Environment struct {
 func NewSystemEnvironment() Environment {
 	return Environment{
 		Network:      tcpsocket.System,
-		FS:           vfs.Default,
+		FS:           space.InodeAwareFS{FS: vfs.Default},
 		IdentifyFile: anchor.ReadSystemIdentity,
 		IsWritable:   func(directory string) bool { return unix.Access(directory, unix.W_OK) == nil },
 		NewDiskProbe: monitor.NewDiskProbe,
