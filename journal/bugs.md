@@ -23,10 +23,10 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z12 | open | | Power cuts 2 s apart block all open envelopes |
 | Z13 | open | | A power cut just after a restart needs `site recover` |
 | Z14 | open | | Two nodes that lose power block open envelopes while the witness is down |
-| Z15 | open | | Nodes that stop together pass leaderships back and forth |
+| Z15 | fixed | `TestNodesThatStopTogetherMoveEachLeadershipAtMostOnce` | [joint-stop](bugs/joint-stop.md) |
 | Z16 | open | | A renewed API certificate breaks the CLI |
 | Z17 | open | | An expired operator token has no stated remedy |
-| Z18 | open | | A disk without free inodes causes timeouts and no finding |
+| Z18 | fixed | `TestDiskWithoutFreeInodesCountsAsFull` | [no-free-inodes](bugs/no-free-inodes.md) |
 | Z19 | open | | A first start with a read-only configuration reports `steps_lost` |
 | Z20 | open | | A feed cursor of 1,024 shards exceeds a proxy's limit |
 | Z21 | open | `TestCommandsUseHTTPProxy` | Released docs have dead links. `HTTP_PROXY` and `OPTIONS /readyz` are fixed |

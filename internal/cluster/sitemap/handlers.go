@@ -145,6 +145,7 @@ func (m *Manager) handleGetReplicaStates(ctx context.Context, request *transport
 		return nil, fmt.Errorf("replicas do not match map version %#x", query.MapVersion)
 	}
 	reply := &ReplicaStates{Groups: map[uint32]*ReplicaState{}, HasUnmergedData: m.options.Recovery.HasUnmergedData()}
+	reply.IsStopping = m.isStopping.Load()
 	reply.HasShardWaits = query.IncludesShardWaits && len(m.options.Recovery.ListShardWaits(ctx)) > 0
 	for _, id := range query.Groups {
 		group := m.host.GetGroup(multiraft.GroupID(id))

@@ -27,6 +27,8 @@ const (
 	// excludedLeaderPollInterval replaces it on a degraded node, which can still win an election.
 	excludedLeaderPollInterval = 50 * time.Millisecond
 	handoverPollInterval       = 5 * time.Millisecond
+	// stopQueryTimeout bounds the time by which a silent node delays a handover.
+	stopQueryTimeout = 100 * time.Millisecond
 	// maxConcurrentGroupTasks bounds the groups that are changed at one time. They share their fsyncs.
 	maxConcurrentGroupTasks = 32
 )
@@ -136,11 +138,11 @@ func (m *Manager) findFirstEligibleNode(group *GroupRecord) ids.NodeID {
 	return 0
 }
 
-// isExcludedLeader is true for a degraded node. After HandOverLeadership it is true only for this node,
+// isExcludedLeader is true for a degraded node. After HandOverLeadership it is true only for the nodes that stop,
 // because any leader is better than one that stops.
 func (m *Manager) isExcludedLeader(node ids.NodeID) bool {
 	if m.isHandingOver.Load() {
-		return node == m.self
+		return slices.Contains(m.stoppingNodes, node)
 	}
 	return m.options.IsDegraded != nil && m.options.IsDegraded(node)
 }
@@ -219,12 +221,29 @@ func (g *groupMaintainer) transferLeadership(ctx context.Context, group *multira
 	state.transferTime = time.Now().Add(leaderReturnDelay) // A transfer stalls the group, so one that fails is not repeated at once.
 }
 
+// AnnounceStop keeps other nodes that stop from handing their leadership to this one.
+func (m *Manager) AnnounceStop() { m.isStopping.Store(true) }
+
+// listStoppingNodes must follow AnnounceStop, so that of two nodes that stop at least one lists the other.
+func (m *Manager) listStoppingNodes(ctx context.Context) []ids.NodeID {
+	stoppingNodes, payload := []ids.NodeID{m.self}, encodeMessage(&ReplicaStatesRequest{MapVersion: m.cache.getRecord().GetVersion()})
+	queriedNodes := slices.DeleteFunc(slices.Clone(m.getSurveyedNodes()), func(node ids.NodeID) bool { return node == m.self || !m.isUp(node) })
+	for reply := range m.callNodes(ctx, queriedNodes, methodGetReplicaStates, stopQueryTimeout, func(ids.NodeID) []byte { return payload }) {
+		if states := new(ReplicaStates); reply.err == nil && states.UnmarshalVT(reply.payload) == nil && states.IsStopping {
+			stoppingNodes = append(stoppingNodes, reply.node)
+		}
+	}
+	return stoppingNodes
+}
+
 // HandOverLeadership prepares a graceful stop: from now on this node transfers every leadership that
-// it has or gets. It returns once each group that it led has another leader or no other live replica.
+// it has or gets. It returns once each group that it led has another leader or no replica that keeps running.
+// It may be called once.
 func (m *Manager) HandOverLeadership(ctx context.Context) error {
 	if !m.isAdmitted.Load() {
 		return nil
 	}
+	m.stoppingNodes = m.listStoppingNodes(ctx)
 	var remaining []*multiraft.Group
 	for group := range m.iterateHostedGroups(m.cache.getRecord()) {
 		if group.GetLeader() == m.self {

@@ -82,6 +82,9 @@ type Manager struct {
 	isAdmitted    atomic.Bool
 	isMapLeader   atomic.Bool
 	isHandingOver atomic.Bool
+	// isStopping precedes isHandingOver. stoppingNodes may be read once that is set, and includes this node.
+	isStopping    atomic.Bool
+	stoppingNodes []ids.NodeID
 	isFetchingMap atomic.Bool
 	// reconciledVersion is the version of the last map that the host's replicas have matched.
 	reconciledVersion atomic.Uint64

@@ -1084,6 +1084,8 @@ type ReplicaStates struct {
 	HasUnmergedData bool `protobuf:"varint,2,opt,name=has_unmerged_data,json=hasUnmergedData,proto3" json:"has_unmerged_data,omitempty"`
 	// A shard of the node has not recovered. Set only on request.
 	HasShardWaits bool `protobuf:"varint,3,opt,name=has_shard_waits,json=hasShardWaits,proto3" json:"has_shard_waits,omitempty"`
+	// The node has begun a graceful stop.
+	IsStopping    bool `protobuf:"varint,14,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1137,13 @@ func (x *ReplicaStates) GetHasUnmergedData() bool {
 func (x *ReplicaStates) GetHasShardWaits() bool {
 	if x != nil {
 		return x.HasShardWaits
+	}
+	return false
+}
+
+func (x *ReplicaStates) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
 	}
 	return false
 }
@@ -1651,11 +1660,13 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x120\n" +
-	"\x14includes_shard_waits\x18\x03 \x01(\bR\x12includesShardWaits\"\x87\x02\n" +
+	"\x14includes_shard_waits\x18\x03 \x01(\bR\x12includesShardWaits\"\xa8\x02\n" +
 	"\rReplicaStates\x12E\n" +
 	"\x06groups\x18\x01 \x03(\v2-.serafin.sitemap.v1.ReplicaStates.GroupsEntryR\x06groups\x12*\n" +
 	"\x11has_unmerged_data\x18\x02 \x01(\bR\x0fhasUnmergedData\x12&\n" +
-	"\x0fhas_shard_waits\x18\x03 \x01(\bR\rhasShardWaits\x1a[\n" +
+	"\x0fhas_shard_waits\x18\x03 \x01(\bR\rhasShardWaits\x12\x1f\n" +
+	"\vis_stopping\x18\x0e \x01(\bR\n" +
+	"isStopping\x1a[\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"\xd8\x01\n" +

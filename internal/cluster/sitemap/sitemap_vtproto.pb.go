@@ -1025,6 +1025,16 @@ func (m *ReplicaStates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStopping {
+		i--
+		if m.IsStopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HasShardWaits {
 		i--
 		if m.HasShardWaits {
@@ -1929,6 +1939,9 @@ func (m *ReplicaStates) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasShardWaits {
+		n += 2
+	}
+	if m.IsStopping {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4724,6 +4737,26 @@ func (m *ReplicaStates) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasShardWaits = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
