@@ -36,7 +36,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | VT1 | fixed | `TestNoSiteCommitsStepWhileItsFileIsHeldBack` | [failed-segment-counts-as-progress](bugs/failed-segment-counts-as-progress.md) |
 | K15 | assumption | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bugs/damaged-file-answers.md) |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
-| K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness` | [records-ignore-reserve](bugs/records-ignore-reserve.md) |
+| K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness`, `TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself` | [records-ignore-reserve](bugs/records-ignore-reserve.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
 | K45 | fixed | `TestPurgedFileStaysUnknownAfterTheDeletingNodesLoseTheirFiles`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk`, `TestNodeThatMissedADeleteDoesNotServeTheFile` | [missed-delete](bugs/missed-delete.md), [copy-origins](copy-origins.md) |

@@ -41,4 +41,8 @@ That margin also allows the fence with one full disk at the peer. The peer calls
   A fix needs the full site to grant its homes to the peer itself, which changes the protocol and has not been modeled.
 - The stall of about 10 s remains while a node of the full site is down or the peer is nearly full. If both sites fill, writes fail until there is space.
 - A file that exceeds what two nodes have free outside their reserves gets 503 at the other site, and causes no fence. Other creates succeeded in that state (one run).
-- These answers are 503 `timeout`, not a quick refusal.
+- The first write on each node, and one in every 30 s, still ends in 503 `timeout`. So do all of them if two nodes of the full site have space, but some file group lacks a quorum.
+
+**Quick refusal.** After a timeout, a node asks the other site for its summary. If fewer than two nodes there have space, it refuses files with `disk_full` and names them, and asks again every second.
+A standing watch of the peer's disks was rejected: it would cost messages in an idle cluster, and would refuse writes that succeed beside a full site that is not yet seeded. So only a timeout starts a refusal, and each one expires.
+`TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself` checks it.

@@ -169,14 +169,31 @@ func TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode(t *testing.T) {
 	require.NoError(t, c.createLargeEnvelopes(t, c.NewSiteClient("b"), 1))
 }
 
-func TestTwoFullNodesStopNoCreateWithoutTheWitness(t *testing.T) {
-	knownbug.AllowFailure(t, "K36", "every create failed")
-	const attemptCount = 4 // These outlast the delay of a fence.
+func startFullSiteWithoutWitness(t *testing.T) *smallDiskCluster {
 	c := startSmallDiskCluster(t, "a1", "a2")
 	c.ApplyFaults("kill witness")
 	c.WaitForStatus("b", "has lost the witness", func(status client.SiteStatus) bool { return !status.WitnessReachable })
 	c.FillDisk("a1", testcluster.SmallDiskReserveBytes-1<<20)
 	c.FillDisk("a2", testcluster.SmallDiskReserveBytes-1<<20)
+	return c
+}
+
+func TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself(t *testing.T) {
+	c := startFullSiteWithoutWitness(t)
+	c.WaitUntil("site b names the full disks", func() error {
+		if answer := fmt.Sprint(c.createWithNewDocument(t)); !regexp.MustCompile(`disk_full.*\[a1 a2\]`).MatchString(answer) {
+			return fmt.Errorf("the error is %s", answer)
+		}
+		return nil
+	})
+	c.RemoveFiller("a1")
+	c.WaitUntil("site b accepts a create", func() error { return c.createWithNewDocument(t) })
+}
+
+func TestTwoFullNodesStopNoCreateWithoutTheWitness(t *testing.T) {
+	knownbug.AllowFailure(t, "K36", "every create failed")
+	const attemptCount = 4 // These outlast the delay of a fence.
+	c := startFullSiteWithoutWitness(t)
 	err := c.createWithNewDocument(t)
 	for attempt := 1; err != nil && attempt < attemptCount; attempt++ {
 		err = c.createWithNewDocument(t)

@@ -64,7 +64,7 @@ func New(options Options) *Coordinator {
 	view, scheduler := &siteView{options, options.Transport.GetSelf().GetSite()}, &bulkScheduler{limiter: options.Admission.BulkRows}
 	shards, status := &shardClient{view, scheduler.recordSigners}, newStatusAggregator(view)
 	records := newFileRecords(shards, status)
-	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences)}
+	envelopes := &EnvelopeService{shardClient: shards, peerSpace: &peerSpaceGuard{status: status}, references: newReferenceBatcher(records.findClusterReferences)}
 	c := &Coordinator{
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{

@@ -19,7 +19,7 @@ import (
 
 // uploadFile takes the zero target for a file that arrives without a step.
 func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
-	if err := s.checkNotFencedOrIsolated(); err != nil {
+	if err := cmp.Or(s.checkNotFencedOrIsolated(), s.peerSpace.checkPeerSpace()); err != nil {
 		return nil, err
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
@@ -54,6 +54,7 @@ func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, conten
 	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: storeapi.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
+			s.peerSpace.recordResult(err)
 			return receipt, convertLateRefusal(err)
 		}
 		err := s.recordUpload(ctx, upload.FileInfo, upload.IsNew)
