@@ -39,3 +39,6 @@ A virtual-time test costs about 100 s of CPU time with `-race`, so those in `tes
 
 Whatever has no real timeout runs at once: the linter's installation and run, `go vet`, the release, the compilers, the models and the virtual-time tests. All suites share one directory of programs, so the server is
 linked once instead of once per suite and per test of a known bug. `-trimpath` lets the earlier releases and the clone reuse the compiled dependencies.
+
+The first version waited for the virtual-time tests before the unit tests. On a machine with other load, the rest of that group ended after 136 s and those tests after 503 s: each is one thread, so the longest
+left 31 cores unused. They now continue at the lowest priority beside the later groups.

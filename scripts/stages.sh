@@ -1,5 +1,6 @@
 # Runs and times the stages of scripts/test and .ci/run. A failed stage does not stop the later ones.
 
+declare -A stage_pids
 stage_directory=$(mktemp -d)
 trap 'rm -rf "$stage_directory"' EXIT
 # With -trimpath, the builds of earlier releases and of a clone share the build cache with this tree.
@@ -20,13 +21,17 @@ start_stage() {
 		run_stage "$@" >"$stage_directory/$1.log" 2>&1
 		flock "$stage_directory" cat "$stage_directory/$1.log"
 	) &
-	stage_pids+=($!)
+	stage_pids[$1]=$!
 }
 
+# wait_for_stages [EXCLUDED_NAME]
 wait_for_stages() {
-	local pid
-	for pid in "${stage_pids[@]}"; do wait "$pid"; done
-	stage_pids=()
+	local name
+	for name in "${!stage_pids[@]}"; do
+		[[ $name != "${1:-}" ]] || continue
+		wait "${stage_pids[$name]}"
+		unset "stage_pids[$name]"
+	done
 }
 
 # report_stages fails if a stage has failed.
@@ -63,13 +68,16 @@ run_test_stages() {
 	# These stages occupy every core, and no result depends on real time.
 	start_stage models nice go test -timeout 80m "${model_packages[@]}"
 	start_stage programs go test -count 1 -run '^$' "${process_packages[@]}"
-	run_stage race-build go list -race -test -export -f '{{""}}' "${unit_packages[@]}"
-	start_stage virtual nice go test -race -timeout 80m "${virtual_packages[@]}"
-	wait_for_stages
+	run_stage race-build go build -race ./...
+	start_stage unit-build go list -race -test -export -f '{{""}}' "${unit_packages[@]}"
+	# Its longest tests use one core for minutes, so this stage continues beside the later ones, at the lowest priority.
+	start_stage virtual nice go test -race -timeout 80m -parallel $((1 + $(nproc) / 2)) "${virtual_packages[@]}"
+	wait_for_stages virtual
 
 	start_stage components go test -timeout 20m -p 2 "${component_packages[@]}"
 	start_stage unit go test -race -timeout 20m -p $((1 + $(nproc) / 6)) -parallel 4 "${unit_packages[@]}"
-	wait_for_stages
+	wait_for_stages virtual
 
 	run_stage processes go test -timeout 60m "${process_packages[@]}"
+	wait_for_stages
 }
