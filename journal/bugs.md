@@ -34,6 +34,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z23 | open | | Five wrong assumptions about libraries and file systems, found by reading |
 | Z24 | open | | A stale clone of a node makes the original exit |
 | VT1 | fixed | `TestNoSiteCommitsStepWhileItsFileIsHeldBack` | [failed-segment-counts-as-progress](bugs/failed-segment-counts-as-progress.md) |
+| VT2 | fixed | `TestSiteRecoversIfLastMachineBootsDuringColdStart`, `TestSummaryOfALargeGroup` | [stale-answer-repeats-cold-start](bugs/stale-answer-repeats-cold-start.md) |
 | K15 | assumption | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bugs/damaged-file-answers.md) |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness`, `TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself` | [records-ignore-reserve](bugs/records-ignore-reserve.md) |

@@ -81,6 +81,8 @@ func TestSummaryOfALargeGroup(t *testing.T) {
 		require.Equal(t, isColdStart, summarize(1, conditions).isColdStart, conditions)
 	}
 	require.Equal(t, []uint64{2}, summarize(1, "uuvvv").restartedVoters)
+	require.Equal(t, []uint64{2}, summarize(1, "uuv").restartedVoters)
+	require.Empty(t, summarize(1, "uuu").restartedVoters)
 	for conditions, isProven := range map[string]bool{"mvv": true, "vvvv": true, "mvvv": false, "mlvv": true, "mmlv": false} {
 		require.Equal(t, isProven, summarize(9, conditions).isProven, conditions)
 	}

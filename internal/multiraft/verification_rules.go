@@ -112,7 +112,9 @@ func summarizeAnswers(self uint64, answers map[uint64]*ReplicaAnswer) (summary a
 		summary.awaitsLeader = allowsPartialQuorum && isVoterMissing && !hasLeaderAnswered(newest.Voters, answers)
 		summary.isProven = !summary.awaitsLeader
 	}
-	if allowsPartialQuorum && !summary.isColdStart {
+	// Beside a verified voter, an unverified one may have resumed since its answer. A cold start would then restart a running group.
+	isOtherVoterVerified := slices.ContainsFunc(newest.Voters, func(voter uint64) bool { return voter != self && answers[voter].isVerified() })
+	if allowsPartialQuorum && !summary.isColdStart || isOtherVoterVerified && summary.isColdStart {
 		summary.restartedVoters = slices.DeleteFunc(slices.Clone(newest.Voters), func(voter uint64) bool {
 			return voter == self || answers[voter].isVerified() || slices.Contains(summary.missingVoters, voter)
 		})
