@@ -34,7 +34,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-				require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, trial.Options{
+				require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, s.WaitUntilWitnessGrants, trial.Options{
 					Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, CostDivisor: costDivisor},
 					RecoveryTimeout: recoveryTimeout,
 				}))

@@ -25,7 +25,8 @@ const (
 // InjectToleratedFaults applies roundCount rounds of overlapping faults to a virtual cluster. Unlike those of
 // InjectRandomFaults they stay within the fault model, so both sites must recover from each round within
 // recoveryTimeout and without an operator. seed determines the faults and their durations.
-func (i *Injector) InjectToleratedFaults(ctx context.Context, seed uint64, roundCount int, recoveryTimeout time.Duration) error {
+// waitForWitness ends each round. It must return once the witness can grant, which in_sync does not imply.
+func (i *Injector) InjectToleratedFaults(ctx context.Context, seed uint64, roundCount int, recoveryTimeout time.Duration, waitForWitness func()) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range roundCount {
 		var group errgroup.Group
@@ -36,6 +37,7 @@ func (i *Injector) InjectToleratedFaults(ctx context.Context, seed uint64, round
 		if err := group.Wait(); err != nil || !i.recorder.WaitForRecovery(ctx, recoveryTimeout) {
 			return err
 		}
+		waitForWitness()
 	}
 	return nil
 }

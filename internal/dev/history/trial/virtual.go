@@ -12,11 +12,11 @@ import (
 
 // RunVirtual records the workload under roundCount rounds of tolerated faults, and the audit, on a virtual cluster.
 // It uses only options.Workload and options.RecoveryTimeout.
-func RunVirtual(ctx context.Context, recorder *history.Recorder, faults *injector.Injector, roundCount int, options Options) error {
+func RunVirtual(ctx context.Context, recorder *history.Recorder, faults *injector.Injector, roundCount int, waitForWitness func(), options Options) error {
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var load sync.WaitGroup
 	load.Go(func() { workload.Run(loadContext, recorder, options.Workload) })
-	err := faults.InjectToleratedFaults(ctx, options.Workload.Seed, roundCount, options.RecoveryTimeout)
+	err := faults.InjectToleratedFaults(ctx, options.Workload.Seed, roundCount, options.RecoveryTimeout, waitForWitness)
 	stopLoad()
 	load.Wait()
 	if err != nil {
