@@ -18,7 +18,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z8 | fixed | `TestSigningContinuesWithoutTwoOfSevenMachines`, `TestUpgradedLargeSiteSignsWithoutOneRack`, `TestVoterResumesWithoutTheFifthOnlyByItsDiskOrAColdStart` | [five-replicas](five-replicas.md) |
 | FR1 | open | | [A file in flight on two dead nodes blocks its shard](five-replicas.md#what-two-dead-machines-can-still-stop) |
 | Z9 | fixed | `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow`, `TestFloodIsThrottledOnlyWhileAnotherTenantIsSlow` | [tenant-floods](tenant-floods.md) |
-| Z10 | open | | A site whose machines boot 40 s apart stays fenced |
+| Z10 | fixed | `TestSiteThatFencedItselfDuringASlowBootResumes` | [power-cuts](power-cuts.md) |
 | Z11 | open | | A site that loses its network and then its power never reaches `in_sync` |
 | Z12 | open | | Power cuts 2 s apart block all open envelopes |
 | Z13 | open | | A power cut just after a restart needs `site recover` |

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -24,7 +25,7 @@ import (
 var (
 	errFenced            = errors.New("the site is fenced")
 	errProposalWithdrawn = errors.New("the proposal to fence the site was withdrawn")
-	errNotFencedForSpace = errors.New("the site has not fenced itself for lack of space")
+	errNoAutomaticFence  = errors.New("the site has not fenced itself")
 )
 
 // FenceCause is the reason for which a site fences itself.
@@ -33,9 +34,9 @@ type FenceCause string
 const (
 	// CauseOperator lasts until an operator sets a mode.
 	CauseOperator FenceCause = "an operator's command"
-	// CauseLostQuorums lasts until an operator sets a mode or requests recovery.
+	// CauseLostQuorums also ends with EndAutomaticFence, or when an operator requests recovery.
 	CauseLostQuorums FenceCause = "too many shards have no quorum"
-	// CauseNoSpace also ends with ResumeAfterSpaceFence.
+	// CauseNoSpace also ends with EndAutomaticFence.
 	CauseNoSpace FenceCause = "too many disks are full"
 )
 
@@ -112,21 +113,25 @@ func (m *Manager) setFenceProposal(ctx context.Context) (proposal uint64, err er
 	return proposal, err
 }
 
-// ResumeAfterSpaceFence restores the mode that preceded a fence with CauseNoSpace. It fails if an
+// EndAutomaticFence restores the mode that preceded a fence without CauseOperator. It fails if an
 // operator has set a mode since.
-func (m *Manager) ResumeAfterSpaceFence(ctx context.Context) error {
+func (m *Manager) EndAutomaticFence(ctx context.Context) error {
 	return m.changeMode(ctx, "resume the site", func(successor *MapRecord) error {
-		if successor.ModeAfterSpaceFence == "" || m.cache.getMap().pendingFence != nil {
-			return errNotFencedForSpace
+		if !successor.hasAutomaticFence() || m.cache.getMap().pendingFence != nil {
+			return errNoAutomaticFence
 		}
-		successor.setMode(storeapi.SiteMode(successor.ModeAfterSpaceFence))
+		successor.setMode(cmp.Or(storeapi.SiteMode(successor.ModeAfterSpaceFence), storeapi.ModeActive))
 		return nil
 	})
 }
 
-// IsFencedForSpace reports whether the site has fenced itself with CauseNoSpace.
-func (m *Map) IsFencedForSpace() bool {
-	return m.record.ModeAfterSpaceFence != "" && m.pendingFence == nil
+// HasAutomaticFence reports whether the site has fenced itself, and has committed that.
+func (m *Map) HasAutomaticFence() bool {
+	return m.record.hasAutomaticFence() && m.pendingFence == nil
+}
+
+func (r *MapRecord) hasAutomaticFence() bool {
+	return r.ModeAfterSpaceFence != "" || r.IsFencedForQuorums
 }
 
 func (r *MapRecord) setMode(mode storeapi.SiteMode) {
@@ -140,7 +145,7 @@ func (r *MapRecord) replaceFenceProposal() {
 
 func (r *MapRecord) setFence(cause FenceCause) {
 	previousMode := r.Mode
-	if r.setMode(storeapi.ModeFenced); cause == CauseNoSpace {
+	if r.setMode(storeapi.ModeFenced); cause != CauseOperator && previousMode != r.Mode {
 		r.ModeAfterSpaceFence = previousMode
 	}
 	r.IsFencedForQuorums = cause == CauseLostQuorums

@@ -31,22 +31,26 @@ func TestSitesNeverBothFenceThemselves(t *testing.T) {
 	require.Equal(t, storeapi.ModeActive, own.GetMap().GetSiteMode())
 }
 
-func TestOnlyAFenceForSpaceEndsByItself(t *testing.T) {
+func TestOnlyAnAutomaticFenceEndsByItself(t *testing.T) {
 	manager := startHealthySite(t, 3).nodes[1].manager
 	giveConsent := func(context.Context) error { return nil }
 	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseNoSpace, giveConsent))
-	require.True(t, manager.GetMap().IsFencedForSpace())
-	require.NoError(t, manager.ResumeAfterSpaceFence(t.Context()))
+	require.True(t, manager.GetMap().HasAutomaticFence())
+	require.NoError(t, manager.EndAutomaticFence(t.Context()))
 	require.Equal(t, storeapi.ModeDraining, manager.GetMap().GetSiteMode())
 
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseNoSpace, giveConsent))
 	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeFenced))
-	require.ErrorIs(t, manager.ResumeAfterSpaceFence(t.Context()), errNotFencedForSpace)
+	require.ErrorIs(t, manager.EndAutomaticFence(t.Context()), errNoAutomaticFence)
 
 	require.NoError(t, manager.SetSiteMode(t.Context(), storeapi.ModeActive))
 	require.NoError(t, manager.FenceSelf(t.Context(), CauseLostQuorums, giveConsent))
-	require.ErrorIs(t, manager.ResumeAfterSpaceFence(t.Context()), errNotFencedForSpace)
+	require.NoError(t, manager.EndAutomaticFence(t.Context()))
+	require.Equal(t, storeapi.ModeActive, manager.GetMap().GetSiteMode())
+
+	require.NoError(t, manager.FenceSelf(t.Context(), CauseOperator, giveConsent))
+	require.ErrorIs(t, manager.EndAutomaticFence(t.Context()), errNoAutomaticFence)
 }
 
 func TestFenceWithoutTheMapsQuorumIsDurableAndEndsWithAResume(t *testing.T) {

@@ -96,7 +96,7 @@ type MapRecord struct {
 	FenceProposal uint64 `protobuf:"fixed64,11,opt,name=fence_proposal,json=fenceProposal,proto3" json:"fence_proposal,omitempty"`
 	// The version of the map that set fence_proposal, or 0 if that was before cluster version 3.
 	FenceProposalVersion uint64 `protobuf:"varint,13,opt,name=fence_proposal_version,json=fenceProposalVersion,proto3" json:"fence_proposal_version,omitempty"`
-	// The mode to return to. It is set only while the site has fenced itself for lack of space.
+	// The mode to return to. It is set only while the site has fenced itself.
 	ModeAfterSpaceFence string `protobuf:"bytes,12,opt,name=mode_after_space_fence,json=modeAfterSpaceFence,proto3" json:"mode_after_space_fence,omitempty"`
 	// The membership.Roster.Version of members and removed_nodes.
 	MembersVersion uint64 `protobuf:"varint,20,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`

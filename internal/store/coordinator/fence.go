@@ -18,7 +18,7 @@ const (
 )
 
 // RunFenceMonitor fences this site if it blocks writes while the peer is healthy, so that the peer can
-// take over. It resumes a site that has space again, and runs runDrainMonitor. It returns when ctx ends.
+// take over. It resumes a site that has space and leaders again, and runs runDrainMonitor. It returns when ctx ends.
 func (c *SiteController) RunFenceMonitor(ctx context.Context) {
 	c.options.Transport.MarkRecoveryMethod(methodConsentToFence) // A fenced site must be able to refuse.
 	go c.status.runDrainMonitor(ctx)
@@ -46,13 +46,13 @@ func waitForChange(ctx context.Context, timeout time.Duration, getValue func() b
 }
 
 // chooseFenceAction queries the site only if this node has a reason to: its disk is full, or it is the
-// first live node and the site is fenced for space or has enough nodes down to break a quorum.
+// first live node and the site has fenced itself or has enough nodes down to break a quorum.
 func (c *SiteController) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	siteMap, self := c.options.SiteMap.GetMap(), c.options.Transport.GetSelf()
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
 	if siteMap.GetSiteMode() == storeapi.ModeFenced {
-		if isFirstLiveNode && siteMap.IsFencedForSpace() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.status.collectSiteSummary(false), c.options.ShardCount) {
+		if isFirstLiveNode && siteMap.HasAutomaticFence() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.status.collectSiteSummary(false), c.options.ShardCount) {
 			return actionResume
 		}
 		return actionNone
@@ -80,12 +80,12 @@ func (c *SiteController) runFenceAction(ctx context.Context, action fenceAction)
 	ctx, cancel := context.WithTimeout(ctx, fenceCommitTimeout)
 	defer cancel()
 	if action == actionResume {
-		slog.Warn("resuming this site, which has space again", "error", c.options.SiteMap.ResumeAfterSpaceFence(ctx))
+		slog.Warn("resuming this site, which has space and shard leaders again", "error", c.options.SiteMap.EndAutomaticFence(ctx))
 		return
 	}
 	cause := sitemap.CauseLostQuorums
 	if action != actionFenceForQuorums {
 		cause = sitemap.CauseNoSpace
 	}
-	slog.Error("fencing this site; `serafin site resume` ends this", "cause", cause, "error", c.options.SiteMap.FenceSelf(ctx, cause, c.requestFenceConsent))
+	slog.Error("fencing this site until the cause has ended", "cause", cause, "error", c.options.SiteMap.FenceSelf(ctx, cause, c.requestFenceConsent))
 }
