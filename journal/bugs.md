@@ -11,7 +11,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z2 | fixed | `TestNoCommandReportsAWriteThatReachedNoNode`, `TestRedirectThatKeepsTheMethodIsFollowed`, `TestOnlyAnAnswerOfTheAPIConfirmsAWrite` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z4 | fixed | `TestEmptyDocumentIsRefusedUnlessItWasAcceptedBefore` | [empty-document](bugs/empty-document.md) |
 | Z3 | fixed | `TestInvariantsHold`, `TestDefaultWalksFindARestoredWithdrawnCreate` | [old-disk-is-merged-before-withdrawal](bugs/old-disk-is-merged-before-withdrawal.md) |
-| RV1 | open | | [forgotten-reseed-voids-step](bugs/forgotten-reseed-voids-step.md) |
+| RV1 | fixed | `TestMutationViolatesAnInvariant`, `TestOldCopyForgetsItsTakeoverWhenThePeerIsReplaced` | [forgotten-reseed-voids-step](bugs/forgotten-reseed-voids-step.md) |
 | Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
 | Z6 | fixed | `TestRevocationChecksTheToken` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z7 | fixed | `TestRebuildOwesEachFileOnceAndComparesNoFiles`, `TestSeedingResumesAfterTheRebuiltSiteRestarts`, `TestCanceledSearchAsksNoFurtherNode` | [site-rebuild](site-rebuild.md) |
@@ -19,11 +19,11 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | FR1 | open | | [A file in flight on two dead nodes blocks its shard](five-replicas.md#what-two-dead-machines-can-still-stop) |
 | Z9 | fixed | `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow`, `TestFloodIsThrottledOnlyWhileAnotherTenantIsSlow` | [tenant-floods](tenant-floods.md) |
 | Z10 | fixed | `TestSiteThatFencedItselfDuringASlowBootResumes` | [power-cuts](power-cuts.md) |
-| Z11 | open | | A site that loses its network and then its power never reaches `in_sync` |
-| Z12 | open | | Power cuts 2 s apart block all open envelopes |
-| Z13 | open | | A power cut just after a restart needs `site recover` |
-| Z14 | open | | Two nodes that lose power block open envelopes while the witness is down |
 | Z15 | fixed | `TestNodesThatStopTogetherMoveEachLeadershipAtMostOnce` | [joint-stop](bugs/joint-stop.md) |
+| Z11 | fixed | `TestPowerCutInIsolationBlocksOnlyPrivateEnvelopes`, `TestRestoredMachinesRepeatNoStepAtEitherSite` | [power-cuts](power-cuts.md) |
+| Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
+| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator` | [power-cuts](power-cuts.md) |
+| Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts` | [power-cuts](power-cuts.md) |
 | Z16 | open | | A renewed API certificate breaks the CLI |
 | Z17 | open | | An expired operator token has no stated remedy |
 | Z18 | fixed | `TestDiskWithoutFreeInodesCountsAsFull` | [no-free-inodes](bugs/no-free-inodes.md) |

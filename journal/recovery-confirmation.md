@@ -22,7 +22,7 @@ The store knew the difference from its anchor files and counters. We had [argued
 - **The recovery changes the evidence.** It replaces the groups that the check counts. A running request is therefore renewed without a check while its nodes stay connected.
 - **No command at all.** Machines that were restored whole, to a log that the other site disproves, retired and were seeded unaided, although the witness showed an open grant.
   Only an intact anchor file made them wait. `TestRecoveryOfRestoredMachinesStopsAtLateEvidence` had 4,265 violations, 1,918 of them changed seals, with the check alone.
-  Such a group now also waits for the witness's grant or the peer's open mirror.
+  Such a group now also waits if the witness's grant, the peer's open mirror or its own private envelopes show that it ran alone. The recovery model found the last case.
 
 ## Cost and limits
 

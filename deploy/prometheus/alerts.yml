@@ -179,6 +179,14 @@ groups:
           summary: "{{ $value }} shards have halted at site {{ $labels.site }}."
           runbook: runbook.md#halted-shard
 
+      - alert: SerafinShardsInDoubt
+        expr: sum by (site) (serafin_shards_in_doubt) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards at site {{ $labels.site }} answer 503 for envelopes that may lack steps."
+          runbook: runbook.md#power-loss
+
       - alert: SerafinShardsEmpty
         expr: sum by (site) (serafin_shards_empty) > 0
         for: 15m

@@ -8,3 +8,6 @@
 4. A disk of site a returns. Its merge finds the restored record of the `Takeover`, and leaves the step out.
 
 The operator has confirmed the loss and it is reported, but the merge then releases the last copy of the step.
+
+**Fix.** From cluster version 5, a group that may be an old copy and is still skipping deletes the records of its own takeovers when the peer's group is replaced.
+The step then counts as tentative, so it is restored or forks. The mutation `revoked-takeover-is-kept` replays the trace.

@@ -300,7 +300,9 @@ type Marker struct {
 	// The detach number for Detach and Resync, the mirror position for Takeover.
 	Argument uint64 `protobuf:"varint,2,opt,name=argument,proto3" json:"argument,omitempty"`
 	// Set on a Takeover whose group may have confirmed entries after the argument, and then forgotten them.
-	Doubt         TakeoverDoubt `protobuf:"varint,3,opt,name=doubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"doubt,omitempty"`
+	Doubt TakeoverDoubt `protobuf:"varint,3,opt,name=doubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"doubt,omitempty"`
+	// On a Resync, the Recovery.own_doubts of its site.
+	DoubtedBirths []*BirthRange `protobuf:"bytes,4,rep,name=doubted_births,json=doubtedBirths,proto3" json:"doubted_births,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,74 @@ func (x *Marker) GetDoubt() TakeoverDoubt {
 	return TakeoverDoubt_TAKEOVER_DOUBT_NONE
 }
 
+func (x *Marker) GetDoubtedBirths() []*BirthRange {
+	if x != nil {
+		return x.DoubtedBirths
+	}
+	return nil
+}
+
+// BirthRange selects the envelopes of one origin that were born after after_position and up to last_position.
+type BirthRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	AfterPosition uint64                 `protobuf:"varint,2,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	LastPosition  uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BirthRange) Reset() {
+	*x = BirthRange{}
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BirthRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BirthRange) ProtoMessage() {}
+
+func (x *BirthRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BirthRange.ProtoReflect.Descriptor instead.
+func (*BirthRange) Descriptor() ([]byte, []int) {
+	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BirthRange) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *BirthRange) GetAfterPosition() uint64 {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return 0
+}
+
+func (x *BirthRange) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
 // State is one site's replicated protocol state for one shard.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -377,6 +447,8 @@ type State struct {
 	IsGrantFromPeer bool `protobuf:"varint,200,opt,name=is_grant_from_peer,json=isGrantFromPeer,proto3" json:"is_grant_from_peer,omitempty"`
 	// If present, the envelopes that were born here after this position are private under the open Detach.
 	PartialGrantPosition *uint64 `protobuf:"varint,210,opt,name=partial_grant_position,json=partialGrantPosition,proto3,oneof" json:"partial_grant_position,omitempty"`
+	// Every envelope of this origin was born below this position. 0 means unknown, as before cluster version 5.
+	BirthLimit uint64 `protobuf:"varint,220,opt,name=birth_limit,json=birthLimit,proto3" json:"birth_limit,omitempty"`
 	// The position of the last ingested entry of the peer's log.
 	MirrorPosition uint64 `protobuf:"varint,10,opt,name=mirror_position,json=mirrorPosition,proto3" json:"mirror_position,omitempty"`
 	// The number of the last Resync in the mirror.
@@ -417,7 +489,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[1]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +501,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[1]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +514,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{1}
+	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *State) GetSite() uint32 {
@@ -518,6 +590,13 @@ func (x *State) GetIsGrantFromPeer() bool {
 func (x *State) GetPartialGrantPosition() uint64 {
 	if x != nil && x.PartialGrantPosition != nil {
 		return *x.PartialGrantPosition
+	}
+	return 0
+}
+
+func (x *State) GetBirthLimit() uint64 {
+	if x != nil {
+		return x.BirthLimit
 	}
 	return 0
 }
@@ -686,13 +765,16 @@ type Recovery struct {
 	UnprovenRunId uint64 `protobuf:"fixed64,150,opt,name=unproven_run_id,json=unprovenRunId,proto3" json:"unproven_run_id,omitempty"`
 	// An earlier run ended with TRUST_PARTIAL after its disks were marked as checked, so their counters cannot replace the missing voter.
 	AwaitsMissingVoter bool `protobuf:"varint,120,opt,name=awaits_missing_voter,json=awaitsMissingVoter,proto3" json:"awaits_missing_voter,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From cluster version 5, the envelopes of which this site, and the peer, may have acknowledged steps and then forgotten them.
+	OwnDoubts     []*BirthRange `protobuf:"bytes,160,rep,name=own_doubts,json=ownDoubts,proto3" json:"own_doubts,omitempty"`
+	PeerDoubts    []*BirthRange `protobuf:"bytes,161,rep,name=peer_doubts,json=peerDoubts,proto3" json:"peer_doubts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[2]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +786,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[2]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +799,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{2}
+	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recovery) GetRestartEpoch() uint64 {
@@ -867,6 +949,20 @@ func (x *Recovery) GetAwaitsMissingVoter() bool {
 	return false
 }
 
+func (x *Recovery) GetOwnDoubts() []*BirthRange {
+	if x != nil {
+		return x.OwnDoubts
+	}
+	return nil
+}
+
+func (x *Recovery) GetPeerDoubts() []*BirthRange {
+	if x != nil {
+		return x.PeerDoubts
+	}
+	return nil
+}
+
 // RecoveryChange changes a State's Recovery. Absent and zero fields change nothing.
 type RecoveryChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -893,13 +989,16 @@ type RecoveryChange struct {
 	PeerHold *Hold `protobuf:"varint,10,opt,name=peer_hold,json=peerHold,proto3,enum=serafin.crosssite.v1.Hold,oneof" json:"peer_hold,omitempty"`
 	// The highest detach numbers that the witness has granted, indexed by ids.Site.
 	GrantedNumbers []uint64 `protobuf:"varint,11,rep,packed,name=granted_numbers,json=grantedNumbers,proto3" json:"granted_numbers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These extend and clear Recovery.own_doubts. ends_doubts excludes granted_numbers.
+	AddedDoubts   []*BirthRange `protobuf:"bytes,160,rep,name=added_doubts,json=addedDoubts,proto3" json:"added_doubts,omitempty"`
+	EndsDoubts    bool          `protobuf:"varint,161,opt,name=ends_doubts,json=endsDoubts,proto3" json:"ends_doubts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[3]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1010,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[3]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1023,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{3}
+	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryChange) GetMirrorFloor() uint64 {
@@ -1039,6 +1138,20 @@ func (x *RecoveryChange) GetGrantedNumbers() []uint64 {
 	return nil
 }
 
+func (x *RecoveryChange) GetAddedDoubts() []*BirthRange {
+	if x != nil {
+		return x.AddedDoubts
+	}
+	return nil
+}
+
+func (x *RecoveryChange) GetEndsDoubts() bool {
+	if x != nil {
+		return x.EndsDoubts
+	}
+	return false
+}
+
 // Sources summarizes a site's unmerged quarantined replicas of a shard.
 type Sources struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1055,14 +1168,16 @@ type Sources struct {
 	// The nodes that hold them, in ascending order.
 	Nodes []uint32 `protobuf:"varint,110,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// One of the replicas has a defect, so its group has retired itself.
-	HasDefect     bool `protobuf:"varint,40,opt,name=has_defect,json=hasDefect,proto3" json:"has_defect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDefect bool `protobuf:"varint,40,opt,name=has_defect,json=hasDefect,proto3" json:"has_defect,omitempty"`
+	// One of them has retired as an old copy with private envelopes.
+	MayLackPrivateSteps bool `protobuf:"varint,160,opt,name=may_lack_private_steps,json=mayLackPrivateSteps,proto3" json:"may_lack_private_steps,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[4]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1189,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[4]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1202,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{4}
+	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sources) GetIsPending() bool {
@@ -1146,6 +1261,13 @@ func (x *Sources) GetHasDefect() bool {
 	return false
 }
 
+func (x *Sources) GetMayLackPrivateSteps() bool {
+	if x != nil {
+		return x.MayLackPrivateSteps
+	}
+	return false
+}
+
 // Confirmation is what a site states about its logs in every message.
 type Confirmation struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1169,7 +1291,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[5]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1303,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[5]
+	mi := &file_internal_records_crosssite_crosssite_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1316,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{5}
+	return file_internal_records_crosssite_crosssite_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Confirmation) GetMirrorPosition() uint64 {
@@ -1271,11 +1393,17 @@ var File_internal_records_crosssite_crosssite_proto protoreflect.FileDescriptor
 
 const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\n" +
-	"*internal/records/crosssite/crosssite.proto\x12\x14serafin.crosssite.v1\"\x95\x01\n" +
+	"*internal/records/crosssite/crosssite.proto\x12\x14serafin.crosssite.v1\"\xde\x01\n" +
 	"\x06Marker\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\x04kind\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\x04R\bargument\x129\n" +
-	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\"\xb7\n" +
+	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\x12G\n" +
+	"\x0edoubted_births\x18\x04 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\rdoubtedBirths\"p\n" +
+	"\n" +
+	"BirthRange\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12%\n" +
+	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\"\xd9\n" +
 	"\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
@@ -1289,7 +1417,9 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x0ehas_solo_grant\x18\b \x01(\bR\fhasSoloGrant\x12,\n" +
 	"\x12has_takeover_grant\x18\t \x01(\bR\x10hasTakeoverGrant\x12,\n" +
 	"\x12is_grant_from_peer\x18\xc8\x01 \x01(\bR\x0fisGrantFromPeer\x12:\n" +
-	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01\x12'\n" +
+	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01\x12 \n" +
+	"\vbirth_limit\x18\xdc\x01 \x01(\x04R\n" +
+	"birthLimit\x12'\n" +
 	"\x0fmirror_position\x18\n" +
 	" \x01(\x04R\x0emirrorPosition\x12\x16\n" +
 	"\x06closed\x18\v \x01(\x04R\x06closed\x12$\n" +
@@ -1310,7 +1440,7 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x122\n" +
 	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12:\n" +
 	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecoveryB\x19\n" +
-	"\x17_partial_grant_position\"\xc7\a\n" +
+	"\x17_partial_grant_position\"\xcd\b\n" +
 	"\bRecovery\x12#\n" +
 	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1e\n" +
@@ -1334,8 +1464,12 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x18complete_mirror_position\x18\x8c\x01 \x01(\x04R\x16completeMirrorPosition\x12)\n" +
 	"\x10is_loss_possible\x18\x8d\x01 \x01(\bR\x0eisLossPossible\x12'\n" +
 	"\x0funproven_run_id\x18\x96\x01 \x01(\x06R\runprovenRunId\x120\n" +
-	"\x14awaits_missing_voter\x18x \x01(\bR\x12awaitsMissingVoterB\x16\n" +
-	"\x14_uncompared_position\"\xa7\x06\n" +
+	"\x14awaits_missing_voter\x18x \x01(\bR\x12awaitsMissingVoter\x12@\n" +
+	"\n" +
+	"own_doubts\x18\xa0\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\townDoubts\x12B\n" +
+	"\vpeer_doubts\x18\xa1\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\n" +
+	"peerDoubtsB\x16\n" +
+	"\x14_uncompared_position\"\x8f\a\n" +
 	"\x0eRecoveryChange\x12!\n" +
 	"\fmirror_floor\x18\x01 \x01(\x04R\vmirrorFloor\x12(\n" +
 	"\rrestart_epoch\x18\x02 \x01(\x04H\x00R\frestartEpoch\x88\x01\x01\x12\x15\n" +
@@ -1354,14 +1488,17 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\fsource_nodes\x18n \x03(\rR\vsourceNodes\x12<\n" +
 	"\tpeer_hold\x18\n" +
 	" \x01(\x0e2\x1a.serafin.crosssite.v1.HoldH\x05R\bpeerHold\x88\x01\x01\x12'\n" +
-	"\x0fgranted_numbers\x18\v \x03(\x04R\x0egrantedNumbersB\x10\n" +
+	"\x0fgranted_numbers\x18\v \x03(\x04R\x0egrantedNumbers\x12D\n" +
+	"\fadded_doubts\x18\xa0\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\vaddedDoubts\x12 \n" +
+	"\vends_doubts\x18\xa1\x01 \x01(\bR\n" +
+	"endsDoubtsB\x10\n" +
 	"\x0e_restart_epochB\x0e\n" +
 	"\f_peer_run_idB\x15\n" +
 	"\x13_peer_restart_epochB\b\n" +
 	"\x06_trustB\v\n" +
 	"\t_own_holdB\f\n" +
 	"\n" +
-	"_peer_hold\"\xb4\x02\n" +
+	"_peer_hold\"\xea\x02\n" +
 	"\aSources\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +
@@ -1373,7 +1510,8 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x14is_takeover_doubtful\x18> \x01(\bR\x12isTakeoverDoubtful\x12\x14\n" +
 	"\x05nodes\x18n \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"has_defect\x18( \x01(\bR\thasDefect\"\xc0\x03\n" +
+	"has_defect\x18( \x01(\bR\thasDefect\x124\n" +
+	"\x16may_lack_private_steps\x18\xa0\x01 \x01(\bR\x13mayLackPrivateSteps\"\xc0\x03\n" +
 	"\fConfirmation\x12'\n" +
 	"\x0fmirror_position\x18\x01 \x01(\x04R\x0emirrorPosition\x12+\n" +
 	"\x11takeover_position\x18\x02 \x01(\x04R\x10takeoverPosition\x12!\n" +
@@ -1426,7 +1564,7 @@ func file_internal_records_crosssite_crosssite_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_records_crosssite_crosssite_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_records_crosssite_crosssite_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_records_crosssite_crosssite_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_records_crosssite_crosssite_proto_goTypes = []any{
 	(MarkerKind)(0),        // 0: serafin.crosssite.v1.MarkerKind
 	(TakeoverDoubt)(0),     // 1: serafin.crosssite.v1.TakeoverDoubt
@@ -1434,31 +1572,36 @@ var file_internal_records_crosssite_crosssite_proto_goTypes = []any{
 	(Defect)(0),            // 3: serafin.crosssite.v1.Defect
 	(Hold)(0),              // 4: serafin.crosssite.v1.Hold
 	(*Marker)(nil),         // 5: serafin.crosssite.v1.Marker
-	(*State)(nil),          // 6: serafin.crosssite.v1.State
-	(*Recovery)(nil),       // 7: serafin.crosssite.v1.Recovery
-	(*RecoveryChange)(nil), // 8: serafin.crosssite.v1.RecoveryChange
-	(*Sources)(nil),        // 9: serafin.crosssite.v1.Sources
-	(*Confirmation)(nil),   // 10: serafin.crosssite.v1.Confirmation
+	(*BirthRange)(nil),     // 6: serafin.crosssite.v1.BirthRange
+	(*State)(nil),          // 7: serafin.crosssite.v1.State
+	(*Recovery)(nil),       // 8: serafin.crosssite.v1.Recovery
+	(*RecoveryChange)(nil), // 9: serafin.crosssite.v1.RecoveryChange
+	(*Sources)(nil),        // 10: serafin.crosssite.v1.Sources
+	(*Confirmation)(nil),   // 11: serafin.crosssite.v1.Confirmation
 }
 var file_internal_records_crosssite_crosssite_proto_depIdxs = []int32{
 	0,  // 0: serafin.crosssite.v1.Marker.kind:type_name -> serafin.crosssite.v1.MarkerKind
 	1,  // 1: serafin.crosssite.v1.Marker.doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
-	1,  // 2: serafin.crosssite.v1.State.takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
-	1,  // 3: serafin.crosssite.v1.State.peer_takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
-	7,  // 4: serafin.crosssite.v1.State.recovery:type_name -> serafin.crosssite.v1.Recovery
-	2,  // 5: serafin.crosssite.v1.Recovery.trust:type_name -> serafin.crosssite.v1.Trust
-	3,  // 6: serafin.crosssite.v1.Recovery.defect:type_name -> serafin.crosssite.v1.Defect
-	4,  // 7: serafin.crosssite.v1.Recovery.own_hold:type_name -> serafin.crosssite.v1.Hold
-	4,  // 8: serafin.crosssite.v1.Recovery.peer_hold:type_name -> serafin.crosssite.v1.Hold
-	2,  // 9: serafin.crosssite.v1.RecoveryChange.trust:type_name -> serafin.crosssite.v1.Trust
-	3,  // 10: serafin.crosssite.v1.RecoveryChange.defect:type_name -> serafin.crosssite.v1.Defect
-	4,  // 11: serafin.crosssite.v1.RecoveryChange.own_hold:type_name -> serafin.crosssite.v1.Hold
-	4,  // 12: serafin.crosssite.v1.RecoveryChange.peer_hold:type_name -> serafin.crosssite.v1.Hold
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 2: serafin.crosssite.v1.Marker.doubted_births:type_name -> serafin.crosssite.v1.BirthRange
+	1,  // 3: serafin.crosssite.v1.State.takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
+	1,  // 4: serafin.crosssite.v1.State.peer_takeover_doubt:type_name -> serafin.crosssite.v1.TakeoverDoubt
+	8,  // 5: serafin.crosssite.v1.State.recovery:type_name -> serafin.crosssite.v1.Recovery
+	2,  // 6: serafin.crosssite.v1.Recovery.trust:type_name -> serafin.crosssite.v1.Trust
+	3,  // 7: serafin.crosssite.v1.Recovery.defect:type_name -> serafin.crosssite.v1.Defect
+	4,  // 8: serafin.crosssite.v1.Recovery.own_hold:type_name -> serafin.crosssite.v1.Hold
+	4,  // 9: serafin.crosssite.v1.Recovery.peer_hold:type_name -> serafin.crosssite.v1.Hold
+	6,  // 10: serafin.crosssite.v1.Recovery.own_doubts:type_name -> serafin.crosssite.v1.BirthRange
+	6,  // 11: serafin.crosssite.v1.Recovery.peer_doubts:type_name -> serafin.crosssite.v1.BirthRange
+	2,  // 12: serafin.crosssite.v1.RecoveryChange.trust:type_name -> serafin.crosssite.v1.Trust
+	3,  // 13: serafin.crosssite.v1.RecoveryChange.defect:type_name -> serafin.crosssite.v1.Defect
+	4,  // 14: serafin.crosssite.v1.RecoveryChange.own_hold:type_name -> serafin.crosssite.v1.Hold
+	4,  // 15: serafin.crosssite.v1.RecoveryChange.peer_hold:type_name -> serafin.crosssite.v1.Hold
+	6,  // 16: serafin.crosssite.v1.RecoveryChange.added_doubts:type_name -> serafin.crosssite.v1.BirthRange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_records_crosssite_crosssite_proto_init() }
@@ -1466,17 +1609,17 @@ func file_internal_records_crosssite_crosssite_proto_init() {
 	if File_internal_records_crosssite_crosssite_proto != nil {
 		return
 	}
-	file_internal_records_crosssite_crosssite_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_records_crosssite_crosssite_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_records_crosssite_crosssite_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_records_crosssite_crosssite_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_records_crosssite_crosssite_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_records_crosssite_crosssite_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_records_crosssite_crosssite_proto_rawDesc), len(file_internal_records_crosssite_crosssite_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

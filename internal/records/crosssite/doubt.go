@@ -1,6 +1,6 @@
 package crosssite
 
-// IsRecovering reports whether any envelope may be in doubt.
+// IsRecovering reports whether any envelope may be in doubt, other than by HasDoubtedBirths.
 func (s *State) IsRecovering() bool {
 	return s.MayLackOwnSteps() || s.GetRecovery().GetPeerHold() != Hold_HOLD_NONE
 }
@@ -65,6 +65,8 @@ func (s *State) NeedsStartDisks() bool {
 func (s *State) IsInDoubt(birth Birth, isTerminal bool) bool {
 	r, isOwn, isUnknown := s.Recovery, birth.Origin == s.getSelf(), birth.Position == 0
 	switch {
+	case !isTerminal && s.isBirthDoubted(birth):
+		return true
 	case !s.IsRecovering():
 		return false
 	case s.HasDefect(), s.AreNewEnvelopesHeld(),

@@ -41,6 +41,9 @@ func (s *State) ApplyRecoveryChange(change *RecoveryChange) *Marker {
 	if change.PeerHold != nil {
 		s.setPeerHold(*change.PeerHold)
 	}
+	if r.OwnDoubts = addDoubts(r.OwnDoubts, change.AddedDoubts); change.EndsDoubts {
+		return s.endOwnDoubts()
+	}
 	if len(change.GrantedNumbers) == 2 {
 		return s.adoptGrantedNumbers([2]uint64(change.GrantedNumbers))
 	}
@@ -111,6 +114,7 @@ func (s *State) adoptGrantedNumbers(granted [2]uint64) *Marker {
 func (s *Sources) AddReplica(state *State) {
 	s.IsPending, s.IsPeerDestroyed = true, s.IsPeerDestroyed || state.GetRecovery().GetIsPeerDestroyed()
 	s.HasDefect = s.HasDefect || state.HasDefect()
+	s.MayLackPrivateSteps = s.MayLackPrivateSteps || state.HasDefect() && state.HasDoubtfulPrivateEnvelopes()
 	// A group whose defect was found while it was unconfirmed has asked for no grant on its old disks.
 	hasServedWithDefect := state.HasDefect() && (state.Recovery.WasHalted || state.Recovery.Trust != Trust_TRUST_UNCONFIRMED)
 	s.IsTakeoverDoubtful = s.IsTakeoverDoubtful || hasServedWithDefect || state.GetTakeoverDoubt().IsLossPossible()
@@ -149,6 +153,10 @@ func (s *State) ReplacePeer(peerSources *Sources) *State {
 	s.MirrorPosition, s.Closed = max(s.MirrorPosition, maxNumber), max(s.Closed, maxNumber)
 	seeded := s.Reseed()
 	seeded.Recovery = &Recovery{PeerRunId: r.RunId, OwnHold: peerSources.chooseHold(Hold_HOLD_ALL), SourceNodes: slices.Clone(peerSources.GetNodes())}
+	if r.IsPeerDestroyed {
+		r.PeerDoubts = nil
+	}
+	seeded.Recovery.OwnDoubts, seeded.Recovery.PeerDoubts = cloneRanges(r.PeerDoubts), cloneRanges(r.OwnDoubts)
 	if r.OwnHold != Hold_HOLD_NONE {
 		// The replaced group no longer covers this site's quarantined replicas.
 		r.OwnHold, seeded.Recovery.PeerHold = Hold_HOLD_ALL, Hold_HOLD_ALL

@@ -48,3 +48,9 @@ func (s *State) ExemptsEnvelope(takeover *Marker, birth Birth) bool {
 func (s *State) IsExemptAtPeer(birth Birth) bool {
 	return s.MergesSkippedSteps() && birth.Origin != s.getSelf() && birth.Position > s.DoubtfulTakeoverArgument
 }
+
+// MayHaveRevokedTakeover reports whether this state may be an old copy whose newer disks were lost before the peer had
+// ingested its Takeover. The re-seeding then made the skipped steps final.
+func (s *State) MayHaveRevokedTakeover() bool {
+	return s.IsSkipping && (s.IsUnconfirmed() || s.getMirrorDoubt().IsLossPossible())
+}

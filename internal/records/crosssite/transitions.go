@@ -3,6 +3,8 @@
 // docs/protocol.md states the same rules in prose.
 package crosssite
 
+import "cmp"
+
 // reseedStride is the multiple to which re-seeding raises a lost group's position and detach number.
 // No group appends that many entries, so all numbers of the lost group become obsolete.
 const reseedStride = 1 << 40
@@ -48,6 +50,7 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 	case MarkerKind_MARKER_KIND_RESYNC:
 		s.IsDetached, s.PartialGrantPosition, marker.Argument = false, nil, s.DetachNumber
 		s.HasSoloGrant, s.HasTakeoverGrant, s.IsGrantFromPeer = false, false, false
+		marker.DoubtedBirths = cloneRanges(s.Recovery.GetOwnDoubts())
 	case MarkerKind_MARKER_KIND_TAKEOVER:
 		s.startSkipping()
 		s.TakeoverPosition, marker.Argument, marker.Doubt = position, s.MirrorPosition, s.TakeoverDoubt
@@ -97,6 +100,10 @@ func (s *State) IngestEntry(marker *Marker) (effect IngestEffect) {
 		s.stopSkipping()
 	case MarkerKind_MARKER_KIND_RESYNC:
 		s.IsMirrorOpen, s.Closed, s.PeerTakeoverDoubt = false, marker.Argument, TakeoverDoubt_TAKEOVER_DOUBT_NONE
+		if len(marker.DoubtedBirths) > 0 || s.Recovery != nil {
+			s.Recovery = cmp.Or(s.Recovery, &Recovery{})
+			s.Recovery.PeerDoubts = cloneRanges(marker.DoubtedBirths)
+		}
 	case MarkerKind_MARKER_KIND_TRANSFER_OWN:
 		s.PeerWatermark = s.MirrorPosition
 	case MarkerKind_MARKER_KIND_TRANSFER_BACK:

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/records/crosssite"
 )
@@ -12,7 +13,7 @@ import (
 func (c *confirmer) admitOperation(o *operation) bool {
 	l := c.leader
 	switch {
-	case !c.isRestarting && (!l.protocol.IsRecovering() || !c.isInDoubt(o)):
+	case !c.isRestarting && (!l.protocol.IsRecovering() && !l.protocol.HasDoubtedBirths() || !c.isInDoubt(o)):
 		return true
 	case o.isForwarded && isCreate(o.Request):
 		l.operations.abortOperation(o)
@@ -52,6 +53,19 @@ func (c *confirmer) canServe() bool { return !c.isRestarting && !c.leader.protoc
 
 // describeDoubt completes the sentence "The shard ...", or returns "" if no envelope is in doubt.
 func (c *confirmer) describeDoubt() string {
+	if doubt := c.describeOwnDoubt(); doubt != "" || !c.leader.protocol.HasDoubtedBirths() {
+		return doubt
+	}
+	return describeDoubtedBirths(c.leader.machine.getPeerSite())
+}
+
+func describeDoubtedBirths(site ids.Site) string {
+	return fmt.Sprintf("refuses the open envelopes that site %s may have served alone, because that site has lost power or was restored from a copy, "+
+		"and waits for `serafin site recover %[1]s`", site)
+}
+
+// describeOwnDoubt omits the doubt that only a recovery of the peer site ends.
+func (c *confirmer) describeOwnDoubt() string {
 	protocol, findings, peerSite := c.leader.protocol, c.rounds.findings, c.leader.machine.getPeerSite()
 	// The peer has not seen the steps under an open grant, so its return would not end the wait.
 	needsOperator := findings.Grant == crosssite.GrantOpen && protocol.MayLackLastSteps(findings) && findings.Voters.CanRecoverWithoutPeer()
@@ -78,6 +92,8 @@ func (c *confirmer) describeDoubt() string {
 		return fmt.Sprintf("waits for the merge of the quarantined replicas of site %s", peerSite)
 	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL:
 		return "may lack envelopes that were created in isolation, and waits for the newest disks or `serafin site recover`"
+	case len(recovery.GetOwnDoubts()) > 0:
+		return describeDoubtedBirths(c.leader.machine.options.Site)
 	default:
 		return ""
 	}
@@ -115,7 +131,7 @@ func (c *confirmer) describeProofOfLastSteps() string {
 func (c *confirmer) describeWait() string {
 	l := c.leader
 	isUnasked := l.environment.IsRecoveryRequested() && !c.isRecoveryRequested || c.rounds.isRequested || c.rounds.current != nil
-	if doubt := c.describeDoubt(); doubt != "" || l.peer.isGone() || !isUnasked && !c.rounds.isPeerHalted {
+	if doubt := c.describeOwnDoubt(); doubt != "" || l.peer.isGone() || !isUnasked && !c.rounds.isPeerHalted {
 		return doubt
 	}
 	return fmt.Sprintf("is comparing its logs with site %s", l.machine.getPeerSite())

@@ -91,7 +91,7 @@ func (l *leader) isInSync() bool {
 	report := l.peer.report
 	isSelfInSync := l.confirmer.canServe() && !l.protocol.IsRecovering() && !l.protocol.IsDetached && !l.protocol.IsMirrorOpen && !l.machine.owesFiles() &&
 		l.machine.header.ExpressPosition <= l.protocol.MirrorPosition && len(l.protocol.WithdrawnPositions) == 0 && !l.machine.header.Loss.IsPending()
-	return isSelfInSync && !l.peer.isAbsent && report != nil && !report.IsDetached && !report.OwesFiles &&
+	return isSelfInSync && !l.protocol.HasDoubtedBirths() && !l.peer.isAbsent && report != nil && !report.IsDetached && !report.OwesFiles &&
 		// Until the peer has mirrored the Resync, the backlog may still add to what it owes.
 		report.Closed == l.protocol.DetachNumber
 }

@@ -43,6 +43,13 @@ func (m *machine) recordOwnTakeover() {
 	}
 }
 
+// forgetRevokedTakeovers precedes the replacement of the peer's group, after which no comparison can disprove this state.
+func (m *machine) forgetRevokedTakeovers() {
+	if site := byte(m.getPeerSite()); m.isVersionActive(clusterversion.ExtendedRules) && m.header.Protocol.MayHaveRevokedTakeover() {
+		m.batch.DeleteRange([]byte{prefixTakeover, site}, []byte{prefixTakeover, site + 1})
+	}
+}
+
 // readLogPoints returns the newest points of both logs.
 func readLogPoints(storage Reader, prefix byte) (points []*LogPoint) {
 	for site := range byte(2) {
@@ -58,7 +65,7 @@ func readLogPoints(storage Reader, prefix byte) (points []*LogPoint) {
 // describeShard takes checkpoints with the newest of each log first, and returns the first of each that is shared.
 func (m *machine) describeShard(checkpoints []*LogPoint) *Description {
 	result := &Description{
-		Loss: cloneMessage(m.header.Loss), LogPosition: m.header.Protocol.LogPosition, IsRecovering: m.header.Protocol.IsRecovering(),
+		Loss: cloneMessage(m.header.Loss), LogPosition: m.header.Protocol.LogPosition, IsRecovering: m.header.Protocol.IsRecovering() || m.header.Protocol.HasDoubtedBirths(),
 		Takeovers: readLogPoints(m.storage, prefixTakeover), IsUnconfirmed: m.header.Protocol.IsUnconfirmed(),
 		UnprovenRunId: m.header.Protocol.Recovery.GetUnprovenRunId(), UnmergedNodes: slices.Clone(m.header.UnmergedNodes),
 	}

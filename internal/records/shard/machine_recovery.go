@@ -19,11 +19,18 @@ func (m *machine) applyRecover(command *Recover) {
 	if command.Change.RunId != 0 {
 		m.header.IdEpoch = command.Change.RunId
 	}
+	m.recordBirth(crosssite.Birth{})
 	if command.AbandonsSource {
 		m.header.addLossCause("the site gave up a node that may have an unmerged replica")
 	}
 	if command.LossCause != "" {
 		m.header.addPossibleLoss(command.LossCause)
+	}
+}
+
+func (m *machine) recordBirth(birth crosssite.Birth) {
+	if m.isVersionActive(clusterversion.ExtendedRules) {
+		m.header.Protocol.RecordBirth(birth)
 	}
 }
 
@@ -46,6 +53,9 @@ func (m *machine) replacePeer(reseed *Reseed) *crosssite.State {
 	}
 	if m.header.Protocol.HasDefect() && !reseed.PeerSources.GetIsPending() {
 		m.header.addPossibleLoss("the sites' histories differed, and the other site's is lost")
+	}
+	if reseed.PeerSources == nil && len(m.header.Protocol.Recovery.GetPeerDoubts()) > 0 {
+		m.header.addPossibleLoss("the destroyed site had restarted on disks that may be old")
 	}
 	if reseed.PeerSources == nil {
 		m.abandonPeerIDs()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -25,5 +26,19 @@ func TestComparisonFindsEachKindOfForgottenState(t *testing.T) {
 		"trimmed hash": {Protocol: &crosssite.State{MirrorPosition: 1}, MirrorHash: restartHash + 1},
 	} {
 		require.NotEmpty(t, p.machine.findForgottenState(peer), name)
+	}
+}
+
+func TestOldCopyForgetsItsTakeoverWhenThePeerIsReplaced(t *testing.T) {
+	for runID, expectedCount := range map[uint64]int{0: 1, 7: 0} {
+		_, survivor := newMemoryPair()
+		survivor.header.ClusterVersion, survivor.header.MirrorHash = uint32(clusterversion.ExtendedRules), 1
+		survivor.commitCommand(&Command{Transition: &Transition{MarkerKind: crosssite.MarkerKind_MARKER_KIND_DETACH}})
+		survivor.commitCommand(&Command{Transition: &Transition{
+			MarkerKind: crosssite.MarkerKind_MARKER_KIND_TAKEOVER, GrantDetachNumber: survivor.header.Protocol.DetachNumber, GrantAllowsTakeover: true,
+		}})
+		survivor.commitCommand(&Command{Recover: &Recover{Change: &crosssite.RecoveryChange{RunId: runID}}})
+		survivor.commitCommand(&Command{Reseed: &Reseed{ExpectedClosed: survivor.header.Protocol.Closed}})
+		require.Len(t, survivor.describeShard(nil).Takeovers, expectedCount, "run %d", runID)
 	}
 }

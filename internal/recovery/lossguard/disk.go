@@ -69,7 +69,7 @@ func (d Disk) describeReplica(id ids.Shard, reader multiraft.ReplicaReader, quer
 	voters, appliedIndex, votersErr := reader.ReadVoters()
 	described = Copy{
 		Member: member, Voters: voters, GroupNumber: crosssite.GetGroupNumber(protocol.LogPosition), AppliedIndex: appliedIndex,
-		DetachNumber: protocol.DetachNumber, IsIntact: identityErr == nil && votersErr == nil,
+		DetachNumber: protocol.DetachNumber, IsIntact: identityErr == nil && votersErr == nil && protocol.Recovery.GetDefect() != crosssite.Defect_DEFECT_OUTDATED,
 	}
 	if protocol.Recovery.GetTrust() == crosssite.Trust_TRUST_UNCONFIRMED {
 		described.DetachNumber = protocol.Recovery.RestartDetachNumber

@@ -60,6 +60,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("shards_led", "Shards that this node leads.", float64(shards.Led))
 	emitGauge("shards_empty", "Led shards that await a copy from the other site.", float64(shards.Empty))
 	emitGauge("shards_halted", "Led shards that have stopped because the sites' histories differ.", float64(shards.Halted))
+	emitGauge("shards_in_doubt", "Led shards that answer 503 for envelopes that may lack steps.", float64(shards.InDoubt))
 	emitGauge("shards_detached", "Led shards that do not wait for the other site.", float64(shards.Detached))
 	emitGauge("shards_granted", "Detached shards that have the witness's grant.", float64(shards.Granted))
 	emitGauge("shards_handed_off", "Led shards in which the other site is home of envelopes created here.", float64(shards.HandedOff))

@@ -85,6 +85,8 @@ type model struct {
 	abandonsCreates bool
 	// voterCounts is indexed by ids.Site, and 0 means 3. A missing disk stands for the largest minority.
 	voterCounts [2]int
+	// restoresWholeMachines allows only power losses, and restores of one site's machines that no counter shows.
+	restoresWholeMachines bool
 	// prefix precedes each walk, which concentrates the search on the states that follow it.
 	prefix []action
 }
@@ -92,6 +94,7 @@ type model struct {
 func (m model) NewInitialState() *world {
 	w := &world{mutation: m.mutation, voterCounts: m.voterCounts, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
 	w.abandonsCreates = m.abandonsCreates
+	w.restoresWholeMachines = m.restoresWholeMachines
 	first := &crosssite.State{}
 	for id, protocol := range []*crosssite.State{first, first.ReplacePeer(&crosssite.Sources{})} {
 		w.sites[id] = site{id: ids.Site(id), group: &group{protocol: protocol, initialHash: w.newInitialHash()}}
@@ -147,7 +150,7 @@ func (w *world) listActions(actions []action) []action {
 		addIf(w.remaining.sourceStops > 0 && s.canStopSourceNode(), actionStopSourceNode, 0)
 		addIf(w.remaining.declarations > 0 && w.canDeclarePeerDestroyed(s), actionDeclarePeerDestroyed, 0)
 		addIf(s.missingDisk != nil, actionReturnDisk, 0)
-		addIf(!s.isRecoveryRequested && (s.awaitsDisk || s.lostDetachNumber != 0 || s.isRunning() && s.protocol.MayLackOwnSteps()), actionRequestRecovery, 0)
+		addIf(!s.isRecoveryRequested && (s.awaitsDisk || s.lostDetachNumber != 0 || s.isRunning() && (s.protocol.MayLackOwnSteps() || s.protocol.HasDoubtedBirths())), actionRequestRecovery, 0)
 		if addIf(s.isEmpty() && w.canSeed(s), actionSeed, 0); s.isRunning() {
 			w.listLocalActions(s, addIf)
 			w.listRecoveryActions(s, addIf)
@@ -180,9 +183,10 @@ func (w *world) listRecoveryActions(s *site, addIf addFunc) {
 	for injected := range faultCount {
 		// A walk with stale verdicts starts with the fault that uses them.
 		isDue := w.remaining.staleVerdicts == 0 || w.majorFaultCount > 0 || injected == faultAllDisksOld
+		isDue = isDue && (!w.restoresWholeMachines || injected == faultPowerLoss || injected == faultAllDisksOld && !w.getPeer(s).wasRestored)
 		addIf(w.remaining.faults > 0 && s.canSuffer(injected) && isDue, actionInjectFault, int(injected))
 	}
-	addIf(p.IsRecovering() || !w.areGroupsPaired(), actionCompare, 0)
+	addIf(p.IsRecovering() || p.HasDoubtedBirths() || !w.areGroupsPaired(), actionCompare, 0)
 	for variant := 1; variant < roundVariantCount; variant++ {
 		addIf(p.Recovery.Trust != crosssite.Trust_TRUST_CONFIRMED, actionCompare, variant)
 	}

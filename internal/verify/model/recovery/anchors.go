@@ -19,8 +19,9 @@ func (w *world) updateAnchors() {
 
 func (w *world) mayLackBacklog(s *site, voters crosssite.VoterCounts) bool {
 	peer := w.getPeer(s)
-	if s.isRunning() && s.protocol.HasDefect() && !w.hasAnchors {
-		voters.MayBeRestored = voters.Behind
+	if !w.hasAnchors {
+		voters.MayBeRestored = voters.Behind + voters.MayLackLastWrites
 	}
-	return peer.isRunning() && (voters.MayLackBacklog(s.lostDetachNumber, peer.protocol.Closed) || voters.MayLackGrantedSteps(w.granted[s.id], peer.protocol))
+	return peer.isRunning() && (voters.MayLackBacklog(s.lostDetachNumber, peer.protocol.Closed) ||
+		s.isRunning() && s.protocol.MayLackDetachedSteps(voters, w.granted[s.id], peer.protocol))
 }

@@ -158,7 +158,7 @@ func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 		// The leader has stopped waiting for the verdicts.
 	case s.isOld && w.hasAnchors:
 		counts.Behind = runningCount
-	case variant&areMachinesRebooted != 0 && (!s.isOld || !s.isRecoveryRequested && (s.protocol.HasSoloGrant || s.protocol.HasDoubtfulPrivateEnvelopes())):
+	case variant&areMachinesRebooted != 0 && (!s.isOld || !s.isRecoveryRequested && (s.protocol.HasSoloGrant || s.protocol.HasDoubtfulPrivateEnvelopes() || w.restoresWholeMachines)):
 		if counts.Compared = runningCount; variant&isStopUnobserved == 0 {
 			counts.Current = runningCount
 		}
@@ -186,6 +186,9 @@ func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 }
 
 func (w *world) runRound(s *site, variant uint8) {
+	if w.restoresWholeMachines {
+		variant = variant&^areCountersUnknown | areMachinesRebooted
+	}
 	answer, voters := crosssite.PeerSilent, w.countVoters(s, variant)
 	if variant&isPeerSilent == 0 && !w.getPeer(s).awaitsDisk {
 		if answer = w.askPeer(s, voters); s.group == nil {
@@ -200,8 +203,11 @@ func (w *world) runRound(s *site, variant uint8) {
 			Peer: answer, Grant: w.judgeGrants(s, answer, variant), Voters: voters,
 			MayLackBacklog:    answer != crosssite.PeerSilent && w.mayLackBacklog(s, voters) && w.mutation != trustIgnoresAnchor,
 			IsDeclarationOld:  !s.hasDeclared && w.mutation != oldDeclarationIsTrusted,
-			HasPendingSources: sources.IsPending, IsRecoveryRequested: s.isRecoveryRequested,
+			HasPendingSources: sources.IsPending, IsRecoveryRequested: s.isRecoveryRequested, Homes: w.findHomeEvidence(s, answer, variant),
 		})
+	case !sources.IsPending && s.isRecoveryRequested && len(r.OwnDoubts) > 0:
+		w.reportLoss(s)
+		w.applyChange(s, &crosssite.RecoveryChange{EndsDoubts: true})
 	case !sources.IsPending:
 		w.applyChange(s, &crosssite.RecoveryChange{OwnHold: new(crosssite.Hold_HOLD_NONE)})
 	case r.OwnHold != crosssite.Hold_HOLD_NONE:
@@ -209,9 +215,22 @@ func (w *world) runRound(s *site, variant uint8) {
 	}
 }
 
+func (w *world) findHomeEvidence(s *site, answer crosssite.PeerAnswer, variant uint8) *crosssite.HomeEvidence {
+	peer := w.getPeer(s)
+	if answer == crosssite.PeerSilent || !peer.isRunning() {
+		return nil
+	}
+	evidence := &crosssite.HomeEvidence{Peer: peer.protocol}
+	if variant&isWitnessSilent == 0 {
+		evidence.TakeoverNumber = new(w.takeover[s.id])
+	}
+	w.mutation.weakenHomeEvidence(evidence)
+	return evidence
+}
+
 func (w *world) adoptFindings(s *site, sourceNodes []uint32, findings crosssite.Findings) {
 	adopted := s.protocol.DecideTrust(findings)
-	p, holds, previous := s.protocol, &crosssite.RecoveryChange{}, s.decided
+	p, holds, previous := s.protocol, &crosssite.RecoveryChange{AddedDoubts: adopted.Doubts}, s.decided
 	if adopted.IsOutdated {
 		holds.Defect = crosssite.Defect_DEFECT_OUTDATED
 	}

@@ -57,7 +57,7 @@ func (w *world) injectFault(s *site, injected fault) {
 		if w.voidedCreates &= s.getCommittedVoidedCreates(); injected != faultTwoDisksOldOneQuarantined {
 			w.voidedCreates = 0
 		}
-		s.group, s.isOld = s.backup.cloneGroup(), true
+		s.group, s.isOld, s.wasRestored = s.backup.cloneGroup(), true, true
 		w.startRun(s)
 	default:
 		s.group = nil

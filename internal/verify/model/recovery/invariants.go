@@ -34,6 +34,7 @@ func (w *world) showFinalSteps(s *site, index int) error {
 				return fmt.Errorf("1: %s shows steps %b of envelope %d after steps %b", s.id, step.ancestry, index, shown)
 			}
 			w.shown[index], w.everShown = shown|step.ancestry, w.everShown|step.ancestry
+			w.acknowledged[index] |= step.ancestry
 		}
 	}
 	return nil
@@ -49,6 +50,9 @@ func (w *world) checkRead(s *site, index int) error {
 	}
 	if expected := w.shown[index] &^ w.unprotected; isAnswered && !w.isRollbackUnnoticed && !stored.getAncestry().hasAll(expected) {
 		return fmt.Errorf("2: %s reads steps %b of envelope %d after steps %b were shown", s.id, stored.getAncestry(), index, expected)
+	}
+	if w.restoresWholeMachines && isAnswered && len(stored.chain) > 0 && !w.isLossReported && !stored.getAncestry().hasAll(w.acknowledged[index]) {
+		return fmt.Errorf("10: %s reads steps %b of envelope %d without an operator, after steps %b were shown", s.id, stored.getAncestry(), index, w.acknowledged[index])
 	}
 	return nil
 }
@@ -84,7 +88,7 @@ func (w *world) checkProgress() error {
 	}
 	for index := range w.sites {
 		s := &w.sites[index]
-		if p := s.protocol; p.IsRecovering() || p.IsDetached || p.IsSkipping || p.ConfirmedPosition != p.LogPosition || p.PeerWatermark != 0 ||
+		if p := s.protocol; p.IsRecovering() || p.HasDoubtedBirths() || p.IsDetached || p.IsSkipping || p.ConfirmedPosition != p.LogPosition || p.PeerWatermark != 0 ||
 			len(s.sources) > 0 || w.granted[s.id.GetPeer()] > p.Closed {
 			return fmt.Errorf("3: after healing, %s has %d sources and the state %v", s.id, len(s.sources), p)
 		}

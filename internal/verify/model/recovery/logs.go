@@ -26,6 +26,7 @@ func (g *group) applyEntry(applied entry, location crosssite.StepLocation) {
 	}
 	if applied.parent == 0 {
 		target.birth = applied.birth
+		g.protocol.RecordBirth(applied.birth)
 	}
 	target.chain = append(slices.Clip(target.chain), storedStep{applied.ancestry, location})
 }

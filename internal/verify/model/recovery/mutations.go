@@ -77,6 +77,11 @@ const (
 	seedIgnoresLostTakeover     mutation = "seed-ignores-lost-takeover"
 	mergePrecedesTakeover       mutation = "merge-precedes-takeover"
 
+	peerDoubtIsIgnored   mutation = "peer-doubt-is-ignored"
+	doubtIgnoresTakeover mutation = "doubt-ignores-takeover"
+	doubtIgnoresTransfer mutation = "doubt-ignores-transfer"
+
+	revokedTakeoverIsKept            mutation = "revoked-takeover-is-kept"
 	attachedSourceSkipsVoidedCreates mutation = "attached-source-skips-voided-creates"
 
 	takeoverExcludesLaterGrant  mutation = "takeover-excludes-later-grant"
@@ -129,6 +134,9 @@ func (m mutation) downgradeSuspectFiles(protocol *crosssite.State) *crosssite.St
 	case ownHoldIsIgnored:
 		protocol = cloneProtocol(protocol)
 		protocol.Recovery.OwnHold = crosssite.Hold_HOLD_NONE
+	case peerDoubtIsIgnored:
+		protocol = cloneProtocol(protocol)
+		protocol.Recovery.PeerDoubts = nil
 	case peerHoldIsIgnored:
 		protocol = cloneProtocol(protocol)
 		protocol.Recovery.PeerHold = crosssite.Hold_HOLD_NONE
@@ -161,4 +169,14 @@ func (m mutation) weakenMergeInputs(live *shard.Comparison, changes *merge.Shard
 	changes.HasNewLoss = changes.HasNewLoss && m != mergeIgnoresLoss
 	changes.IsReplaced = changes.IsReplaced && m != mergeIgnoresReplacement && (!live.IsCreateVoided || m != recordOverridesLoggedCreate)
 	live.IsCreateVoided = live.IsCreateVoided && m != voidedCreateIsNotRecorded || live.HasOtherId && m == duplicateCreateIsDropped
+}
+
+func (m mutation) weakenHomeEvidence(evidence *crosssite.HomeEvidence) {
+	if m == doubtIgnoresTakeover {
+		evidence.TakeoverNumber = new(uint64)
+	}
+	if m == doubtIgnoresTransfer {
+		evidence.Peer = cloneProtocol(evidence.Peer)
+		evidence.Peer.OwnWatermark = 0
+	}
 }

@@ -92,7 +92,8 @@ func (w *world) seedGroup(s *site) {
 		peer.idEpoch = w.newID()
 	}
 	w.mergeRetainedSteps(peer)
-	hasLostBacklog := s.lostDetachNumber > p.Closed && s.isRecoveryRequested
+	w.forgetRevokedTakeovers(peer)
+	hasLostBacklog := (s.lostDetachNumber > p.Closed || sources.MayLackPrivateSteps) && s.isRecoveryRequested
 	if (hasLostGrant || hasLostBacklog) && w.mutation != seedHidesLoss {
 		w.reportPeerGroupLoss(peer, sources)
 	}
@@ -128,9 +129,13 @@ func (w *world) declarePeerDestroyed(s *site) {
 	if w.mayHaveGrant(peer, s.protocol, declarationIgnoresPeerGrant) && w.mutation != declarationHidesLoss || s.protocol.HasDefect() {
 		w.reportLoss(s)
 	}
+	if len(s.protocol.Recovery.PeerDoubts) > 0 {
+		w.reportLoss(s)
+	}
 	// The declaration hides the anchors of the peer, and the operator has confirmed the loss.
 	w.isLossReported = w.isLossReported || peer.lostDetachNumber > s.protocol.Closed
 	w.mergeRetainedSteps(s)
+	w.forgetRevokedTakeovers(s)
 	wasMirrorOpen := s.protocol.IsMirrorOpen
 	if s.protocol.ReplacePeer(nil); w.mutation == declarationKeepsMirrorOpen {
 		s.protocol.IsMirrorOpen = wasMirrorOpen

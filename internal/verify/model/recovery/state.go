@@ -87,8 +87,11 @@ type seededRecords struct {
 	takeovers []takeoverRecord
 }
 
-// takeoverRecord says that a Takeover voided the entries after position, in a log that has hash at hashPosition.
-type takeoverRecord struct{ position, hashPosition, hash uint64 }
+// takeoverRecord says that a Takeover voided the entries of site after position, in a log that has hash at hashPosition.
+type takeoverRecord struct {
+	site                         ids.Site
+	position, hashPosition, hash uint64
+}
 
 // source is a quarantined replica.
 type source struct {
@@ -193,8 +196,8 @@ type site struct {
 	sources     []source
 	// downSource is set if missingDisk is already in quarantine.
 	downSource *source
-	// isOld is set from a restart on a backup until the group is confirmed or replaced.
-	isOld               bool
+	// isOld is set from a restart on a backup until the group is confirmed or replaced. wasRestored stays set.
+	isOld, wasRestored  bool
 	isRecoveryRequested bool
 	// grantedSteps were final only by a grant of this site.
 	grantedSteps stepSet
@@ -217,7 +220,7 @@ type world struct {
 	voterCounts                                              [2]int
 	mutation                                                 mutation
 	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
-	abandonsCreates                                          bool
+	abandonsCreates, restoresWholeMachines                   bool
 	sites                                                    [2]site
 	// These are the witness's numbers.
 	granted, takeover, barredBy, unboundedTakeover [2]uint64
@@ -231,6 +234,8 @@ type world struct {
 
 	// shown holds, for each envelope, the steps that a client may have seen and of which a copy exists.
 	shown [maxEnvelopeCount]stepSet
+	// acknowledged is shown, but keeps the steps of which no copy is left.
+	acknowledged [maxEnvelopeCount]stepSet
 	// unprotected holds the steps of missing disks that nothing can tell the shard of. They are merged when the disk returns.
 	unprotected stepSet
 	// everShown never loses a step. Of publicSteps the peer, the witness or an anchor knows.

@@ -14,7 +14,7 @@ func (w *world) appendTakeover(s *site) {
 		p.Recovery.CompleteMirrorPosition = 0
 	}
 	if w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_TAKEOVER); !p.MergesSkippedSteps() {
-		s.recordTakeover(takeoverRecord{p.MirrorPosition, p.MirrorPosition, s.mirrorHash})
+		s.recordTakeover(takeoverRecord{s.id.GetPeer(), p.MirrorPosition, p.MirrorPosition, s.mirrorHash})
 	}
 }
 
@@ -22,7 +22,7 @@ func (w *world) appendTakeover(s *site) {
 func (w *world) voidEntries(s *site, takeover *crosssite.Marker) {
 	position := takeover.Argument
 	if position < s.protocol.LogPosition && !takeover.Doubt.IsPresent() {
-		s.recordTakeover(takeoverRecord{position, position + 1, s.getLogHash(position + 1)})
+		s.recordTakeover(takeoverRecord{s.id, position, position + 1, s.getLogHash(position + 1)})
 	}
 	for _, logged := range s.log {
 		target := &s.envelopes[logged.envelope]
@@ -60,6 +60,12 @@ func (w *world) voidSteps(s *site, index, keptCount int) {
 func (g *group) recordTakeover(record takeoverRecord) {
 	if record.hash != 0 {
 		g.takeovers = append(slices.Clip(g.takeovers), record)
+	}
+}
+
+func (w *world) forgetRevokedTakeovers(s *site) {
+	if s.protocol.MayHaveRevokedTakeover() && w.mutation != revokedTakeoverIsKept {
+		s.takeovers = slices.DeleteFunc(slices.Clone(s.takeovers), func(record takeoverRecord) bool { return record.site != s.id })
 	}
 }
 
