@@ -58,6 +58,7 @@ FILE has one line per machine: at least three for site a, three for site b, and 
 	flags.StringVar(&options.APICertificatePath, "api-certificate", "", "PEM certificate chain for the API ports (default: issued by the cluster's CA)")
 	flags.StringVar(&options.APIKeyPath, "api-key", "", "PEM private key of --api-certificate")
 	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval, &options.AuditInterval)
+	flags.BoolVar(&options.TrustsAnchorAfterReboot, "trust-anchor-after-reboot", false, "state that no machine is ever restored from a snapshot, so that a power loss needs no operator")
 	addReplaceAfterFlag(command, &options.ReplaceAfter)
 	command.MarkFlagsRequiredTogether("api-certificate", "api-key")
 	cobra.CheckErr(command.MarkFlagRequired("machines"))

@@ -132,3 +132,25 @@ func TestRestoredMachinesRepeatNoStepAtEitherSite(t *testing.T) {
 		requireRightAnswers(t, s)
 	}, useFourShards)
 }
+
+func TestTrustedAnchorsNeedNoOperatorAfterPowerCuts(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		envelopeIDs := createOpenEnvelopes(s, "a", "b")
+		s.InjectFaults("cut a witness", "cut a b")
+		time.Sleep(3 * time.Second)
+		envelopeIDs = append(envelopeIDs, createOpenEnvelopes(s, "a")...)
+		s.InjectFaults("power-off a", "power-off b", "heal", "start a", "start b")
+		viewEnvelopes(s, "a", envelopeIDs)
+		s.WaitForRecovery()
+
+		s.InjectFaults("power-off witness")
+		time.Sleep(2 * time.Second)
+		s.InjectFaults("power-off a1", "power-off a2")
+		time.Sleep(3 * time.Second)
+		s.InjectFaults("start a")
+		viewEnvelopes(s, "b", envelopeIDs)
+		s.InjectFaults("start witness")
+		s.FinishScenario()
+		require.False(t, s.Recorder.IsRecoveryAdvised(t.Context(), "a"))
+	}, useFourShards, func(options *testcluster.Options) { options.TrustsAnchorAfterReboot = true })
+}

@@ -57,7 +57,8 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 	layout, err := provision.CreateCluster(configRoot, provision.Options{
 		Machines: listMachines(cmp.Or(options.NodesPerSite, config.MinNodesPerSite)), ShardCount: cmp.Or(options.ShardCount, defaultShardCount),
 		FileGracePeriod: cmp.Or(options.FileGracePeriod, config.DefaultFileGracePeriod), GCInterval: cmp.Or(options.GCInterval, config.DefaultGCInterval),
-		ReplaceAfter: options.ReplaceAfter, TenantNames: []string{"demo", "other"}, TokenLifetime: tokenLifetime,
+		ReplaceAfter: options.ReplaceAfter, TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
+		TenantNames: []string{"demo", "other"}, TokenLifetime: tokenLifetime,
 	})
 	require.NoError(t, err)
 	for _, settings := range layout.Processes {

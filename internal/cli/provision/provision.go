@@ -38,6 +38,7 @@ type Options struct {
 	FileGracePeriod, GCInterval time.Duration
 	AuditInterval               time.Duration
 	ReplaceAfter                time.Duration
+	TrustsAnchorAfterReboot     bool
 	// TenantNames lists the tenants that get a token.
 	TenantNames   []string
 	TokenLifetime time.Duration
@@ -56,7 +57,8 @@ func CreateCluster(outputDirectory string, options Options) (*Layout, error) {
 	}
 	layout, err := NewLayout(config.Cluster{
 		ID: rand.Text(), ShardCount: options.ShardCount, FileGracePeriod: options.FileGracePeriod, GCInterval: options.GCInterval, AuditInterval: options.AuditInterval,
-		ReplaceAfter: cmp.Or(options.ReplaceAfter, config.DefaultReplaceAfter),
+		ReplaceAfter:            cmp.Or(options.ReplaceAfter, config.DefaultReplaceAfter),
+		TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
 	}, options.Machines)
 	if err != nil {
 		return nil, err

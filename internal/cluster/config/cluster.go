@@ -64,6 +64,10 @@ type Cluster struct {
 	AuditInterval time.Duration `json:"-"`
 	// ReplaceAfter is the time for which a node is down before its replicas are re-created on others. 0 selects the default.
 	ReplaceAfter time.Duration `json:"-"`
+	// TrustsAnchorAfterReboot lets a site that ran alone serve all envelopes after a power loss, without an operator. It is off
+	// by default, because a machine that is restored with its anchor file can then seal an envelope twice. Turn it on if no
+	// machine is ever restored from a snapshot (journal/power-cuts.md). It may differ between the processes.
+	TrustsAnchorAfterReboot bool `json:"trust_anchor_after_reboot,omitzero"`
 }
 
 // clusterDocument is the JSON form of a Cluster, with durations such as "24h".

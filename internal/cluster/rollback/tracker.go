@@ -31,6 +31,8 @@ type Options struct {
 	// Anchor must stay open until the last write to the Disk.
 	Anchor     *anchor.File
 	ShardCount int
+	// TrustsAnchorAfterReboot is the setting of that name in config.Cluster.
+	TrustsAnchorAfterReboot bool
 	// OnFatal receives a failed write to DB, and errMemoryRestored.
 	OnFatal func(error)
 }
@@ -81,7 +83,7 @@ func Open(options Options) (*Tracker, error) {
 	t := &Tracker{
 		options: options, self: options.Transport.GetSelf(), processID: rand.Uint64(), observer: observer, history: history, markers: sentMarkers{},
 		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
-		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped)},
+		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped, options.TrustsAnchorAfterReboot)},
 	}
 	options.Transport.MarkRecoveryMethod(methodPublish)
 	options.Transport.SetEventObserver(t.handleEvent)

@@ -77,14 +77,15 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		return provision.NewLayout(*existing, machines)
 	}
 	return provision.CreateCluster(options.getConfigDirectory(""), provision.Options{
-		Machines:        machines,
-		ShardCount:      options.ShardCount,
-		FileGracePeriod: options.FileGracePeriod,
-		GCInterval:      options.GCInterval,
-		AuditInterval:   options.AuditInterval,
-		ReplaceAfter:    options.ReplaceAfter,
-		TenantNames:     tenantNames,
-		TokenLifetime:   tokenLifetime,
+		Machines:                machines,
+		ShardCount:              options.ShardCount,
+		FileGracePeriod:         options.FileGracePeriod,
+		GCInterval:              options.GCInterval,
+		AuditInterval:           options.AuditInterval,
+		ReplaceAfter:            options.ReplaceAfter,
+		TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
+		TenantNames:             tenantNames,
+		TokenLifetime:           tokenLifetime,
 	})
 }
 

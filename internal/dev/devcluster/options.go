@@ -38,6 +38,8 @@ type Options struct {
 	RTT time.Duration
 	// FileGracePeriod, GCInterval, AuditInterval and ReplaceAfter select the default if they are 0.
 	FileGracePeriod, GCInterval, AuditInterval, ReplaceAfter time.Duration
+	// TrustsAnchorAfterReboot applies only to a new cluster.
+	TrustsAnchorAfterReboot bool
 	// ProxiesInsideSites also routes the traffic between the nodes of one site through the proxy, so that it can be cut.
 	ProxiesInsideSites bool
 	// OnProxyFailure, if set, is called when the proxy has run out of file descriptors or lost a process.

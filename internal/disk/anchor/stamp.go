@@ -30,14 +30,15 @@ type StampedFile struct {
 
 // NewStampedFile must precede all writes to file. It reserves the record at stampIndex.
 // isStampExpected means that the previous run wrote stamps, so that a stamp that reads as zeros is damaged or truncated.
-func NewStampedFile(file *File, stampIndex int, isStampExpected bool) *StampedFile {
+// isNeverRestored is the operator's statement about this machine, with which any file that has its first record counts as current.
+func NewStampedFile(file *File, stampIndex int, isStampExpected, isNeverRestored bool) *StampedFile {
 	identity := file.readIdentity()
 	f := &StampedFile{file: file, stampIndex: stampIndex, bootHash: identity.BootHash, inode: identity.Inode}
 	stamp := file.ReadRecord(stampIndex)
-	isOfOlderRelease := !isStampExpected && stamp == Record{} && file.ReadRecord(0) != Record{}
+	needsNoStamp := (isNeverRestored || !isStampExpected && stamp == Record{}) && file.ReadRecord(0) != Record{}
 	isStampCurrent := f.bootHash != 0 && stamp[0] == f.bootHash && time.Duration(identity.ChangeTime.UnixNano()-int64(stamp[2])).Abs() < maxStampAge
 	isStampValid := isStampCurrent && stamp[1] == f.inode
-	if f.mayBeRestored = !isStampValid && !isOfOlderRelease; !f.mayBeRestored {
+	if f.mayBeRestored = !isStampValid && !needsNoStamp; !f.mayBeRestored {
 		f.StartStamping()
 	} else {
 		file.WriteRecord(stampIndex, invalidStamp)

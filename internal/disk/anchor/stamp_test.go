@@ -18,7 +18,7 @@ import (
 func runProcess(path string, isChecked bool) bool {
 	file := Open(path, "owner")
 	defer file.Close()
-	stamped := NewStampedFile(file, 1, true)
+	stamped := NewStampedFile(file, 1, true, false)
 	if isChecked {
 		stamped.StartStamping()
 	}
@@ -81,7 +81,7 @@ func TestAnchorOfAnOlderReleaseIsTrusted(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "anchor")
 	file := Open(path, "owner")
 	file.WriteRecord(0, Record{1, 2, 3})
-	require.False(t, NewStampedFile(file, 1, false).MayBeRestored())
+	require.False(t, NewStampedFile(file, 1, false, false).MayBeRestored())
 	file.Close()
 	require.False(t, runProcess(path, false))
 }
@@ -93,4 +93,13 @@ func TestChangeOfPermissionsIsNoRestore(t *testing.T) {
 	time.Sleep(2 * maxStampAge)
 	require.NoError(t, os.Chmod(path, 0o600))
 	require.False(t, runProcess(path, false), "chmod counts as a restore")
+}
+
+func TestTrustedAnchorNeedsItsFirstRecordButNoStamp(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "anchor")
+	file := Open(path, "owner")
+	defer file.Close()
+	require.True(t, NewStampedFile(file, 1, true, true).MayBeRestored(), "new file")
+	file.WriteRecord(0, Record{1, 2, 3})
+	require.False(t, NewStampedFile(file, 1, true, true).MayBeRestored())
 }
