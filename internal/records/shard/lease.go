@@ -64,7 +64,7 @@ func (s *peerLease) requestProbe() { s.isProbeRequested, s.earliestProbeTime = t
 
 // hasCompleteLease reports whether this site knows every envelope of either origin that was final when o arrived.
 func (s *peerLease) hasCompleteLease(o *operation) bool {
-	return !s.isPartial && !s.protocol.IsRecovering() && !s.protocol.HasDoubtedBirths() && s.hasLease(o)
+	return !s.isPartial && !s.protocol.IsRecovering() && s.hasLease(o)
 }
 
 func (s *peerLease) hasLease(o *operation) bool { return s.hasLeaseAfter(o.earlierProbeCount) }

@@ -58,7 +58,7 @@ func (e *operationEvaluator) evaluateList(o *operation) {
 	case !e.ensureLeadership(o):
 	case e.pages.isPaused(ids.Tenant(o.ListQuery.Tenant), e.now):
 		e.operations.parkOperation(o)
-	case e.lease.hasCompleteLease(o):
+	case e.lease.hasCompleteLease(o) && !e.protocol.HasDoubtedBirths():
 		page, _ := e.readListPage(o.ListQuery, func(*history) bool { return true })
 		// An envelope may have entered or left the page through a tentative step.
 		location := crosssite.StepLocation{Site: e.machine.options.Site, Position: e.findLastTentativeStep(o.ListQuery, page)}
