@@ -207,6 +207,7 @@ func (w *world) runRound(s *site, variant uint8) {
 		})
 	case !sources.IsPending && s.isRecoveryRequested && len(r.OwnDoubts) > 0:
 		w.reportLoss(s)
+		w.isRollbackUnnoticed = w.isRollbackUnnoticed || s.wasRestored
 		w.applyChange(s, &crosssite.RecoveryChange{EndsDoubts: true})
 	case !sources.IsPending:
 		w.applyChange(s, &crosssite.RecoveryChange{OwnHold: new(crosssite.Hold_HOLD_NONE)})
