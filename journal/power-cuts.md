@@ -26,7 +26,7 @@ A range ends at the shard's last birth. Without that bound, markers alone put a 
 Three mutations break it: a peer that ignores the doubt, and a bound that ignores a forgotten takeover or transfer. The scenario found no fault in the new rule, but three beside it.
 A restored group with private envelopes retired unaided; after `site recover` it reported no loss; and the first fix missed a `Detach` of an earlier unconfirmed run.
 
-Ending a doubt on restored machines is `site recover` on old disks, which invariants 1 and 2 exclude. Two traces remain in 60,000 walks with seed 2, neither of this rule.
+Ending a doubt on restored machines is `site recover` on old disks, which invariants 1 and 2 exclude. Invariant 10 also excludes a [doubtful takeover](doubtful-takeover.md) by the restored site, against which only the counters protect. Two traces remain in 60,000 walks with seed 2, neither of this rule.
 `abandoned creates` finds [FN1](bugs/withdrawn-create-after-site-loss.md). `3 faults` finds an error of the model, which forgets the middle step of a chain and then misses it in invariant 1.
 
 **Results,** in virtual time with 3 nodes per site.
