@@ -33,7 +33,7 @@ The guess was that TLS or Pebble caused the cost, and could be left uninstrument
 | Longer timeouts under `-race` | It weakens the tests and is slower still. |
 | These six without it | Chosen. The tests of `gc` and `placement` are sequential searches. The code of all six also runs in `test/virtual`, with the detector and without real timeouts. |
 
-A virtual-time test costs about 100 s of CPU time with `-race`, so those in `test/faults` run without it.
+A virtual-time test costs about 100 s of CPU time with `-race`, and all of `test/virtual` took 390 s with it on a loaded machine. So only the random fault schedules run with it.
 
 ## Stages
 

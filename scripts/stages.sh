@@ -46,6 +46,16 @@ list_packages() {
 	go list -f '{{if or .TestGoFiles .XTestGoFiles}}.{{slice .ImportPath (len .Module.Path)}}{{end}}' ./... | grep -Ex "\./($1)" | grep -Evx "\./(${2:-})"
 }
 
+# run_virtual_tests PACKAGE... repeats the random schedules, which have every kind of fault, with the race detector.
+# It makes a test seven times slower.
+run_virtual_tests() {
+	local exit_status=0
+	nice go test -race -timeout 80m -parallel $((1 + $(nproc) / 8)) -run '^TestRandomFaultSchedules$' ./test/virtual &
+	nice go test -timeout 80m -parallel $((1 + $(nproc) / 2)) "$@" || exit_status=1
+	wait $! || exit_status=1
+	return $exit_status
+}
+
 # run_test_stages also waits for the stages that its caller has started, before any test with real timeouts.
 run_test_stages() {
 	# These packages compute without shared state, so the race detector would only make them ten times slower.
@@ -70,8 +80,8 @@ run_test_stages() {
 	start_stage programs go test -count 1 -run '^$' "${process_packages[@]}"
 	run_stage race-build go build -race ./...
 	start_stage unit-build go list -race -test -export -f '{{""}}' "${unit_packages[@]}"
-	# Its longest tests use one core for minutes, so this stage continues beside the later ones, at the lowest priority.
-	start_stage virtual nice go test -race -timeout 80m -parallel $((1 + $(nproc) / 2)) "${virtual_packages[@]}"
+	# Each test uses one core for up to a minute or two, so this stage continues beside the later ones, at the lowest priority.
+	start_stage virtual run_virtual_tests "${virtual_packages[@]}"
 	wait_for_stages virtual
 
 	start_stage components go test -timeout 20m -p 2 "${component_packages[@]}"
