@@ -18,6 +18,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z8 | fixed | `TestSigningContinuesWithoutTwoOfSevenMachines`, `TestUpgradedLargeSiteSignsWithoutOneRack`, `TestVoterResumesWithoutTheFifthOnlyByItsDiskOrAColdStart` | [five-replicas](five-replicas.md) |
 | FR1 | open | | [A file in flight on two dead nodes blocks its shard](five-replicas.md#what-two-dead-machines-can-still-stop) |
 | Z9 | fixed | `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow`, `TestFloodIsThrottledOnlyWhileAnotherTenantIsSlow` | [tenant-floods](tenant-floods.md) |
+| OV1 | open | | [minimum-window](minimum-window.md) |
 | Z10 | fixed | `TestSiteThatFencedItselfDuringASlowBootResumes` | [power-cuts](power-cuts.md) |
 | Z15 | fixed | `TestNodesThatStopTogetherMoveEachLeadershipAtMostOnce` | [joint-stop](bugs/joint-stop.md) |
 | Z11 | fixed | `TestPowerCutInIsolationBlocksOnlyPrivateEnvelopes`, `TestRestoredMachinesRepeatNoStepAtEitherSite` | [power-cuts](power-cuts.md) |

@@ -185,8 +185,9 @@ func TestUpgradeAfterFullStopKeepsAllDataAndBarsThePreviousRelease(t *testing.T)
 	f.requireRightAnswers()
 }
 
+// After a restart of the site, the removal of a dead node waits for the grace period and for an audit, which needs version 5.
 func TestUpgradeFinishesOnceADeadNodeIsDecommissioned(t *testing.T) {
-	f := startRelease(t, clusterversion.Minimum, func(options *testcluster.Options) { options.ReplaceAfter = 3 * time.Second })
+	f := startRelease(t, clusterversion.Minimum, withShortGracePeriod, func(options *testcluster.Options) { options.ReplaceAfter = 3 * time.Second })
 	f.createEnvelopesAtBothSites()
 	f.WaitForRecovery()
 	f.launcher.SetExecutable(f.current, "default")
