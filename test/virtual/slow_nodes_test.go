@@ -22,16 +22,21 @@ const (
 	slowNodeWaitLimit = time.Second
 )
 
-// measureCreates sends creates to nodes in turn for duration, in an open loop.
-func measureCreates(t *testing.T, s *scenario.Scenario, nodes []string, duration time.Duration) (p99, longestWait time.Duration) {
+// measureWrites sends creates and uploads to nodes in turn for duration, in an open loop.
+func measureWrites(t *testing.T, s *scenario.Scenario, nodes []string, hasUploads bool, duration time.Duration) (p99, longestWait time.Duration) {
 	const interval = 10 * time.Millisecond
 	waits := make([]time.Duration, duration/interval)
 	var running sync.WaitGroup
 	for index := range waits {
 		running.Go(func() {
-			create := s.SendOnce(nodes[index%len(nodes)], s.NewCreate(history.NewFile(scenario.SmallFileSize)))
-			assert.Equal(t, client.TwoSite, create.Durability, "%s", create)
-			waits[index] = create.End - create.Start
+			file := history.NewFile(scenario.SmallFileSize)
+			request := s.NewCreate(file)
+			if hasUploads && index%3 == 0 {
+				request = s.NewUpload(file)
+			}
+			write := s.SendOnce(nodes[index%len(nodes)], request)
+			assert.Equal(t, client.TwoSite, write.Durability, "%s", write)
+			waits[index] = write.End - write.Start
 		})
 		time.Sleep(interval)
 	}
@@ -55,16 +60,18 @@ func TestActionsAvoidSlowNodes(t *testing.T) {
 		nodesPerSite      int
 		faults, slowNodes []string
 	}{
-		"delay":          {3, []string{"delay a1 a 25ms", "delay a1 b 25ms"}, []string{"a1"}},
+		"delay":          {5, []string{"delay a1 a 25ms", "delay a1 b 25ms"}, []string{"a1"}},
+		"disk":           {3, []string{"slow-disk a1 100ms"}, []string{"a1"}},
 		"three machines": {7, []string{"slow a1 50ms", "slow-disk a4 100ms", "slow b3 50ms"}, []string{"a1", "a4"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 				entryNodes := []string{"a2", "b1", "a3", "b2"}
-				healthyP99, _ := measureCreates(t, s, entryNodes, time.Second)
+				hasUploads := len(test.slowNodes) == 1 // To tell 201 from 200, an upload must ask one of two slow nodes.
+				healthyP99, _ := measureWrites(t, s, entryNodes, hasUploads, time.Second)
 				s.InjectFaults(test.faults...)
-				_, onsetWait := measureCreates(t, s, entryNodes, detectionLimit)
-				p99, laterWait := measureCreates(t, s, entryNodes, time.Second)
+				_, onsetWait := measureWrites(t, s, entryNodes, hasUploads, detectionLimit)
+				p99, laterWait := measureWrites(t, s, entryNodes, hasUploads, time.Second)
 				s.ReportTiming("longest wait", max(onsetWait, laterWait), slowNodeWaitLimit)
 				s.ReportTiming("p99 after the detection", p99, healthyP99*6/5)
 				requireSteadyVerdicts(t, s, test.slowNodes, 12*time.Second)

@@ -36,6 +36,8 @@ type Options struct {
 	Transport         *transport.Transport
 	Liveness          *liveness.Monitor
 	Files             *blob.Service
+	// IsDegraded may be nil.
+	IsDegraded func(ids.NodeID) bool
 	// IsSpaceLow replaces that field of Replica.
 	IsSpaceLow func() bool
 	// ChargeCommand receives the length of each proposal.

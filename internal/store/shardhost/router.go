@@ -82,6 +82,11 @@ func (r *router) startCall(site ids.Site, id ids.Shard, call *shard.Call, timeou
 func (r *router) chooseNode(site ids.Site, id ids.Shard, attemptCount int) ids.NodeID {
 	options := &r.host.options
 	leader := ids.NodeID(r.leaders[site][id].Load())
+	if r.isDegraded(leader) {
+		// It has probably handed over, and would be slow to say so.
+		r.leaders[site][id].CompareAndSwap(uint32(leader), 0)
+		leader = 0
+	}
 	if site == r.self.GetSite() {
 		if hosted := r.host.findReplica(id); hosted != nil && hosted.group.GetLeader() != 0 && attemptCount == 0 {
 			leader = hosted.group.GetLeader()
@@ -102,7 +107,14 @@ func (r *router) chooseNode(site ids.Site, id ids.Shard, attemptCount int) ids.N
 	if len(candidates) == 0 {
 		return 0
 	}
+	if index := slices.IndexFunc(candidates, func(node ids.NodeID) bool { return !r.isDegraded(node) }); index > 0 {
+		attemptCount += index
+	}
 	return candidates[attemptCount%len(candidates)]
+}
+
+func (r *router) isDegraded(node ids.NodeID) bool {
+	return r.host.options.IsDegraded != nil && r.host.options.IsDegraded(node)
 }
 
 // recordPeerLeader takes the sender of a call that only a leader makes. A new leader at the peer site
