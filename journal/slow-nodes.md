@@ -40,6 +40,24 @@ from 2 s on; the healthy one was 72 to 90. Clients use the slow node until it fa
 
 No action failed or was `single_site`, and no other node was degraded.
 
+### What still waited for a degraded node
+
+The stages of slow requests named `local_copies` of plain uploads: to tell 201 from 200, an upload asked all five nodes of its list. It now omits one degraded node, since every write quorum has a second.
+Also, the first call to an idle shard went to its cached leader. A cached leader that is degraded is now dropped. Both changes together, against the verdict alone, in the same way:
+
+| Fault | p99 before | After | Longest wait before | After |
+| --- | --- | --- | --- | --- |
+| Stopped for 400 ms of 500 | 254, 179, 170 | 75, 73, 87 | 519, 438, 449 | 411, 505, 514 |
+| 25 ms each way | 89, 95, 92 | 74, 83, 75 | 391, 529, 318 | 382, 438, 591 |
+| 200 Mbit/s, and no client uses the node | 75, 77, 77 | 74, 74, 74 | 1,082, 889, 1,049 | 974, 567, 1,394 |
+
+The healthy p99 of the later runs was 72 to 75, so each is within 1.2 times. **The cap misses the longest wait of 1 s:** its queue grows for the 1.3 s until the verdict, and must then drain.
+A shorter examination would also degrade a node for a single stall.
+
+A slow disk was measured only in virtual time: with 100 ms per sync on one node of three, the p99 returned to the healthy 34 ms, and the longest wait was under 0.7 s. So it did with two slow machines at one site of seven and one at the other.
+
+Still waiting, by reading: an upload whose list has two degraded nodes, and calls to all nodes, such as the search for references behind a 404.
+
 ## False verdicts
 
 A busy machine starves nodes in turn. Besides the earlier rules, an observer now finds no node slow while its machine is 90% busy; such a site could not take over work anyway.
@@ -54,3 +72,5 @@ A busy machine starves nodes in turn. Besides the earlier rules, an observer now
 - Concurrent requests shared one probe of the disk, and each reported its own wait. With all disks slow, the neighbors joined probes that were about to end, and every node found itself 60 times slower than the median. `TestNoNodeIsDegradedIfItsWholeSiteIsSlow` showed it.
 - I expected three slow machines of seven to be as harmless as one. All three were degraded within 1.1 s, but creates still took up to 316 to 545 ms, and the longest wait was 0.7 to 1.6 s (three replicas, five runs). I take the cause to be shards with a slow majority, which no choice of leader helps.
   With five replicas, two slow machines at one site cost nothing.
+- In virtual time, single creates took 63 ms up to a second after the handover. I blamed late replies of the old leader for overwriting the cached one, and that change gained nothing. A trace shows empty shipments:
+  after a change of leader, a sender asks for the peer's position once, which costs a round trip.

@@ -71,10 +71,11 @@ func TestActionsAvoidSlowNodes(t *testing.T) {
 				healthyP99, _ := measureWrites(t, s, entryNodes, hasUploads, time.Second)
 				s.InjectFaults(test.faults...)
 				_, onsetWait := measureWrites(t, s, entryNodes, hasUploads, detectionLimit)
-				p99, laterWait := measureWrites(t, s, entryNodes, hasUploads, time.Second)
+				// The first write to a shard after its handover takes two round trips, so a p99 needs several hundred writes.
+				p99, laterWait := measureWrites(t, s, entryNodes, hasUploads, 5*time.Second)
 				s.ReportTiming("longest wait", max(onsetWait, laterWait), slowNodeWaitLimit)
 				s.ReportTiming("p99 after the detection", p99, healthyP99*6/5)
-				requireSteadyVerdicts(t, s, test.slowNodes, 12*time.Second)
+				requireSteadyVerdicts(t, s, test.slowNodes, 8*time.Second)
 
 				s.InjectFaults("heal", "resume a", "resume b")
 				s.WaitForStatus("a", "has no degraded node", func(status client.SiteStatus) bool { return status.NodesDegraded == 0 })

@@ -1,0 +1,39 @@
+package virtual
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+func TestRebuiltSiteDoesNotReviveAFileWhoseDeleteANodeMissed(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		file := history.NewFile(scenario.SmallFileSize)
+		s.WaitForSuccess("a", s.NewUpload(file))
+		s.WaitUntilHealthy()
+		s.InjectFaults("stop a2")
+		s.WaitUntil("the file is collected", func() error {
+			if download := s.SendOnce("a1", s.NewDownload(file)); download.Status != http.StatusNotFound {
+				return fmt.Errorf("%s", download)
+			}
+			return nil
+		})
+		s.InjectFaults("start a2")
+		s.WaitUntilHealthy()
+
+		s.InjectFaults("wipe b", "start b")
+		s.WaitUntilHealthy()
+		for _, site := range history.Sites {
+			require.Equal(t, http.StatusNotFound, s.WaitForAnswer(site, s.NewDownload(file)).Status, site)
+		}
+	}, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = 20*time.Second, time.Second
+	})
+}
