@@ -29,6 +29,9 @@ What Pebble's `MemFS` needed, from reading its source:
 - `Link` and `ReuseForWrite` take the clone lock twice, so they can deadlock with `CrashClone`.
 - A clone is fully synced, so a power loss after a kill loses nothing that was written before the kill.
 
+The network at first delivered the bytes that a cut had stalled even if their sender had lost power meanwhile. The witness then learned a counter that no real one
+could have, and a scripted test of a restored site failed now and then. A power loss now drops those bytes; a kill does not, since the kernel would still send them.
+
 Three mutexes were held across a wait, and are now a `syncutil.ChannelMutex`: that of the merge's source query, that of snapshot installation (3 of the first 12
 schedules hung on it, and the dump named the holder), and that of loss announcements (found by reading).
 

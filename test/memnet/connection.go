@@ -67,10 +67,13 @@ func (s *stream) closeReader() {
 	s.changed.Broadcast()
 }
 
+func (s *stream) isStalled() bool {
+	return s.network.isCut(s.from, s.to) || s.isBulk && s.network.isBulkHeld
+}
+
 // findDeliverable returns the next segment, or nil if there is none or a fault stalls it.
 func (s *stream) findDeliverable() *segment {
-	if len(s.segments) == 0 || s.network.isCut(s.from, s.to) || s.isBulk && s.network.isBulkHeld ||
-		len(s.segments[0].data) == 0 && s.from.isSilentTo(s.to) {
+	if len(s.segments) == 0 || s.isStalled() || len(s.segments[0].data) == 0 && s.from.isSilentTo(s.to) {
 		return nil
 	}
 	return &s.segments[0]

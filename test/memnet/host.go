@@ -59,6 +59,10 @@ func (h *Host) CloseSockets(silence Silence) {
 			p.changed.Broadcast()
 		}
 		for s := range n.streams {
+			if s.from == h && silence == SilentToAllSites && s.isStalled() {
+				// The stalled bytes were in the memory of the sender.
+				s.segments, s.isWriterClosed = nil, false
+			}
 			if s.from == h {
 				s.closeWriter()
 			}

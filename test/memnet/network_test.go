@@ -87,3 +87,17 @@ func TestSilentHostSendsNoResetUntilItsSilenceEnds(t *testing.T) {
 		require.ErrorIs(t, err, syscall.ECONNREFUSED)
 	})
 }
+
+func TestPowerLossDropsStalledBytes(t *testing.T) {
+	runFixture(t, func(t *testing.T, f fixture) {
+		f.CutRoute(Route{"a1", "b1"})
+		_, err := f.dialed.Write([]byte{1})
+		require.NoError(t, err)
+		f.dialer.CloseSockets(SilentToAllSites)
+		f.HealRoutes()
+		f.dialer.CloseSockets(SilentToNone)
+		received, err := io.ReadAll(f.accepted)
+		require.NoError(t, err)
+		require.Empty(t, received)
+	})
+}
