@@ -35,3 +35,14 @@ itself adds that key at that sequence, and the key of an interrupted rotation ha
 Reading this code showed a lockout: a repeated rotation could reuse a pending key that had been retired meanwhile. It now takes a new key.
 
 **Tests.** `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, which now also deletes the sequence file, and `TestRetirementCoversEarlierKeysInAnyOrder`.
+
+## IC1 and IC2: a second operator machine
+
+**Found by** an [independent tester](../independent-check-of-version-5.md), a model.
+
+| Id | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| IC1 | In a link cut, site a had a rotation and site b two revocations. `retire-token-keys` in a directory from before the rotation succeeded: it retired the newest key and kept the older one. | Only the node with the most changes was asked for the newest key. `04f48ff` has the same check. | Any node's key refuses the command, unless its sequence shows it to be earlier. |
+| IC2 | Only `token-key.json` was copied to the second machine. Its retirement missed a key that site a alone knew, as in EE7. | The bound came from that machine's old `token-key-sequence.json`. | The bound is at least the sequence that the nodes report for the key. |
+
+A node of `04f48ff` reports no sequence, so one that has missed a rotation now refuses the command until it has caught up.

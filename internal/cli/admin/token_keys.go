@@ -98,10 +98,13 @@ func (a *KeyAdministrator) RetireTokenKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if newestID := known.Newest.NewestTokenKeyID; newestID != "" && newestID != a.tokenKey.KeyID {
+	knownSequence, newestID := known.findTokenKeyOrder(a.tokenKey.KeyID)
+	if newestID != a.tokenKey.KeyID {
 		return fmt.Errorf("%s has token key %s, but the newest is %s: the directory is an outdated copy, or 'serafin keys rotate-token-key' must be repeated",
 			a.directory, a.tokenKey.KeyID, newestID)
 	}
+	// The key may have been copied to this directory without tokenKeySequenceFileName.
+	sequence = max(sequence, knownSequence)
 	result, err := a.publishChange(ctx, keychange.Change{Kind: keychange.AddTokenKey, Key: &a.tokenKey, Sequence: sequence, RetiresEarlierKeys: true})
 	if err != nil {
 		return err
@@ -130,4 +133,21 @@ func (r *KeyResult) getTokenKeySequence() (sequence int) {
 		sequence = max(sequence, summary.TokenKeySequence)
 	}
 	return sequence
+}
+
+// findTokenKeyOrder returns the sequence that the nodes report for keyID, or 0. newestID is keyID, unless any node has
+// a key that is not known to be earlier. A program of cluster version 4 reports no sequence.
+func (r *KeyResult) findTokenKeyOrder(keyID string) (sequence int, newestID string) {
+	for _, summary := range r.Summaries {
+		if summary.NewestTokenKeyID == keyID {
+			sequence = max(sequence, summary.TokenKeySequence)
+		}
+	}
+	for _, summary := range r.Summaries {
+		isEarlier := summary.NewestTokenKeyID == "" || summary.TokenKeySequence > 0 && summary.TokenKeySequence < sequence
+		if summary.NewestTokenKeyID != keyID && !isEarlier {
+			return sequence, summary.NewestTokenKeyID
+		}
+	}
+	return sequence, keyID
 }
