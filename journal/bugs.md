@@ -55,6 +55,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
 | IC1 | fixed | `TestSecondOperatorDirectoryRetiresExactlyTheEarlierKeys` | [retired-key-returns](bugs/retired-key-returns.md) |
 | IC2 | fixed | `TestSecondOperatorDirectoryRetiresExactlyTheEarlierKeys` | [retired-key-returns](bugs/retired-key-returns.md) |
+| IC3 | fixed | `TestSiteWithUnwritableFileGroupsIsFencedUntilItsRepair` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
 | EE7 | fixed | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, `TestRetirementCoversEarlierKeysInAnyOrder` | [retired-key-returns](bugs/retired-key-returns.md) |
 | EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bugs/invited-name-reissued.md) |
 | HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bugs/merge-sends-whole-chain.md) |

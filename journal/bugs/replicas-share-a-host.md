@@ -25,3 +25,21 @@ it, and the planner undoes it. The status does not report an existing host that 
 
 **Tests.** `TestUpgradeSeparatesReplicasThatShareAHost` starts `04f48ff` with six nodes on three hosts, upgrades them, waits for the finding and
 its end, kills a host, and signs. A property test covers new and rebalanced layouts.
+
+## IC3: two dead nodes of three hosts stopped both sites
+
+**Found by** an [independent tester](../independent-check-of-version-5.md), a model. Site a had nine nodes on three hosts, and a1 and a4 were killed.
+
+| Program | Creates that failed at site a, and at site b, of 48 each | Status |
+| --- | --- | --- |
+| `04f48ff` | 16 and 13 | `no_leader`, for which a site fences itself |
+| With the fix above and five replicas | 12 and 36. After 40 s, 24 of 24 at site b | Only `node_down` and `under_replicated` |
+
+**Cause.** The shards kept their quorums, so the site did not fence itself. But 342 file groups had one node and no substitute, and each shard's
+log stopped at its first file of such a group. `replace_after` does not end that: a group switches without a write quorum only after a decommission or the grace period.
+The first run of the test recovered unaided for that reason, because scenarios have a grace period of 3 s.
+
+**Fix.** A file group without a write quorum fences its site as lost leaders do, and the status reports `files_unwritable`. A node that is being decommissioned does
+not count, because its groups switch only while the sites replicate. So that command ends the fence, and writes can stall again until the node has been down for `replace_after` and its groups have switched.
+
+**Rejected.** With substitutes on the replicas' hosts, the loss of one host would take two nodes of a list, and every write would have to count hosts.

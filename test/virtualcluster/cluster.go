@@ -7,6 +7,7 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -25,8 +26,8 @@ import (
 const (
 	defaultShardCount = 12
 	tokenLifetime     = 24 * time.Hour
-	// A loopback address needs no TLS on the API. No local cluster uses this one, in case a client lacks File.DialContext.
-	hostAddress, firstPort = "127.86.0.1", 200
+	// A loopback address needs no TLS on the API. No local cluster uses this subnet, in case a client lacks File.DialContext.
+	subnet, firstPort = "127.86.0.", 200
 )
 
 // Cluster is safe for concurrent use.
@@ -44,7 +45,8 @@ type Cluster struct {
 
 // Start starts all processes and does not wait for them. It must run inside RunTest, once.
 // options.Directory receives config/ as `serafin init` writes it, and logs/cluster.log.
-func Start(t *testing.T, options devcluster.Options) *Cluster {
+// The nodes of each site take hostCount addresses in turn. With one address, each node counts as a host.
+func Start(t *testing.T, options devcluster.Options, hostCount int) *Cluster {
 	t.Helper()
 	require.Zero(t, options.WANBandwidthMbit, "a virtual cluster has no bandwidth cap")
 	require.Empty(t, options.Executable, "a virtual cluster runs the code of the test binary")
@@ -55,7 +57,7 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 
 	configRoot := filepath.Join(options.Directory, "config")
 	layout, err := provision.CreateCluster(configRoot, provision.Options{
-		Machines: listMachines(cmp.Or(options.NodesPerSite, config.MinNodesPerSite)), ShardCount: cmp.Or(options.ShardCount, defaultShardCount),
+		Machines: listMachines(cmp.Or(options.NodesPerSite, config.MinNodesPerSite), hostCount), ShardCount: cmp.Or(options.ShardCount, defaultShardCount),
 		FileGracePeriod: cmp.Or(options.FileGracePeriod, config.DefaultFileGracePeriod), GCInterval: cmp.Or(options.GCInterval, config.DefaultGCInterval),
 		ReplaceAfter: options.ReplaceAfter, TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
 		TenantNames: []string{"demo", "other"}, TokenLifetime: tokenLifetime,
@@ -74,12 +76,12 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 	return c
 }
 
-func listMachines(nodesPerSite int) []provision.Machine {
-	machines := []provision.Machine{{Site: ids.SiteWitness, Host: hostAddress, PeerPort: firstPort}}
+func listMachines(nodesPerSite, hostCount int) []provision.Machine {
+	machines := []provision.Machine{{Site: ids.SiteWitness, Host: subnet + "1", PeerPort: firstPort}}
 	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
-		for range nodesPerSite {
+		for index := range nodesPerSite {
 			port := firstPort + 2*len(machines)
-			machines = append(machines, provision.Machine{Site: site, Host: hostAddress, APIPort: port, PeerPort: port + 1})
+			machines = append(machines, provision.Machine{Site: site, Host: subnet + strconv.Itoa(1+index%hostCount), APIPort: port, PeerPort: port + 1})
 		}
 	}
 	return machines

@@ -1,6 +1,9 @@
 package sitemap
 
 import (
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/domain/placement"
 )
@@ -34,6 +37,17 @@ func (m *Map) CountSingleRackGroups() (count int) {
 	}
 	for _, group := range m.record.iterateGroups() {
 		if topology.HasHalfInOneRack(group.getTargetNodes()) {
+			count++
+		}
+	}
+	return count
+}
+
+// CountUnwritableFileGroups counts the file groups whose preference list has no write quorum of nodes that satisfy isUp.
+func (m *Map) CountUnwritableFileGroups(isUp func(ids.NodeID) bool) (count int) {
+	for index := range m.files.Groups {
+		nodes := m.files.Groups[index].Nodes
+		if downNodes := slices.DeleteFunc(slices.Clone(nodes), isUp); len(nodes)-len(downNodes) < placement.GetFileWriteQuorum(len(nodes)) {
 			count++
 		}
 	}

@@ -90,6 +90,9 @@ func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 	shards := site.Shards
 	if shards.Led < shardCount && !mayHideLeaders(len(site.listNodes(NodeUnknown)), len(site.Nodes)-site.NodesUp) {
 		l.addFinding(SeverityCritical, "no_leader", describeQuorumRecovery(site), "%d of %d shards have no leader at site %s.", shardCount-shards.Led, shardCount, site.Site)
+	} else if site.unwritableFileGroups > 0 {
+		l.addFinding(SeverityCritical, "files_unwritable", "Start the nodes that are down, or decommission them.",
+			"%d file groups have fewer than two running nodes at site %s. Writes with their files fail, and can delay other writes at both sites.", site.unwritableFileGroups, site.Site)
 	}
 	if shards.Halted > 0 {
 		first := site.HaltedShards[0]

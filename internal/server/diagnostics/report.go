@@ -69,6 +69,8 @@ type SiteReport struct {
 
 	// hasFileBacklog can be true while Owed.Files is 0, which counts only the file references that are marked as new.
 	hasFileBacklog bool
+	// unwritableFileGroups counts the file groups without a write quorum of running nodes.
+	unwritableFileGroups int
 }
 
 // WitnessState is a site's or a node's view of the witness.

@@ -47,6 +47,7 @@ type siteSample struct {
 	Mode                           storeapi.SiteMode
 	MovingShards, MovingFileGroups int
 	UncoveredFileGroups            int
+	UnwritableFileGroups           int
 	SingleRackGroups               int
 	SingleHostGroups               int
 	GCRoundsCompleted              uint64
@@ -132,6 +133,7 @@ func (s *Service) sampleSite() *siteSample {
 	}
 	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
 	sample.SingleHostGroups, sample.SingleRackGroups = siteMap.CountSingleHostGroups(), siteMap.CountSingleRackGroups()
+	sample.UnwritableFileGroups = siteMap.CountUnwritableFileGroups(s.options.Liveness.IsUp)
 	sample.UncoveredFileGroups = <-uncoveredCounts
 	return sample
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -51,8 +52,12 @@ func (c *SiteController) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	siteMap, self := c.options.SiteMap.GetMap(), c.options.Transport.GetSelf()
 	liveNodes := c.selectLiveNodes(siteMap.GetNodes())
 	isFirstLiveNode := len(liveNodes) > 0 && liveNodes[0] == self
+	// A decommission restores the write quorums of its node's file groups, but cannot proceed at a fenced site.
+	lacksFileQuorum := isFirstLiveNode && siteMap.CountUnwritableFileGroups(func(node ids.NodeID) bool {
+		return slices.Contains(liveNodes, node) || siteMap.IsDecommissioning(node)
+	}) > 0
 	if siteMap.GetSiteMode() == storeapi.ModeFenced {
-		if isFirstLiveNode && siteMap.HasAutomaticFence() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.status.collectSiteSummary(false), c.options.ShardCount) {
+		if isFirstLiveNode && !lacksFileQuorum && siteMap.HasAutomaticFence() && canResume(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, c.status.collectSiteSummary(false), c.options.ShardCount) {
 			return actionResume
 		}
 		return actionNone
@@ -65,7 +70,7 @@ func (c *SiteController) chooseFenceAction(hasBecomeFull bool) fenceAction {
 	isFirstFullNode := len(local.FullNodes) > 0 && slices.Min(local.FullNodes) == uint32(self)
 	peerMemberCount := len(c.options.GetPeerNodes())
 	switch {
-	case mayLackQuorums && lacksLeaders(local, c.options.ShardCount) && shouldFenceForQuorums(local, c.status.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
+	case mayLackQuorums && (lacksFileQuorum || lacksLeaders(local, c.options.ShardCount)) && shouldFenceForQuorums(local, c.status.fetchPeerSummary(), c.options.ShardCount, peerMemberCount):
 		return actionFenceForQuorums
 	case (isFirstFullNode || hasBecomeFull) && lacksSpace(siteMap.GetFilePlacement(), siteMap.GetShardNodesBeforeMove, local, c.options.ShardCount):
 		// Without a delay, the heartbeats may not have noticed yet that the witness has failed.

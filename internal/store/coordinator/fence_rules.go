@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A site fences itself when more than one shard in fenceShardDivisor has had no leader for quorumFenceDelay.
+	// A site fences itself when more than one shard in fenceShardDivisor has had no leader, or a file group no write quorum, for quorumFenceDelay.
 	fenceShardDivisor = 10
 	quorumFenceDelay  = 30 * time.Second
 	// spaceFenceDelay is how long a site must be out of space to fence itself, and have space to resume.
@@ -78,8 +78,9 @@ func lacksLeaders(site *Summary, shardCount int) bool {
 	return (shardCount-len(site.indexShards()))*fenceShardDivisor > shardCount
 }
 
+// shouldFenceForQuorums decides for a site that lacks quorums.
 func shouldFenceForQuorums(local, peer *Summary, shardCount, peerMemberCount int) bool {
-	return lacksLeaders(local, shardCount) && canTakeOver(peer, shardCount, peerMemberCount) && hasPeerCaughtUp(local, peer)
+	return canTakeOver(peer, shardCount, peerMemberCount) && hasPeerCaughtUp(local, peer)
 }
 
 // hasPeerCaughtUp reports whether peer holds all that this site is known to have acknowledged. A fenced site
