@@ -45,6 +45,9 @@ Crash vectors, by which a leader discards the replies of a voter that has restar
 
 - A group gains one learner, becomes stable, and then gains the next. Adding both at once was the first plan. But the site map re-creates a retired group once a majority
   of its *listed* replicas is deleted, and one voter with two learners is such a majority while the other two voters can still commit.
+- Growth first ran after rebalancing, and shared its four slots, so groups could wait at four replicas, two of them in one rack. The process test once lost a shard's leader with its rack,
+  probably for that reason: its logs showed such moves, and its count of replicas included departing ones. Growth now goes first, and the test waits for a map without moves.
+  While a group has four or six voters, one of three racks can still hold half of them. Avoiding that needs joint consensus.
 - `is_growing` marks the learner as it does a moving replica, so its node stays ready during the snapshot.
 - Growth waits for cluster version 5, because the release's restart rules are unsafe for five voters.
 - The site map's group used to shrink below seven nodes. Now no group does, except that a decommission which leaves four or three nodes could otherwise never end.

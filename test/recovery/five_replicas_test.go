@@ -33,9 +33,9 @@ func TestUpgradedLargeSiteSignsWithoutOneRack(t *testing.T) {
 			for _, node := range site.Nodes {
 				replicaCount += node.ShardCount
 			}
-			// The site map has five replicas from the start.
-			if replicaCount != 5+(groupCount-1)*expected {
-				return fmt.Errorf("the site has %d replicas", replicaCount)
+			// The site map has five replicas from the start. The count includes both ends of a move.
+			if replicaCount != 5+(groupCount-1)*expected || site.MovingShards > 0 {
+				return fmt.Errorf("the site has %d replicas and %d moving shards", replicaCount, site.MovingShards)
 			}
 			return nil
 		})

@@ -26,6 +26,18 @@ func (r *MapRecord) countActiveMembers() (count int) {
 	return count
 }
 
+// changeRaftGroups starts the next changes of the groups' sizes and nodes. Growth precedes every move but an eviction, so that
+// no group waits at four replicas, of which one of three racks holds half.
+func changeRaftGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID, allowsGrowth bool) (hasChanged bool) {
+	mayEvict := len(site.Failed)+len(site.Leaving) > 0
+	return slices.Contains([]bool{
+		shrinkGroups(record),
+		allowsGrowth && !mayEvict && growGroups(record, site, upNodes),
+		moveRaftReplicas(record, site, upNodes),
+		allowsGrowth && mayEvict && growGroups(record, site, upNodes),
+	}, true)
+}
+
 // growGroups adds a learner to groups that are smaller than the site allows. It waits for a settled site,
 // so that the nodes of every failure domain are candidates.
 func growGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID) (hasChanged bool) {

@@ -18,12 +18,14 @@ func settleRaftGroups(t require.TestingT, record *MapRecord, failedNodes ...ids.
 	site := repairInput{current: record, upNodes: upNodes, expiredNodes: failedNodes}.getSite()
 	for hasChanged := true; hasChanged; {
 		before := getTargetLists(record.Shards)
-		hasChanged = slices.Contains([]bool{shrinkGroups(record), moveRaftReplicas(record, site, upNodes), growGroups(record, site, upNodes)}, true)
+		hasChanged = changeRaftGroups(record, site, upNodes, true)
 		growingCount := 0
 		for index, group := range record.Shards {
 			if require.InDelta(t, len(before[index]), len(group.Replicas), 1); group.IsGrowing {
 				require.ElementsMatch(t, before[index], group.getNodesBeforeMove())
 				growingCount++
+			} else if len(site.Candidates) >= 7 {
+				require.NotEqual(t, 4, len(group.Replicas), "shard %d has paused its growth", index)
 			}
 		}
 		require.LessOrEqual(t, growingCount, maxConcurrentMoves)
