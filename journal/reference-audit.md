@@ -27,6 +27,20 @@ A cold start now cancels unfinished decommissions ([DM2](bugs/restore-revives-de
 **Cost.** One dead machine plus one restart in its file groups, as after a power loss that a machine does not survive, used to end within minutes. It now takes the grace period, or the flag.
 Signing continues, and the groups have three copies meanwhile. A dead node is no longer removed without the flag while the other site is down.
 
+## Measurements
+
+`scripts/measure-audit ./serafin 500 50000 500000` at `b576f20`: 2 x 4 nodes on an idle 32-core machine, 500 actions/s of 4 KiB for 10 s, three alternating runs. No action failed.
+The load adds files, so a row's count rises from run to run.
+
+| Referenced files | Files/s per site, under load | p99 idle, ms | p99 with back-to-back passes | Largest node's peak memory, idle | With passes |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 to 70,000 | 74,000 to 88,000 | 72.1, 72.1, 71.9 | 74.0, 71.7, 72.5 | 161 to 168 MiB | 179 to 186 MiB |
+| 520,000 to 537,000 | 68,000 to 73,000 | 70.4, 71.9, 71.9 | 74.4, 74.0, 74.2 | 208 to 211 MiB | 229 to 232 MiB |
+
+Continuous passes cost at most 1.06 times the p99, and about 20 MiB at either size. The idle runs include the one pass after their start, so the 45 MiB between the sizes, presumably caches, is not separated from it.
+The budget sets the rate, about 17,000 files/s per node. At that rate 40 nodes would take 4 h for 10 billion files. That is an extrapolation from cached indexes, and a page there calls 40 nodes instead of 4.
+The largest cluster that ran a pass had 2 x 8 nodes and 256 shards: a dead node was removed 15 s after its kill, with a `replace_after` of 5 s.
+
 ## Beside `04f48ff`
 
 The audit's calls only read, and an old node refuses them. So they need no cluster version, and a dead member that holds the version back can still be removed.

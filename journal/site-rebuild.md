@@ -27,6 +27,30 @@ The models do not cover resumption; the simulation runs it.
 
 **Not done.** A seeding still starts over if the sending leader changes, because only that replica holds the snapshot.
 
+## Measurements
+
+`scripts/measure-rebuild ./serafin FILES ENVELOPES 300 30`: 2 x 4 nodes on an idle 32-core machine, the first 30 s of a rebuild, three alternating runs.
+
+| Files, envelopes | Program | Seeding | Healthy p99, ms | Rebuild p99 | Most files owed |
+| --- | --- | --- | --- | --- | --- |
+| 200,000, 400,000 | `04f48ff` | 6 s | 68 to 70 | 114, 112, 114 | 204,000 |
+| | This change | 6 s | 69 | 117, 113, 113 | 204,000 |
+| 100,000, 1,200,000 | `04f48ff` | 11 to 13 s | 73 to 81 | 165, 145, 191 | 207,000 |
+| | This change (`b576f20`) | 11 to 12 s | 72 to 74 | 109, 109, 112 | 106,000 |
+
+No action failed in any run, so this machine did not reproduce the outage. At the first size the seeding ends before the comparison starts. At the second the release owes every file twice.
+The host delayed its first and third run there. The changes were not measured one by one.
+
+**The target of 1.3 times the healthy p99 is missed: it is 1.5 to 1.7.** During the seeding the p99 is 47 to 58 ms. It is 130 to 260 ms in the 5 s in which the shards attach, which was not examined, and about 110 ms while files are owed.
+Then an action that names an earlier upload first asks the peer to hold it, so upload and action take three round trips instead of two.
+
+| Attempt to save that round trip | Result |
+| --- | --- |
+| The API node tells the leader which uploads the peer has just confirmed to it | Dropped: the client picks a random node for each request |
+| The leader asks a local replica for the upload's age, and leaves small uploads since the peer's return to the gate | In virtual time the create took one round trip in 10 of 11 runs. Dropped: a recent upload that cannot cross would block the shard's log, which `TestFileThatCannotCrossDelaysOnlyItsEnvelope` forbids |
+
+A sound version needs the replicas to learn that the peer has confirmed an upload.
+
 ## One background budget
 
 Repair, moves, handoffs, scrub and compaction each slept for a multiple of their own working time, so their shares added up. They now pay one token bucket per node, with weights that keep each one's share when it runs alone.
