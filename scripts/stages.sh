@@ -85,7 +85,7 @@ run_test_stages() {
 	wait_for_stages virtual
 
 	start_stage components go test -timeout 20m -p 2 "${component_packages[@]}"
-	start_stage unit go test -race -timeout 20m -p $((1 + $(nproc) / 6)) -parallel 4 "${unit_packages[@]}"
+	start_stage unit go test -race -timeout 20m -p $((1 + $(nproc) / 3)) -parallel 4 "${unit_packages[@]}"
 	wait_for_stages virtual
 
 	run_stage processes go test -timeout 60m "${process_packages[@]}"

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	coresPerCluster = 3
+	coresPerCluster = 2
 	minSlotCount    = 2
 	// slotPoolVariable passes the name of clusterSlots to the child processes of package knownbug.
 	slotPoolVariable = "SERAFIN_TEST_SLOT_POOL"
