@@ -59,7 +59,7 @@ In virtual time, each of the 21 pairs of seven nodes was killed, powered off, wi
 (`SERAFIN_TEST_ALL_PAIRS=1 go test ./test/virtual -run TwoOfSeven`). All 84 runs had only `two_site` answers and no violation. The longest wait was 113 to 524 ms.
 
 `TestUpgradedLargeSiteSignsWithoutOneRack` starts a cluster of `04f48ff` with seven nodes at one site and three at the other, grows it under load, and kills a rack of three.
-In ten runs on a busy machine the longest wait was 299 to 639 ms.
+In ten runs on a busy machine the longest wait was 299 to 639 ms. After the change to the order of growth, 20 runs passed at the lowest CPU priority on a saturated machine, with waits of 0.3 to 2.1 s.
 
 60 random fault schedules with seven nodes per site (`SERAFIN_TEST_LARGE_SITES=1`) had no violation. With 40 nodes per site and 256 shards, in one virtual run each,
 the longest wait was 472 ms for two nodes without power, and 698 ms for 13 adjacent ones, which is what a rack holds.
