@@ -51,8 +51,8 @@ filters. Virtual time is only about three times as fast as real time, since hear
 
 ## What the schedules found
 
-1,165 schedules ran on eight successive builds, with 4.1 million requests and about 12,300 faults. 1,159 passed. None lost data, gave a wrong answer, crashed or hung.
-A batch was stopped whenever a newer build replaced it, so the seeds are parts of the ranges 1 to 7,000. The six failures, and two findings outside them:
+1,335 schedules ran on eleven successive builds, with 4.7 million requests and about 14,100 faults. 1,329 passed, among them all 308 after the last fix. None lost data, gave a wrong answer, crashed or hung.
+A batch was stopped whenever a newer build replaced it, so the seeds are parts of the range 1 to 10,000. The six failures, and two findings outside them:
 
 - **A product bug,** in 1 schedule: a shard waited for the operator after a power loss of its site ([VT2](bugs/stale-answer-repeats-cold-start.md)).
 - **A schedule outside the fault model,** once: a site lost power 109 ms after a wiped witness had started, and correctly waited for the operator. `in_sync` does not imply
