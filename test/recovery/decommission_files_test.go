@@ -24,8 +24,9 @@ import (
 )
 
 // startWithDeadHolder injects faults, stores files, and kills a4 as the last node of site a with intact copies of its files.
-func startWithDeadHolder(t *testing.T, faults ...string) (*fixture, []history.File) {
-	f := startFixture(t, withShortGracePeriod, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
+// No envelope lists half of the files, so those exist only for the grace period.
+func startWithDeadHolder(t *testing.T, setGracePeriod func(*testcluster.Options), faults ...string) (*fixture, []history.File) {
+	f := startFixture(t, setGracePeriod, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 4, 3*time.Second })
 	f.InjectFaults(faults...)
 	files := f.storeFiles(12)
 	f.WaitUntilRepaired("a")
@@ -78,7 +79,7 @@ func (f *fixture) uploadDestroyedFiles(allFiles, keptFiles []history.File) {
 }
 
 func TestDecommissionWaitsForTheNodeWithTheOnlyCopies(t *testing.T) {
-	f, files := startWithDeadHolder(t, "kill b")
+	f, files := startWithDeadHolder(t, scenario.WithoutCleanup, "kill b")
 	isStarted := false
 	f.removeHolder(func(progress admin.DecommissionProgress) {
 		if !isStarted && progress.ShardCount == 0 && progress.FileGroupCount <= len(files) {
@@ -92,7 +93,7 @@ func TestDecommissionWaitsForTheNodeWithTheOnlyCopies(t *testing.T) {
 }
 
 func TestDecommissionOfADeadNodeTakesItsFilesFromThePeerSite(t *testing.T) {
-	f, files := startWithDeadHolder(t)
+	f, files := startWithDeadHolder(t, withShortGracePeriod)
 	f.removeHolder(func(admin.DecommissionProgress) {})
 	f.InjectFaults("kill b")
 	f.SendConcurrently("a", len(files), func(index int) scenario.AttemptFunc { return f.NewDownload(files[index]) })
@@ -100,7 +101,7 @@ func TestDecommissionOfADeadNodeTakesItsFilesFromThePeerSite(t *testing.T) {
 }
 
 func TestConfirmedDataLossEndsTheDecommissionOfADeadNode(t *testing.T) {
-	f, _ := startWithDeadHolder(t, "kill b")
+	f, _ := startWithDeadHolder(t, withShortGracePeriod, "kill b")
 	nodeClient, err := admin.NewNodeClient(f.File)
 	require.NoError(t, err)
 	f.WaitUntil("the replicas of a4 are being replaced", func() error {
