@@ -58,14 +58,27 @@ A slow disk was measured only in virtual time: with 100 ms per sync on one node 
 
 Still waiting, by reading: an upload whose list has two degraded nodes, and calls to all nodes, such as the search for references behind a 404.
 
+### Three machines at once
+
+2 x 7 nodes with five replicas, the same load, and the three faults above on three nodes. Exactly those were degraded, after 1.0 to 2.3 s. The healthy p99 was 73 to 82. **Both targets are missed.**
+
+| Slow nodes | p99 without | With | Longest wait without | With |
+| --- | --- | --- | --- | --- |
+| Two at site a, one at b | 2,226, 2,740, 1,982 | 93, 87, 98 | 3,653, 5,252, 3,452 | 1,121, 875, 1,183 |
+| All at site a | 3,311, 2,170, 1,908 | 183, 218, 126 | 5,584, 3,617, 3,385 | 1,839, 1,370, 1,555 |
+
 ## False verdicts
 
 A busy machine starves nodes in turn. Besides the earlier rules, an observer now finds no node slow while its machine is 90% busy; such a site could not take over work anyway.
 
-| Load, 2 x 3 nodes | Examinations | Observers that found a node slow | Verdicts |
+| Load | Examinations | Observers that found a node slow | Verdicts |
 | --- | --- | --- | --- |
-| 150 actions/s for 2 min, on 32 cores at a load average of 160 to 460; p99 5.7 s | 247 | 0 | 0 |
-| 600 actions/s for 2 min, on two of those cores; waits of 3 min | 501 | 0 | 0 |
+| 2 x 3 nodes, 150 actions/s for 2 min, on 32 cores at a load average of 160 to 460; p99 5.7 s | 247 | 0 | 0 |
+| 2 x 3, 600 actions/s for 2 min, on two of those cores; waits of 3 min | 501 | 0 | 0 |
+| 2 x 5, 100 actions/s for 4.5 min, at the lowest priority and a load average of 300 | 335 | 0 | 0 |
+| 2 x 5, 700 actions/s for 30 s, which fills 80% of four cores of an idle machine; three runs | 117, 77, 12 | 0 | 0 |
+
+No healthy run lasted 30 minutes, and none was on separate machines.
 
 ## Mistakes
 
