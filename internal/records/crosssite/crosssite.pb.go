@@ -1171,8 +1171,11 @@ type Sources struct {
 	HasDefect bool `protobuf:"varint,40,opt,name=has_defect,json=hasDefect,proto3" json:"has_defect,omitempty"`
 	// One of them has retired as an old copy with private envelopes.
 	MayLackPrivateSteps bool `protobuf:"varint,160,opt,name=may_lack_private_steps,json=mayLackPrivateSteps,proto3" json:"may_lack_private_steps,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// One of them has Recovery.own_doubts, or Recovery.peer_doubts.
+	HasOwnDoubts  bool `protobuf:"varint,161,opt,name=has_own_doubts,json=hasOwnDoubts,proto3" json:"has_own_doubts,omitempty"`
+	HasPeerDoubts bool `protobuf:"varint,162,opt,name=has_peer_doubts,json=hasPeerDoubts,proto3" json:"has_peer_doubts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sources) Reset() {
@@ -1264,6 +1267,20 @@ func (x *Sources) GetHasDefect() bool {
 func (x *Sources) GetMayLackPrivateSteps() bool {
 	if x != nil {
 		return x.MayLackPrivateSteps
+	}
+	return false
+}
+
+func (x *Sources) GetHasOwnDoubts() bool {
+	if x != nil {
+		return x.HasOwnDoubts
+	}
+	return false
+}
+
+func (x *Sources) GetHasPeerDoubts() bool {
+	if x != nil {
+		return x.HasPeerDoubts
 	}
 	return false
 }
@@ -1498,7 +1515,7 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x06_trustB\v\n" +
 	"\t_own_holdB\f\n" +
 	"\n" +
-	"_peer_hold\"\xea\x02\n" +
+	"_peer_hold\"\xba\x03\n" +
 	"\aSources\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +
@@ -1511,7 +1528,9 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x05nodes\x18n \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
 	"has_defect\x18( \x01(\bR\thasDefect\x124\n" +
-	"\x16may_lack_private_steps\x18\xa0\x01 \x01(\bR\x13mayLackPrivateSteps\"\xc0\x03\n" +
+	"\x16may_lack_private_steps\x18\xa0\x01 \x01(\bR\x13mayLackPrivateSteps\x12%\n" +
+	"\x0ehas_own_doubts\x18\xa1\x01 \x01(\bR\fhasOwnDoubts\x12'\n" +
+	"\x0fhas_peer_doubts\x18\xa2\x01 \x01(\bR\rhasPeerDoubts\"\xc0\x03\n" +
 	"\fConfirmation\x12'\n" +
 	"\x0fmirror_position\x18\x01 \x01(\x04R\x0emirrorPosition\x12+\n" +
 	"\x11takeover_position\x18\x02 \x01(\x04R\x10takeoverPosition\x12!\n" +

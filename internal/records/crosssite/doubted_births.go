@@ -67,8 +67,8 @@ func (s *State) boundDoubt(f Findings) (doubts []*BirthRange, isBounded bool) {
 	case r.Trust == Trust_TRUST_PARTIAL || f.isCoveredByPeer():
 	case f.Peer < PeerUnconfirmed || f.Grant != GrantOpen || f.Homes.TakeoverNumber == nil:
 		return nil, false
-	case !s.IsDetached || s.DetachNumber > r.RestartDetachNumber:
-		// The log has the Resync that ended the last grant, and so every granted step.
+	case !s.IsDetached || s.DetachNumber > r.RestartDetachNumber && (peer.MirrorPosition < s.DetachPosition || s.IsNewDetachMirrored(peer)):
+		// The log has the Resync that ended the last grant, and so every granted step. The peer has granted no later Detach to an earlier run.
 	case *f.Homes.TakeoverNumber > peer.Closed && (!s.ExcludesPeerGrant() || s.TakeoverPosition < s.DetachPosition):
 		// A forgotten Takeover may have voided steps that the peer would now make final.
 		return nil, false
@@ -77,6 +77,10 @@ func (s *State) boundDoubt(f Findings) (doubts []*BirthRange, isBounded bool) {
 		taken.LastPosition = max(s.PeerWatermark, peer.OwnWatermark)
 	}
 	doubts = slices.DeleteFunc([]*BirthRange{own, taken}, func(r *BirthRange) bool { return r.LastPosition <= r.AfterPosition })
+	if len(doubts) == 0 && s.HasWitnessGrant() {
+		// An empty range doubts only the unknown envelopes.
+		doubts = []*BirthRange{{Origin: s.Site}}
+	}
 	// Without a range, nothing would make the unknown ids wait for a voter that is down.
 	return doubts, len(doubts) > 0 || v.Down == 0
 }
@@ -99,6 +103,15 @@ func addDoubts(doubts, added []*BirthRange) []*BirthRange {
 		}
 	}
 	return doubts
+}
+
+// inheritDoubts returns the doubts of the site with sources, for a shard that is rebuilt from sources and otherSources.
+// A merge does not preserve births, so the ranges cover every restored envelope.
+func inheritDoubts(sources, otherSources *Sources) []*BirthRange {
+	if sources == nil || !sources.HasOwnDoubts && !otherSources.GetHasPeerDoubts() {
+		return nil
+	}
+	return []*BirthRange{{Origin: uint32(ids.SiteA), LastPosition: RestoredBirthPosition}, {Origin: uint32(ids.SiteB), LastPosition: RestoredBirthPosition}}
 }
 
 // endOwnDoubts returns the Detach whose Resync tells the peer, or nil if one is open already.

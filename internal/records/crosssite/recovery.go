@@ -115,6 +115,8 @@ func (s *Sources) AddReplica(state *State) {
 	s.IsPending, s.IsPeerDestroyed = true, s.IsPeerDestroyed || state.GetRecovery().GetIsPeerDestroyed()
 	s.HasDefect = s.HasDefect || state.HasDefect()
 	s.MayLackPrivateSteps = s.MayLackPrivateSteps || state.HasDefect() && state.HasDoubtfulPrivateEnvelopes()
+	s.HasOwnDoubts = s.HasOwnDoubts || len(state.GetRecovery().GetOwnDoubts()) > 0
+	s.HasPeerDoubts = s.HasPeerDoubts || len(state.GetRecovery().GetPeerDoubts()) > 0
 	// A group whose defect was found while it was unconfirmed has asked for no grant on its old disks.
 	hasServedWithDefect := state.HasDefect() && (state.Recovery.WasHalted || state.Recovery.Trust != Trust_TRUST_UNCONFIRMED)
 	s.IsTakeoverDoubtful = s.IsTakeoverDoubtful || hasServedWithDefect || state.GetTakeoverDoubt().IsLossPossible()
@@ -174,6 +176,7 @@ func NewRebuiltState(site ids.Site, ownSources, peerSources *Sources) *State {
 		Recovery: &Recovery{
 			OwnHold: ownSources.chooseHold(Hold_HOLD_ALL), SourceNodes: slices.Clone(ownSources.GetNodes()),
 			PeerHold: peerSources.chooseHold(Hold_HOLD_ALL), IsPeerDestroyed: peerSources == nil,
+			OwnDoubts: inheritDoubts(ownSources, peerSources), PeerDoubts: inheritDoubts(peerSources, ownSources),
 		},
 	}
 }

@@ -44,6 +44,10 @@ func (c *confirmer) isInDoubt(o *operation) bool {
 	if target != nil {
 		return protocol.IsInDoubt(target.getBirth(), target.state.IsTerminal() || target.isPurged)
 	}
+	if o.IsStrictRepeat && (protocol.IsInDoubt(crosssite.Birth{Origin: ids.SiteA}, false) || protocol.IsInDoubt(crosssite.Birth{Origin: ids.SiteB}, false)) {
+		// The key may belong to a forgotten create.
+		return true
+	}
 	canCreate := !protocol.HasDefect() && !protocol.AreNewEnvelopesHeld() && (!protocol.IsUnconfirmed() || protocol.IsDetached && l.peer.isGone())
 	return !canCreate && o.Kind != OperationKind_OPERATION_KIND_FIND_CREATE
 }

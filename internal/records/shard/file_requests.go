@@ -20,6 +20,11 @@ func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
 // HasAllReferences reports whether this replica leads and, given a leader's lease, would answer a FileRequest.
 func (r *Replica) HasAllReferences() bool { return r.leader != nil && hasAllReferences(r.leader) }
 
+// MayHaveForgottenReferences reports whether this leader answers a FileRequest with UncertainIndexes, which its reference index does not show.
+func (r *Replica) MayHaveForgottenReferences() bool {
+	return r.leader != nil && r.leader.protocol.HasDoubtedBirths()
+}
+
 func hasAllReferences(l *leader) bool { return !l.isStopped && l.confirmer.canServe() }
 
 func findReferences(l *leader, files []*FileReference) *Reply {
@@ -29,6 +34,9 @@ func findReferences(l *leader, files []*FileReference) *Reply {
 	result := &FileReply{IsReferenced: make([]bool, len(files))}
 	for index, file := range files {
 		result.IsReferenced[index] = l.machine.isReferenced(ids.FileKey(file.Key))
+		if l.protocol.HasDoubtedBirths() {
+			result.UncertainIndexes = append(result.UncertainIndexes, uint32(index))
+		}
 	}
 	return &Reply{FileReply: result}
 }

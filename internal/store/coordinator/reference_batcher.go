@@ -81,7 +81,7 @@ func (l referenceLookup) waitForResult(ctx context.Context) (isReferenced bool, 
 		return false, batch.err
 	}
 	if slices.Contains(batch.reply.UncertainIndexes, uint32(index)) {
-		err = problem.Unavailablef(problem.ReasonFileUnavailable, "the only copies of file %s may be damaged, or on a node that is down", batch.keys[index].GetHash())
+		err = problem.Unavailablef(problem.ReasonFileUnavailable, "the only copies of file %s may be damaged, or on a node that is down, or a site in doubt may have lost them", batch.keys[index].GetHash())
 	}
 	return false, err
 }

@@ -60,7 +60,7 @@ func (h *Host) collectReferenceIndexes(ctx context.Context) []referenceIndex {
 	var mutex sync.Mutex
 	var indexes []referenceIndex
 	h.visitLeaders(ctx, func(hosted *hostedReplica) {
-		if !hosted.replica.HasAllReferences() {
+		if !hosted.replica.HasAllReferences() || hosted.replica.MayHaveForgottenReferences() {
 			return
 		}
 		start, end := shard.GetReferenceIndexRange()
