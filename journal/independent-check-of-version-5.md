@@ -1,0 +1,74 @@
+# Independent check of cluster version 5
+
+The tester is a model that wrote none of the changes since `04f48ff`, except the fixes of its own findings. It ran the real program on one shared machine, whose load
+average was 30 to 200 on 32 cores. So it judged no latency. Its scripts and its checker are in Python, share no code with the project, and are not in the repository.
+
+## Promises
+
+| Promise | How the record of requests and answers checks it |
+| --- | --- |
+| A `two_site` write survives either site, and a `single_site` write any one machine | Each receipt's step is in the final record, read at each site with the other killed |
+| A returned record's files are served byte-exact; a referenced or recently uploaded file never answers 404 or 422 | Every download, and every file of that audit |
+| One order at both sites, a fixed seal, no going backwards | Hash chains, seal signatures, and each read against all earlier answers |
+| In a link cut both sites accept creates, and neither acts for the other before a handoff | Receipts against the times of the faults |
+| A returning site catches up, and `in_sync` owes nothing | Convergence within 75 s, then the audit |
+| A repeat applies nothing; a refusal is right and not applied; a purge is final; expiry is on time | A model of the envelope rules, written from the manual |
+| The feed has each step once and in order; a complete list has all; tenants are separate | Every page |
+| Cleanup deletes unreferenced files | They answer 404 after the audit |
+| `single_site` needs an outage, 429 a blocked link, and one failed machine stops nothing | Checks of timing, which only warn |
+
+## Attempts to break the fixes
+
+| Fix | Variations | Result |
+| --- | --- | --- |
+| Z1 | Nine and seven nodes on three hosts; two nodes or a host killed | **IC3**: [two dead nodes stopped both sites](bugs/replicas-share-a-host.md#ic3-two-dead-nodes-of-three-hosts-stopped-both-sites). Fixed |
+| EE7 | Two operator machines, a link cut, a partial copy of the directory, a sequence one year ahead, the old program | **IC1** and **IC2**: [the wrong keys were retired](bugs/retired-key-returns.md#ic1-and-ic2-a-second-operator-machine). Fixed. The old program in an outdated directory makes a rejected key; the changelog now says so |
+| Z2 | 18 commands behind a proxy with ten false answers: redirects, 202, HTML, `{}`, `null`, no body, the answer to a GET | None of 180 reported success |
+| Z4 | By hash, multipart, bulk with and without row 0, a manual seal; at both sites and in a cut | None was accepted |
+| Z6 | Damaged, truncated, prefixed, doubled and retired tokens | Each was refused |
+| K45, TE2 | 3, 4 and 5 nodes. A node of each site misses the deletes; files are uploaded or referenced again while alone; then nodes and whole sites are wiped | No purged file was served. Every referenced or recent file was, also by each site alone |
+| U3 | 28 random mixes of empty, old, replaced and absent disks after seals while alone; the witness up, down, wiped or old | No wrong answer. `site recover` refused 18, succeeded in 6 with every seal, and still waited after 15 s in 4, where the witness and the other site or most nodes were absent or old |
+| Doubted envelopes | 22 random sequences of outages. All machines of site a are copied at one point, and restored | No wrong read. In 2, the repeat of a forgotten create got a new id: see below |
+| EA1, TX1, DM2 | 9 runs: packs or indexes old, deleted or truncated on all other nodes, at once or in turn; the decommission before or after that | No file was lost. The 5 runs with the last copies on the stopped node kept it, and reported `files_unavailable` |
+| `serafin migrate` | Release 0.1 killed in a cut, with a stale node; a running node; one node migrated late | All 72 seals and files at both sites. With a second disk wiped as well, the site waited with `disks_missing` |
+| Upgrade | A dead node at each site throughout | Version 5 once their decommissions began; all 72 seals |
+| `strict` | The recorded runs below, with that value in each repeat at the other site | No second envelope in 6 runs |
+
+TM2, Z3, Z5 and the throttling of tenants got no attempt of their own.
+
+**A forgotten create.** A site accepts a create in isolation, and its machines are then restored from before it. The first id answers 503, but a repeat of the key makes a second envelope,
+because a doubt blocks no new key. `04f48ff` does the same in one of the two sequences, and answers 503 in the other. The limit of the `idempotency` guarantee covers it.
+
+## Recorded runs
+
+Each run has about 60 s of load at 60 to 100 tasks per second on 3 to 7 nodes per site, and then the audit. The count of faults includes the audit's two kills.
+
+| Commit | Runs | Operations | Faults | Kinds of faults |
+| --- | --- | --- | --- | --- |
+| `ef72624` | 6 | 111,112 | 148 | Kills, pauses, cuts, wipes, rollbacks, rebuilds, fences, changes of members |
+| `b576f20`, with the fixes of IC1 and IC2 | 3 | 34,244 | 109 | The first three, and two rolling upgrades from `04f48ff` with failovers |
+| `e3567a4` | 6 | 94,310 | 121 | Slow nodes, pairs of nodes, power cuts, damaged packs, interrupted rebuilds, destroyed sites |
+| `e462db1` | 8 | 123,079 | 153 | Mostly power cuts |
+
+No run showed a lost write or a wrong read. Five were reported as failed:
+
+| Runs | Report | Cause |
+| --- | --- | --- |
+| 1 | One key made two envelopes | The [assumption](../docs/guarantees.md#assumptions) about repeats: site a was paused and then isolated with the create, and site b got `Serafin-Tried-Other-Site: true` after its takeover |
+| 1 | An unexpected 400 | The checker did not know Z4. It now requires that answer, and the record passes |
+| 2 | Envelopes answered 503 in the audit, so their steps counted as missing | The driver ran `site recover` only if a site was not `in_sync`. A site can now be `in_sync` with doubted envelopes. The driver now reads the findings, as an operator must |
+| 1 | Unreferenced files stayed | The driver did not acknowledge the loss of a destroyed site, for which cleanup waits. A run that does so passes |
+
+## Review of changed tests
+
+Between `274852e` and `9a08561`, 100 test functions were deleted or renamed, and 219 changed. The tester read each change, and judged most deletions by their name, their mark as a known bug and their replacement.
+
+| Group | Verdict |
+| --- | --- |
+| Cluster versions 1 to 3, leases, tombstones, loss markers, certificate renewals | The subject is gone. The leases, the missed deletes and the upgrade with a dead node have replacements |
+| DR2, FN1, K15, LE2, U4's fork, AV3, K43 | These were expected to fail, and are now assumptions. The last two keep a test of what does hold |
+| `--confirm-data-loss` added to recoveries | As strict. U3's test requires the refusal, and the tests of power losses have no flag |
+| Tests moved to virtual time | The assertions are the same, and time limits are now enforced |
+| Two unit tests of a revived file | Weaker: they now poll for the verdict. The process test still requires the first final answer to be 404 or 422 |
+| TX1's test | Its limits of 12 and 20 s became the usual 2 min, and its grace period is short, as the new removal rule needs. It checks no speed |
+| `TestActionsAvoidSlowNodes`, new since `04f48ff` | Its case of a delayed node went from three nodes to five when it gained uploads, so it no longer covers a delay in a site of three |
