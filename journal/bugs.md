@@ -16,6 +16,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z5 | fixed | `TestReplayFromAnUnalignedOffsetReadsTheDisk` | [unaligned-cache-eviction](bugs/unaligned-cache-eviction.md) |
 | Z6 | fixed | `TestRevocationChecksTheToken` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z7 | fixed | `TestRebuildOwesEachFileOnceAndComparesNoFiles`, `TestSeedingResumesAfterTheRebuiltSiteRestarts`, `TestCanceledSearchAsksNoFurtherNode` | [site-rebuild](site-rebuild.md) |
+| LC1 | fixed | `TestMoveKeepsTheProofOfAnUploadWhoseOnlyHolderMissesLookups` | [move-loses-the-proof-of-an-upload](bugs/move-loses-the-proof-of-an-upload.md) |
 | Z8 | fixed | `TestSigningContinuesWithoutTwoOfSevenMachines`, `TestUpgradedLargeSiteSignsWithoutOneRack`, `TestVoterResumesWithoutTheFifthOnlyByItsDiskOrAColdStart` | [five-replicas](five-replicas.md) |
 | FR1 | open | | [A file in flight on two dead nodes blocks its shard](five-replicas.md#what-two-dead-machines-can-still-stop) |
 | Z9 | fixed | `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow`, `TestFloodIsThrottledOnlyWhileAnotherTenantIsSlow` | [tenant-floods](tenant-floods.md) |

@@ -221,6 +221,29 @@ func TestRecentUploadOnAFormerMemberExistsBeforeAndAfterItsHandoff(t *testing.T)
 	c.requireDeleted(file, false)
 }
 
+// The former member misses the lookups that follow its listings, so the replicas have only uncertain copies.
+func TestMoveKeepsTheProofOfAnUploadWhoseOnlyHolderMissesLookups(t *testing.T) {
+	c, oldNodes, newNodes := startSmallSite(t)
+	c.isPeerGone.Store(false)
+	holder, replicas, file := oldNodes[0], []ids.NodeID{oldNodes[1], oldNodes[2], newNodes[0]}, c.newFile(smallSize)
+	c.announceMove(replicas)
+	c.advanceMove()
+	c.killWithAgedCopy(holder, file, 0, pack.OriginUpload)
+	for _, node := range replicas {
+		c.killWithAgedCopy(node, file, 0, pack.OriginUncertain)
+	}
+	for _, node := range replicas {
+		c.startNode(node)
+	}
+	listing := []*ListedFile{{Key: file.Key[:]}}
+	require.ErrorContains(t, c.nodes[replicas[0]].Repairer.renewUndeletedFiles(c.ctx, holder, listing), "has not described its copy")
+
+	c.startNode(holder)
+	c.advanceMove()
+	c.killNode(holder)
+	c.requireDeleted(file, false)
+}
+
 // The copy's time is that of its repair, so the upload may be old or recent.
 func TestRepairDoesNotMakeAnUploadRecent(t *testing.T) {
 	t.Parallel()

@@ -81,7 +81,7 @@ func (r *Repairer) pullUploadTimes(ctx context.Context, pass copyPass, source id
 			return err
 		}
 		files := differences[0].Files
-		if err := r.renewUndeletedFiles(ctx, files); err != nil {
+		if err := r.renewUndeletedFiles(ctx, source, files); err != nil {
 			return err
 		}
 		hasMore = len(files) == comparisonPageSize && keys.skipThrough(ids.FileKey(files[len(files)-1].Key))
@@ -89,15 +89,20 @@ func (r *Repairer) pullUploadTimes(ctx context.Context, pass copyPass, source id
 	return nil
 }
 
-// renewUndeletedFiles is renewFiles for the list of another node of this site.
-func (r *Repairer) renewUndeletedFiles(ctx context.Context, files []*ListedFile) error {
-	origins, err := r.findCopyOrigins(ctx, getListedKeys(files))
+// renewUndeletedFiles is renewFiles for the list of source, a former member. It fails if a file is unproven without
+// the answer of source, whose copy may be the only proof of an upload and is not asked for after a removal.
+func (r *Repairer) renewUndeletedFiles(ctx context.Context, source ids.NodeID, files []*ListedFile) error {
+	locations, err := r.quorum.collectEvidence(ctx, getListedKeys(files))
 	if err != nil {
 		return err
 	}
 	var renewals []*ListedFile
-	for _, file := range files {
-		if origin := origins[ids.FileKey(file.Key)]; origin != pack.OriginDeleted {
+	for index, file := range files {
+		origin := locations[index].getExistence().getCopyOrigin()
+		if !origin.IsConfirmed() && !locations[index].hasAnswerFrom(source) {
+			return fmt.Errorf("node %s has not described its copy of file %s", source, ids.FileKey(file.Key).GetHash())
+		}
+		if origin != pack.OriginDeleted {
 			renewals = append(renewals, &ListedFile{Key: file.Key, AgeMilliseconds: file.AgeMilliseconds, Origin: uint32(origin)})
 		}
 	}
