@@ -71,4 +71,6 @@ Between `274852e` and `9a08561`, 100 test functions were deleted or renamed, and
 | Tests moved to virtual time | The assertions are the same, and time limits are now enforced |
 | Two unit tests of a revived file | Weaker: they now poll for the verdict. The process test still requires the first final answer to be 404 or 422 |
 | TX1's test | Its limits of 12 and 20 s became the usual 2 min, and its grace period is short, as the new removal rule needs. It checks no speed |
-| `TestActionsAvoidSlowNodes`, new since `04f48ff` | Its case of a delayed node went from three nodes to five when it gained uploads, so it no longer covers a delay in a site of three |
+| `TestActionsAvoidSlowNodes`, new since `04f48ff` | Its case of a delayed node went from three nodes to five when it gained uploads, so it no longer covers a delay in a site of three. That case passed one run |
+| Decommissions beside destroyed stores (TE1 and its variants) | They upload only files that the test destroyed everywhere, and still download the others. Two assertions say less: those lost files alone prevent `in_sync`, and the long grace period alone keeps the node. `TestAuditKeepsTheStoppedNodeWithTheLastCopies` and the nine runs above isolate the audit |
+| Decommissions with a grace period of 1 s | They follow the new rule. With the default, the same unconfirmed removals now take 24 h |
