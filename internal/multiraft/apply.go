@@ -44,7 +44,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 			g.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 		}
 		g.recordDigest()
-		if !g.isServing && g.role == raft.StateLeader && entry.GetTerm() == g.term {
+		if !g.isServing && !g.election.isTransferring && g.role == raft.StateLeader && entry.GetTerm() == g.term {
 			g.startServing()
 		}
 	}

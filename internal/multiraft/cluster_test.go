@@ -70,6 +70,8 @@ type process struct {
 	crashOnce            sync.Once
 	stopOnce             sync.Once
 	quarantinedCopyCount atomic.Int64
+	// firstDivergedCount is the command count from which this process has another digest, or 0.
+	firstDivergedCount atomic.Int64
 	// crashImage is the disk as the crash left it.
 	crashImage *vfs.MemFS
 }

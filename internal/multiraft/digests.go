@@ -102,6 +102,9 @@ func (g *Group) recordDigest() {
 }
 
 func (g *Group) attachDigest(message *WireMessage) {
+	if g.election.isTransferring && !g.isServing {
+		return // Nobody sees this leader's further results, so they must not stop its successor.
+	}
 	if messageType := message.getRaftType(); messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat {
 		latest := g.digests.recent[g.digests.appliedIndex%recentDigestCount]
 		message.DigestIndex, message.DigestTerm, message.Digest = latest.index, latest.term, latest.value

@@ -41,6 +41,8 @@ type electionState struct {
 	// isTransferring stays true until leadership ends.
 	isTransferring    bool
 	transferTickCount int
+	// deferredTimeoutNow is the MsgTimeoutNow that waits for this leader to apply its log, or nil.
+	deferredTimeoutNow *raftpb.Message
 	// isolatedTickCount counts this leader's consecutive ticks with Options.IsIsolated.
 	isolatedTickCount int
 	// durableTerm is the term on the disk.
@@ -52,6 +54,7 @@ type electionState struct {
 // updateElection follows a change of term, role or leader.
 func (g *Group) updateElection() {
 	g.election.isTransferring, g.election.transferTickCount, g.election.isolatedTickCount = false, 0, 0
+	g.election.deferredTimeoutNow = nil
 	switch {
 	case g.leader != raft.None:
 		g.election.fastDeadline, g.election.suspendedUntil = 0, 0

@@ -132,6 +132,14 @@ func (m *listMachine) SetLeader(isLeader bool) {
 	m.proposals = nil
 }
 
+func (m *listMachine) GetDigest() uint64 {
+	digest := uint64(m.commandCount)
+	if firstCount := m.process.firstDivergedCount.Load(); firstCount != 0 && int64(m.commandCount) >= firstCount {
+		return ^digest
+	}
+	return digest
+}
+
 func (m *listMachine) Flush() { m.updateHistory(func(*history) {}) }
 
 func (m *listMachine) Close() {

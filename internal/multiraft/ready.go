@@ -22,6 +22,7 @@ func (g *Group) processReady() {
 		g.stepMessages(apply.Responses)
 		g.flushMachine()
 	}
+	g.sendTimeoutNowIfDue()
 }
 
 func (g *Group) submitProposals() {
@@ -52,6 +53,8 @@ func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
 			g.submitWrite(message, ready.HardState)
 		case raftpb.MsgStorageApply:
 			apply = message
+		case raftpb.MsgTimeoutNow:
+			g.deferTimeoutNow(message)
 		case raftpb.MsgSnap:
 			g.startSnapshotTransfer(message)
 		default:
