@@ -7,7 +7,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| CI25 | open | `TestProgramWithAnotherRuleLosesNoSingleSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md) |
+| CI25 | open | `TestTransferTargetWithAnotherStateNeverServes`, `TestLeaderAcknowledgesNothingAfterTimeoutNow`, `TestProgramWithAnotherRuleLosesNoSingleSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md) |
 | Z1 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost`, `TestNewAndRebalancedGroupsUseDistinctHosts`, `TestOnlyDecommissionGivesAHostAMajority`, `TestOnlyTheHostOfANewNodeIsChecked` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
 | Z2 | fixed | `TestNoCommandReportsAWriteThatReachedNoNode`, `TestRedirectThatKeepsTheMethodIsFollowed`, `TestOnlyAnAnswerOfTheAPIConfirmsAWrite` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z4 | fixed | `TestEmptyDocumentIsRefusedUnlessItWasAcceptedBefore` | [empty-document](bugs/empty-document.md) |
