@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,6 +22,8 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
+const maxLogTailSize = 16 << 10
+
 // hostCluster runs processes on several loopback hosts, which a local cluster cannot.
 type hostCluster struct {
 	t                            *testing.T
@@ -31,6 +34,9 @@ type hostCluster struct {
 
 // newHostCluster initializes a cluster in which node i of site a is on host number siteAHosts[i-1].
 func newHostCluster(t *testing.T, executable string, siteAHosts ...int) *hostCluster {
+	// The kernel sends Pdeathsig when the forking thread exits. Unlocked, this thread could end with a process of
+	// another test's local cluster. It stays locked until the test's goroutine ends, after its cleanup.
+	runtime.LockOSThread()
 	// No other test listens in this subnet, so the ports need no reservation.
 	subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(250))
 	var machines strings.Builder
@@ -49,14 +55,25 @@ func newHostCluster(t *testing.T, executable string, siteAHosts ...int) *hostClu
 	t.Cleanup(func() {
 		for name := range c.processes {
 			c.stopProcess(name, syscall.SIGKILL)
+			if t.Failed() {
+				content, err := os.ReadFile(c.getLogPath(name))
+				assert.NoError(t, err)
+				t.Logf("end of the log of %s:\n%s", name, content[max(0, len(content)-maxLogTailSize):])
+			}
 		}
 	})
 	return c
 }
 
+func (c *hostCluster) getLogPath(name string) string { return filepath.Join(c.directory, name+".log") }
+
 func (c *hostCluster) startProcess(executable, subcommand, name string) {
 	process := exec.Command(executable, subcommand, "--config", filepath.Join(c.directory, "config", name), "--data-dir", filepath.Join(c.directory, name))
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	logFile, err := os.OpenFile(c.getLogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	require.NoError(c.t, err)
+	defer logFile.Close()
+	process.Stderr = logFile
 	require.NoError(c.t, process.Start())
 	c.processes[name] = process
 }
