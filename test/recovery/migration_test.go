@@ -215,3 +215,20 @@ func TestMachinesRestoredFromBeforeTheMigrationSealNothingTwice(t *testing.T) {
 	f.InjectFaults("start b")
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
 }
+
+// Only a3 has the seals, and it is migrated last.
+func TestMigrationOfOldDisksBesideAnAbsentIntactNodeSealsNothingTwice(t *testing.T) {
+	f := startRelease(t, clusterversion.Initial)
+	envelopeIDs := f.createEnvelopes("a", 12)
+	f.InjectFaults("kill b")
+	envelopeIDs = append(envelopeIDs, f.createEnvelopes("a", 12)...)
+	f.signEnvelopes("a", envelopeIDs, signerIDs[0])
+	f.InjectFaults("snapshot a1", "snapshot a2")
+	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
+	f.InjectFaults("kill a", "kill witness", "rollback a1", "rollback a2")
+	f.migrateAndStart("witness", "a1", "a2", "b1", "b2", "b3")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
+	f.migrateAndStart("a3")
+	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
+	f.requireCompleteUpgrade()
+}
