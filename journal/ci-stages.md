@@ -46,3 +46,5 @@ left 31 cores unused. They now continue at the lowest priority beside the later 
 In that run the process tests used 11,000 s of CPU time in their first 1,000 s, with ten clusters at once, while other work raised the load average to 330. So they need about six minutes of 32 cores at best.
 Ten clusters used 7 cores in a sample, and all but three tests passed at that load. The whole run took 1,742 s. The limit is now one cluster per two cores instead of three.
 The unit stage took 157 s with six packages at once, which mostly use one core each, and now runs eleven. Neither change was timed alone.
+
+With both, `b3ec32b` took 667 s on 32 cores, with a warm build cache and up to three other clusters running: 63 s to build and lint, 117 s for the unit tests, and 487 s for the process tests.

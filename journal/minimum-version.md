@@ -41,3 +41,8 @@ The gain of neither removal was measured.
 
 `test/recovery/migration_test.go` migrates clusters of `05315de`, and of `04f48ff` at versions 1 and 3, with a backlog or dead nodes. `upgrade_test.go` covers
 the rolling upgrade from `04f48ff` under load, with the loss of each site while versions are mixed. All run under the history checker.
+
+## A suspected hole that did not reproduce
+
+A model that reviewed the code suspected that old copies of `05315de` disks would be trusted while the intact node is down, because the seen counters are gone. In 20 runs, two of three disks were restored
+to before or after the start of a lone run, and the intact node was migrated last. Both sites answered 503 until it returned, and then had every seal: an open grant needs all voters, whatever the disks claim.
