@@ -59,6 +59,22 @@ No run showed a lost write or a wrong read. Five were reported as failed:
 | 2 | Envelopes answered 503 in the audit, so their steps counted as missing | The driver ran `site recover` only if a site was not `in_sync`. A site can now be `in_sync` with doubted envelopes. The driver now reads the findings, as an operator must |
 | 1 | Unreferenced files stayed | The driver did not acknowledge the loss of a destroyed site, for which cleanup waits. A run that does so passes |
 
+## Repeat after the last fixes
+
+On `18c8e6e`: 7 runs, 102,660 operations, 174 faults and no violation.
+
+| Faults | Nodes per site | Operations | Count of faults |
+| --- | --- | --- | --- |
+| Rolling upgrade from `04f48ff`, with failovers, a cut and a wipe | 3 | 8,319 | 14 |
+| Power cuts, with the two seeds that had failed above; `strict` | 3 | 29,469 | 44 |
+| Nodes, sites, the link, the witness and modes; `strict` | 3 | 19,493 | 47 |
+| The same with wipes, pairs of nodes and changes of members, without `strict` | 7 | 14,124 | 35 |
+| Interrupted rebuilds | 3 | 15,397 | 19 |
+| Slow, killed and wiped nodes | 5 | 15,858 | 15 |
+
+Both runs with power cuts needed `site recover`, without the flag, and then had every step. One had the only warnings: 28 answers 503 and 4 incomplete lists while
+envelopes were doubted. No run had a `single_site` receipt or a 429 that its faults do not explain. A power cut here is a kill that invalidates the anchor files; it drops no unsynced write.
+
 ## Review of changed tests
 
 Between `274852e` and `9a08561`, 100 test functions were deleted or renamed, and 219 changed. The tester read each change, and judged most deletions by their name, their mark as a known bug and their replacement.
@@ -74,3 +90,5 @@ Between `274852e` and `9a08561`, 100 test functions were deleted or renamed, and
 | `TestActionsAvoidSlowNodes`, new since `04f48ff` | Its case of a delayed node went from three nodes to five when it gained uploads, so it no longer covers a delay in a site of three. That case passed one run |
 | Decommissions beside destroyed stores (TE1 and its variants) | They upload only files that the test destroyed everywhere, and still download the others. Two assertions say less: those lost files alone prevent `in_sync`, and the long grace period alone keeps the node. `TestAuditKeepsTheStoppedNodeWithTheLastCopies` and the nine runs above isolate the audit |
 | Decommissions with a grace period of 1 s | They follow the new rule. With the default, the same unconfirmed removals now take 24 h |
+| `TestDecommissionWaitsForTheNodeWithTheOnlyCopies` | As strict: it has a long grace period again, as in `04f48ff` |
+| The check `creates_accepted` | It now exempts a key that is sent with `Serafin-Tried-Other-Site` even if the reported attempt was never sent. The API prescribes that 503 |
