@@ -4,7 +4,7 @@
 
 **How it showed.** 6,000 records of 8 KB crossed an idle link of 20 Mbit/s at 3.2 Mbit/s, against 14.3 with `05315de`. The script of N45 missed its limit of 20 s by 6 s.
 
-**Cause.** The [shared pacer](../../internal/pacing/shared.go) spaced a record by its reservation of 1 KiB. The window left as a burst, which the pacer took for a queue.
+**Cause.** The [shared pacer](../../internal/flow/pacing/shared.go) spaced a record by its reservation of 1 KiB. The window left as a burst, which the pacer took for a queue.
 
 **Fix.** The spacing follows the size that was sent.
 
