@@ -34,7 +34,14 @@ average was 30 to 200 on 32 cores. So it judged no latency. Its scripts and its 
 | Upgrade | A dead node at each site throughout | Version 5 once their decommissions began; all 72 seals |
 | `strict` | The recorded runs below, with that value in each repeat at the other site | No second envelope in 6 runs |
 
-TM2, Z3, Z5 and the throttling of tenants got no attempt of their own.
+Another model, which wrote none of these fixes, checked the rest. The throttling of tenants got no attempt.
+
+| Fix | Attempt | Result |
+| --- | --- | --- |
+| Z3 | 120,000 walks of the scenario "1 fault" with two new seeds | No violation in 9.0 million states |
+| Z5 | `mincore` after an eviction from seven unaligned offsets | No page stayed cached |
+| TM2 | A reading of the rule, the same walks, and both `TestLateVoter*` tests three times. No new scenario | No loss |
+| IC1 to IC3 | A reading only | No finding |
 
 **A forgotten create.** A site accepts a create in isolation, and its machines are then restored from before it. The first id answers 503, but a repeat of the key makes a second envelope,
 because a doubt blocks no new key. `04f48ff` does the same in one of the two sequences, and answers 503 in the other. The limit of the `idempotency` guarantee covers it.
